@@ -1,0 +1,64 @@
+//! An immutable array that is either on the heap or inside a memory-mapped file.
+#![allow(unsafe_code)]
+
+use std::{any::Any, fmt, ops::Deref, ops::Range, ptr::NonNull, sync::Arc};
+
+use bytemuck::checked::{CheckedBitPattern, CheckedCastError, try_cast_slice};
+
+/// An immutable slice with shared ownership. Cloning copies no elements.
+#[derive(Clone)]
+pub struct Array<T> {
+    elements: NonNull<[T]>,
+    _owner: Arc<dyn Any + Send + Sync>,
+}
+
+// SAFETY: the elements are never mutated, and their owner is `Send` and `Sync`.
+unsafe impl<T: Sync> Send for Array<T> {}
+// SAFETY: as for `Send`.
+unsafe impl<T: Sync> Sync for Array<T> {}
+
+impl<T: CheckedBitPattern> Array<T> {
+    /// Views `byte_range` of `owner` as elements, without copying.
+    pub fn from_shared_bytes<Owner: AsRef<[u8]> + Send + Sync + 'static>(
+        owner: &Arc<Owner>,
+        byte_range: Range<usize>,
+    ) -> Result<Self, CheckedCastError> {
+        let elements = try_cast_slice(&owner.as_ref().as_ref()[byte_range])?;
+        Ok(Self { elements: NonNull::from(elements), _owner: owner.clone() })
+    }
+}
+
+impl<T: Send + Sync + 'static> From<Vec<T>> for Array<T> {
+    fn from(elements: Vec<T>) -> Self {
+        let owner = Arc::new(elements);
+        Self { elements: NonNull::from(owner.as_slice()), _owner: owner }
+    }
+}
+
+impl<T: Send + Sync + 'static> FromIterator<T> for Array<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(elements: I) -> Self {
+        Vec::from_iter(elements).into()
+    }
+}
+
+impl<T> Deref for Array<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        // SAFETY: `_owner` keeps the elements alive, and nothing has mutable access to it.
+        unsafe { self.elements.as_ref() }
+    }
+}
+
+impl<T: fmt::Debug> fmt::Debug for Array<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.deref().fmt(formatter)
+    }
+}
+
+impl<T: PartialEq> PartialEq for Array<T> {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
