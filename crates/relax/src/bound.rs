@@ -1,0 +1,58 @@
+//! Lower bounds that account for rounding error.
+
+/// Returns `factor` such that a sum of `term_count` products, evaluated in `f64` in any order, with
+/// or without FMA, differs from its exact value by at most `factor * magnitude`. `magnitude` is the
+/// sum of the absolute values of the products, and may itself be computed in `f64`.
+///
+/// This is twice Higham's gamma: the excess covers the rounding of `magnitude` and of the product.
+#[inline]
+pub fn get_rounding_error_factor(term_count: usize) -> f64 {
+    (term_count + 1) as f64 * f64::EPSILON
+}
+
+/// A proven lower bound on the objective over a region. Never NaN.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub struct CertifiedBound(f64);
+
+impl CertifiedBound {
+    /// The bound that holds for every region.
+    pub const TRIVIAL: Self = Self(f64::NEG_INFINITY);
+
+    /// Certifies `value`, a computed lower bound within `error` of an exact one. A `value` or
+    /// `error` that is not finite gives [`Self::TRIVIAL`].
+    #[inline]
+    pub fn from_value_and_error(value: f64, error: f64) -> Self {
+        let bound = if error == 0.0 { value } else { (value - error.abs()).next_down() };
+        if bound.is_finite() { Self(bound) } else { Self::TRIVIAL }
+    }
+
+    /// Interprets `self` as a bound on the zero objective (the value of a Farkas ray). A positive
+    /// value proves that the region is empty, which gives an infinite bound.
+    #[inline]
+    pub fn into_infeasibility_bound(self) -> Self {
+        if self.0 > 0.0 { Self(f64::INFINITY) } else { Self::TRIVIAL }
+    }
+
+    #[inline]
+    pub fn get_value(self) -> f64 {
+        self.0
+    }
+
+    /// Returns whether the region has no feasible point with an objective below `threshold`.
+    #[inline]
+    pub fn reaches(self, threshold: f64) -> bool {
+        self.0 >= threshold
+    }
+
+    /// Returns the stronger of two bounds on one region.
+    #[inline]
+    pub fn max(self, other: Self) -> Self {
+        Self(self.0.max(other.0))
+    }
+
+    /// Returns the bound on the union of two regions.
+    #[inline]
+    pub fn min(self, other: Self) -> Self {
+        Self(self.0.min(other.0))
+    }
+}
