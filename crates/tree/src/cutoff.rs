@@ -1,0 +1,170 @@
+//! The one definition of which cutoff an incumbent justifies, and of what a cutoff prunes.
+
+use serde::{Deserialize, Serialize};
+
+/// Returns the distance within which a non-integral `objective` counts as optimal.
+pub fn get_optimality_tolerance(objective: f64) -> f64 {
+    (1e-9 * objective.abs()).max(1e-6)
+}
+
+/// The attainable objective values `offset + k * step`, for integer `k` and positive `step`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectiveLattice {
+    pub step: f64,
+    pub offset: f64,
+}
+
+impl ObjectiveLattice {
+    /// Returns the distance within which `value` counts as a lattice point.
+    fn get_slack(self, value: f64) -> f64 {
+        1e-6 * self.step.min(1.0) + 2.0 * f64::EPSILON * (value.abs() + self.offset.abs())
+    }
+
+    /// Returns whether `f64` still separates the lattice points around `value`.
+    fn is_resolvable(self, value: f64) -> bool {
+        self.get_slack(value) < 0.45 * self.step
+    }
+
+    /// Returns the lowest lattice point that is not below `value`.
+    fn round_up(self, value: f64) -> f64 {
+        let index = ((value - self.get_slack(value) - self.offset) / self.step).ceil();
+        self.offset + index * self.step
+    }
+}
+
+/// A cutoff, with the test that prunes under it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cutoff {
+    /// Only points with an objective strictly below this value are of interest.
+    pub value: f64,
+    /// No such point has an objective above this value, so a strictly greater bound prunes.
+    pub threshold: f64,
+}
+
+impl Cutoff {
+    /// Only a bound of infinity, which denotes infeasibility, is pruned.
+    pub const NONE: Self = Self { value: f64::INFINITY, threshold: f64::MAX };
+
+    #[inline]
+    pub fn prunes(self, bound: f64) -> bool {
+        bound > self.threshold
+    }
+
+    pub fn min(self, other: Self) -> Self {
+        if other.value < self.value { other } else { self }
+    }
+}
+
+/// The options and the objective structure from which a job's cutoffs follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CutoffRule {
+    pub lattice: Option<ObjectiveLattice>,
+    /// The relative gap at which the job stops.
+    pub gap: f64,
+    /// The worst objective that the user accepts, inclusive.
+    pub objective_limit: Option<f64>,
+    /// Whether the job counts feasible points. An incumbent then justifies no cutoff.
+    pub is_counting: bool,
+}
+
+impl CutoffRule {
+    fn get_lattice(&self, value: f64) -> Option<ObjectiveLattice> {
+        self.lattice.filter(|lattice| lattice.is_resolvable(value))
+    }
+
+    /// Returns the lowest cutoff that the options and an incumbent with this objective justify.
+    pub fn get_cutoff(&self, incumbent_objective: Option<f64>) -> Cutoff {
+        let from_limit = self.objective_limit.map(|limit| match self.get_lattice(limit) {
+            Some(lattice) => lattice.round_up(limit + 2.0 * lattice.get_slack(limit)),
+            None => limit + get_optimality_tolerance(limit),
+        });
+        let from_incumbent = incumbent_objective.filter(|_| !self.is_counting).map(|objective| {
+            // A gap above 1 is capped, so that a better incumbent never raises the cutoff.
+            let allowance = self.gap.min(1.0) * objective.abs();
+            objective - allowance.max(self.get_tolerance(objective))
+        });
+        self.convert_to_cutoff(
+            from_limit.into_iter().chain(from_incumbent).fold(f64::INFINITY, f64::min),
+        )
+    }
+
+    /// Attaches the pruning threshold to the cutoff `value`.
+    pub fn convert_to_cutoff(&self, value: f64) -> Cutoff {
+        let threshold = match self.get_lattice(value) {
+            Some(lattice) => lattice.round_up(value) - lattice.step + lattice.get_slack(value),
+            None => value.next_down(),
+        };
+        Cutoff { value, threshold }
+    }
+
+    /// Raises `bound` to the next attainable objective value.
+    pub fn round_bound(&self, bound: f64) -> f64 {
+        self.get_lattice(bound).map_or(bound, |lattice| lattice.round_up(bound))
+    }
+
+    /// Returns whether `bound` proves that `objective` is optimal.
+    pub fn proves_optimal(&self, objective: f64, bound: f64) -> bool {
+        self.convert_to_cutoff(objective - self.get_tolerance(objective)).prunes(bound)
+    }
+
+    /// Returns whether `objective` is within `objective_limit`.
+    pub fn admits_objective(&self, objective: f64) -> bool {
+        objective <= self.get_cutoff(None).threshold
+    }
+
+    fn get_tolerance(&self, objective: f64) -> f64 {
+        match self.get_lattice(objective) {
+            Some(_) => 0.0,
+            None => get_optimality_tolerance(objective),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn make_rule(step: f64, offset: f64) -> CutoffRule {
+        CutoffRule { lattice: Some(ObjectiveLattice { step, offset }), ..CutoffRule::default() }
+    }
+
+    #[test]
+    fn lattice_keeps_the_next_better_value_and_prunes_above_it() {
+        for (step, offset) in [(1.0, 0.0), (0.1, 0.3), (5.0, -2.5)] {
+            for index in [-4e12, -1001.0, 0.0, 7.0, 3e10, 4e12] {
+                let objective = offset + index * step;
+                let cutoff = make_rule(step, offset).get_cutoff(Some(objective));
+                assert!(!cutoff.prunes(offset + (index - 1.0) * step));
+                assert!(cutoff.prunes(objective - 0.9 * step));
+            }
+        }
+    }
+
+    #[test]
+    fn objective_limit_is_inclusive() {
+        for (limit, admitted, refused) in [(10.0, 10.0, 11.0), (10.5, 10.0, 11.0), (-3.0, -3.0, -2.0)]
+        {
+            let rule = CutoffRule { objective_limit: Some(limit), ..make_rule(1.0, 0.0) };
+            assert!(rule.admits_objective(admitted) && !rule.admits_objective(refused));
+        }
+        let rule = CutoffRule { objective_limit: Some(0.25), ..CutoffRule::default() };
+        assert!(rule.admits_objective(0.25) && !rule.admits_objective(0.2501));
+    }
+
+    #[test]
+    fn no_incumbent_and_counting_prune_only_infeasibility() {
+        assert_eq!(make_rule(1.0, 0.0).get_cutoff(None), Cutoff::NONE);
+        let rule = CutoffRule { is_counting: true, ..make_rule(1.0, 0.0) };
+        assert_eq!(rule.get_cutoff(Some(3.0)), Cutoff::NONE);
+        assert!(Cutoff::NONE.prunes(f64::INFINITY) && !Cutoff::NONE.prunes(1e300));
+    }
+
+    #[test]
+    fn gap_cutoff_does_not_prove_optimality() {
+        let rule = CutoffRule { gap: 0.01, ..make_rule(1.0, 0.0) };
+        let cutoff = rule.get_cutoff(Some(1000.0));
+        assert_eq!(cutoff.value, 990.0);
+        assert!(!rule.proves_optimal(1000.0, cutoff.value));
+        assert!(rule.proves_optimal(1000.0, 999.5));
+    }
+}
