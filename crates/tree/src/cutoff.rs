@@ -142,7 +142,8 @@ mod tests {
 
     #[test]
     fn objective_limit_is_inclusive() {
-        for (limit, admitted, refused) in [(10.0, 10.0, 11.0), (10.5, 10.0, 11.0), (-3.0, -3.0, -2.0)]
+        for (limit, admitted, refused) in
+            [(10.0, 10.0, 11.0), (10.5, 10.0, 11.0), (-3.0, -3.0, -2.0)]
         {
             let rule = CutoffRule { objective_limit: Some(limit), ..make_rule(1.0, 0.0) };
             assert!(rule.admits_objective(admitted) && !rule.admits_objective(refused));

@@ -183,7 +183,10 @@ impl Frontier {
 
     /// Returns the lowest bound of a queued or running node, or infinity.
     pub fn get_lowest_bound(&self) -> f64 {
-        self.running.iter().map(|&key| self.nodes[key].bound).fold(self.get_queued_bound(), f64::min)
+        self.running
+            .iter()
+            .map(|&key| self.nodes[key].bound)
+            .fold(self.get_queued_bound(), f64::min)
     }
 
     /// Iterates over the leaves that are open in the ledger once all checkpoints have committed.
