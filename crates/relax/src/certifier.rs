@@ -1,0 +1,277 @@
+//! Certification of dual vectors and Farkas rays (Neumaier and Shcherbina).
+//!
+//! For any `y` and `d = c - A^T y`, a feasible `x` has `c x = y (A x) + d x`. Minimizing each term
+//! over the row and column bounds gives a lower bound, whatever the quality of `y`.
+
+use std::sync::Arc;
+
+use shunter_model::Problem;
+
+use crate::reduced_costs::SafeReducedCost;
+use crate::{CertifiedBound, CompensatedSum, ImpliedBounds, PlainSum, ProductSum, ReducedCosts};
+
+/// Smaller multipliers are replaced by 0, so that no product underflows.
+const MULTIPLIER_FLOOR: f64 = 1e-100;
+
+/// Implied bounds assume an objective limit this many times the absolute bound above the bound.
+const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
+
+/// Covers the rounding of a sum of up to 2^32 nonnegative error terms.
+const ERROR_SUM_FACTOR: f64 = 1.0 + 1e-6;
+
+/// The arithmetic of a certification.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Precision {
+    #[default]
+    Plain,
+    /// About 4 times slower, with an error near the last bit of the result.
+    Compensated,
+}
+
+/// A reduced cost within `error` of the exact one.
+#[derive(Clone, Copy, Debug)]
+struct ReducedCostInterval {
+    column: usize,
+    value: f64,
+    error: f64,
+}
+
+/// The sum of the minimized terms, and the loss that the errors of the reduced costs can cause.
+#[derive(Clone, Default)]
+struct DualObjective<Sum> {
+    sum: Sum,
+    loss: f64,
+}
+
+impl<Sum: ProductSum> DualObjective<Sum> {
+    /// Adds the minimum of `cost * x` over `lower..=upper`, or returns false if it is infinite.
+    #[inline]
+    fn add_column(&mut self, cost: ReducedCostInterval, lower: f64, upper: f64) -> bool {
+        let is_at_lower = cost.value > 0.0 || (cost.value == 0.0 && lower.is_finite());
+        let minimizer = if is_at_lower { lower } else { upper };
+        let sign_doubt = cost.error - cost.value.abs();
+        let sign_loss = if sign_doubt > 0.0 { sign_doubt * (upper - lower).abs() } else { 0.0 };
+        let loss = cost.error * minimizer.abs() + sign_loss;
+        if !loss.is_finite() {
+            return cost.value == 0.0 && cost.error == 0.0;
+        }
+        self.sum.add_product(cost.value, minimizer);
+        self.loss += loss;
+        true
+    }
+
+    fn get_bound(&self) -> CertifiedBound {
+        let (value, error) = self.sum.get_value_and_error();
+        CertifiedBound::from_value_and_error(value, (error + self.loss) * ERROR_SUM_FACTOR)
+    }
+}
+
+/// Certifies bounds for one problem. Column bounds passed to it must lie within the problem's.
+#[derive(Clone, Debug)]
+pub struct Certifier {
+    problem: Problem,
+    precision: Precision,
+    multipliers: Vec<f64>,
+    /// The columns that are not fixed at 0.
+    support: Vec<u32>,
+    /// The columns whose term is infinite under the given bounds.
+    unbounded_columns: Vec<ReducedCostInterval>,
+    row_implied_bounds: Option<Arc<ImpliedBounds>>,
+    objective_implied_bounds: Option<Arc<ImpliedBounds>>,
+    reduced_costs: ReducedCosts,
+}
+
+impl Certifier {
+    pub fn new(problem: &Problem) -> Self {
+        Self {
+            problem: problem.clone(),
+            precision: Precision::Plain,
+            multipliers: vec![0.0; problem.row_count()],
+            support: vec![0; problem.column_count()],
+            unbounded_columns: Vec::new(),
+            row_implied_bounds: None,
+            objective_implied_bounds: None,
+            reduced_costs: ReducedCosts::default(),
+        }
+    }
+
+    pub fn set_precision(&mut self, precision: Precision) {
+        self.precision = precision;
+    }
+
+    /// Returns the reduced costs of the last [`Self::certify_duals`]. Certifying a ray clears them.
+    pub fn get_reduced_costs(&self) -> &ReducedCosts {
+        &self.reduced_costs
+    }
+
+    /// Returns the bound that `row_duals` proves over the column bounds `lower..=upper`. A positive
+    /// dual multiplies the lower side of its row.
+    pub fn certify_duals(
+        &mut self,
+        lower: &[f64],
+        upper: &[f64],
+        row_duals: &[f64],
+    ) -> CertifiedBound {
+        match self.precision {
+            Precision::Plain => self.certify_duals_with::<PlainSum>(lower, upper, row_duals),
+            Precision::Compensated => {
+                self.certify_duals_with::<CompensatedSum>(lower, upper, row_duals)
+            }
+        }
+    }
+
+    /// Returns an infinite bound if `ray` proves that no point within `lower..=upper` is feasible.
+    /// A proof that needs bounds implied by the objective gives a large finite bound.
+    pub fn certify_ray(&mut self, lower: &[f64], upper: &[f64], ray: &[f64]) -> CertifiedBound {
+        match self.precision {
+            Precision::Plain => self.certify_ray_with::<PlainSum>(lower, upper, ray),
+            Precision::Compensated => self.certify_ray_with::<CompensatedSum>(lower, upper, ray),
+        }
+    }
+
+    fn certify_duals_with<Sum: ProductSum + Clone>(
+        &mut self,
+        lower: &[f64],
+        upper: &[f64],
+        row_duals: &[f64],
+    ) -> CertifiedBound {
+        let objective = self.sum_finite_terms::<Sum>(lower, upper, row_duals, 1.0);
+        let mut bound = objective.get_bound();
+        if !self.unbounded_columns.is_empty() && bound != CertifiedBound::TRIVIAL {
+            let implied = self.get_objective_implied_bounds(bound.get_value());
+            bound = self.add_unbounded_columns(objective, lower, upper, &implied);
+            bound = bound.min(CertifiedBound::from_value_and_error(implied.objective_limit, 0.0));
+            self.reduced_costs.threshold_limit = implied.objective_limit;
+        }
+        self.reduced_costs.bound = bound;
+        bound
+    }
+
+    fn certify_ray_with<Sum: ProductSum + Clone>(
+        &mut self,
+        lower: &[f64],
+        upper: &[f64],
+        ray: &[f64],
+    ) -> CertifiedBound {
+        let objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
+        if self.unbounded_columns.is_empty() {
+            return objective.get_bound().into_infeasibility_bound();
+        }
+        self.row_implied_bounds
+            .get_or_insert_with(|| Arc::new(ImpliedBounds::compute(&self.problem, f64::INFINITY)));
+        for implied in
+            [&self.row_implied_bounds, &self.objective_implied_bounds].into_iter().flatten()
+        {
+            let value = self.add_unbounded_columns(objective.clone(), lower, upper, implied);
+            if value.get_value() > 0.0 {
+                return match implied.objective_limit {
+                    f64::INFINITY => value.into_infeasibility_bound(),
+                    limit => CertifiedBound::from_value_and_error(limit, 0.0),
+                };
+            }
+        }
+        CertifiedBound::TRIVIAL
+    }
+
+    /// Sums the terms that are finite, and lists the others in `unbounded_columns`.
+    /// `cost_factor` is 1 for a dual vector and 0 for a ray.
+    fn sum_finite_terms<Sum: ProductSum>(
+        &mut self,
+        lower: &[f64],
+        upper: &[f64],
+        multipliers: &[f64],
+        cost_factor: f64,
+    ) -> DualObjective<Sum> {
+        let mut objective = DualObjective::<Sum>::default();
+        objective.sum.add_product(cost_factor, self.problem.objective_offset);
+        self.add_rows(multipliers, &mut objective.sum);
+        self.unbounded_columns.clear();
+        self.reduced_costs.entries.clear();
+        self.reduced_costs.bound = CertifiedBound::TRIVIAL;
+        self.reduced_costs.threshold_limit = f64::INFINITY;
+
+        let support_count = self.collect_support(lower, upper);
+        let (problem, multipliers) = (&self.problem, self.multipliers.as_slice());
+        for &column in &self.support[..support_count] {
+            let column = column as usize;
+            let mut sum = Sum::default();
+            sum.add_product(cost_factor, problem.objective[column]);
+            for (row, coefficient) in problem.get_column(column).iter() {
+                sum.add_product(-coefficient, multipliers[row]);
+            }
+            let (value, error) = sum.get_value_and_error();
+            let cost = ReducedCostInterval { column, value, error };
+            let (lower, upper) = (lower[column], upper[column]);
+            if !objective.add_column(cost, lower, upper) {
+                self.unbounded_columns.push(cost);
+            } else if problem.is_integer[column] && value.abs() > error && lower < upper {
+                let reference = if value > 0.0 { lower } else { upper };
+                if reference == reference as i32 as f64 {
+                    self.reduced_costs.entries.push(SafeReducedCost {
+                        column: column as u32,
+                        value: ((value.abs() - error) * (1.0 - 2.0 * f64::EPSILON)).copysign(value),
+                        reference,
+                        range: upper - lower,
+                    });
+                }
+            }
+        }
+        objective
+    }
+
+    /// Stores the usable multipliers and adds their row terms to `sum`.
+    fn add_rows(&mut self, multipliers: &[f64], sum: &mut impl ProductSum) {
+        assert_eq!(multipliers.len(), self.multipliers.len(), "expected one multiplier per row");
+        for (row, &multiplier) in multipliers.iter().enumerate() {
+            let (lower, upper) = (self.problem.row_lower[row], self.problem.row_upper[row]);
+            let side = if multiplier > 0.0 { lower } else { upper };
+            let is_usable = side.is_finite() && multiplier.abs() > MULTIPLIER_FLOOR;
+            self.multipliers[row] = if is_usable { multiplier } else { 0.0 };
+            if is_usable {
+                sum.add_product(multiplier, side);
+            }
+        }
+    }
+
+    /// Fills the front of `support` without a branch per column, and returns the count.
+    fn collect_support(&mut self, lower: &[f64], upper: &[f64]) -> usize {
+        let column_count = self.support.len();
+        assert!(lower.len() == column_count && upper.len() == column_count, "bound count mismatch");
+        let mut count = 0;
+        for column in 0..column_count {
+            self.support[count] = column as u32;
+            count += usize::from((lower[column] != 0.0) | (upper[column] != 0.0));
+        }
+        count
+    }
+
+    fn add_unbounded_columns<Sum: ProductSum>(
+        &self,
+        mut objective: DualObjective<Sum>,
+        lower: &[f64],
+        upper: &[f64],
+        implied: &ImpliedBounds,
+    ) -> CertifiedBound {
+        let is_finite = self.unbounded_columns.iter().all(|&cost| {
+            let column = cost.column;
+            let lower = lower[column].max(implied.lower[column]);
+            objective.add_column(cost, lower, upper[column].min(implied.upper[column]))
+        });
+        if is_finite { objective.get_bound() } else { CertifiedBound::TRIVIAL }
+    }
+
+    /// Returns implied bounds whose objective limit is well above `bound_estimate`.
+    fn get_objective_implied_bounds(&mut self, bound_estimate: f64) -> Arc<ImpliedBounds> {
+        let magnitude = bound_estimate.abs().max(1.0);
+        let is_suitable = |implied: &Arc<ImpliedBounds>| {
+            let headroom = (implied.objective_limit - bound_estimate) / magnitude;
+            (1.0..OBJECTIVE_LIMIT_FACTOR * OBJECTIVE_LIMIT_FACTOR).contains(&headroom)
+        };
+        let implied =
+            self.objective_implied_bounds.take().filter(is_suitable).unwrap_or_else(|| {
+                let objective_limit = bound_estimate + OBJECTIVE_LIMIT_FACTOR * magnitude;
+                Arc::new(ImpliedBounds::compute(&self.problem, objective_limit))
+            });
+        self.objective_implied_bounds.insert(implied).clone()
+    }
+}
