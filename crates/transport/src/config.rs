@@ -1,0 +1,186 @@
+//! `cluster.toml`: the cluster id and the addresses at which nodes and clients first try.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Credentials;
+
+const CONFIG_FORMAT_VERSION: u32 = 1;
+
+pub type ReplicaId = u64;
+
+/// A random value that keeps the nodes and disks of different clusters apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ClusterId(pub u128);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        u128::from_str_radix(&text, 16)
+            .map(Self)
+            .map_err(|_| format!("cluster_id {text:?} is not a 128-bit hexadecimal number"))
+    }
+}
+
+/// One coordinator replica. Both addresses have the form `HOST:PORT`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub id: ReplicaId,
+    /// Serves the other replicas and the workers.
+    pub node_address: String,
+    /// Serves HTTPS clients.
+    pub api_address: String,
+}
+
+/// A configuration or credential file that is missing, unreadable or invalid.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct ConfigError {
+    pub path: PathBuf,
+    pub cause: String,
+}
+
+impl ConfigError {
+    pub(crate) fn new(path: &Path, cause: impl ToString) -> Self {
+        Self { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+/// The contents of `cluster.toml`. The credentials are in `credentials/` beside it.
+///
+/// After the bootstrap the replicated membership is authoritative, and `replicas` is a list of
+/// contacts: any live member names the leader and the other members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    format_version: u32,
+    pub cluster_id: ClusterId,
+    pub replicas: Vec<Member>,
+    #[serde(skip)]
+    path: PathBuf,
+}
+
+impl ClusterConfig {
+    /// Generates a cluster id and credentials, then writes `output_directory/cluster.toml`.
+    /// Refuses to overwrite an existing `cluster.toml`.
+    pub fn create(output_directory: &Path, replicas: Vec<Member>) -> Result<Self, ConfigError> {
+        let path = output_directory.join("cluster.toml");
+        if path.exists() {
+            return Err(ConfigError::new(&path, "already exists; choose another directory"));
+        }
+        let cluster_id = ClusterId(rand::random());
+        let config = Self { format_version: CONFIG_FORMAT_VERSION, cluster_id, replicas, path };
+        config.validate_replicas()?;
+        config.get_credentials().generate_files()?;
+        config.save()?;
+        Ok(config)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format_version: u32,
+        }
+        let text = std::fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+        let convert_error = |error| ConfigError::new(path, error);
+        let Versioned { format_version } = toml::from_str(&text).map_err(convert_error)?;
+        if format_version != CONFIG_FORMAT_VERSION {
+            let cause =
+                format!("format_version is {format_version}, expected {CONFIG_FORMAT_VERSION}");
+            return Err(ConfigError::new(path, cause));
+        }
+        let config =
+            Self { path: path.to_owned(), ..toml::from_str(&text).map_err(convert_error)? };
+        config.validate_replicas()?;
+        Ok(config)
+    }
+
+    /// Rewrites the file atomically, for example after a change to `replicas`.
+    pub fn save(&self) -> Result<(), ConfigError> {
+        self.validate_replicas()?;
+        let text = toml::to_string(self).map_err(|error| ConfigError::new(&self.path, error))?;
+        write_file(&self.path, &text, PUBLIC_MODE)
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn find_member(&self, id: ReplicaId) -> Option<&Member> {
+        self.replicas.iter().find(|member| member.id == id)
+    }
+
+    pub fn get_credentials(&self) -> Credentials {
+        Credentials::new(self.path.with_file_name("credentials"), self.cluster_id)
+    }
+
+    fn validate_replicas(&self) -> Result<(), ConfigError> {
+        let fail = |cause: String| Err(ConfigError::new(&self.path, cause));
+        if self.replicas.is_empty() {
+            return fail("replicas is empty".to_owned());
+        }
+        let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+        for member in &self.replicas {
+            if !ids.insert(member.id) {
+                return fail(format!("replica id {} appears twice", member.id));
+            }
+            for address in [&member.node_address, &member.api_address] {
+                if split_address(address).is_none() {
+                    return fail(format!("address {address:?} is not of the form HOST:PORT"));
+                }
+                if !addresses.insert(address) {
+                    return fail(format!("address {address} appears twice"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Splits `HOST:PORT` and removes the brackets of an IPv6 host.
+pub fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
+    let is_valid = !host.is_empty()
+        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:".contains(&byte));
+    is_valid.then_some((host, port.parse().ok()?))
+}
+
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub(crate) const PRIVATE_MODE: u32 = 0o600;
+
+/// Replaces `path` atomically and durably. The file never has wider permissions than `mode`.
+pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+    use std::os::unix::fs::PermissionsExt;
+    let write = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().ok_or(std::io::ErrorKind::IsADirectory)?;
+        std::fs::create_dir_all(directory)?;
+        let permissions = std::fs::Permissions::from_mode(mode);
+        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        std::fs::File::open(directory)?.sync_all()
+    };
+    write().map_err(|error| ConfigError::new(path, error))
+}

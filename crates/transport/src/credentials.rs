@@ -1,0 +1,189 @@
+//! The files in `credentials/`, and the TLS configurations built from them.
+//!
+//! | Holder | Files |
+//! |---|---|
+//! | client | `ca.pem`, `api.token` |
+//! | worker | `ca.pem`, `worker.pem` |
+//! | coordinator | `ca.pem`, `ca.key`, `api.token`, `coordinator.pem` |
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::config::{PRIVATE_MODE, PUBLIC_MODE, write_file};
+use crate::tls::{NodeTls, get_crypto_provider, get_role_host_name};
+use crate::{ClusterId, ConfigError, Role};
+
+const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+const TOKEN_FILE: &str = "api.token";
+
+type AnyError = Box<dyn std::error::Error>;
+
+/// A credential directory. Each method reads only the files that it needs.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    directory: PathBuf,
+    cluster_id: ClusterId,
+}
+
+impl Credentials {
+    pub(crate) fn new(directory: PathBuf, cluster_id: ClusterId) -> Self {
+        Self { directory, cluster_id }
+    }
+
+    /// Returns the PEM certificate that verifies every API server of the cluster.
+    pub fn read_authority_certificate(&self) -> Result<String, ConfigError> {
+        self.read_file(AUTHORITY_CERTIFICATE_FILE)
+    }
+
+    /// Returns the bearer token of the API.
+    pub fn read_api_token(&self) -> Result<String, ConfigError> {
+        let text = self.read_file(TOKEN_FILE)?;
+        match text.trim() {
+            "" => Err(ConfigError::new(&self.directory.join(TOKEN_FILE), "the token is empty")),
+            token => Ok(token.to_owned()),
+        }
+    }
+
+    /// Returns a client configuration that trusts only this cluster's API servers.
+    pub fn create_api_client_config(&self) -> Result<ClientConfig, ConfigError> {
+        let roots = self.load_roots()?;
+        self.attribute_error(AUTHORITY_CERTIFICATE_FILE, || {
+            Ok(ClientConfig::builder_with_provider(get_crypto_provider())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_no_client_auth())
+        })
+    }
+
+    /// Issues a certificate for `hosts` and the loopback names, and returns a server configuration
+    /// with it. Issuing at startup lets a replica join under a host name that `init` did not know.
+    pub fn create_api_server_config(&self, hosts: &[&str]) -> Result<ServerConfig, ConfigError> {
+        let key_pem = self.read_file(AUTHORITY_KEY_FILE)?;
+        self.attribute_error(AUTHORITY_KEY_FILE, || {
+            let issuer = Issuer::new(self.describe_authority(), KeyPair::from_pem(&key_pem)?);
+            let names = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
+            let pem = issue_identity(&issuer, &names, &[ExtendedKeyUsagePurpose::ServerAuth])?;
+            let (chain, key) = parse_identity(&pem)?;
+            Ok(ServerConfig::builder_with_provider(get_crypto_provider())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_single_cert(chain, key)?)
+        })
+    }
+
+    pub(crate) fn load_node_tls(&self, role: Role) -> Result<NodeTls, ConfigError> {
+        let roots = Arc::new(self.load_roots()?);
+        let file_name = get_identity_file_name(role);
+        let pem = self.read_file(&file_name)?;
+        self.attribute_error(&file_name, || {
+            let (chain, key) = parse_identity(&pem)?;
+            let provider = get_crypto_provider();
+            let verifier =
+                WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+            let server = ServerConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier.build()?)
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            let client = ClientConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_client_auth_cert(chain, key)?;
+            Ok(NodeTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        })
+    }
+
+    pub(crate) fn generate_files(&self) -> Result<(), ConfigError> {
+        let files = self.attribute_error("", || {
+            let key = KeyPair::generate()?;
+            let certificate = self.describe_authority().self_signed(&key)?;
+            let token = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
+            let mut files = vec![
+                (AUTHORITY_CERTIFICATE_FILE.to_owned(), certificate.pem(), PUBLIC_MODE),
+                (AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem(), PRIVATE_MODE),
+                (TOKEN_FILE.to_owned(), token, PRIVATE_MODE),
+            ];
+            let issuer = Issuer::new(self.describe_authority(), key);
+            let usages = [ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+            for role in [Role::Coordinator, Role::Worker] {
+                let pem = issue_identity(&issuer, &[get_role_host_name(role)], &usages)?;
+                files.push((get_identity_file_name(role), pem, PRIVATE_MODE));
+            }
+            Ok(files)
+        })?;
+        files
+            .iter()
+            .try_for_each(|(name, text, mode)| write_file(&self.directory.join(name), text, *mode))
+    }
+
+    fn describe_authority(&self) -> CertificateParams {
+        let mut parameters = CertificateParams::default();
+        let name = format!("Shunter cluster {}", self.cluster_id);
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        parameters
+    }
+
+    fn load_roots(&self) -> Result<RootCertStore, ConfigError> {
+        let pem = self.read_authority_certificate()?;
+        self.attribute_error(AUTHORITY_CERTIFICATE_FILE, || {
+            let mut roots = RootCertStore::empty();
+            roots.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+            Ok(roots)
+        })
+    }
+
+    fn read_file(&self, file_name: &str) -> Result<String, ConfigError> {
+        self.attribute_error(file_name, || {
+            Ok(std::fs::read_to_string(self.directory.join(file_name))?)
+        })
+    }
+
+    /// Runs `action` and names `file_name` in its error.
+    fn attribute_error<T>(
+        &self,
+        file_name: &str,
+        action: impl FnOnce() -> Result<T, AnyError>,
+    ) -> Result<T, ConfigError> {
+        action().map_err(|error| ConfigError::new(&self.directory.join(file_name), error))
+    }
+}
+
+fn get_identity_file_name(role: Role) -> String {
+    format!("{}.pem", role.get_name())
+}
+
+/// Returns a new certificate followed by its private key, as PEM.
+fn issue_identity(
+    issuer: &Issuer<KeyPair>,
+    names: &[&str],
+    usages: &[ExtendedKeyUsagePurpose],
+) -> Result<String, AnyError> {
+    let names: Vec<String> = names.iter().map(|name| (*name).to_owned()).collect();
+    let mut parameters = CertificateParams::new(names)?;
+    parameters.distinguished_name.push(DnType::CommonName, "Shunter node");
+    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    parameters.extended_key_usages = usages.to_vec();
+    // Python 3.13 verifies strictly and requires both key identifiers.
+    parameters.use_authority_key_identifier_extension = true;
+    parameters.is_ca = IsCa::ExplicitNoCa;
+    let key = KeyPair::generate()?;
+    Ok(parameters.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
+}
+
+fn parse_identity(
+    pem: &str,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), AnyError> {
+    let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
+    Ok((vec![certificate], PrivateKeyDer::from_pem_slice(pem.as_bytes())?))
+}

@@ -1,0 +1,158 @@
+//! A node's identity on a network: it opens and accepts verified connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::handshake::exchange_greetings;
+use crate::tls::NodeTls;
+use crate::{
+    BoxStream, ClusterConfig, ClusterId, ConfigError, FrameReader, FrameWriter, Listener, Network,
+    Role, TcpNetwork,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Further clients wait in the kernel's backlog.
+const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// `accept` fails immediately and repeatedly while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A connection whose peer is a verified node of this cluster.
+pub struct Connection {
+    pub peer_role: Role,
+    pub peer_address: String,
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+}
+
+/// Opens and accepts connections as one role of one cluster. Clones are cheap.
+#[derive(Clone)]
+pub struct Endpoint {
+    network: Arc<dyn Network>,
+    cluster_id: ClusterId,
+    role: Role,
+    tls: Option<NodeTls>,
+}
+
+impl Endpoint {
+    /// Creates an endpoint on TCP with mutual TLS. It reads only the credentials of `role`.
+    pub fn new(config: &ClusterConfig, role: Role) -> Result<Self, ConfigError> {
+        let tls = Some(config.get_credentials().load_node_tls(role)?);
+        Ok(Self { network: Arc::new(TcpNetwork), cluster_id: config.cluster_id, role, tls })
+    }
+
+    /// Creates an endpoint without TLS, for a `network` that does not leave the process.
+    pub fn new_in_process(network: Arc<dyn Network>, cluster_id: ClusterId, role: Role) -> Self {
+        Self { network, cluster_id, role, tls: None }
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    /// Connects to the node at `address`, which must have `peer_role`. Times out after 10 s.
+    pub async fn connect(&self, address: &str, peer_role: Role) -> io::Result<Connection> {
+        let handshake = async {
+            let mut stream = self.network.connect(address).await?;
+            if let Some(tls) = &self.tls {
+                stream = tls.connect(stream, peer_role).await?;
+            }
+            self.greet_peer(stream, address.to_owned(), Some(peer_role)).await
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    /// Binds `address`. Handshakes run concurrently, so a silent client delays no other.
+    pub async fn listen(&self, address: &str) -> io::Result<Acceptor> {
+        let listener = self.network.listen(address).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })?;
+        let local_address = listener.get_local_address()?;
+        let (sender, connections) = mpsc::channel(MAX_PENDING_HANDSHAKES);
+        let mut accept_task = JoinSet::new();
+        accept_task.spawn(self.clone().accept_connections(listener, sender));
+        Ok(Acceptor { local_address, connections, _accept_task: accept_task })
+    }
+
+    async fn accept_connections(
+        self,
+        mut listener: Box<dyn Listener>,
+        sender: mpsc::Sender<Connection>,
+    ) {
+        // A permit covers the handshake and the queued connection, so the channel bounds both.
+        while let Ok(permit) = sender.clone().reserve_owned().await {
+            let (stream, peer_address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let endpoint = self.clone();
+            tokio::spawn(async move {
+                match endpoint.verify_client(stream, peer_address.clone()).await {
+                    Ok(connection) => drop(permit.send(connection)),
+                    Err(error) if is_refusal(&error) => {
+                        tracing::warn!(peer_address, %error, "refused a connection");
+                    }
+                    Err(error) => tracing::debug!(peer_address, %error, "handshake interrupted"),
+                }
+            });
+        }
+    }
+
+    async fn verify_client(&self, stream: BoxStream, address: String) -> io::Result<Connection> {
+        let handshake = async {
+            let Some(tls) = &self.tls else { return self.greet_peer(stream, address, None).await };
+            let (stream, certified_role) = tls.accept(stream).await?;
+            self.greet_peer(stream, address, Some(certified_role)).await
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    async fn greet_peer(
+        &self,
+        mut stream: BoxStream,
+        peer_address: String,
+        expected_role: Option<Role>,
+    ) -> io::Result<Connection> {
+        let peer_role = exchange_greetings(&mut stream, self.cluster_id, self.role).await?;
+        if let Some(expected_role) = expected_role.filter(|role| *role != peer_role) {
+            let message = format!("the peer claims role {peer_role:?}, expected {expected_role:?}");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        let (reader, writer) = (FrameReader::new(reader), FrameWriter::new(writer));
+        Ok(Connection { peer_role, peer_address, reader, writer })
+    }
+}
+
+fn is_refusal(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied)
+}
+
+/// Yields the verified connections of one listening address. Dropping it releases the address.
+pub struct Acceptor {
+    local_address: String,
+    connections: mpsc::Receiver<Connection>,
+    _accept_task: JoinSet<()>,
+}
+
+impl Acceptor {
+    /// Returns the next connection. Cancel safe.
+    pub async fn accept(&mut self) -> Connection {
+        match self.connections.recv().await {
+            Some(connection) => connection,
+            // The accept task ends before `self` only when the runtime shuts down.
+            None => std::future::pending().await,
+        }
+    }
+
+    pub fn get_local_address(&self) -> &str {
+        &self.local_address
+    }
+}

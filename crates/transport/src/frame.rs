@@ -1,0 +1,143 @@
+//! Frames: a little-endian `u32` length, then one postcard message.
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// The largest payload of a frame. Larger data travels as a blob, in chunks.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+const HEADER_BYTES: usize = 4;
+/// Small, because a coordinator holds one reader for each of 10,000 workers.
+const MIN_READ_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 1 << 20;
+/// A writer releases a buffer above this size after a flush.
+const RETAINED_WRITE_BYTES: usize = 2 << 20;
+
+pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(message).map_err(create_invalid_data_error)
+}
+
+/// Decodes `payload`, which must hold exactly one message.
+pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
+    match postcard::take_from_bytes(payload).map_err(create_invalid_data_error)? {
+        (message, []) => Ok(message),
+        (_, rest) => Err(create_invalid_data_error(format!(
+            "{} bytes follow the message in a payload of {} bytes",
+            rest.len(),
+            payload.len()
+        ))),
+    }
+}
+
+pub(crate) fn create_invalid_data_error(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}
+
+fn check_frame_length(length: usize) -> io::Result<()> {
+    if length > MAX_FRAME_BYTES {
+        return Err(create_invalid_data_error(format!(
+            "frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES} bytes"
+        )));
+    }
+    Ok(())
+}
+
+/// The receiving half of a connection.
+pub struct FrameReader {
+    stream: Box<dyn AsyncRead + Send + Unpin>,
+    buffer: BytesMut,
+}
+
+impl FrameReader {
+    pub fn new(stream: impl AsyncRead + Send + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), buffer: BytesMut::new() }
+    }
+
+    /// Returns the next message. The end of the stream is `UnexpectedEof`. Cancel safe.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        decode_message(&self.receive_payload().await?)
+    }
+
+    /// Returns the payload of the next frame. Cancel safe.
+    pub async fn receive_payload(&mut self) -> io::Result<Bytes> {
+        loop {
+            let mut missing_bytes = 0;
+            if let Some(header) = self.buffer.first_chunk::<HEADER_BYTES>() {
+                let length = u32::from_le_bytes(*header) as usize;
+                check_frame_length(length)?;
+                missing_bytes = (HEADER_BYTES + length).saturating_sub(self.buffer.len());
+                if missing_bytes == 0 {
+                    self.buffer.advance(HEADER_BYTES);
+                    return Ok(self.buffer.split_to(length).freeze());
+                }
+            }
+            self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed"));
+            }
+        }
+    }
+}
+
+/// The sending half of a connection.
+pub struct FrameWriter {
+    stream: Box<dyn AsyncWrite + Send + Unpin>,
+    buffer: Vec<u8>,
+    /// The length of the prefix of `buffer` that the stream has accepted.
+    written_bytes: usize,
+}
+
+impl FrameWriter {
+    pub fn new(stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), buffer: Vec::new(), written_bytes: 0 }
+    }
+
+    /// Sends `message` and everything queued before it.
+    pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        self.enqueue(message)?;
+        self.flush().await
+    }
+
+    /// Buffers `message` until the next [`Self::flush`], so that a batch takes one system call.
+    pub fn enqueue<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        let start = self.buffer.len();
+        self.buffer.extend([0; HEADER_BYTES]);
+        let encoded = postcard::to_io(message, &mut self.buffer).map(drop);
+        let length = self.buffer.len() - start - HEADER_BYTES;
+        if let Err(error) =
+            encoded.map_err(create_invalid_data_error).and_then(|()| check_frame_length(length))
+        {
+            self.buffer.truncate(start);
+            return Err(error);
+        }
+        self.buffer[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        Ok(())
+    }
+
+    /// Buffers a payload that is already encoded, such as a broadcast or a chunk of a blob.
+    pub fn enqueue_payload(&mut self, payload: &[u8]) -> io::Result<()> {
+        check_frame_length(payload.len())?;
+        self.buffer.extend((payload.len() as u32).to_le_bytes());
+        self.buffer.extend_from_slice(payload);
+        Ok(())
+    }
+
+    /// Writes the buffered frames. Cancel safe: the next call continues.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        while self.written_bytes < self.buffer.len() {
+            match self.stream.write(&self.buffer[self.written_bytes..]).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                byte_count => self.written_bytes += byte_count,
+            }
+        }
+        self.written_bytes = 0;
+        self.buffer.clear();
+        if self.buffer.capacity() > RETAINED_WRITE_BYTES {
+            self.buffer = Vec::new();
+        }
+        self.stream.flush().await
+    }
+}

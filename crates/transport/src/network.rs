@@ -1,0 +1,73 @@
+//! The socket interface, and its TCP implementation.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Every worker reconnects at once after a failover. The kernel caps this at `somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
+
+/// An ordered, reliable byte stream.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub type BoxStream = Box<dyn Stream>;
+
+/// A source of sockets. Addresses have the form `HOST:PORT`.
+pub trait Network: Send + Sync + 'static {
+    /// Connects to `address`, whose host name is resolved on every call.
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>>;
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
+}
+
+/// A bound socket. Dropping it releases the address.
+pub trait Listener: Send {
+    /// Returns the next stream and the address of its peer. Cancel safe.
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(BoxStream, String)>>;
+
+    /// Returns the bound address, with the chosen port if port 0 was requested.
+    fn get_local_address(&self) -> io::Result<String>;
+}
+
+/// The operating system's TCP, with Nagle's algorithm disabled.
+pub struct TcpNetwork;
+
+impl Network for TcpNetwork {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
+        Box::pin(async move { configure_stream(TcpStream::connect(address).await?) })
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        Box::pin(async move {
+            let resolved = tokio::net::lookup_host(address).await?.next();
+            let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let socket =
+                if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(resolved)?;
+            Ok(Box::new(socket.listen(LISTEN_BACKLOG)?) as Box<dyn Listener>)
+        })
+    }
+}
+
+impl Listener for TcpListener {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(BoxStream, String)>> {
+        Box::pin(async move {
+            let (stream, peer_address) = TcpListener::accept(self).await?;
+            Ok((configure_stream(stream)?, peer_address.to_string()))
+        })
+    }
+
+    fn get_local_address(&self) -> io::Result<String> {
+        Ok(self.local_addr()?.to_string())
+    }
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<BoxStream> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}

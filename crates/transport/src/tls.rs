@@ -1,0 +1,57 @@
+//! Mutual TLS between nodes. A certificate names a role, not a host, so nodes can move.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{BoxStream, Role};
+
+#[derive(Clone)]
+pub(crate) struct NodeTls {
+    pub acceptor: TlsAcceptor,
+    pub connector: TlsConnector,
+}
+
+/// Returns the subject alternative name in the certificates of `role`.
+pub(crate) fn get_role_host_name(role: Role) -> &'static str {
+    match role {
+        Role::Coordinator => "coordinator.shunter.invalid",
+        Role::Worker => "worker.shunter.invalid",
+    }
+}
+
+fn get_server_name(role: Role) -> ServerName<'static> {
+    ServerName::try_from(get_role_host_name(role)).expect("role host names are valid DNS names")
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
+pub(crate) fn get_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+impl NodeTls {
+    /// Fails unless the server holds a certificate for `server_role`.
+    pub async fn connect(&self, stream: BoxStream, server_role: Role) -> io::Result<BoxStream> {
+        Ok(Box::new(self.connector.connect(get_server_name(server_role), stream).await?))
+    }
+
+    /// Returns the encrypted stream and the role in the client's certificate.
+    pub async fn accept(&self, stream: BoxStream) -> io::Result<(BoxStream, Role)> {
+        let stream = self.acceptor.accept(stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let role = certificate.and_then(find_certified_role).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::PermissionDenied, "the client certificate has no role")
+        })?;
+        Ok((Box::new(stream), role))
+    }
+}
+
+fn find_certified_role(certificate: &CertificateDer) -> Option<Role> {
+    let certificate = ParsedCertificate::try_from(certificate).ok()?;
+    [Role::Worker, Role::Coordinator].into_iter().find(|role| {
+        rustls::client::verify_server_name(&certificate, &get_server_name(*role)).is_ok()
+    })
+}
