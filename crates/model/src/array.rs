@@ -1,7 +1,9 @@
 //! An immutable array that is either on the heap or inside a memory-mapped file.
 #![allow(unsafe_code)]
 
-use std::{any::Any, fmt, ops::Deref, ops::Range, ptr::NonNull, sync::Arc};
+use std::{
+    any::Any, fmt, fs::File, io, ops::Deref, ops::Range, path::Path, ptr::NonNull, sync::Arc,
+};
 
 use bytemuck::checked::{CheckedBitPattern, CheckedCastError, try_cast_slice};
 
@@ -25,6 +27,31 @@ impl<T: CheckedBitPattern> Array<T> {
     ) -> Result<Self, CheckedCastError> {
         let elements = try_cast_slice(&owner.as_ref().as_ref()[byte_range])?;
         Ok(Self { elements: NonNull::from(elements), _owner: owner.clone() })
+    }
+}
+
+impl Array<u8> {
+    /// Wraps a byte buffer, such as `Bytes` or a memory map, without copying.
+    pub fn from_owner(owner: impl AsRef<[u8]> + Send + Sync + 'static) -> Self {
+        let owner = Arc::new(owner);
+        Self { elements: NonNull::from(owner.as_ref().as_ref()), _owner: owner }
+    }
+
+    /// Maps the file at `path`. The file may be removed or replaced by a rename while it is mapped,
+    /// but must never be written in place.
+    pub fn map_file(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        // SAFETY: blob files are addressed by hash, published by a rename and never modified.
+        Ok(Self::from_owner(unsafe { memmap2::Mmap::map(&file)? }))
+    }
+
+    /// Views `byte_range` as elements, without copying.
+    pub(crate) fn cast_range<T: CheckedBitPattern>(
+        &self,
+        byte_range: Range<usize>,
+    ) -> Result<Array<T>, CheckedCastError> {
+        let elements = try_cast_slice(&self[byte_range])?;
+        Ok(Array { elements: NonNull::from(elements), _owner: self._owner.clone() })
     }
 }
 

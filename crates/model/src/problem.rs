@@ -1,5 +1,7 @@
 //! The numerical problem, and the user's model around it.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Array, SparseMatrix, SparseVector};
 
 /// Minimize `objective * x + objective_offset` subject to `row_lower <= A x <= row_upper` and
@@ -115,7 +117,8 @@ impl ProblemBuilder {
 }
 
 /// The objective sense that the user wrote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Sense {
     Minimize,
     Maximize,

@@ -1,0 +1,163 @@
+//! A model under construction, shared by all readers.
+
+use std::path::Path;
+
+use indexmap::IndexSet;
+
+use super::{
+    ParsedModel,
+    error::{ParseResult, bail},
+    text::{decode_text, quote_text},
+};
+use crate::{Model, Problem, Sense, SparseMatrix};
+
+/// The limit on rows and on columns; 250 times the full-size weekly model.
+pub(super) const MAX_DIMENSION: usize = 100_000_000;
+const MAX_NONZERO_COUNT: usize = 2_000_000_000;
+
+/// Names in index order. The hash seed is random, so that no file can force collisions.
+pub(super) type NameTable = IndexSet<Box<[u8]>, foldhash::fast::RandomState>;
+
+/// Which vectors of the matrix a format lists one after another.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Layout {
+    #[default]
+    ByColumn,
+    ByRow,
+}
+
+/// A construct that other solvers read differently, at its first occurrence.
+struct Warning {
+    convention: &'static str,
+    line_number: u64,
+    subject: String,
+    count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct ModelDraft {
+    pub name: String,
+    pub is_maximization: bool,
+    /// In the user's sense, like `objective_offset`.
+    pub objective: Vec<f64>,
+    pub objective_offset: f64,
+    pub column_lower: Vec<f64>,
+    pub column_upper: Vec<f64>,
+    pub is_integer: Vec<bool>,
+    pub column_names: NameTable,
+    pub row_lower: Vec<f64>,
+    pub row_upper: Vec<f64>,
+    pub row_names: NameTable,
+    pub layout: Layout,
+    starts: Vec<u32>,
+    indices: Vec<u32>,
+    values: Vec<f64>,
+    warnings: Vec<Warning>,
+}
+
+fn insert_name(names: &mut NameTable, kind: &str, name: &[u8]) -> ParseResult<usize> {
+    if names.len() == MAX_DIMENSION {
+        bail!("the {kind} count exceeds the limit of {MAX_DIMENSION}");
+    }
+    match names.insert_full(name.into()) {
+        (index, true) => Ok(index),
+        (_, false) => bail!("{kind} {} is defined twice", quote_text(name)),
+    }
+}
+
+impl ModelDraft {
+    /// Appends a continuous, nonnegative column without a cost.
+    pub fn add_column(&mut self, name: &[u8]) -> ParseResult<usize> {
+        self.objective.push(0.0);
+        self.column_lower.push(0.0);
+        self.column_upper.push(f64::INFINITY);
+        self.is_integer.push(false);
+        insert_name(&mut self.column_names, "column", name)
+    }
+
+    pub fn add_row(&mut self, name: &[u8], lower: f64, upper: f64) -> ParseResult<usize> {
+        self.row_lower.push(lower);
+        self.row_upper.push(upper);
+        insert_name(&mut self.row_names, "row", name)
+    }
+
+    /// Starts the next column or row, according to `layout`.
+    pub fn start_vector(&mut self) {
+        self.starts.push(self.indices.len() as u32);
+    }
+
+    /// Appends an entry to the current vector, which must not have one at `index` yet.
+    #[inline]
+    pub fn add_entry(&mut self, index: usize, value: f64) -> ParseResult {
+        if self.indices.len() == MAX_NONZERO_COUNT {
+            bail!("the nonzero count exceeds the limit of {MAX_NONZERO_COUNT}");
+        }
+        if value != 0.0 {
+            self.indices.push(index as u32);
+            self.values.push(value);
+        }
+        Ok(())
+    }
+
+    /// Records that `convention` was applied to `subject`. Repeats are only counted.
+    pub fn add_warning(&mut self, convention: &'static str, line_number: u64, subject: &[u8]) {
+        match self.warnings.iter_mut().find(|warning| warning.convention == convention) {
+            Some(warning) => warning.count += 1,
+            None => {
+                let subject = quote_text(subject);
+                self.warnings.push(Warning { convention, line_number, subject, count: 1 });
+            }
+        }
+    }
+
+    pub fn build(mut self, file_name: &str) -> ParsedModel {
+        self.start_vector();
+        let (column_count, row_count) = (self.objective.len(), self.row_lower.len());
+        let (dimension, vector_count) = match self.layout {
+            Layout::ByColumn => (row_count, column_count),
+            Layout::ByRow => (column_count, row_count),
+        };
+        // Transposing twice sorts the indices of each vector.
+        let transposed = SparseMatrix {
+            starts: self.starts.into(),
+            indices: self.indices.into(),
+            values: self.values.into(),
+        }
+        .transpose(dimension);
+        let sorted = transposed.transpose(vector_count);
+        let (columns, rows) = match self.layout {
+            Layout::ByColumn => (sorted, transposed),
+            Layout::ByRow => (transposed, sorted),
+        };
+        let sense = if self.is_maximization { Sense::Maximize } else { Sense::Minimize };
+        let problem = Problem {
+            objective: self.objective.iter().map(|&cost| sense.convert_objective(cost)).collect(),
+            objective_offset: sense.convert_objective(self.objective_offset),
+            column_lower: self.column_lower.into(),
+            column_upper: self.column_upper.into(),
+            is_integer: self.is_integer.into(),
+            row_lower: self.row_lower.into(),
+            row_upper: self.row_upper.into(),
+            columns,
+            rows,
+        };
+        let file_stem = Path::new(file_name).file_prefix().unwrap_or_default().to_string_lossy();
+        let model = Model {
+            name: if self.name.is_empty() { file_stem.into_owned() } else { self.name },
+            sense,
+            problem,
+            column_names: self.column_names.into_iter().map(decode_text).collect(),
+            row_names: self.row_names.into_iter().map(decode_text).collect(),
+        };
+        let warnings = self.warnings.iter().map(|warning| warning.describe(file_name)).collect();
+        ParsedModel { model, warnings }
+    }
+}
+
+impl Warning {
+    fn describe(&self, file_name: &str) -> String {
+        let Self { convention, line_number, subject, count } = self;
+        let others = if *count > 1 { format!(" and {} more", count - 1) } else { String::new() };
+        format!("{file_name}:{line_number}: {subject}{others}: {convention}")
+    }
+}

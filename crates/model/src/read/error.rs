@@ -1,0 +1,81 @@
+//! Errors of the model and solution readers.
+
+use std::{fmt, io};
+
+/// A file cannot be read or is malformed. It displays as `FILE:LINE: MESSAGE`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadError {
+    pub file_name: String,
+    /// 1-based; `None` if the error precedes the first line.
+    pub line_number: Option<u64>,
+    pub message: String,
+    /// The model feature that was refused, such as `quadratic terms`.
+    pub unsupported_feature: Option<&'static str>,
+}
+
+impl fmt::Display for ReadError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.line_number {
+            Some(line) => write!(formatter, "{}:{line}: {}", self.file_name, self.message),
+            None => write!(formatter, "{}: {}", self.file_name, self.message),
+        }
+    }
+}
+
+impl std::error::Error for ReadError {}
+
+/// An error at the reader's current line.
+#[derive(Debug)]
+pub(crate) struct ParseError {
+    message: String,
+    unsupported_feature: Option<&'static str>,
+}
+
+pub(crate) type ParseResult<T = ()> = Result<T, ParseError>;
+
+pub(crate) const QUADRATIC: &str = "quadratic terms";
+pub(crate) const SOS: &str = "SOS constraints";
+pub(crate) const INDICATOR: &str = "indicator constraints";
+pub(crate) const SEMICONTINUOUS: &str = "semicontinuous variables";
+pub(crate) const MULTIPLE_OBJECTIVES: &str = "prioritized multiple objectives";
+pub(crate) const NONLINEAR: &str = "general, conic and piecewise-linear constraints";
+
+impl ParseError {
+    #[cold]
+    pub fn new(message: impl Into<String>) -> Self {
+        Self { message: message.into(), unsupported_feature: None }
+    }
+
+    #[cold]
+    pub fn refuse_feature(feature: &'static str) -> Self {
+        let message =
+            format!("{feature} are not supported; the model must be mixed-integer linear");
+        Self { message, unsupported_feature: Some(feature) }
+    }
+
+    pub fn add_location(self, file_name: &str, line_number: u64) -> ReadError {
+        ReadError {
+            file_name: file_name.to_owned(),
+            line_number: (line_number > 0).then_some(line_number),
+            message: self.message,
+            unsupported_feature: self.unsupported_feature,
+        }
+    }
+}
+
+impl From<io::Error> for ParseError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Self::new(format!("the file is truncated: {error}")),
+            _ => Self::new(format!("cannot read the file: {error}")),
+        }
+    }
+}
+
+/// Returns a [`ParseError`] with a formatted message.
+macro_rules! bail {
+    ($($argument:tt)*) => {
+        return Err($crate::read::error::ParseError::new(format!($($argument)*)))
+    };
+}
+pub(crate) use bail;

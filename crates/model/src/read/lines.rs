@@ -1,0 +1,169 @@
+//! Line-by-line input with decompression and size limits.
+
+use std::{
+    cell::Cell,
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
+
+use flate2::read::MultiGzDecoder;
+
+use super::error::{ParseError, ParseResult, ReadError, bail};
+
+/// 130 times the full-size weekly model. It also keeps every count below 2^32 in MPS.
+const MAX_INPUT_BYTES: u64 = 16 << 30;
+/// LP writers may put a whole objective on one line.
+const MAX_LINE_BYTES: usize = 256 << 20;
+/// Models compress by a factor of 5 to 60; the maximum of gzip is about 1,030.
+const MAX_COMPRESSION_RATIO: u64 = 300;
+/// The ratio limit applies beyond this decompressed size.
+const UNRESTRICTED_BYTES: u64 = 32 << 20;
+const INITIAL_BUFFER_BYTES: usize = 128 << 10;
+
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+const UNSUPPORTED_ENCODINGS: [(&[u8], &str); 6] = [
+    (b"\xff\xfe", "UTF-16"),
+    (b"\xfe\xff", "UTF-16"),
+    (b"PK\x03\x04", "zip"),
+    (b"BZh", "bzip2"),
+    (b"\xfd7zXZ", "xz"),
+    (b"\x28\xb5\x2f\xfd", "zstd"),
+];
+
+pub(crate) fn open_file(path: &Path) -> Result<File, ReadError> {
+    File::open(path)
+        .map_err(|error| ParseError::from(error).add_location(&path.to_string_lossy(), 0))
+}
+
+/// Runs `parse` on the decompressed lines of `input`, and adds the location to its error.
+pub(crate) fn parse_stream<T>(
+    input: impl Read,
+    file_name: &str,
+    parse: impl FnOnce(&mut LineReader) -> ParseResult<T>,
+) -> Result<T, ReadError> {
+    let raw_byte_count = Cell::new(0);
+    let input = CountingReader { input, byte_count: &raw_byte_count };
+    let mut lines = LineReader::new(input, &raw_byte_count)
+        .map_err(|error| error.add_location(file_name, 0))?;
+    let result = parse(&mut lines).and_then(|value| {
+        // The gzip checksum is verified only at the end of the stream.
+        while lines.read_line()?.is_some() {}
+        Ok(value)
+    });
+    result.map_err(|error| error.add_location(file_name, lines.line_number))
+}
+
+struct CountingReader<'a, R> {
+    input: R,
+    byte_count: &'a Cell<u64>,
+}
+
+impl<R: Read> Read for CountingReader<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.input.read(buffer)?;
+        self.byte_count.set(self.byte_count.get() + count as u64);
+        Ok(count)
+    }
+}
+
+/// Splits a stream at LF, CRLF or CR.
+pub(crate) struct LineReader<'a> {
+    input: Box<dyn Read + 'a>,
+    raw_byte_count: &'a Cell<u64>,
+    byte_count: u64,
+    buffer: Vec<u8>,
+    /// The last returned line is `buffer[line_start..line_end]`; unread input starts at `position`.
+    line_start: usize,
+    line_end: usize,
+    position: usize,
+    is_at_end: bool,
+    /// The number of the last returned line.
+    pub line_number: u64,
+}
+
+impl<'a> LineReader<'a> {
+    fn new(mut input: impl Read + 'a, raw_byte_count: &'a Cell<u64>) -> ParseResult<Self> {
+        let mut prefix = Vec::new();
+        input.by_ref().take(GZIP_MAGIC.len() as u64).read_to_end(&mut prefix)?;
+        let is_gzip = prefix == GZIP_MAGIC;
+        let input = io::Cursor::new(prefix).chain(input);
+        let mut lines = Self {
+            input: if is_gzip { Box::new(MultiGzDecoder::new(input)) } else { Box::new(input) },
+            raw_byte_count,
+            byte_count: 0,
+            buffer: Vec::new(),
+            line_start: 0,
+            line_end: 0,
+            position: 0,
+            is_at_end: false,
+            line_number: 0,
+        };
+        lines.fill_buffer()?;
+        let mut encodings = UNSUPPORTED_ENCODINGS.iter();
+        if let Some((_, name)) = encodings.find(|(magic, _)| lines.buffer.starts_with(magic)) {
+            bail!("the file is in {name} format; save it as UTF-8 text, plain or gzip");
+        }
+        if lines.buffer.starts_with(UTF8_BYTE_ORDER_MARK) {
+            lines.position = UTF8_BYTE_ORDER_MARK.len();
+        }
+        Ok(lines)
+    }
+
+    /// Returns the next line without its terminator.
+    #[inline]
+    pub fn read_line(&mut self) -> ParseResult<Option<&[u8]>> {
+        let (length, terminator_length) = loop {
+            let unread = &self.buffer[self.position..];
+            match memchr::memchr2(b'\n', b'\r', unread) {
+                // A CR at the end of the buffer may be the first half of a CRLF.
+                Some(length) if length + 1 < unread.len() || self.is_at_end => {
+                    break (length, 1 + usize::from(unread[length..].starts_with(b"\r\n")));
+                }
+                None if self.is_at_end && unread.is_empty() => return Ok(None),
+                None if self.is_at_end => break (unread.len(), 0),
+                _ => self.fill_buffer()?,
+            }
+        };
+        (self.line_start, self.line_end) = (self.position, self.position + length);
+        self.position = self.line_end + terminator_length;
+        self.line_number += 1;
+        Ok(Some(self.get_line()))
+    }
+
+    /// Returns the line that the last call of `read_line` returned.
+    #[inline]
+    pub fn get_line(&self) -> &[u8] {
+        &self.buffer[self.line_start..self.line_end]
+    }
+
+    /// Makes `read_line` return its last line again.
+    pub fn unread_line(&mut self) {
+        self.position = self.line_start;
+        self.line_number -= 1;
+    }
+
+    #[cold]
+    fn fill_buffer(&mut self) -> ParseResult {
+        self.buffer.drain(..self.position);
+        (self.line_start, self.line_end, self.position) = (0, 0, 0);
+        if self.buffer.len() >= MAX_LINE_BYTES {
+            bail!("the next line exceeds the limit of {} MiB", MAX_LINE_BYTES >> 20);
+        }
+        // Doubling keeps the repeated search for the end of a long line linear.
+        let request = self.buffer.len().max(INITIAL_BUFFER_BYTES);
+        self.buffer.reserve(request);
+        let count = self.input.by_ref().take(request as u64).read_to_end(&mut self.buffer)?;
+        self.is_at_end = count < request;
+        self.byte_count += count as u64;
+        if self.byte_count > MAX_INPUT_BYTES {
+            bail!("the input exceeds the limit of {} GiB", MAX_INPUT_BYTES >> 30);
+        }
+        if self.byte_count > UNRESTRICTED_BYTES + self.raw_byte_count.get() * MAX_COMPRESSION_RATIO
+        {
+            bail!("the compression ratio exceeds the limit of {MAX_COMPRESSION_RATIO} to 1");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,429 @@
+//! The MPS reader.
+//!
+//! Lines are split at whitespace. The first line that is valid only by the column positions of the
+//! fixed format, because a name has a space, switches the rest of the file to that format. So a line
+//! handler changes no state before it has resolved all of its fields.
+
+use super::{
+    draft::{ModelDraft, NameTable},
+    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SEMICONTINUOUS, SOS, bail},
+    lines::LineReader,
+    mps_fields::{Fields, Section},
+    text::{
+        check_bounds, check_coefficient, decode_text, is_keyword, normalize_bound, parse_number,
+        quote_text,
+    },
+};
+
+const INFINITY: f64 = f64::INFINITY;
+
+const PULP_SENSE_WARNING: &str = "the objective is maximized as this PuLP comment says; other \
+    solvers ignore the comment, so prefer an OBJSENSE section";
+const FREE_ROW_WARNING: &str = "an N row other than the objective is dropped";
+const OTHER_SET_WARNING: &str =
+    "only the first RHS, RANGES or BOUNDS set is used; some solvers merge all sets";
+const BINARY_DEFAULT_WARNING: &str = "an integer column without a BOUNDS entry is binary; some \
+    solvers give it no upper bound, so add a UP or PL bound";
+const NEGATIVE_UPPER_WARNING: &str = "a negative upper bound keeps the default lower bound 0, which \
+    is infeasible; some solvers remove the lower bound, so add an MI or LO bound";
+
+#[derive(Clone, Copy)]
+enum RowTarget {
+    Objective,
+    Dropped,
+    Constraint(usize),
+}
+
+/// The one or two `(row, value)` pairs of a line.
+type RowValues = [Option<(RowTarget, f64)>; 2];
+
+/// What the file has said about a row. Its sections may come in any order.
+struct RowState {
+    kind: u8,
+    right_hand_side: Option<f64>,
+    range: Option<f64>,
+    /// The column count at the row's last entry, which detects a duplicate entry.
+    last_column_count: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ColumnState {
+    line_number: u64,
+    has_cost: bool,
+    has_bound: bool,
+    has_lower_bound: bool,
+}
+
+#[derive(Default)]
+struct MpsParser {
+    draft: ModelDraft,
+    section: Section,
+    line_number: u64,
+    is_fixed: bool,
+    is_in_integer_block: bool,
+    has_objective_sense: bool,
+    pulp_maximize_line_number: Option<u64>,
+    objective_name: Option<Box<[u8]>>,
+    /// All N rows, the objective included.
+    free_rows: NameTable,
+    rows: Vec<RowState>,
+    columns: Vec<ColumnState>,
+    /// The first set name of the current section.
+    set_name: Option<Box<[u8]>>,
+}
+
+pub(super) fn parse_mps(lines: &mut LineReader) -> ParseResult<ModelDraft> {
+    let mut parser = MpsParser::default();
+    while lines.read_line()?.is_some() {
+        parser.line_number = lines.line_number;
+        parser.handle_line(lines.get_line())?;
+    }
+    parser.finish_draft()
+}
+
+fn is_comment(field: &[u8]) -> bool {
+    matches!(field[0], b'$' | b'*')
+}
+
+impl MpsParser {
+    fn handle_line(&mut self, line: &[u8]) -> ParseResult {
+        if line.first() == Some(&b'*') {
+            if line.trim_ascii_end().eq_ignore_ascii_case(b"*SENSE:Maximize") {
+                self.pulp_maximize_line_number = Some(self.line_number);
+            }
+            return Ok(());
+        }
+        let fields = Fields::split_free(line);
+        let fields = fields.as_slice();
+        if fields.is_empty() {
+            return Ok(());
+        }
+        if self.section == Section::End {
+            return check_trailing_line(line, fields);
+        }
+        if let Some(section) = Section::parse_header(line, fields, self.section) {
+            return self.start_section(section, line, fields);
+        }
+        if self.is_fixed
+            && let Some(fixed_fields) = Fields::split_fixed(line)
+        {
+            return self.handle_data(fixed_fields.as_slice());
+        }
+        self.handle_data(fields).or_else(|error| {
+            let fixed_fields = Fields::split_fixed(line).filter(|fixed| {
+                fixed.as_slice().len() < fields.len() && self.handle_data(fixed.as_slice()).is_ok()
+            });
+            self.is_fixed |= fixed_fields.is_some();
+            let is_comment_line = fields[0].starts_with(b"*");
+            if fixed_fields.is_some() || is_comment_line { Ok(()) } else { Err(error) }
+        })
+    }
+
+    fn start_section(&mut self, section: Section, line: &[u8], fields: &[&[u8]]) -> ParseResult {
+        self.section = section;
+        self.set_name = None;
+        match section {
+            Section::Name => self.draft.name = decode_text(line.trim_ascii()[4..].trim_ascii()),
+            Section::ObjectiveSense | Section::ObjectiveName if fields.len() > 1 => {
+                self.handle_data(&fields[1..])?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn handle_data(&mut self, fields: &[&[u8]]) -> ParseResult {
+        match (self.section, fields) {
+            (Section::Unsupported(feature), _) => Err(ParseError::refuse_feature(feature)),
+            (Section::ObjectiveSense, [sense]) => self.handle_sense(sense),
+            (Section::ObjectiveName, [name]) if self.columns.is_empty() => {
+                self.objective_name = Some((*name).into());
+                Ok(())
+            }
+            (Section::Rows, [kind, name, rest @ ..]) => self.handle_row(kind, name, rest),
+            (Section::Columns, [name, rest @ ..]) if rest.len() > 1 => {
+                self.handle_column(name, rest)
+            }
+            (Section::RightHandSide | Section::Ranges, [_, _, ..]) => {
+                self.handle_row_values(fields)
+            }
+            (Section::Bounds, [kind, rest @ ..]) if !rest.is_empty() => {
+                self.handle_bound(kind, rest)
+            }
+            _ => bail!(
+                "{} is neither an MPS section header nor a complete data line here",
+                quote_text(&fields.join(&b' '))
+            ),
+        }
+    }
+
+    fn handle_sense(&mut self, sense: &[u8]) -> ParseResult {
+        self.draft.is_maximization = is_keyword(sense, &["MAX", "MAXIMIZE", "MAXIMISE"]);
+        if !self.draft.is_maximization && !is_keyword(sense, &["MIN", "MINIMIZE", "MINIMISE"]) {
+            bail!("objective sense {} is neither MIN nor MAX", quote_text(sense));
+        }
+        self.has_objective_sense = true;
+        Ok(())
+    }
+
+    fn handle_row(&mut self, kind: &[u8], name: &[u8], rest: &[&[u8]]) -> ParseResult {
+        let &[kind @ (b'N' | b'L' | b'G' | b'E')] = kind.to_ascii_uppercase().as_slice() else {
+            bail!("row type {} is not N, L, G or E", quote_text(kind));
+        };
+        if kind == b'N' && rest.len() == 4 && rest.iter().all(|field| parse_number(field).is_ok()) {
+            return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
+        }
+        if let Some(field) = rest.first().filter(|field| !is_comment(field)) {
+            bail!("unexpected field {} after row {}", quote_text(field), quote_text(name));
+        }
+        if self.find_row(name).is_some() {
+            bail!("row {} is defined twice", quote_text(name));
+        }
+        if kind == b'N' {
+            self.free_rows.insert(name.into());
+            if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
+                self.draft.add_warning(FREE_ROW_WARNING, self.line_number, name);
+            }
+            return Ok(());
+        }
+        let state = RowState { kind, right_hand_side: None, range: None, last_column_count: 0 };
+        let (lower, upper) = state.compute_bounds();
+        self.draft.add_row(name, lower, upper)?;
+        self.rows.push(state);
+        Ok(())
+    }
+
+    #[inline]
+    fn find_row(&self, name: &[u8]) -> Option<RowTarget> {
+        if let Some(row) = self.draft.row_names.get_index_of(name) {
+            return Some(RowTarget::Constraint(row));
+        }
+        let is_objective = self.objective_name.as_deref() == Some(name);
+        self.free_rows.get(name)?;
+        Some(if is_objective { RowTarget::Objective } else { RowTarget::Dropped })
+    }
+
+    #[inline]
+    fn resolve_row_values(&self, mut fields: &[&[u8]]) -> ParseResult<RowValues> {
+        let mut row_values = [None; 2];
+        for (index, row_value) in row_values.iter_mut().enumerate() {
+            let [name, rest @ ..] = fields else { break };
+            match (self.find_row(name), rest) {
+                (Some(row), [value, rest @ ..]) => {
+                    *row_value = Some((row, parse_number(value)?));
+                    fields = rest;
+                }
+                (Some(_), []) => bail!("row {} has no value", quote_text(name)),
+                (None, _) if index > 0 && is_comment(name) => break,
+                (None, _) => bail!("row {} is not defined in ROWS", quote_text(name)),
+            }
+        }
+        match fields.first() {
+            Some(field) if !is_comment(field) => bail!("unexpected field {}", quote_text(field)),
+            _ => Ok(row_values),
+        }
+    }
+
+    #[inline]
+    fn handle_column(&mut self, name: &[u8], fields: &[&[u8]]) -> ParseResult {
+        if fields[0].eq_ignore_ascii_case(b"'MARKER'") {
+            return self.handle_marker(fields[1]);
+        }
+        if fields[1].eq_ignore_ascii_case(b"'MARKER'") {
+            return self.handle_marker(fields[fields.len() - 1]);
+        }
+        let row_values = self.resolve_row_values(fields)?;
+        if self.draft.column_names.last().is_none_or(|last| **last != *name) {
+            let column = self.draft.add_column(name)?;
+            self.draft.start_vector();
+            self.draft.is_integer[column] = self.is_in_integer_block;
+            self.columns.push(ColumnState { line_number: self.line_number, ..Default::default() });
+        }
+        let column = self.columns.len() - 1;
+        for (index, (row, value)) in row_values.into_iter().flatten().enumerate() {
+            let is_duplicate = match row {
+                RowTarget::Objective => {
+                    self.draft.objective[column] = check_coefficient(value)?;
+                    std::mem::replace(&mut self.columns[column].has_cost, true)
+                }
+                RowTarget::Constraint(row) => {
+                    self.draft.add_entry(row, check_coefficient(value)?)?;
+                    let count = column as u32 + 1;
+                    std::mem::replace(&mut self.rows[row].last_column_count, count) == count
+                }
+                RowTarget::Dropped => false,
+            };
+            if is_duplicate {
+                let (column, row) = (quote_text(name), quote_text(fields[2 * index]));
+                bail!("column {column} has two entries in row {row}");
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_marker(&mut self, marker: &[u8]) -> ParseResult {
+        match marker.to_ascii_uppercase().as_slice() {
+            b"'INTORG'" => self.is_in_integer_block = true,
+            b"'INTEND'" => self.is_in_integer_block = false,
+            b"'SOSORG'" => return Err(ParseError::refuse_feature(SOS)),
+            _ => bail!("marker {} is neither 'INTORG' nor 'INTEND'", quote_text(marker)),
+        }
+        Ok(())
+    }
+
+    /// Handles a line of RHS or RANGES, whose set name is optional.
+    fn handle_row_values(&mut self, fields: &[&[u8]]) -> ParseResult {
+        let (set_name, row_values) = match self.resolve_row_values(&fields[1..]) {
+            Ok(row_values) => (Some(fields[0]), row_values),
+            Err(error) if fields.len() % 2 == 1 => {
+                (None, self.resolve_row_values(fields).map_err(|_| error)?)
+            }
+            Err(_) => (None, self.resolve_row_values(fields)?),
+        };
+        if !self.select_set(set_name) {
+            return Ok(());
+        }
+        for (row, value) in row_values.into_iter().flatten() {
+            match (row, self.section) {
+                (RowTarget::Constraint(row), _) => {
+                    self.set_row_value(row, normalize_bound(value))?
+                }
+                (RowTarget::Objective, Section::RightHandSide) => {
+                    self.draft.objective_offset = 0.0 - check_coefficient(value)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn set_row_value(&mut self, row: usize, value: f64) -> ParseResult {
+        let (state, name) = (&mut self.rows[row], &self.draft.row_names[row]);
+        let field = match self.section {
+            Section::Ranges => &mut state.range,
+            _ => &mut state.right_hand_side,
+        };
+        if let Some(previous) = field.replace(value).filter(|&previous| previous != value) {
+            bail!(
+                "row {} has two values in this section: {previous} and {value}",
+                quote_text(name)
+            );
+        }
+        let (lower, upper) = state.compute_bounds();
+        (self.draft.row_lower[row], self.draft.row_upper[row]) = (lower, upper);
+        check_bounds(lower, upper, name)
+    }
+
+    /// Returns whether a line with `set_name` belongs to the first set of its section.
+    fn select_set(&mut self, set_name: Option<&[u8]>) -> bool {
+        let Some(set_name) = set_name else { return true };
+        let is_first = **self.set_name.get_or_insert_with(|| set_name.into()) == *set_name;
+        if !is_first {
+            self.draft.add_warning(OTHER_SET_WARNING, self.line_number, set_name);
+        }
+        is_first
+    }
+
+    fn handle_bound(&mut self, kind_field: &[u8], fields: &[&[u8]]) -> ParseResult {
+        let kind = <[u8; 2]>::try_from(kind_field).unwrap_or_default().map(|byte| byte & !0x20);
+        let needs_value = match &kind {
+            b"UP" | b"LO" | b"FX" | b"UI" | b"LI" => true,
+            b"FR" | b"MI" | b"PL" | b"BV" => false,
+            b"SC" | b"SI" => return Err(ParseError::refuse_feature(SEMICONTINUOUS)),
+            _ => bail!("unknown bound type {}", quote_text(kind_field)),
+        };
+        let (set_name, (column, value)) = match self.resolve_bound(&fields[1..], needs_value) {
+            Ok(bound) => (Some(fields[0]), bound),
+            Err(error) => match self.resolve_bound(fields, needs_value) {
+                Ok(bound) => (None, bound),
+                Err(error_without_set) if fields.len() == 1 => return Err(error_without_set),
+                Err(_) => return Err(error),
+            },
+        };
+        if !self.select_set(set_name) {
+            return Ok(());
+        }
+        let (lower, upper) = match &kind {
+            b"UP" | b"UI" => (None, Some(value)),
+            b"LO" | b"LI" => (Some(value), None),
+            b"FX" => (Some(value), Some(value)),
+            b"FR" => (Some(-INFINITY), Some(INFINITY)),
+            b"MI" => (Some(-INFINITY), None),
+            b"PL" => (None, Some(INFINITY)),
+            _ => (Some(0.0), Some(1.0)),
+        };
+        let (draft, state) = (&mut self.draft, &mut self.columns[column]);
+        state.line_number = self.line_number;
+        state.has_bound = true;
+        state.has_lower_bound |= lower.is_some();
+        draft.is_integer[column] |= matches!(&kind, b"UI" | b"LI" | b"BV");
+        draft.column_lower[column] = lower.unwrap_or(draft.column_lower[column]);
+        draft.column_upper[column] = upper.unwrap_or(draft.column_upper[column]);
+        let name = &draft.column_names[column];
+        check_bounds(draft.column_lower[column], draft.column_upper[column], name)
+    }
+
+    /// Resolves `COLUMN [VALUE] [COMMENT]`.
+    fn resolve_bound(&self, fields: &[&[u8]], needs_value: bool) -> ParseResult<(usize, f64)> {
+        let [name, rest @ ..] = fields else { bail!("the bound has no column") };
+        let Some(column) = self.draft.column_names.get_index_of(*name) else {
+            bail!("column {} is not defined in COLUMNS", quote_text(name));
+        };
+        match &rest[..rest.iter().take_while(|field| !is_comment(field)).count()] {
+            [] if needs_value => bail!("the bound of column {} has no value", quote_text(name)),
+            [] => Ok((column, 0.0)),
+            [value] => Ok((column, normalize_bound(parse_number(value)?))),
+            [_, field, ..] => bail!("unexpected field {}", quote_text(field)),
+        }
+    }
+
+    fn finish_draft(mut self) -> ParseResult<ModelDraft> {
+        if self.section != Section::End {
+            bail!("the file ends without ENDATA, so it is probably truncated");
+        }
+        if let Some(name) = self.objective_name.filter(|name| !self.free_rows.contains(name)) {
+            bail!("OBJNAME {} is not an N row", quote_text(&name));
+        }
+        if let Some(line) = self.pulp_maximize_line_number.filter(|_| !self.has_objective_sense) {
+            self.draft.is_maximization = true;
+            self.draft.add_warning(PULP_SENSE_WARNING, line, b"*SENSE:Maximize");
+        }
+        for (column, state) in self.columns.iter().enumerate() {
+            let convention = if self.draft.is_integer[column] && !state.has_bound {
+                self.draft.column_upper[column] = 1.0;
+                BINARY_DEFAULT_WARNING
+            } else if self.draft.column_upper[column] < 0.0 && !state.has_lower_bound {
+                NEGATIVE_UPPER_WARNING
+            } else {
+                continue;
+            };
+            let name = self.draft.column_names[column].clone();
+            self.draft.add_warning(convention, state.line_number, &name);
+        }
+        Ok(self.draft)
+    }
+}
+
+/// Free text may follow ENDATA, but some writers append a quadratic section there.
+fn check_trailing_line(line: &[u8], fields: &[&[u8]]) -> ParseResult {
+    match Section::parse_header(line, fields, Section::End) {
+        Some(Section::Unsupported(feature)) => Err(ParseError::refuse_feature(feature)),
+        Some(Section::End) | None => Ok(()),
+        Some(_) => bail!("section {} follows ENDATA", quote_text(fields[0])),
+    }
+}
+
+impl RowState {
+    fn compute_bounds(&self) -> (f64, f64) {
+        let value = self.right_hand_side.unwrap_or(0.0);
+        let width = self.range.map_or(if self.kind == b'E' { 0.0 } else { INFINITY }, f64::abs);
+        let extends_down = self.kind == b'L' || self.kind == b'E' && self.range < Some(0.0);
+        match (extends_down, width == INFINITY) {
+            (true, true) => (-INFINITY, value),
+            (true, false) => (value - width, value),
+            (false, true) => (value, INFINITY),
+            (false, false) => (value, value + width),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Splits a line of free or fixed MPS into fields, and recognizes section headers.
+
+use std::ops::Range;
+
+use super::{
+    error::{INDICATOR, NONLINEAR, QUADRATIC, SOS},
+    text::split_words,
+};
+
+/// One more than the longest data line has, so that an excess is detected.
+const MAX_FIELD_COUNT: usize = 7;
+/// The byte ranges of the six fields of fixed MPS. Numbers may overflow into the gap after them.
+const FIXED_FIELDS: [Range<usize>; 6] = [1..3, 4..12, 14..22, 24..38, 39..47, 49..72];
+
+/// The nonempty fields of a line.
+#[derive(Default)]
+pub(super) struct Fields<'a> {
+    fields: [&'a [u8]; MAX_FIELD_COUNT],
+    count: usize,
+}
+
+impl<'a> Fields<'a> {
+    #[inline]
+    pub fn split_free(line: &'a [u8]) -> Self {
+        Self::collect_fields(split_words(line))
+    }
+
+    /// Returns `None` if the line has text between the fields of the fixed format.
+    pub fn split_fixed(line: &'a [u8]) -> Option<Self> {
+        let get_text = |range: Range<usize>| {
+            line[range.start.min(line.len())..range.end.min(line.len())].trim_ascii()
+        };
+        let gap_starts = [0].into_iter().chain(FIXED_FIELDS.map(|field| field.end));
+        let has_blank_gaps = gap_starts
+            .zip(FIXED_FIELDS)
+            .all(|(start, field)| get_text(start..field.start).is_empty());
+        let fields = FIXED_FIELDS.into_iter().map(get_text).filter(|field| !field.is_empty());
+        (has_blank_gaps && !line.contains(&b'\t')).then(|| Self::collect_fields(fields))
+    }
+
+    #[inline]
+    fn collect_fields(fields: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut result = Self::default();
+        for field in fields.take(MAX_FIELD_COUNT) {
+            result.fields[result.count] = field;
+            result.count += 1;
+        }
+        result
+    }
+
+    #[inline]
+    pub fn as_slice(&self) -> &[&'a [u8]] {
+        &self.fields[..self.count]
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Section {
+    #[default]
+    Start,
+    Name,
+    ObjectiveSense,
+    ObjectiveName,
+    Rows,
+    Columns,
+    RightHandSide,
+    Ranges,
+    Bounds,
+    /// Refused at its first data line, because some writers emit empty sections.
+    Unsupported(&'static str),
+    End,
+}
+
+impl Section {
+    /// Returns the section that the line opens. Columns may be named like sections, so a keyword
+    /// with an argument counts only at the start of the line.
+    #[inline]
+    pub fn parse_header(line: &[u8], fields: &[&[u8]], current: Self) -> Option<Self> {
+        if fields.len() > 1 && line[0].is_ascii_whitespace() {
+            return None;
+        }
+        let section = match fields[0].to_ascii_uppercase().as_slice() {
+            b"NAME" if matches!(current, Self::Start | Self::ObjectiveSense) => {
+                return Some(Self::Name);
+            }
+            b"CSECTION" => return Some(Self::Unsupported(NONLINEAR)),
+            b"OBJSENSE" | b"OBJSENCE" => Self::ObjectiveSense,
+            b"OBJNAME" if current != Self::ObjectiveName => Self::ObjectiveName,
+            b"ROWS" | b"LAZYCONS" | b"USERCUTS" => Self::Rows,
+            b"COLUMNS" => Self::Columns,
+            b"RHS" => Self::RightHandSide,
+            b"RANGES" => Self::Ranges,
+            b"BOUNDS" => Self::Bounds,
+            b"QUADOBJ" | b"QMATRIX" | b"QSECTION" | b"QCMATRIX" => Self::Unsupported(QUADRATIC),
+            b"SOS" | b"SETS" => Self::Unsupported(SOS),
+            b"INDICATORS" => Self::Unsupported(INDICATOR),
+            b"GENCONS" | b"PWLOBJ" | b"PWLNAM" | b"PWLCON" | b"PWL" => Self::Unsupported(NONLINEAR),
+            b"ENDATA" => Self::End,
+            _ => return None,
+        };
+        let takes_argument =
+            matches!(section, Self::ObjectiveSense | Self::ObjectiveName | Self::Unsupported(_));
+        (fields.len() <= 1 + usize::from(takes_argument)).then_some(section)
+    }
+}

@@ -1,0 +1,206 @@
+//! The OR-Library and knapsack formats: whitespace-separated numbers that describe a binary model.
+//! Columns are named `x1`, `x2`, ... and rows `r1`, `r2`, ...
+
+use super::{
+    Format,
+    draft::{Layout, MAX_DIMENSION, ModelDraft},
+    error::{ParseResult, bail},
+    lines::LineReader,
+    text::{check_coefficient, parse_number, quote_text, split_words},
+};
+
+const INFINITY: f64 = f64::INFINITY;
+
+struct NumberParser<'a, 'b> {
+    lines: &'a mut LineReader<'b>,
+    /// The unread numbers of the current line, last first.
+    numbers: Vec<f64>,
+    draft: ModelDraft,
+}
+
+pub(super) fn parse_or_library(lines: &mut LineReader, format: Format) -> ParseResult<ModelDraft> {
+    let mut parser = NumberParser { lines, numbers: Vec::new(), draft: ModelDraft::default() };
+    parser.draft.layout = Layout::ByRow;
+    match format {
+        Format::Scp => parser.parse_scp()?,
+        Format::Rail => parser.parse_by_column(INFINITY)?,
+        Format::Spp => parser.parse_by_column(1.0)?,
+        Format::Stein => parser.parse_stein()?,
+        Format::Mknap => parser.parse_mknap()?,
+        Format::Jooken => parser.parse_jooken()?,
+        Format::Pisinger => parser.parse_pisinger()?,
+        Format::Mps => unreachable!("{format:?} has its own parser"),
+    }
+    if parser.has_number()? {
+        bail!("unexpected number {} after the end of the model", parser.read_number("number")?);
+    }
+    Ok(parser.draft)
+}
+
+impl NumberParser<'_, '_> {
+    fn has_number(&mut self) -> ParseResult<bool> {
+        while self.numbers.is_empty() {
+            let Some(line) = self.lines.read_line()? else { return Ok(false) };
+            for word in split_words(line) {
+                match parse_number(word) {
+                    Ok(number) => self.numbers.push(check_coefficient(number)?),
+                    Err(_) => bail!("{} is not a number; check --format", quote_text(word)),
+                }
+            }
+            self.numbers.reverse();
+        }
+        Ok(true)
+    }
+
+    fn read_number(&mut self, field: &str) -> ParseResult<f64> {
+        self.has_number()?;
+        match self.numbers.pop() {
+            Some(number) => Ok(number),
+            None => bail!("the file ends before a {field}: it is truncated or has another format"),
+        }
+    }
+
+    fn read_integer(&mut self, field: &str, minimum: usize, maximum: usize) -> ParseResult<usize> {
+        let number = self.read_number(field)?;
+        if number.fract() != 0.0 || number < minimum as f64 || number > maximum as f64 {
+            bail!("{field} {number} is not an integer in {minimum}..={maximum}");
+        }
+        Ok(number as usize)
+    }
+
+    fn read_count(&mut self, field: &str) -> ParseResult<usize> {
+        self.read_integer(field, 0, MAX_DIMENSION)
+    }
+
+    fn add_column(&mut self, cost: f64) -> ParseResult<usize> {
+        let name = format!("x{}", self.draft.objective.len() + 1);
+        let column = self.draft.add_column(name.as_bytes())?;
+        self.draft.objective[column] = cost;
+        self.draft.column_upper[column] = 1.0;
+        self.draft.is_integer[column] = true;
+        Ok(column)
+    }
+
+    fn read_column(&mut self, field: &str) -> ParseResult<usize> {
+        let cost = self.read_number(field)?;
+        self.add_column(cost)
+    }
+
+    fn add_row(&mut self, lower: f64, upper: f64) -> ParseResult {
+        let name = format!("r{}", self.draft.row_lower.len() + 1);
+        self.draft.add_row(name.as_bytes(), lower, upper).map(drop)
+    }
+
+    fn read_capacity(&mut self) -> ParseResult {
+        let capacity = self.read_number("capacity")?;
+        self.draft.is_maximization = true;
+        self.add_row(-INFINITY, capacity)
+    }
+
+    /// Reads a vector of `count` 1-based indices with coefficient 1. A repeated index counts once.
+    fn read_index_set(&mut self, count: usize, field: &str, dimension: usize) -> ParseResult {
+        let mut indices: Vec<usize> =
+            (0..count).map(|_| self.read_integer(field, 1, dimension)).collect::<Result<_, _>>()?;
+        indices.sort_unstable();
+        indices.dedup();
+        self.draft.start_vector();
+        indices.into_iter().try_for_each(|index| self.draft.add_entry(index - 1, 1.0))
+    }
+
+    /// Refuses a header whose `count` would allocate far more memory than the file has data.
+    fn check_declared_count(&self, field: &str, count: usize, entry_count: usize) -> ParseResult {
+        const MAX_UNUSED_COUNT: usize = 1_000_000;
+        if count > entry_count + MAX_UNUSED_COUNT {
+            bail!("{field} is {count}, but the file has only {entry_count} entries");
+        }
+        Ok(())
+    }
+
+    fn parse_scp(&mut self) -> ParseResult {
+        let row_count = self.read_count("row count")?;
+        let column_count = self.read_count("column count")?;
+        for _ in 0..column_count {
+            self.read_column("cost")?;
+        }
+        for _ in 0..row_count {
+            let entry_count = self.read_count("row entry count")?;
+            self.read_index_set(entry_count, "column index", column_count)?;
+            self.add_row(1.0, INFINITY)?;
+        }
+        Ok(())
+    }
+
+    fn parse_by_column(&mut self, row_upper: f64) -> ParseResult {
+        self.draft.layout = Layout::ByColumn;
+        let row_count = self.read_count("row count")?;
+        let mut total_entry_count = 0;
+        for _ in 0..self.read_count("column count")? {
+            self.read_column("cost")?;
+            let entry_count = self.read_count("column entry count")?;
+            self.read_index_set(entry_count, "row index", row_count)?;
+            total_entry_count += entry_count;
+        }
+        self.check_declared_count("row count", row_count, total_entry_count)?;
+        (0..row_count).try_for_each(|_| self.add_row(1.0, row_upper))
+    }
+
+    fn parse_stein(&mut self) -> ParseResult {
+        let column_count = self.read_count("column count")?;
+        let row_count = self.read_count("row count")?;
+        for _ in 0..row_count {
+            self.read_index_set(3, "column index", column_count)?;
+            self.add_row(1.0, INFINITY)?;
+        }
+        self.check_declared_count("column count", column_count, 3 * row_count)?;
+        (0..column_count).try_for_each(|_| self.add_column(1.0).map(drop))
+    }
+
+    fn parse_mknap(&mut self) -> ParseResult {
+        let problem_count = self.read_count("problem count")?;
+        if problem_count != 1 {
+            bail!("problem count is {problem_count}; split the file into files of one problem");
+        }
+        let column_count = self.read_integer("column count", 1, MAX_DIMENSION)?;
+        let row_count = self.read_integer("row count", 1, MAX_DIMENSION)?;
+        self.read_number("reference objective")?;
+        for _ in 0..column_count {
+            self.read_column("profit")?;
+        }
+        for _ in 0..row_count {
+            self.draft.start_vector();
+            (0..column_count).try_for_each(|column| self.read_weight(column))?;
+        }
+        (0..row_count).try_for_each(|_| self.read_capacity())
+    }
+
+    fn read_weight(&mut self, column: usize) -> ParseResult {
+        let weight = self.read_number("weight")?;
+        self.draft.add_entry(column, weight)
+    }
+
+    fn parse_jooken(&mut self) -> ParseResult {
+        self.draft.start_vector();
+        for _ in 0..self.read_count("item count")? {
+            self.read_number("item identifier")?;
+            let column = self.read_column("profit")?;
+            self.read_weight(column)?;
+        }
+        self.read_capacity()
+    }
+
+    fn parse_pisinger(&mut self) -> ParseResult {
+        let item_count = self.read_count("item count")?;
+        self.read_capacity()?;
+        self.draft.start_vector();
+        for _ in 0..item_count {
+            let column = self.read_column("profit")?;
+            self.read_weight(column)?;
+        }
+        // The reference solution at the end of the file is skipped: it must not help the solver.
+        if self.has_number()? {
+            (0..item_count)
+                .try_for_each(|_| self.read_integer("solution value", 0, 1).map(drop))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Numbers and names in text files.
+
+use super::error::{ParseResult, bail};
+
+/// A bound or right-hand side of this magnitude is infinite, as in HiGHS, SCIP and CPLEX.
+const INFINITY_THRESHOLD: f64 = 1e20;
+
+pub(crate) fn split_words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
+}
+
+/// Whether `word` is one of `keywords`, in any letter case.
+pub(crate) fn is_keyword(word: &[u8], keywords: &[&str]) -> bool {
+    keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword.as_bytes()))
+}
+
+/// Parses a decimal number or an infinity, but not NaN. Fortran's `1.0D3` is accepted.
+#[inline]
+pub(crate) fn parse_number(word: &[u8]) -> ParseResult<f64> {
+    let parse_fortran = || {
+        let exponent = word.iter().position(|byte| byte.eq_ignore_ascii_case(&b'd'))?;
+        fast_float2::parse([&word[..exponent], b"e", &word[exponent + 1..]].concat()).ok()
+    };
+    match fast_float2::parse::<f64, _>(word).ok().or_else(parse_fortran) {
+        Some(value) if !value.is_nan() => Ok(value),
+        _ => bail!("{} is not a number", quote_text(word)),
+    }
+}
+
+#[inline]
+pub(crate) fn check_coefficient(value: f64) -> ParseResult<f64> {
+    if value.abs() >= INFINITY_THRESHOLD {
+        bail!("coefficient {value:e} is too large; the magnitude must be below 1e20");
+    }
+    Ok(value)
+}
+
+pub(crate) fn normalize_bound(value: f64) -> f64 {
+    if value.abs() >= INFINITY_THRESHOLD { f64::INFINITY.copysign(value) } else { value }
+}
+
+/// Rejects the bounds that no real number meets and that [`crate::Problem`] cannot represent.
+pub(crate) fn check_bounds(lower: f64, upper: f64, name: &[u8]) -> ParseResult {
+    if !(lower < f64::INFINITY && upper > f64::NEG_INFINITY) {
+        let name = quote_text(name);
+        bail!("{name} has the bounds [{lower}, {upper}]; a magnitude of 1e20 or more is infinite");
+    }
+    Ok(())
+}
+
+/// Decodes UTF-8, or else ISO-8859-1, which CPLEX writes.
+pub(crate) fn decode_text(bytes: impl Into<Vec<u8>>) -> String {
+    String::from_utf8(bytes.into())
+        .unwrap_or_else(|error| error.as_bytes().iter().map(|&byte| char::from(byte)).collect())
+}
+
+/// Quotes input for a message: shortened, and with control characters escaped.
+pub(crate) fn quote_text(bytes: &[u8]) -> String {
+    const MAX_QUOTED_BYTES: usize = 100;
+    let text = String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_QUOTED_BYTES)]);
+    format!("{text:?}{}", if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" })
+}

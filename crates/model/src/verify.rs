@@ -1,0 +1,258 @@
+//! The feasibility check that every solution passes before it prunes or is committed.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Model, Problem};
+
+/// The absolute tolerance on column bounds, and on rows that are not checked exactly.
+pub const FEASIBILITY_TOLERANCE: f64 = 1e-6;
+/// The distance from an integer that a solution file may have; the loosest default of other solvers.
+const FILE_INTEGRALITY_TOLERANCE: f64 = 1e-5;
+/// Every integer of smaller magnitude is an `f64`.
+const EXACT_INTEGER_LIMIT: f64 = (1u64 << 53) as f64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    /// The vector has `value` elements instead of `limit`.
+    Length,
+    /// The value of column `index`, or the objective term of that column, is NaN or infinite.
+    NotFinite,
+    /// Integer column `index` is fractional. Only [`Model::check_solution`] reports this.
+    Integrality,
+    ColumnBound,
+    Row,
+}
+
+/// One requirement that a solution does not meet.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    /// The row or column.
+    pub index: usize,
+    /// The row activity or column value.
+    pub value: f64,
+    /// The violated bound.
+    pub limit: f64,
+}
+
+impl Violation {
+    fn describe(&self, name: impl fmt::Display) -> String {
+        let Self { value, limit, .. } = self;
+        let relation = if value < limit { "below its lower" } else { "above its upper" };
+        match self.kind {
+            ViolationKind::Length => format!("the solution has {value} values, expected {limit}"),
+            ViolationKind::NotFinite => format!("column {name}: value {value:e} is out of range"),
+            ViolationKind::Integrality => format!("column {name}: value {value} is not an integer"),
+            ViolationKind::ColumnBound => {
+                format!("column {name}: value {value} is {relation} bound {limit}")
+            }
+            ViolationKind::Row => {
+                format!("row {name}: activity {value} is {relation} bound {limit}")
+            }
+        }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.describe(self.index))
+    }
+}
+
+/// A dot product in twice the working precision (Ogita, Rump and Oishi's Dot2).
+#[derive(Default)]
+struct CompensatedSum {
+    sum: f64,
+    error: f64,
+}
+
+impl CompensatedSum {
+    fn add_product(&mut self, left: f64, right: f64) {
+        let product = left * right;
+        let sum = self.sum + product;
+        let added = sum - self.sum;
+        self.error +=
+            (self.sum - (sum - added)) + (product - added) + left.mul_add(right, -product);
+        self.sum = sum;
+    }
+
+    fn get_value(&self) -> f64 {
+        self.sum + self.error
+    }
+}
+
+/// A row's activity in plain floating point, with what bounds its rounding error.
+#[derive(Clone, Copy, Default)]
+struct RowEstimate {
+    activity: f64,
+    magnitude: f64,
+    has_fractional_factor: bool,
+}
+
+/// Whether `value` is an integer below 2^63; faster than `trunc` on baseline x86-64.
+#[inline]
+fn is_small_integer(value: f64) -> bool {
+    value as i64 as f64 == value
+}
+
+impl Problem {
+    /// Rounds the integer columns of `values` to the nearest integer and returns the objective if the
+    /// point is then feasible.
+    ///
+    /// A row whose coefficients and columns are all integer is checked exactly, also against a
+    /// fractional bound. Other rows and the column bounds have [`FEASIBILITY_TOLERANCE`].
+    pub fn verify_solution(&self, values: &mut [f64]) -> Result<f64, Vec<Violation>> {
+        if values.len() != self.column_count() {
+            let (value, limit) = (values.len() as f64, self.column_count() as f64);
+            return Err(vec![Violation { kind: ViolationKind::Length, index: 0, value, limit }]);
+        }
+        let mut violations = self.round_and_check_columns(values);
+        if violations.iter().any(|violation| violation.kind == ViolationKind::NotFinite) {
+            return Err(violations);
+        }
+        for (row, estimate) in self.estimate_rows(values).into_iter().enumerate() {
+            if !self.is_row_certainly_satisfied(row, estimate) {
+                violations.extend(self.check_row(row, values));
+            }
+        }
+        if violations.is_empty() { Ok(self.compute_objective(values)) } else { Err(violations) }
+    }
+
+    /// Returns the objective of `values`, offset included, accurate to the last place or so.
+    pub fn compute_objective(&self, values: &[f64]) -> f64 {
+        let mut objective = CompensatedSum { sum: self.objective_offset, error: 0.0 };
+        for (&cost, &value) in self.objective.iter().zip(values) {
+            if value != 0.0 {
+                objective.add_product(cost, value);
+            }
+        }
+        objective.get_value()
+    }
+
+    fn round_and_check_columns(&self, values: &mut [f64]) -> Vec<Violation> {
+        // Keeps the sum of up to 2^32 objective terms finite.
+        const MAX_OBJECTIVE_TERM: f64 = 1e290;
+        let mut violations = Vec::new();
+        for (index, value) in values.iter_mut().enumerate() {
+            if self.is_integer[index] && !is_small_integer(*value) {
+                *value = value.round();
+            }
+            // Normalizes -0.0, so that equal solutions have equal encodings.
+            *value += 0.0;
+            let (value, lower, upper) =
+                (*value, self.column_lower[index], self.column_upper[index]);
+            let (kind, limit) = if !value.is_finite()
+                || (value * self.objective[index]).abs() > MAX_OBJECTIVE_TERM
+            {
+                (ViolationKind::NotFinite, 0.0)
+            } else if lower - value > FEASIBILITY_TOLERANCE {
+                (ViolationKind::ColumnBound, lower)
+            } else if value - upper > FEASIBILITY_TOLERANCE {
+                (ViolationKind::ColumnBound, upper)
+            } else {
+                continue;
+            };
+            violations.push(Violation { kind, index, value, limit });
+        }
+        violations
+    }
+
+    /// Visits only the nonzero columns, which are a few percent of a typical solution.
+    fn estimate_rows(&self, values: &[f64]) -> Vec<RowEstimate> {
+        let mut estimates = vec![RowEstimate::default(); self.row_count()];
+        for (column, &value) in values.iter().enumerate().filter(|&(_, &value)| value != 0.0) {
+            let is_fractional = !is_small_integer(value);
+            for (row, coefficient) in self.get_column(column).iter() {
+                let estimate = &mut estimates[row];
+                estimate.activity += coefficient * value;
+                estimate.magnitude += (coefficient * value).abs();
+                estimate.has_fractional_factor |= is_fractional | !is_small_integer(coefficient);
+            }
+        }
+        estimates
+    }
+
+    fn is_row_certainly_satisfied(&self, row: usize, estimate: RowEstimate) -> bool {
+        let RowEstimate { activity, magnitude, has_fractional_factor } = estimate;
+        let error = (self.get_row(row).len() + 2) as f64 * f64::EPSILON * magnitude;
+        let margin = match (has_fractional_factor, magnitude < EXACT_INTEGER_LIMIT) {
+            (false, true) => 0.0,
+            (true, true) => error - FEASIBILITY_TOLERANCE,
+            (_, false) => return false,
+        };
+        activity - self.row_lower[row] >= margin && self.row_upper[row] - activity >= margin
+    }
+
+    fn check_row(&self, row: usize, values: &[f64]) -> Option<Violation> {
+        let mut sum = CompensatedSum::default();
+        let mut continuous_magnitude = 0.0;
+        let mut exact_activity = Some(0i128);
+        for (column, coefficient) in self.get_row(row).iter() {
+            let value = values[column];
+            sum.add_product(coefficient, value);
+            if !self.is_integer[column] {
+                continuous_magnitude += (coefficient * value).abs();
+            }
+            let is_integer_term = self.is_integer[column] && coefficient.fract() == 0.0;
+            exact_activity = exact_activity
+                .filter(|_| is_integer_term && coefficient.abs().max(value.abs()) < 1e38)
+                .and_then(|sum| sum.checked_add((coefficient as i128).checked_mul(value as i128)?));
+        }
+        let (lower, upper) = (self.row_lower[row], self.row_upper[row]);
+        // Above 4.5e9 the spacing of the continuous values alone exceeds the absolute tolerance.
+        let tolerance = FEASIBILITY_TOLERANCE.max(f64::EPSILON * continuous_magnitude);
+        let (meets_lower, meets_upper) = match exact_activity {
+            Some(activity) => (activity >= lower.ceil() as i128, activity <= upper.floor() as i128),
+            None => (
+                (sum.sum - lower) + sum.error >= -tolerance,
+                (sum.sum - upper) + sum.error <= tolerance,
+            ),
+        };
+        let limit = if meets_lower { upper } else { lower };
+        let violation =
+            Violation { kind: ViolationKind::Row, index: row, value: sum.get_value(), limit };
+        (!(meets_lower && meets_upper)).then_some(violation)
+    }
+}
+
+impl Model {
+    /// Verifies a user's solution, and returns its objective in the model's own sense. Unlike
+    /// [`Problem::verify_solution`], it reports fractional values instead of only rounding them.
+    pub fn check_solution(&self, values: &[f64]) -> Result<f64, Vec<Violation>> {
+        let mut rounded = values.to_vec();
+        let result = self.problem.verify_solution(&mut rounded);
+        let mut violations: Vec<Violation> = (values.iter().zip(&rounded).enumerate())
+            .filter(|(_, (value, rounded))| (*value - *rounded).abs() > FILE_INTEGRALITY_TOLERANCE)
+            .map(|(index, (&value, &limit))| Violation {
+                kind: ViolationKind::Integrality,
+                index,
+                value,
+                limit,
+            })
+            .collect();
+        match result {
+            Ok(objective) if violations.is_empty() => Ok(self.sense.convert_objective(objective)),
+            _ => {
+                violations.extend(result.err().unwrap_or_default());
+                Err(violations)
+            }
+        }
+    }
+
+    /// Returns the name of the violated row or column.
+    pub fn get_violation_name(&self, violation: &Violation) -> &str {
+        match violation.kind {
+            ViolationKind::Length => "",
+            ViolationKind::Row => &self.row_names[violation.index],
+            _ => &self.column_names[violation.index],
+        }
+    }
+
+    /// Returns one line such as `row cover_7: activity 0 is below its lower bound 1`.
+    pub fn describe_violation(&self, violation: &Violation) -> String {
+        violation.describe(self.get_violation_name(violation))
+    }
+}
