@@ -80,7 +80,8 @@ impl CutoffRule {
         });
         let from_incumbent = incumbent_objective.filter(|_| !self.is_counting).map(|objective| {
             // A gap above 1 is capped, so that a better incumbent never raises the cutoff.
-            let allowance = self.gap.min(1.0) * objective.abs();
+            // The last factor keeps the reported gap at or below `gap` despite rounding.
+            let allowance = self.gap.min(1.0) * objective.abs() * (1.0 - 1e-9);
             objective - allowance.max(self.get_tolerance(objective))
         });
         self.convert_to_cutoff(
@@ -164,7 +165,7 @@ mod tests {
     fn gap_cutoff_does_not_prove_optimality() {
         let rule = CutoffRule { gap: 0.01, ..make_rule(1.0, 0.0) };
         let cutoff = rule.get_cutoff(Some(1000.0));
-        assert_eq!(cutoff.value, 990.0);
+        assert_eq!(rule.round_bound(cutoff.value), 990.0);
         assert!(!rule.proves_optimal(1000.0, cutoff.value));
         assert!(rule.proves_optimal(1000.0, 999.5));
     }

@@ -1,0 +1,132 @@
+//! The entries of the replicated log, and their replies.
+
+use serde::{Deserialize, Serialize};
+use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics, ThreadSeconds};
+
+use crate::{BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, StartOutcome, WorkerId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// The leader's wall clock. It dates events and enforces deadlines; no proof depends on it.
+    pub unix_ms: u64,
+    /// The running time of one job on the leader's monotonic clock, if a job is running.
+    pub running_seconds: Option<(JobId, f64)>,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// With `replaced_job`, stops that job and puts this one at the front of the queue.
+    Submit {
+        spec: JobSpec,
+        starts: Vec<BlobHash>,
+        replaced_job: Option<JobId>,
+    },
+    Cancel(JobId),
+    Update(JobId, JobChange),
+    Resume(JobId, JobChange),
+    Delete(JobId),
+    /// Only advances the clocks, which enforces time limits and deadlines.
+    Tick,
+    /// The result of presolve. The first one wins.
+    Prepare(JobId, Preparation),
+    CommitSolution(JobId, Incumbent),
+    Refine(JobId, Vec<RefinementBatch>),
+    /// Time of connected threads that no worker's statistics cover.
+    AddThreadSeconds(JobId, ThreadSeconds),
+    /// Marks open leaves as unsolvable. They keep limiting the bound.
+    Quarantine(JobId, Vec<LeafId>),
+    /// The relaxation has an improving ray, so the model is infeasible or unbounded.
+    ReportUnboundedRay(JobId),
+    ReportStart {
+        job: JobId,
+        blob: BlobHash,
+        outcome: StartOutcome,
+        message: String,
+    },
+    ReportOutage(JobId, Outage),
+    Fail(JobId, String),
+}
+
+/// New limits for a job, and a starting solution to add. `None` keeps the present value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobChange {
+    pub gap: Option<f64>,
+    /// `Some(None)` removes the limit. The limit covers the running time of all runs of the job.
+    pub time_limit_seconds: Option<Option<f64>>,
+    pub deadline_unix_ms: Option<Option<u64>>,
+    pub start: Option<BlobHash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Preparation {
+    Presolved { blob: BlobHash, lattice: Option<ObjectiveLattice> },
+    Infeasible { message: String },
+}
+
+/// One checkpoint of one worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefinementBatch {
+    pub worker: WorkerId,
+    /// Consecutive from 0 for each worker and job.
+    pub sequence: u64,
+    pub refinements: Vec<Refinement>,
+    pub statistics: Statistics,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RefinementOutcome {
+    /// The sequence number is consumed, and each refinement not listed here is applied.
+    Applied {
+        /// These leaves were not open: another commit consumed or pruned them.
+        superseded: Vec<LeafId>,
+        /// These leaves stay open, because no committed solution justifies the cutoff.
+        rejected: Vec<LeafId>,
+    },
+    AlreadyApplied,
+    /// An earlier batch of this worker is missing.
+    NotYetApplicable {
+        expected_sequence: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Submitted(JobId),
+    /// A presolve result or solution was not taken: there is an earlier or a better one.
+    Ignored,
+    /// One outcome for each batch.
+    Refined(Vec<RefinementOutcome>),
+}
+
+/// A refused command changes nothing but the clocks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum LedgerError {
+    #[error("job {0} does not exist")]
+    UnknownJob(JobId),
+    #[error("job {0} has status {1:?}, which does not allow this operation")]
+    InvalidStatus(JobId, JobStatus),
+    #[error("job {0} has no open subproblem left, so it cannot be resumed")]
+    NothingToResume(JobId),
+    #[error(
+        "job {job} has already pruned subproblems with a gap above {gap}; \
+         submit a new job with --start-job {job} to reach that gap"
+    )]
+    GapAlreadyPruned { job: JobId, gap: f64 },
+    #[error("request id {request_id:?} belongs to job {job}, which has another model or options")]
+    RequestIdConflict { request_id: String, job: JobId },
+}
+
+impl Command {
+    /// Returns the blobs that a replica has to hold before it acknowledges this command.
+    pub fn list_blobs(&self) -> Vec<BlobHash> {
+        match &self.action {
+            Action::Submit { spec, starts, .. } => [&[spec.model], &starts[..]].concat(),
+            Action::Update(_, change) | Action::Resume(_, change) => Vec::from_iter(change.start),
+            Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
+            Action::CommitSolution(_, incumbent) => incumbent.list_blobs(),
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! The state transitions of one job: its tree, incumbent, bound and final status.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shunter_defects::{Defect, is_enabled};
+use shunter_tree::{
+    Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode, get_optimality_tolerance,
+};
+
+use crate::{
+    BlobHash, History, HistoryPoint, Incumbent, JobChange, JobRecord, JobStatus, LedgerError,
+    OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply, Start, StartOutcome,
+    WorkerId,
+};
+
+/// Without a new incumbent, the history gets at most one point in this interval.
+const HISTORY_INTERVAL_MS: u64 = 250;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub record: JobRecord,
+    pub history: History,
+    /// `None` before presolve, and once nothing is left to resume.
+    pub tree: Option<OpenTree>,
+    /// A subset of the open leaves.
+    pub quarantined_leaves: BTreeSet<LeafId>,
+    /// For an audited job, each applied refinement in order, the ledger's own prunes included.
+    pub audit_log: Vec<Refinement>,
+    /// The lowest cutoff that an applied refinement has assumed.
+    lowest_cutoff: f64,
+    next_sequences: BTreeMap<WorkerId, u64>,
+}
+
+impl Job {
+    pub(crate) fn new(record: JobRecord) -> Self {
+        Self {
+            record,
+            history: History::default(),
+            tree: None,
+            quarantined_leaves: BTreeSet::new(),
+            audit_log: Vec::new(),
+            lowest_cutoff: f64::INFINITY,
+            next_sequences: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the lowest cutoff that a refinement may assume.
+    pub fn get_cutoff(&self) -> Cutoff {
+        self.record.get_cutoff_rule().get_cutoff(self.record.get_objective())
+    }
+
+    /// Returns the id of the root, once presolve is committed.
+    pub fn get_root_id(&self) -> Option<LeafId> {
+        let record = &self.record;
+        let identity = (record.id, &record.spec.request_id, record.presolved_blob?);
+        Some(LeafId::derive_root(&postcard::to_stdvec(&identity).expect("plain data")))
+    }
+
+    /// Returns the sequence number of the next batch that applies for `worker`.
+    pub fn get_next_sequence(&self, worker: WorkerId) -> u64 {
+        self.next_sequences.get(&worker).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn add_start(&mut self, blob: BlobHash) {
+        if self.record.starts.iter().all(|start| start.blob != blob) {
+            let outcome = StartOutcome::Pending;
+            self.record.starts.push(Start { blob, outcome, message: String::new() });
+        }
+    }
+
+    pub(crate) fn change_options(&mut self, change: JobChange) -> Result<(), LedgerError> {
+        if let Some(gap) = change.gap.filter(|&gap| gap != self.record.spec.options.gap) {
+            let rule = CutoffRule { gap, ..self.record.get_cutoff_rule() };
+            let pruned_bound = rule.round_bound(self.lowest_cutoff);
+            let is_tightened = gap < self.record.spec.options.gap;
+            if is_tightened && !rule.get_cutoff(self.record.get_objective()).prunes(pruned_bound) {
+                return Err(LedgerError::GapAlreadyPruned { job: self.record.id, gap });
+            }
+            self.record.spec.options.gap = gap;
+            self.record.epoch += 1;
+        }
+        let options = &mut self.record.spec.options;
+        options.time_limit_seconds =
+            change.time_limit_seconds.unwrap_or(options.time_limit_seconds);
+        options.deadline_unix_ms = change.deadline_unix_ms.unwrap_or(options.deadline_unix_ms);
+        change.start.into_iter().for_each(|blob| self.add_start(blob));
+        Ok(())
+    }
+
+    pub(crate) fn apply_preparation(&mut self, preparation: Preparation, unix_ms: u64) -> Reply {
+        if self.record.presolved_blob.is_some() {
+            return Reply::Ignored;
+        }
+        match preparation {
+            Preparation::Presolved { blob, lattice } => {
+                (self.record.presolved_blob, self.record.lattice) = (Some(blob), lattice);
+                self.tree = self.get_root_id().map(OpenTree::new);
+            }
+            Preparation::Infeasible { message } if self.record.incumbent.is_some() => {
+                let message = format!(
+                    "internal error: a model with a verified solution was presolved as infeasible: {message}"
+                );
+                self.fail_job(message, unix_ms);
+            }
+            Preparation::Infeasible { message } => {
+                self.record.message = Some(message);
+                let is_counting = self.record.spec.options.is_counting;
+                let status = if is_counting { JobStatus::Counted } else { JobStatus::Infeasible };
+                self.finish_job(status, unix_ms);
+            }
+        }
+        Reply::Done
+    }
+
+    pub(crate) fn commit_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
+        let (record, objective) = (&mut self.record, solution.objective);
+        let is_admitted =
+            record.has_unbounded_ray || record.get_cutoff_rule().admits_objective(objective);
+        let is_better = objective < record.get_objective().unwrap_or(f64::INFINITY);
+        if !(objective.is_finite() && is_admitted && is_better) {
+            return Reply::Ignored;
+        }
+        record.incumbent = Some(solution);
+        record.last_improvement_unix_ms = Some(unix_ms);
+        let undercut = record.bound - objective;
+        if undercut > get_optimality_tolerance(objective) {
+            if solution.is_exactly_feasible {
+                let message = format!(
+                    "internal error: an exactly feasible solution is {undercut:e} better than the proven bound"
+                );
+                self.fail_job(message, unix_ms);
+            } else {
+                record.message = Some(format!(
+                    "the solution uses the feasibility tolerance, and is {undercut:e} better than the bound on exactly feasible points"
+                ));
+            }
+        }
+        Reply::Done
+    }
+
+    pub(crate) fn apply_batch(&mut self, batch: RefinementBatch) -> RefinementOutcome {
+        let expected_sequence = self.get_next_sequence(batch.worker);
+        if batch.sequence > expected_sequence {
+            return RefinementOutcome::NotYetApplicable { expected_sequence };
+        }
+        if batch.sequence < expected_sequence {
+            if is_enabled(Defect::ApplyRefinementTwice) {
+                batch
+                    .refinements
+                    .into_iter()
+                    .for_each(|duplicate| self.record_refinement(duplicate));
+            }
+            return RefinementOutcome::AlreadyApplied;
+        }
+        self.next_sequences.insert(batch.worker, expected_sequence + 1);
+        let justified_cutoff = self.get_cutoff().value;
+        let (mut superseded, mut rejected, mut applied_count) = (Vec::new(), Vec::new(), 0);
+        for refinement in batch.refinements {
+            let leaf_id = refinement.leaf_id;
+            let is_justified = refinement.cutoff >= justified_cutoff
+                || is_enabled(Defect::AcceptUncommittedCutoff);
+            if !self.tree.as_ref().is_some_and(|tree| tree.is_open(leaf_id)) {
+                superseded.push(leaf_id);
+            } else if is_justified {
+                self.apply_refinement(refinement);
+                applied_count += 1;
+            } else {
+                rejected.push(leaf_id);
+            }
+        }
+        // Work whose every refinement was refused is another worker's work done twice.
+        let mut statistics = batch.statistics;
+        if applied_count == 0 && superseded.len() + rejected.len() > 0 {
+            statistics.node_count = 0;
+            statistics.thread_seconds.discarded +=
+                std::mem::take(&mut statistics.thread_seconds.search);
+        }
+        self.record.statistics += statistics;
+        RefinementOutcome::Applied { superseded, rejected }
+    }
+
+    pub(crate) fn quarantine_leaves(&mut self, ids: Vec<LeafId>) {
+        if let Some(tree) = &self.tree {
+            self.quarantined_leaves.extend(ids.into_iter().filter(|&id| tree.is_open(id)));
+        }
+    }
+
+    /// Brings the bound, the tree and the status of a running job up to date after a command.
+    pub(crate) fn settle_job(&mut self, unix_ms: u64) {
+        self.raise_bound();
+        // A job that has reached its gap keeps its leaves, so that it can resume with a smaller one.
+        if !self.is_gap_reached() {
+            self.prune_leaves(self.get_cutoff());
+            self.raise_bound();
+        }
+        if self.record.solution_count == u128::MAX {
+            return self.fail_job("the solution count exceeds 2^128 - 2".into(), unix_ms);
+        }
+        match self.find_final_status(unix_ms) {
+            Some(JobStatus::Failed) => {
+                let count = self.quarantined_leaves.len();
+                self.fail_job(format!("{count} subproblems could not be solved"), unix_ms);
+            }
+            Some(status) => self.finish_job(status, unix_ms),
+            None => self.publish_progress(unix_ms),
+        }
+    }
+
+    pub(crate) fn fail_job(&mut self, message: String, unix_ms: u64) {
+        self.record.message = Some(message);
+        self.finish_job(JobStatus::Failed, unix_ms);
+    }
+
+    pub(crate) fn finish_job(&mut self, status: JobStatus, unix_ms: u64) {
+        if let (JobStatus::Optimal, Some(objective)) = (status, self.record.get_objective()) {
+            let rule = CutoffRule { gap: 0.0, ..self.record.get_cutoff_rule() };
+            self.prune_leaves(rule.get_cutoff(Some(objective)));
+            self.record.bound = self.record.bound.max(objective);
+        }
+        self.tree.take_if(|tree| tree.leaf_count() == 0 || status == JobStatus::Unbounded);
+        if self.tree.is_none() {
+            self.next_sequences.clear();
+            self.quarantined_leaves.clear();
+        }
+        (self.record.status, self.record.finished_unix_ms) = (status, Some(unix_ms));
+        self.publish_progress(unix_ms);
+    }
+
+    pub(crate) fn is_past_deadline(&self, unix_ms: u64) -> bool {
+        self.record.spec.options.deadline_unix_ms.is_some_and(|deadline| unix_ms >= deadline)
+    }
+
+    fn is_gap_reached(&self) -> bool {
+        self.record.incumbent.is_some() && self.get_cutoff().prunes(self.record.bound)
+    }
+
+    fn find_final_status(&self, unix_ms: u64) -> Option<JobStatus> {
+        let record = &self.record;
+        let options = &record.spec.options;
+        let leaf_count = self.tree.as_ref().map(OpenTree::leaf_count);
+        let is_proven = leaf_count == Some(0) || self.is_gap_reached();
+        let is_out_of_time = self.is_past_deadline(unix_ms)
+            || options.time_limit_seconds.is_some_and(|limit| record.running_seconds >= limit);
+        Some(match record.get_objective() {
+            _ if is_proven && options.is_counting => JobStatus::Counted,
+            Some(_) if record.has_unbounded_ray => JobStatus::Unbounded,
+            Some(objective) if record.get_cutoff_rule().proves_optimal(objective, record.bound) => {
+                JobStatus::Optimal
+            }
+            Some(_) if is_proven => JobStatus::GapLimit,
+            None if is_proven && self.lowest_cutoff == f64::INFINITY => JobStatus::Infeasible,
+            None if is_proven => JobStatus::Cutoff,
+            _ if leaf_count == Some(self.quarantined_leaves.len()) => JobStatus::Failed,
+            _ if is_out_of_time && record.has_unbounded_ray => JobStatus::InfeasibleOrUnbounded,
+            _ if is_out_of_time => JobStatus::TimeLimit,
+            _ => return None,
+        })
+    }
+
+    /// A counting job has no bound: its closed leaves hold feasible points of any objective.
+    fn raise_bound(&mut self) {
+        if let Some(tree) = self.tree.as_ref().filter(|_| !self.record.spec.options.is_counting) {
+            let bound = tree.get_lowest_bound().min(self.lowest_cutoff);
+            self.record.bound =
+                self.record.bound.max(self.record.get_cutoff_rule().round_bound(bound));
+        }
+    }
+
+    fn prune_leaves(&mut self, cutoff: Cutoff) {
+        while let Some((leaf_id, bound)) =
+            self.tree.as_ref().and_then(|tree| tree.iter_leaves().next_back())
+            && cutoff.prunes(bound)
+        {
+            let subtree = Subtree::closed(0);
+            self.apply_refinement(Refinement { leaf_id, subtree, cutoff: cutoff.value });
+        }
+    }
+
+    fn apply_refinement(&mut self, refinement: Refinement) {
+        let tree = self.tree.as_mut().expect("an open leaf has a tree");
+        tree.refine_leaf(refinement.leaf_id, &refinement.subtree);
+        if !tree.is_open(refinement.leaf_id) {
+            self.quarantined_leaves.remove(&refinement.leaf_id);
+        }
+        self.record_refinement(refinement);
+    }
+
+    fn record_refinement(&mut self, refinement: Refinement) {
+        self.lowest_cutoff = self.lowest_cutoff.min(refinement.cutoff);
+        for node in refinement.subtree.nodes() {
+            if let SubtreeNode::Closed { solution_count } = *node {
+                self.record.solution_count =
+                    self.record.solution_count.saturating_add(solution_count);
+            }
+        }
+        if self.record.spec.options.is_audited {
+            self.audit_log.push(refinement);
+        }
+    }
+
+    fn publish_progress(&mut self, unix_ms: u64) {
+        let record = &mut self.record;
+        record.open_node_count = self.tree.as_ref().map_or(0, OpenTree::leaf_count) as u64;
+        record.quarantined_leaf_count = self.quarantined_leaves.len() as u64;
+        let is_due = self.history.points.last().is_none_or(|last| {
+            last.objective != record.get_objective()
+                || last.unix_ms.abs_diff(unix_ms) >= HISTORY_INTERVAL_MS
+        });
+        if is_due || !record.status.is_active() {
+            self.history.record_point(HistoryPoint {
+                unix_ms,
+                running_seconds: record.running_seconds,
+                objective: record.get_objective(),
+                bound: record.bound,
+                node_count: record.statistics.node_count,
+                open_node_count: record.open_node_count,
+                thread_seconds: record.statistics.thread_seconds,
+            });
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The replicated state machine: jobs, their open trees, incumbents and bounds.
+//!
+//! It is pure and deterministic: time arrives inside commands, and there is no I/O.
+//!
+//! Invariants:
+//! - A leaf is consumed once: a refinement applies only while its leaf is open.
+//! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
+//! - The incumbent never gets worse, and the bound never decreases.
+//! - Only the ledger ends a job, and at most one job is running.
+
+mod command;
+mod history;
+mod ids;
+mod job;
+mod ledger;
+mod open_tree;
+mod record;
+
+pub use command::{
+    Action, Command, JobChange, LedgerError, Preparation, RefinementBatch, RefinementOutcome, Reply,
+};
+pub use history::{History, HistoryPoint, Outage};
+pub use ids::{BlobHash, JobId, WorkerId};
+pub use job::Job;
+pub use ledger::Ledger;
+pub use open_tree::OpenTree;
+pub use record::{Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, Start, StartOutcome};

@@ -1,0 +1,165 @@
+//! Everything that a client can learn about a job. Objective values are in the minimization sense.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
+
+use crate::{BlobHash, JobId};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobOptions {
+    pub gap: f64,
+    pub time_limit_seconds: Option<f64>,
+    pub deadline_unix_ms: Option<u64>,
+    /// The user's `--cutoff`: the worst objective of interest, inclusive.
+    pub objective_limit: Option<f64>,
+    pub is_counting: bool,
+    pub is_audited: bool,
+    pub seed: u64,
+}
+
+/// What a client submits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// Submissions with one request id create one job.
+    pub request_id: String,
+    pub name: String,
+    pub model: BlobHash,
+    pub options: JobOptions,
+    /// Opaque to the ledger.
+    pub metadata: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobStatus {
+    Queued,
+    Running,
+    Optimal,
+    GapLimit,
+    TimeLimit,
+    Cancelled,
+    Infeasible,
+    Cutoff,
+    Unbounded,
+    InfeasibleOrUnbounded,
+    Counted,
+    Failed,
+}
+
+impl JobStatus {
+    pub fn is_active(self) -> bool {
+        matches!(self, Self::Queued | Self::Running)
+    }
+}
+
+/// A solution that the coordinator has verified against the original model.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incumbent {
+    pub objective: f64,
+    pub blob: BlobHash,
+    /// The solution that `blob` is a difference against.
+    pub base_blob: Option<BlobHash>,
+    /// Whether it is feasible without the feasibility tolerance.
+    pub is_exactly_feasible: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StartOutcome {
+    Pending,
+    Accepted,
+    Repaired,
+    Ignored,
+}
+
+/// A starting solution, which may be partial or infeasible.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    pub blob: BlobHash,
+    pub outcome: StartOutcome,
+    pub message: String,
+}
+
+/// A job without its tree and history: cheap to clone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub id: JobId,
+    pub spec: JobSpec,
+    pub starts: Vec<Start>,
+    pub status: JobStatus,
+    /// Why the job failed or is infeasible, or by how much the incumbent undercuts the bound.
+    pub message: Option<String>,
+    /// Rises whenever the job starts running or its gap changes. Workers then start afresh.
+    pub epoch: u64,
+    pub presolved_blob: Option<BlobHash>,
+    pub lattice: Option<ObjectiveLattice>,
+    pub has_unbounded_ray: bool,
+    pub incumbent: Option<Incumbent>,
+    /// Never decreases. Equals the objective once that is proven optimal.
+    pub bound: f64,
+    pub statistics: Statistics,
+    pub open_node_count: u64,
+    pub quarantined_leaf_count: u64,
+    pub solution_count: u128,
+    pub running_seconds: f64,
+    pub submitted_unix_ms: u64,
+    pub last_improvement_unix_ms: Option<u64>,
+    pub finished_unix_ms: Option<u64>,
+}
+
+impl JobRecord {
+    pub(crate) fn new(id: JobId, spec: JobSpec, unix_ms: u64) -> Self {
+        Self {
+            id,
+            spec,
+            starts: Vec::new(),
+            status: JobStatus::Queued,
+            message: None,
+            epoch: 0,
+            presolved_blob: None,
+            lattice: None,
+            has_unbounded_ray: false,
+            incumbent: None,
+            bound: f64::NEG_INFINITY,
+            statistics: Statistics::default(),
+            open_node_count: 0,
+            quarantined_leaf_count: 0,
+            solution_count: 0,
+            running_seconds: 0.0,
+            submitted_unix_ms: unix_ms,
+            last_improvement_unix_ms: None,
+            finished_unix_ms: None,
+        }
+    }
+
+    pub fn get_objective(&self) -> Option<f64> {
+        self.incumbent.map(|incumbent| incumbent.objective)
+    }
+
+    pub fn get_cutoff_rule(&self) -> CutoffRule {
+        let JobOptions { gap, objective_limit, is_counting, .. } = self.spec.options;
+        CutoffRule { lattice: self.lattice, gap, objective_limit, is_counting }
+    }
+
+    /// Returns whether the job is stopped with part of its search left.
+    pub fn is_resumable(&self) -> bool {
+        let is_stopped_before_presolve =
+            self.presolved_blob.is_none() && self.status != JobStatus::Infeasible;
+        !self.status.is_active()
+            && self.status != JobStatus::Counted
+            && self.status != JobStatus::Cutoff
+            && (is_stopped_before_presolve || self.open_node_count > 0)
+    }
+
+    pub fn list_blobs(&self) -> Vec<BlobHash> {
+        let solution_blobs = self.incumbent.iter().flat_map(Incumbent::list_blobs);
+        let start_blobs = self.starts.iter().map(|start| start.blob);
+        let model_blobs = [self.spec.model].into_iter().chain(self.presolved_blob);
+        model_blobs.chain(solution_blobs).chain(start_blobs).collect()
+    }
+}
+
+impl Incumbent {
+    pub fn list_blobs(&self) -> Vec<BlobHash> {
+        [self.blob].into_iter().chain(self.base_blob).collect()
+    }
+}
