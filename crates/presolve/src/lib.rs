@@ -1,0 +1,134 @@
+//! Presolve and postsolve.
+//!
+//! Invariants:
+//! - Every feasible point of the reduced problem postsolves to a feasible point of the original
+//!   problem with the same objective value, and the two optimal values are equal. An unbounded
+//!   problem stays unbounded, and only an infeasible one is reported as infeasible.
+//! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points.
+//! - Integer columns of the reduced problem have integral bounds.
+//! - Limits count work and not time, so the result is deterministic unless `stop` is set.
+
+mod activity;
+mod clique_merging;
+mod cliques;
+mod columns;
+mod disjoint_sets;
+mod dominated_columns;
+mod dominated_rows;
+mod explanation;
+mod implied_integers;
+mod lattice;
+mod output;
+mod parallel;
+mod postsolve;
+mod probing;
+mod propagator;
+mod rows;
+mod schedule;
+mod structure;
+mod substitution;
+mod working;
+
+use std::sync::atomic::AtomicBool;
+
+pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
+pub use postsolve::Postsolve;
+pub use probing::Implication;
+use shunter_model::Problem;
+use shunter_tree::ObjectiveLattice;
+
+use crate::{explanation::Explainer, working::WorkingProblem};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// All reductions. At least one optimal solution is kept.
+    Full,
+    /// Only the reductions that keep every feasible point of a pure integer problem.
+    CountPreserving,
+    /// The cheap reductions, for sub-MIPs. Infeasibility is not explained.
+    Fast,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub mode: Mode,
+    /// Whether a knapsack problem gets a last column `k` and a last row `sum(x) - k = 0`, so that the
+    /// search can branch on the item count. Only the knapsack engines gain from it.
+    pub add_cardinality_column: bool,
+}
+
+impl Options {
+    pub fn new(mode: Mode) -> Self {
+        Self { mode, add_cardinality_column: false }
+    }
+}
+
+/// The reduced problem and what presolve learned about it. All indices are reduced indices.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Presolved {
+    /// May have no columns or no rows.
+    pub problem: Problem,
+    pub postsolve: Postsolve,
+    /// Contains the objective of each feasible point whose implied integer columns are integral.
+    pub lattice: Option<ObjectiveLattice>,
+    pub cliques: CliqueTable,
+    /// Bounds on columns that are not binary. Implications between binaries are in `cliques`.
+    pub implications: Vec<Implication>,
+    /// Continuous columns that some optimal solution has integral values in, all at once.
+    pub is_implied_integer: Vec<bool>,
+    pub cardinality_column: Option<usize>,
+}
+
+/// The problem has no feasible point.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Infeasible {
+    /// Ascending original rows that conflict with each other, the column bounds and integrality.
+    /// Empty if the bounds of one column conflict, and possibly in [`Mode::Fast`].
+    pub rows: Vec<usize>,
+}
+
+/// Reduces `problem`. Once `stop` is set, it returns the reductions found so far.
+pub fn presolve(
+    problem: &Problem,
+    options: &Options,
+    stop: &AtomicBool,
+) -> Result<Presolved, Infeasible> {
+    presolve_with_bounds(problem, &problem.column_lower, &problem.column_upper, options, stop)
+}
+
+/// Reduces `problem` with its column bounds replaced by `lower` and `upper`. The coefficients of a
+/// column that these fix at 0 are never read.
+pub fn presolve_with_bounds(
+    problem: &Problem,
+    lower: &[f64],
+    upper: &[f64],
+    options: &Options,
+    stop: &AtomicBool,
+) -> Result<Presolved, Infeasible> {
+    let mut working = WorkingProblem::new(problem, lower, upper, options.mode, stop)
+        .map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
+    let implications = working.run_reductions().map_err(|conflict| {
+        let mut explainer = Explainer { problem, lower, upper, stop, work: 0 };
+        let is_explained = options.mode != Mode::Fast;
+        Infeasible {
+            rows: if is_explained {
+                explainer.explain_conflict(&working, conflict)
+            } else {
+                Vec::new()
+            },
+        }
+    })?;
+    let initial_values = (0..problem.column_count())
+        .filter(|&column| {
+            lower[column] != 0.0 && working::is_fixed(problem, column, lower[column], upper[column])
+        })
+        .map(|column| (column as u32, lower[column]))
+        .collect();
+    let has_cardinality_column = options.add_cardinality_column && working.is_knapsack();
+    Ok(working.into_presolved(
+        problem.column_count(),
+        initial_values,
+        implications,
+        has_cardinality_column,
+    ))
+}

@@ -1,0 +1,132 @@
+//! Merges parallel rows and parallel columns.
+
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::FxHasher;
+
+use crate::{
+    activity::{EPSILON, FEASIBILITY_TOLERANCE, is_integer},
+    postsolve::Step,
+    working::{Kind, Outcome, WorkingProblem},
+};
+
+/// Hashes a sparse vector such that multiples of it almost always collide.
+fn hash_direction(entries: impl Iterator<Item = (usize, f64)>) -> u64 {
+    let (mut hasher, mut scale) = (FxHasher::default(), None);
+    for (index, value) in entries {
+        let ratio = value * *scale.get_or_insert_with(|| 1.0 / value);
+        (index, (ratio as f32).to_bits()).hash(&mut hasher);
+    }
+    hasher.finish()
+}
+
+/// Returns `scale` such that `second = scale * first`, for vectors of equal length.
+fn find_scale(
+    first: impl Iterator<Item = (usize, f64)>,
+    second: impl Iterator<Item = (usize, f64)>,
+) -> Option<f64> {
+    let mut scale = None;
+    for (first, second) in first.zip(second) {
+        let scale = *scale.get_or_insert(second.1 / first.1);
+        let residual = scale.mul_add(first.1, -second.1).abs();
+        if first.0 != second.0 || residual > (1e-15 * second.1.abs()).min(1e-12) {
+            return None;
+        }
+    }
+    scale
+}
+
+/// Returns the groups of two or more indices with equal hashes, each in ascending order.
+pub fn group_by_hash(hashes: impl Iterator<Item = (u64, usize)>) -> Vec<Vec<usize>> {
+    let mut hashes: Vec<_> = hashes.collect();
+    hashes.sort_unstable();
+    let groups =
+        hashes.chunk_by(|first, second| first.0 == second.0).filter(|group| group.len() > 1);
+    groups.map(|group| group.iter().map(|entry| entry.1).collect()).collect()
+}
+
+impl WorkingProblem<'_> {
+    pub fn merge_parallel_rows(&mut self) -> Outcome {
+        let rows = self.list_active_rows().into_iter();
+        for mut group in group_by_hash(rows.map(|row| (hash_direction(self.iterate_row(row)), row)))
+        {
+            // The row with the largest coefficients has the strictest tolerance, so it is kept.
+            let get_magnitude =
+                |row: usize| self.iterate_row(row).next().map_or(0.0, |entry| entry.1.abs());
+            group.sort_by(|&first, &second| get_magnitude(second).total_cmp(&get_magnitude(first)));
+            for &row in &group[1..] {
+                self.merge_row(group[0], row)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_row(&mut self, kept: usize, removed: usize) -> Outcome {
+        let scale = find_scale(self.iterate_row(removed), self.iterate_row(kept));
+        let Some(scale) = scale.filter(|_| self.rows[kept].length == self.rows[removed].length)
+        else {
+            return Ok(());
+        };
+        let sides = [self.rows[removed].lower * scale, self.rows[removed].upper * scale];
+        if scale.abs() != 1.0 && sides.iter().any(|side| side.is_finite() && side.abs() > 1e6) {
+            return Ok(());
+        }
+        let lower = self.rows[kept].lower.max(sides[0].min(sides[1]));
+        let upper = self.rows[kept].upper.min(sides[0].max(sides[1]));
+        if lower > upper + FEASIBILITY_TOLERANCE * (1.0 + scale.abs()) {
+            return Err(self.create_conflict(removed));
+        } else if lower <= upper + EPSILON && self.is_row_active[kept] {
+            self.remove_row(removed);
+            self.set_sides(
+                kept,
+                if upper - lower <= 1e-3 * EPSILON { upper } else { lower },
+                upper,
+            );
+        }
+        Ok(())
+    }
+
+    /// Replaces columns with proportional costs and coefficients by their weighted sum. Binary
+    /// columns stay, because cliques and the special engines need them.
+    pub fn merge_parallel_columns(&mut self) {
+        let columns = self.list_active_columns().into_iter();
+        let hashes = columns.filter(|&column| !self.columns[column].is_binary()).map(|column| {
+            let hash = hash_direction(self.iterate_costed_column(column));
+            (hash ^ u64::from(self.columns[column].kind == Kind::Integer), column)
+        });
+        for group in group_by_hash(hashes) {
+            group[1..].iter().for_each(|&column| self.merge_column(group[0], column));
+        }
+    }
+
+    fn iterate_costed_column(&self, column: usize) -> impl Iterator<Item = (usize, f64)> {
+        let cost = (usize::MAX, self.columns[column].cost);
+        self.iterate_column(column).chain(Some(cost).filter(|entry| entry.1 != 0.0))
+    }
+
+    fn merge_column(&mut self, kept: usize, removed: usize) {
+        let (first, second) = (&self.columns[kept], &self.columns[removed]);
+        let get_shape = |state: &crate::working::Column| {
+            (state.length, state.cost == 0.0, state.kind == Kind::Integer)
+        };
+        let scale =
+            find_scale(self.iterate_costed_column(kept), self.iterate_costed_column(removed));
+        let Some(scale) = scale.filter(|_| get_shape(first) == get_shape(second)) else { return };
+        let has_no_gaps = is_integer(scale) && scale.abs() <= first.upper - first.lower + 1.0;
+        let (minimum, maximum) = second.get_term_range(scale);
+        let bounds = [first.lower, first.upper, minimum, maximum];
+        if first.kind == Kind::Integer && !has_no_gaps
+            || !(1e-3..=1e3).contains(&scale.abs())
+            || bounds.iter().any(|bound| bound.is_finite() && bound.abs() > 1e7)
+        {
+            return;
+        }
+        let domains = Box::new([self.get_domain(kept), self.get_domain(removed)]);
+        self.steps.push(Step::Merge { kept: kept as u32, removed: removed as u32, scale, domains });
+        self.remove_column(removed, 0.0);
+        let state = &mut self.columns[kept];
+        (state.lower, state.upper) = (state.lower + minimum, state.upper + maximum);
+        state.kind = if state.kind == Kind::Integer { Kind::Integer } else { Kind::Continuous };
+        state.is_dirty = true;
+    }
+}

@@ -1,0 +1,165 @@
+//! Sets each binary column to 0 and to 1 and propagates, to find fixings, equivalences and
+//! implications.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Literal,
+    postsolve::Constraint,
+    propagator::{Bound, Propagator},
+    working::{Conflict, Outcome, WorkingProblem},
+};
+
+/// If `literal` holds, `column` is at most (`is_upper`) or at least `bound`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Implication {
+    pub literal: Literal,
+    pub column: u32,
+    pub is_upper: bool,
+    pub bound: f64,
+}
+
+/// The most implications that one probe records.
+const IMPLICATION_LIMIT: usize = 64;
+
+/// What probing remembers between its calls.
+#[derive(Default)]
+pub struct ProbingState {
+    /// Implications between binary columns that a single row states are omitted.
+    pub implications: Vec<Implication>,
+    probe_counts: Vec<u8>,
+}
+
+/// `column = offset + scale * binary`
+struct Equivalence {
+    column: usize,
+    binary: usize,
+    offset: f64,
+    scale: f64,
+}
+
+impl WorkingProblem<'_> {
+    /// Stops after `budget` work without a reduction, and when `work` reaches `hard_limit`.
+    pub fn probe_binaries(
+        &mut self,
+        state: &mut ProbingState,
+        budget: u64,
+        hard_limit: u64,
+    ) -> Outcome {
+        state.probe_counts.resize(self.columns.len(), 0);
+        let mut candidates = self.list_active_columns();
+        candidates
+            .retain(|&column| self.columns[column].is_binary() && state.probe_counts[column] < 2);
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        // Columns in many short rows imply the most for the least work.
+        candidates.sort_by_cached_key(|&column| {
+            let score: u32 =
+                self.iterate_column(column).map(|(row, _)| 1000 / self.rows[row].length).sum();
+            (state.probe_counts[column], u32::MAX - score)
+        });
+        let mut propagator = Propagator::new(self);
+        let mut equivalences = Vec::new();
+        let mut work_limit = self.work + budget;
+        for column in candidates {
+            if self.should_stop(work_limit.min(hard_limit)) {
+                break;
+            } else if !propagator.is_fixed(column) {
+                state.probe_counts[column] += 1;
+                let is_successful =
+                    self.probe_column(column, &mut propagator, state, &mut equivalences)?;
+                self.work += std::mem::take(&mut propagator.work);
+                if is_successful {
+                    work_limit = (work_limit + budget / 8).min(self.work + budget);
+                }
+            }
+        }
+        for column in self.list_active_columns() {
+            let (lower, upper) = propagator.get_bounds(column);
+            if self.columns[column].is_integral() {
+                let (lower, upper) = self.filter_bounds(column, lower, upper);
+                self.tighten_bounds(column, lower, upper);
+            }
+        }
+        equivalences.into_iter().try_for_each(|equivalence| self.apply_equivalence(equivalence))
+    }
+
+    fn probe_column(
+        &self,
+        column: usize,
+        propagator: &mut Propagator,
+        state: &mut ProbingState,
+        equivalences: &mut Vec<Equivalence>,
+    ) -> Outcome<bool> {
+        let bounds = [true, false].map(|value| Bound::from_literal(Literal::new(column, value)));
+        let mut consequences = Vec::new();
+        for (bound, opposite) in [(bounds[0], bounds[1]), (bounds[1], bounds[0])] {
+            let Some(changes) = propagator.probe_bound(bound) else {
+                return propagator.commit_bound(opposite).then_some(true).ok_or(Conflict(None));
+            };
+            consequences.push(changes);
+        }
+        for (value, changes) in [true, false].into_iter().zip(&consequences) {
+            if state.probe_counts[column] == 1 {
+                let new = changes.iter().filter(|(bound, is_direct)| {
+                    !is_direct || !self.columns[bound.get_column()].is_binary()
+                });
+                state.implications.extend(new.take(IMPLICATION_LIMIT).map(|(bound, _)| {
+                    Implication {
+                        literal: Literal::new(column, value),
+                        column: bound.get_column() as u32,
+                        is_upper: bound.is_upper(),
+                        bound: bound.get_column_value(),
+                    }
+                }));
+            }
+        }
+        let mut if_false = consequences.pop().expect("both values were probed");
+        if_false.sort_unstable_by_key(|change| change.0.index);
+        let find_if_false = |index: usize| {
+            if_false
+                .binary_search_by_key(&index, |change| change.0.index)
+                .ok()
+                .map(|position| if_false[position].0)
+        };
+        let mut is_successful = false;
+        for &(bound, _) in consequences[0]
+            .iter()
+            .filter(|change| self.columns[change.0.get_column()].is_integral())
+        {
+            if let Some(other) = find_if_false(bound.index) {
+                let weaker = Bound { value: bound.value.min(other.value), ..bound };
+                is_successful = true;
+                propagator.commit_bound(weaker).then_some(()).ok_or(Conflict(None))?;
+            } else if let Some(other) = find_if_false(bound.index ^ 1)
+                && propagator.is_fixing(bound)
+                && propagator.is_fixing(other)
+            {
+                let offset = other.get_column_value();
+                let scale = bound.get_column_value() - offset;
+                equivalences.push(Equivalence {
+                    column: bound.get_column(),
+                    binary: column,
+                    offset,
+                    scale,
+                });
+                is_successful = true;
+            }
+        }
+        Ok(is_successful)
+    }
+
+    fn apply_equivalence(&mut self, equivalence: Equivalence) -> Outcome {
+        let Equivalence { column, binary, offset, scale } = equivalence;
+        let entries = vec![(binary as u32, -scale)];
+        let equality = Constraint { lower: offset, upper: offset, coefficient: 1.0, entries };
+        if self.is_column_active[column]
+            && self.is_column_active[binary]
+            && self.can_substitute(column, &equality)
+        {
+            self.substitute_doubleton(column, equality, None)?;
+        }
+        Ok(())
+    }
+}

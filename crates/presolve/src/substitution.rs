@@ -1,0 +1,255 @@
+//! Eliminates columns through equalities: doubletons, slack columns and implied free columns.
+
+use crate::{
+    Mode,
+    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE, is_integer, round_down, round_up},
+    postsolve::{Constraint, Step},
+    working::{Kind, Outcome, WorkingProblem},
+};
+
+/// The smallest accepted ratio of a pivot to the other coefficients of its row and column.
+const PIVOT_THRESHOLD: f64 = 1e-3;
+/// The number of nonzeros by which one substitution may grow the matrix.
+const FILL_LIMIT: usize = 4;
+
+/// Returns whether adding `term` to a coefficient, a side or the offset loses no needed accuracy.
+fn is_accurate(term: f64) -> bool {
+    term.abs() <= if is_integer(term) { 1e12 } else { 1e7 }
+}
+
+/// Returns `value - term`, or 0 if only rounding error would remain.
+fn subtract_with_cancellation(value: f64, term: f64) -> f64 {
+    let difference = value - term;
+    if difference.abs() <= 1e-14 * value.abs() { 0.0 } else { difference }
+}
+
+impl WorkingProblem<'_> {
+    pub fn substitute_doubletons(&mut self) -> Outcome {
+        let work_limit = self.get_work_limit(20, 100_000);
+        for row in 0..self.rows.len() {
+            if self.rows[row].length != 2 || !self.rows[row].is_equality() {
+                continue;
+            } else if self.should_stop(work_limit) {
+                break;
+            }
+            let mut columns: Vec<usize> = self.iterate_row(row).map(|entry| entry.0).collect();
+            columns.sort_by_key(|&column| {
+                (self.columns[column].kind as u8, self.columns[column].length)
+            });
+            for column in columns {
+                let equality = self.copy_constraint(row, column);
+                if self.can_substitute(column, &equality) {
+                    self.substitute_doubleton(column, equality, Some(row))?;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves the bounds of `column` to the other column of `equality`, and eliminates `column`.
+    pub fn substitute_doubleton(
+        &mut self,
+        column: usize,
+        equality: Constraint,
+        row: Option<usize>,
+    ) -> Outcome {
+        let (other, value) = (equality.entries[0].0 as usize, equality.entries[0].1);
+        let (minimum, maximum) = self.columns[column].get_term_range(equality.coefficient);
+        let [first, second] = [minimum, maximum].map(|term| (equality.upper - term) / value);
+        let (mut lower, mut upper) = (first.min(second), first.max(second));
+        let state = &self.columns[other];
+        if state.is_integral() {
+            let scale = value.abs().max((value / equality.coefficient).abs());
+            (lower, upper) = (round_up(lower, scale), round_down(upper, scale));
+        }
+        let violation = lower.max(state.lower) - upper.min(state.upper);
+        if violation * value.abs() > FEASIBILITY_TOLERANCE {
+            return Err(self.create_conflict(row.unwrap_or(usize::MAX)));
+        } else if violation <= 0.0 {
+            self.substitute_column(column, equality, row);
+            self.reasons.extend(row.map(|row| (other as u32, row as u32)));
+            self.tighten_bounds(other, lower, upper);
+        }
+        Ok(())
+    }
+
+    /// Checks integrality and numerical safety, but neither the bounds nor the fill.
+    pub fn can_substitute(&self, column: usize, equality: &Constraint) -> bool {
+        let (state, pivot) = (&self.columns[column], equality.coefficient);
+        let mut largest_ratio = 0.0f64;
+        let mut is_integral = is_integer(equality.upper / pivot);
+        for &(other, value) in &equality.entries {
+            let ratio = value / pivot;
+            largest_ratio = largest_ratio.max(ratio.abs());
+            is_integral &= self.columns[other as usize].is_integral() && is_integer(ratio);
+            if ratio.abs() < 1e-6 || !is_accurate(state.cost * ratio) {
+                return false;
+            }
+        }
+        let constant = equality.upper / pivot;
+        (is_integral || !state.is_integral())
+            && largest_ratio * PIVOT_THRESHOLD <= 1.0
+            && is_accurate(state.cost * constant)
+            && self.iterate_column(column).all(|(_, value)| {
+                (is_integral || value.abs() * PIVOT_THRESHOLD <= pivot.abs())
+                    && is_accurate(value * constant)
+                    && is_accurate(value * largest_ratio)
+            })
+    }
+
+    /// Eliminates `column`, whose bounds must follow from the remaining problem.
+    fn substitute_column(&mut self, column: usize, equality: Constraint, row: Option<usize>) {
+        if let Some(row) = row {
+            self.reasons.push((column as u32, row as u32));
+            self.remove_row(row);
+        }
+        let targets: Vec<_> = self.iterate_column(column).collect();
+        let (cost, kind) = (self.columns[column].cost, self.columns[column].kind);
+        for &(other, value) in &equality.entries {
+            let (other, ratio) = (other as usize, value / equality.coefficient);
+            let state = &mut self.columns[other];
+            state.cost = subtract_with_cancellation(state.cost, cost * ratio);
+            state.is_dirty = true;
+            if kind == Kind::Integer {
+                // Nothing else enforces the integrality of `column` from here on.
+                state.kind = Kind::Integer;
+            }
+            for &(target, multiplier) in &targets {
+                let old_value = self.get_coefficient(target, other);
+                let value = subtract_with_cancellation(old_value, multiplier * ratio);
+                self.set_coefficient(target, other, value);
+                self.work += 4 + self.rows[target].entries.len() as u64 / 32;
+            }
+        }
+        let domain = self.get_domain(column);
+        self.remove_column(column, equality.upper / equality.coefficient);
+        self.steps.push(Step::Solve { column: column as u32, domain, constraints: vec![equality] });
+    }
+
+    /// Eliminates slack columns, and columns whose bounds follow from their rows.
+    pub fn substitute_free_columns(&mut self) {
+        let work_limit = self.get_work_limit(20, 1_000_000);
+        let mut activities = ActivityCache::new(self.rows.len());
+        let mut columns = self.list_active_columns();
+        let length_limit = if self.mode == Mode::Fast { 2 } else { 30 };
+        columns.retain(|&column| (1..=length_limit).contains(&self.columns[column].length));
+        columns.sort_by_key(|&column| self.columns[column].length);
+        for column in columns {
+            if self.should_stop(work_limit) {
+                break;
+            } else if self.is_slack_column(column) {
+                activities.invalidate_column(self, column);
+                self.remove_slack_column(column);
+                continue;
+            }
+            let pivots = self.list_pivot_rows(column);
+            if pivots.is_empty() || !self.is_implied_free(column, &mut activities) {
+                continue;
+            }
+            for (row, side) in pivots {
+                self.work += self.rows[row].entries.len() as u64;
+                let equality =
+                    Constraint { lower: side, upper: side, ..self.copy_constraint(row, column) };
+                if self.can_substitute(column, &equality) && self.has_small_fill(column, row) {
+                    activities.invalidate_column(self, column);
+                    self.substitute_column(column, equality, Some(row));
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Returns `(row, side)` for the short rows of `column` that some optimal solution makes tight,
+    /// provided that the bounds of `column` are implied.
+    fn list_pivot_rows(&self, column: usize) -> Vec<(usize, f64)> {
+        let state = &self.columns[column];
+        let mut pivots: Vec<_> = self
+            .iterate_column(column)
+            .filter(|&(row, _)| self.rows[row].is_equality())
+            .map(|(row, _)| (row, self.rows[row].upper))
+            .collect();
+        if pivots.is_empty() && !state.is_binary() && self.allows_dual_reductions() {
+            for direction in
+                [-1.0, 1.0].into_iter().filter(|direction| direction * state.cost <= 0.0)
+            {
+                let mut locks = self
+                    .iterate_column(column)
+                    .filter(|&(row, value)| self.is_locked_by(row, value, direction));
+                if let (Some((row, value)), None) = (locks.next(), locks.next()) {
+                    let sign = (value * direction).signum();
+                    pivots.push((row, sign * self.rows[row].get_side(sign)));
+                }
+            }
+        }
+        let length_limit = if state.length <= 2 { 200 } else { 20 };
+        pivots.retain(|&(row, _)| state.length == 1 || self.rows[row].length <= length_limit);
+        pivots.sort_by_key(|&(row, _)| self.rows[row].length);
+        pivots.truncate(3);
+        pivots
+    }
+
+    fn is_implied_free(&mut self, column: usize, activities: &mut ActivityCache) -> bool {
+        let (mut lower, mut upper) = (f64::NEG_INFINITY, f64::INFINITY);
+        for (row, value) in self.iterate_column(column).collect::<Vec<_>>() {
+            let activity = activities.get_activity(self, row);
+            let (mut row_lower, mut row_upper) =
+                self.get_implied_bounds(row, &activity, column, value);
+            if self.columns[column].kind == Kind::Integer {
+                let tolerance = 2.0 * FEASIBILITY_TOLERANCE / value.abs();
+                (row_lower, row_upper) =
+                    ((row_lower - tolerance).ceil(), (row_upper + tolerance).floor());
+            } else if value.abs() < PIVOT_THRESHOLD {
+                continue;
+            }
+            (lower, upper) = (lower.max(row_lower), upper.min(row_upper));
+        }
+        lower >= self.columns[column].lower - EPSILON
+            && upper <= self.columns[column].upper + EPSILON
+    }
+
+    fn has_small_fill(&mut self, column: usize, pivot_row: usize) -> bool {
+        let (row_length, column_length) =
+            (self.rows[pivot_row].length, self.columns[column].length);
+        self.work += u64::from(row_length) * u64::from(column_length);
+        let count_fill = |(row, _): (usize, f64)| {
+            self.iterate_row(pivot_row)
+                .filter(|entry| self.get_coefficient(row, entry.0) == 0.0)
+                .count()
+        };
+        let fill: usize = self.iterate_column(column).map(count_fill).sum();
+        fill < (row_length + column_length) as usize + FILL_LIMIT
+    }
+
+    /// Returns whether `column` has no cost and can take any value that its only row asks for.
+    fn is_slack_column(&mut self, column: usize) -> bool {
+        let state = &self.columns[column];
+        let Some((row, pivot)) = self.iterate_column(column).next() else { return false };
+        let sides = [self.rows[row].lower, self.rows[row].upper];
+        let (minimum, maximum) = state.get_term_range(pivot);
+        if state.length != 1
+            || state.cost != 0.0
+            || !(self.allows_dual_reductions() || self.rows[row].is_equality())
+            || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
+        {
+            return false;
+        }
+        self.work += self.rows[row].entries.len() as u64;
+        let is_multiple = |value: f64| value.is_infinite() || is_integer(value / pivot);
+        state.kind != Kind::Integer
+            || sides.into_iter().all(is_multiple)
+                && self.iterate_row(row).all(|(other, value)| {
+                    self.columns[other].kind == Kind::Integer && is_multiple(value)
+                })
+    }
+
+    fn remove_slack_column(&mut self, column: usize) {
+        let (row, value) = self.iterate_column(column).next().expect("a slack column has one row");
+        let (minimum, maximum) = self.columns[column].get_term_range(value);
+        let (domain, constraints) =
+            (self.get_domain(column), vec![self.copy_constraint(row, column)]);
+        self.steps.push(Step::Solve { column: column as u32, domain, constraints });
+        self.remove_column(column, 0.0);
+        self.set_sides(row, self.rows[row].lower - maximum, self.rows[row].upper - minimum);
+    }
+}

@@ -1,0 +1,334 @@
+//! The mutable problem that the reductions edit.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use shunter_model::Problem;
+
+use crate::{
+    Mode,
+    activity::{FEASIBILITY_TOLERANCE, Sum},
+    postsolve::Step,
+};
+
+/// A nonzero of a row or a column: `(index, coefficient)`.
+pub type Entry = (u32, f64);
+
+/// Proof of infeasibility, found at this row of the original problem if at any.
+#[derive(Clone, Copy, Debug)]
+pub struct Conflict(pub Option<usize>);
+
+pub type Outcome<T = ()> = Result<T, Conflict>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Continuous,
+    /// Continuous, but some optimal solution has integral values in all such columns. Reductions
+    /// may assume integrality as long as fractional values still postsolve to feasible points.
+    ImpliedInteger,
+    Integer,
+}
+
+#[derive(Clone, Debug)]
+pub struct Column {
+    pub cost: f64,
+    pub lower: f64,
+    pub upper: f64,
+    pub kind: Kind,
+    /// The number of entries in active rows.
+    pub length: u32,
+    pub is_dirty: bool,
+    /// Ascending. Entries of removed rows remain until `compact_entries`.
+    pub entries: Vec<Entry>,
+}
+
+impl Column {
+    pub fn is_integral(&self) -> bool {
+        self.kind != Kind::Continuous
+    }
+
+    pub fn is_binary(&self) -> bool {
+        self.kind == Kind::Integer && self.lower == 0.0 && self.upper == 1.0
+    }
+
+    /// Returns the minimum and the maximum of `coefficient * x`.
+    pub fn get_term_range(&self, coefficient: f64) -> (f64, f64) {
+        let (at_lower, at_upper) = (coefficient * self.lower, coefficient * self.upper);
+        if coefficient > 0.0 { (at_lower, at_upper) } else { (at_upper, at_lower) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub lower: f64,
+    pub upper: f64,
+    /// The number of entries in active columns.
+    pub length: u32,
+    pub is_dirty: bool,
+    /// Ascending. Entries of removed columns remain until `compact_entries`.
+    pub entries: Vec<Entry>,
+}
+
+impl Row {
+    pub fn is_equality(&self) -> bool {
+        self.lower == self.upper
+    }
+
+    /// Returns the right-hand side of the row as `sign * a x <= side`.
+    pub fn get_side(&self, sign: f64) -> f64 {
+        if sign > 0.0 { self.upper } else { -self.lower }
+    }
+}
+
+pub struct WorkingProblem<'a> {
+    pub mode: Mode,
+    pub columns: Vec<Column>,
+    pub rows: Vec<Row>,
+    pub is_column_active: Vec<bool>,
+    pub is_row_active: Vec<bool>,
+    pub objective_offset: Sum,
+    pub original_columns: Vec<u32>,
+    pub original_rows: Vec<u32>,
+    /// The postsolve stack, in the order of the reductions.
+    pub steps: Vec<Step>,
+    /// `(column, row)` in chronological order: the row tightened or eliminated the column.
+    pub reasons: Vec<(u32, u32)>,
+    pub change_count: u64,
+    /// Entries visited. All limits use this count, so that the result is deterministic.
+    pub work: u64,
+    pub nonzero_count: u64,
+    stop: &'a AtomicBool,
+}
+
+impl<'a> WorkingProblem<'a> {
+    /// Copies the columns with `lower != upper` and the rows that contain one.
+    pub fn new(
+        problem: &Problem,
+        lower: &[f64],
+        upper: &[f64],
+        mode: Mode,
+        stop: &'a AtomicBool,
+    ) -> Outcome<Self> {
+        let mut objective_offset = Sum::from(problem.objective_offset);
+        let mut fixed_activities = vec![Sum::default(); problem.row_count()];
+        let mut row_lengths = vec![0u32; problem.row_count()];
+        let mut original_columns = Vec::new();
+        for column in 0..problem.column_count() {
+            if !is_fixed(problem, column, lower[column], upper[column]) {
+                original_columns.push(column as u32);
+                problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
+            } else if lower[column] != 0.0 {
+                objective_offset.add(problem.objective[column] * lower[column]);
+                for (row, value) in problem.get_column(column).iter() {
+                    fixed_activities[row].add(value * lower[column]);
+                }
+            }
+        }
+        let mut working_rows = vec![0u32; problem.row_count()];
+        let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
+        for (row, &length) in row_lengths.iter().enumerate() {
+            let activity = fixed_activities[row].get_value();
+            let (lower, upper) =
+                (problem.row_lower[row] - activity, problem.row_upper[row] - activity);
+            let tolerance = FEASIBILITY_TOLERANCE + fixed_activities[row].get_error();
+            if lower > upper + tolerance || length == 0 && lower.max(-upper) > tolerance {
+                return Err(Conflict(Some(row)));
+            } else if length > 0 {
+                working_rows[row] = rows.len() as u32;
+                original_rows.push(row as u32);
+                let entries = Vec::with_capacity(length as usize);
+                rows.push(Row { lower: lower.min(upper), upper, length, is_dirty: true, entries });
+            }
+        }
+        let mut columns = Vec::with_capacity(original_columns.len());
+        for column in original_columns.iter().map(|&column| column as usize) {
+            let entries = problem.get_column(column).iter();
+            let entries: Vec<Entry> = entries.map(|(row, a)| (working_rows[row], a)).collect();
+            for &(row, value) in &entries {
+                rows[row as usize].entries.push((columns.len() as u32, value));
+            }
+            let (mut lower, mut upper, mut kind) = (lower[column], upper[column], Kind::Continuous);
+            if problem.is_integer[column] {
+                lower = (lower - FEASIBILITY_TOLERANCE).ceil() + 0.0;
+                upper = (upper + FEASIBILITY_TOLERANCE).floor();
+                kind = Kind::Integer;
+            }
+            if lower > upper + FEASIBILITY_TOLERANCE || lower == f64::INFINITY || upper < f64::MIN {
+                return Err(Conflict(None));
+            }
+            let (cost, length, lower) =
+                (problem.objective[column], entries.len() as u32, lower.min(upper));
+            columns.push(Column { cost, lower, upper, kind, length, is_dirty: true, entries });
+        }
+        Ok(Self {
+            mode,
+            is_column_active: vec![true; columns.len()],
+            is_row_active: vec![true; rows.len()],
+            nonzero_count: rows.iter().map(|row| u64::from(row.length)).sum(),
+            columns,
+            rows,
+            objective_offset,
+            original_columns,
+            original_rows,
+            steps: Vec::new(),
+            reasons: Vec::new(),
+            change_count: 0,
+            work: 0,
+            stop,
+        })
+    }
+
+    /// Returns the value of `work` after `passes` passes over the matrix plus `base` entries.
+    pub fn get_work_limit(&self, passes: u64, base: u64) -> u64 {
+        self.work + passes * self.nonzero_count + base
+    }
+
+    pub fn should_stop(&self, work_limit: u64) -> bool {
+        self.work > work_limit || self.stop.load(Ordering::Relaxed)
+    }
+
+    pub fn allows_dual_reductions(&self) -> bool {
+        self.mode != Mode::CountPreserving
+    }
+
+    pub fn iterate_row(&self, row: usize) -> impl Iterator<Item = (usize, f64)> + Clone {
+        iterate_active(&self.rows[row].entries, &self.is_column_active)
+    }
+
+    pub fn iterate_column(&self, column: usize) -> impl Iterator<Item = (usize, f64)> + Clone {
+        iterate_active(&self.columns[column].entries, &self.is_row_active)
+    }
+
+    pub fn list_active_rows(&self) -> Vec<usize> {
+        (0..self.rows.len()).filter(|&row| self.is_row_active[row]).collect()
+    }
+
+    pub fn list_active_columns(&self) -> Vec<usize> {
+        (0..self.columns.len()).filter(|&column| self.is_column_active[column]).collect()
+    }
+
+    pub fn get_coefficient(&self, row: usize, column: usize) -> f64 {
+        let entries = &self.columns[column].entries;
+        find_entry(entries, row).map_or(0.0, |position| entries[position].1)
+    }
+
+    pub fn create_conflict(&self, row: usize) -> Conflict {
+        Conflict(self.original_rows.get(row).map(|&row| row as usize))
+    }
+
+    /// Drops the entries of removed rows and columns.
+    pub fn compact_entries(&mut self) {
+        for row in self.rows.iter_mut().filter(|row| row.entries.len() > row.length as usize) {
+            row.entries.retain(|entry| self.is_column_active[entry.0 as usize]);
+        }
+        for column in &mut self.columns {
+            if column.entries.len() > column.length as usize {
+                column.entries.retain(|entry| self.is_row_active[entry.0 as usize]);
+            }
+        }
+    }
+
+    pub fn remove_row(&mut self, row: usize) {
+        self.is_row_active[row] = false;
+        self.rows[row].length = 0;
+        self.change_count += 1;
+        let entries = std::mem::take(&mut self.rows[row].entries);
+        for (column, _) in iterate_active(&entries, &self.is_column_active) {
+            self.columns[column].length -= 1;
+            self.columns[column].is_dirty = true;
+        }
+    }
+
+    /// Removes `column` and moves its contribution at `value` to the sides and the offset.
+    pub fn remove_column(&mut self, column: usize, value: f64) {
+        self.is_column_active[column] = false;
+        self.columns[column].length = 0;
+        self.change_count += 1;
+        self.objective_offset.add(self.columns[column].cost * value);
+        let entries = std::mem::take(&mut self.columns[column].entries);
+        for (row, coefficient) in iterate_active(&entries, &self.is_row_active) {
+            let row = &mut self.rows[row];
+            row.lower -= coefficient * value;
+            row.upper -= coefficient * value;
+            row.length -= 1;
+            row.is_dirty = true;
+        }
+    }
+
+    pub fn fix_column(&mut self, column: usize, value: f64) {
+        if value != 0.0 {
+            self.steps.push(Step::Fix { column: column as u32, value });
+        }
+        self.remove_column(column, value);
+    }
+
+    /// Intersects the bounds of `column` with `lower..=upper`, which must not be disjoint from
+    /// them, and removes the column if that fixes it.
+    pub fn tighten_bounds(&mut self, column: usize, lower: f64, upper: f64) {
+        let state = &mut self.columns[column];
+        let lower = lower.clamp(state.lower, state.upper) + 0.0;
+        let upper = upper.clamp(lower, state.upper) + 0.0;
+        if lower == upper {
+            return self.fix_column(column, lower);
+        } else if (lower, upper) == (state.lower, state.upper) {
+            return;
+        }
+        (state.lower, state.upper, state.is_dirty) = (lower, upper, true);
+        self.change_count += 1;
+        for &(row, _) in &state.entries {
+            self.rows[row as usize].is_dirty = true;
+        }
+    }
+
+    pub fn set_sides(&mut self, row: usize, lower: f64, upper: f64) {
+        let state = &mut self.rows[row];
+        if lower == f64::NEG_INFINITY && upper == f64::INFINITY {
+            return self.remove_row(row);
+        }
+        (state.lower, state.upper, state.is_dirty) = (lower, upper, true);
+        self.change_count += 1;
+        for &(column, _) in &state.entries {
+            self.columns[column as usize].is_dirty = true;
+        }
+    }
+
+    /// Inserts, overwrites or (for `value` 0) deletes a coefficient of an active row and column.
+    pub fn set_coefficient(&mut self, row: usize, column: usize, value: f64) {
+        let (row_state, column_state) = (&mut self.rows[row], &mut self.columns[column]);
+        set_entry(&mut row_state.entries, &mut row_state.length, column, value);
+        set_entry(&mut column_state.entries, &mut column_state.length, row, value);
+        (row_state.is_dirty, column_state.is_dirty) = (true, true);
+    }
+}
+
+/// Returns whether the bounds fix `column` to a value that needs no further check.
+pub fn is_fixed(problem: &Problem, column: usize, lower: f64, upper: f64) -> bool {
+    lower == upper
+        && lower.is_finite()
+        && (!problem.is_integer[column] || crate::activity::is_integer(lower))
+}
+
+fn iterate_active(
+    entries: &[Entry],
+    is_active: &[bool],
+) -> impl Iterator<Item = (usize, f64)> + Clone {
+    entries.iter().map(|&(index, value)| (index as usize, value)).filter(|entry| is_active[entry.0])
+}
+
+fn find_entry(entries: &[Entry], index: usize) -> Result<usize, usize> {
+    entries.binary_search_by_key(&(index as u32), |entry| entry.0)
+}
+
+fn set_entry(entries: &mut Vec<Entry>, length: &mut u32, index: usize, value: f64) {
+    match (find_entry(entries, index), value != 0.0) {
+        (Ok(position), true) => entries[position].1 = value,
+        (Ok(position), false) => {
+            entries.remove(position);
+            *length -= 1;
+        }
+        (Err(position), true) => {
+            entries.insert(position, (index as u32, value));
+            *length += 1;
+        }
+        (Err(_), false) => {}
+    }
+}
