@@ -1,0 +1,186 @@
+//! The promises that the ledger keeps by itself, as short scripts.
+
+use shunter_ledger::*;
+use shunter_tree::SubtreeNode::{self, Open};
+use shunter_tree::{Branch, LeafId, ObjectiveLattice, Refinement, Statistics, Subtree};
+
+const JOB: JobId = JobId(1);
+const CLOSED: SubtreeNode = SubtreeNode::Closed { solution_count: 0 };
+const SPLIT: SubtreeNode = SubtreeNode::Branch(Branch { column: 3, value: 0 });
+const NO_CUTOFF: f64 = f64::INFINITY;
+
+struct Fixture(Ledger);
+
+fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId>) -> Action {
+    let model = BlobHash::hash_bytes(b"model");
+    let (request_id, name, metadata) = (request_id.into(), String::new(), Default::default());
+    let spec = JobSpec { request_id, name, model, options, metadata };
+    Action::Submit { spec, starts: Vec::new(), replaced_job }
+}
+
+impl Fixture {
+    fn start_job(options: JobOptions) -> Self {
+        let mut fixture = Self(Ledger::default());
+        fixture.apply(make_submit("first", options, None)).unwrap();
+        let lattice = Some(ObjectiveLattice { step: 1.0, offset: 0.0 });
+        let blob = BlobHash::hash_bytes(b"presolved");
+        fixture.apply(Action::Prepare(JOB, Preparation::Presolved { blob, lattice })).unwrap();
+        fixture
+    }
+
+    /// Each command passes through a snapshot, so that each script also tests recovery.
+    fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
+        self.0 = postcard::from_bytes(&postcard::to_stdvec(&self.0).unwrap()).unwrap();
+        self.0.apply(Command { unix_ms: 0, running_seconds: None, action })
+    }
+
+    fn get_record(&self) -> &JobRecord {
+        &self.0.get_job(JOB).unwrap().record
+    }
+
+    fn get_best_leaf(&self) -> LeafId {
+        self.0.get_job(JOB).unwrap().tree.as_ref().unwrap().iter_leaves().next().unwrap().0
+    }
+
+    fn send_batch(
+        &mut self,
+        (worker, sequence): (u64, u64),
+        leaf_id: LeafId,
+        nodes: &[SubtreeNode],
+        cutoff: f64,
+    ) -> RefinementOutcome {
+        let subtree = Subtree::try_from(nodes.to_vec()).unwrap();
+        let batch = RefinementBatch {
+            worker: WorkerId(worker),
+            sequence,
+            refinements: vec![Refinement { leaf_id, subtree, cutoff }],
+            statistics: Statistics { node_count: 10, ..Statistics::default() },
+        };
+        let reply = self.apply(Action::Refine(JOB, vec![batch]));
+        let Ok(Reply::Refined(mut outcomes)) = reply else { panic!("{reply:?}") };
+        outcomes.remove(0)
+    }
+
+    fn refine_best_leaf(&mut self, nodes: &[SubtreeNode], cutoff: f64) -> RefinementOutcome {
+        let sequence = self.0.get_job(JOB).unwrap().get_next_sequence(WorkerId(0));
+        self.send_batch((0, sequence), self.get_best_leaf(), nodes, cutoff)
+    }
+
+    fn commit_solution(&mut self, objective: f64) -> Reply {
+        let blob = BlobHash::hash_bytes(&objective.to_le_bytes());
+        let solution = Incumbent { objective, blob, base_blob: None, is_exactly_feasible: true };
+        self.apply(Action::CommitSolution(JOB, solution)).unwrap()
+    }
+}
+
+#[test]
+fn a_leaf_is_consumed_and_counted_once() {
+    let mut fixture = Fixture::start_job(JobOptions { is_counting: true, ..Default::default() });
+    let root = fixture.get_best_leaf();
+    let nodes = [SPLIT, SubtreeNode::Closed { solution_count: 5 }, Open { bound: 0.0 }];
+    assert_eq!(
+        fixture.send_batch((1, 1), root, &nodes, NO_CUTOFF),
+        RefinementOutcome::NotYetApplicable { expected_sequence: 0 }
+    );
+    fixture.send_batch((1, 0), root, &nodes, NO_CUTOFF);
+    assert_eq!(
+        fixture.send_batch((1, 0), root, &nodes, NO_CUTOFF),
+        RefinementOutcome::AlreadyApplied
+    );
+    assert_eq!(
+        fixture.send_batch((2, 0), root, &nodes, NO_CUTOFF),
+        RefinementOutcome::Applied { superseded: vec![root], rejected: vec![] }
+    );
+    fixture.refine_best_leaf(&[SubtreeNode::Closed { solution_count: 2 }], NO_CUTOFF);
+    let record = fixture.get_record();
+    assert_eq!((record.status, record.solution_count), (JobStatus::Counted, 7));
+    assert_eq!(record.statistics.node_count, 20);
+}
+
+#[test]
+fn a_cutoff_needs_a_committed_solution() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    let root = fixture.get_best_leaf();
+    fixture.commit_solution(11.0);
+    assert_eq!(
+        fixture.refine_best_leaf(&[CLOSED], 10.0),
+        RefinementOutcome::Applied { superseded: vec![], rejected: vec![root] }
+    );
+    assert_eq!(fixture.get_record().status, JobStatus::Running);
+    fixture.commit_solution(10.0);
+    assert_eq!(fixture.commit_solution(10.0), Reply::Ignored);
+    fixture.refine_best_leaf(&[CLOSED], 10.0);
+    assert_eq!(
+        (fixture.get_record().status, fixture.get_record().bound),
+        (JobStatus::Optimal, 10.0)
+    );
+}
+
+#[test]
+fn the_bound_is_rounded_and_never_decreases() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.refine_best_leaf(&[SPLIT, Open { bound: 4.2 }, Open { bound: 8.5 }], NO_CUTOFF);
+    assert_eq!(fixture.get_record().bound, 5.0);
+    fixture.refine_best_leaf(&[SPLIT, Open { bound: 1.0 }, CLOSED], NO_CUTOFF);
+    assert_eq!((fixture.get_record().bound, fixture.get_record().open_node_count), (5.0, 2));
+    fixture.commit_solution(9.0);
+    assert_eq!(fixture.get_record().open_node_count, 1);
+}
+
+#[test]
+fn a_tree_pruned_by_the_gap_is_not_optimal() {
+    let mut fixture = Fixture::start_job(JobOptions { gap: 0.1, ..Default::default() });
+    fixture.commit_solution(100.0);
+    let cutoff = fixture.0.get_job(JOB).unwrap().get_cutoff().value;
+    fixture.refine_best_leaf(&[SPLIT, CLOSED, Open { bound: 50.0 }], cutoff);
+    let change = JobChange { gap: Some(0.0), ..Default::default() };
+    let refusal = LedgerError::GapAlreadyPruned { job: JOB, gap: 0.0 };
+    assert_eq!(fixture.apply(Action::Update(JOB, change)), Err(refusal));
+    fixture.refine_best_leaf(&[CLOSED], cutoff);
+    assert_eq!(
+        (fixture.get_record().status, fixture.get_record().bound),
+        (JobStatus::GapLimit, 90.0)
+    );
+}
+
+#[test]
+fn an_empty_tree_without_a_solution_depends_on_the_objective_limit() {
+    for (objective_limit, cutoff, expected_status) in
+        [(None, NO_CUTOFF, JobStatus::Infeasible), (Some(7.0), 8.0, JobStatus::Cutoff)]
+    {
+        let mut fixture = Fixture::start_job(JobOptions { objective_limit, ..Default::default() });
+        fixture.refine_best_leaf(&[CLOSED], cutoff);
+        assert_eq!(fixture.get_record().status, expected_status);
+    }
+}
+
+#[test]
+fn an_exact_solution_below_the_bound_fails_the_job() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.refine_best_leaf(&[Open { bound: 5.0 }], NO_CUTOFF);
+    fixture.commit_solution(4.0);
+    assert_eq!(fixture.get_record().status, JobStatus::Failed);
+}
+
+#[test]
+fn only_quarantined_leaves_fail_the_job_and_keep_the_bound() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.refine_best_leaf(&[Open { bound: 5.0 }], NO_CUTOFF);
+    fixture.apply(Action::Quarantine(JOB, vec![fixture.get_best_leaf()])).unwrap();
+    assert_eq!((fixture.get_record().status, fixture.get_record().bound), (JobStatus::Failed, 5.0));
+}
+
+#[test]
+fn a_replaced_job_keeps_its_tree_and_resumes() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.refine_best_leaf(&[SPLIT, Open { bound: 1.0 }, Open { bound: 2.0 }], NO_CUTOFF);
+    fixture.apply(make_submit("second", JobOptions::default(), None)).unwrap();
+    for _retry in 0..2 {
+        let reply = fixture.apply(make_submit("third", JobOptions::default(), Some(JOB)));
+        assert_eq!(reply, Ok(Reply::Submitted(JobId(3))));
+    }
+    assert_eq!(fixture.get_record().status, JobStatus::Cancelled);
+    fixture.apply(Action::Resume(JOB, JobChange::default())).unwrap();
+    let queue: Vec<_> = fixture.0.iter_queue().map(|job| job.record.id.0).collect();
+    assert_eq!((queue, fixture.get_record().open_node_count), (vec![3, 2, 1], 2));
+}

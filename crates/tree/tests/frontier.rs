@@ -1,0 +1,116 @@
+//! A frontier under random operations neither loses nor duplicates a part of the tree.
+//!
+//! The region of a node at depth `d` holds `2^(DEPTH - d)` points, and the test plays the ledger.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use shunter_tree::*;
+
+const DEPTH: usize = 7;
+
+#[derive(Default)]
+struct ReferenceLedger {
+    open_paths: BTreeMap<LeafId, Vec<Decision>>,
+    point_count: u128,
+}
+
+impl ReferenceLedger {
+    /// Applies a checkpoint, and assigns the released leaves to `frontier` again.
+    fn apply_checkpoint(&mut self, checkpoint: Checkpoint, frontier: &mut Frontier) {
+        for Refinement { leaf_id, subtree, .. } in checkpoint.refinements {
+            let path = self.open_paths.remove(&leaf_id).expect("the leaf is open");
+            subtree.walk_nodes((leaf_id, path), |node, (mut id, mut path), decision| {
+                if let Some(decision) = decision {
+                    id = id.derive_child(decision);
+                    path.push(decision);
+                }
+                match node {
+                    SubtreeNode::Open { .. } => _ = self.open_paths.insert(id, path.clone()),
+                    SubtreeNode::Closed { solution_count } => {
+                        assert_eq!(solution_count, 1 << (DEPTH - path.len()));
+                        self.point_count += solution_count;
+                    }
+                    SubtreeNode::Branch(_) => {}
+                }
+                (id, path)
+            });
+        }
+        for (id, hint) in checkpoint.released_leaves {
+            frontier.add_leaf(Leaf { id, path: self.open_paths[&id].clone(), bound: 0.0 }, hint);
+        }
+    }
+}
+
+fn explore_randomly(depth: usize, choice: u8) -> Exploration {
+    let make_leaf = |depth: usize, is_open: bool| match is_open {
+        true => SubtreeNode::Open { bound: f64::from(choice) },
+        false => SubtreeNode::Closed { solution_count: 1 << (DEPTH - depth) },
+    };
+    let nodes = if depth == DEPTH || choice < 24 {
+        vec![make_leaf(depth, choice & 1 == 1)]
+    } else {
+        let branch = SubtreeNode::Branch(Branch { column: depth as u32, value: 0 });
+        vec![branch, make_leaf(depth + 1, choice & 3 != 0), make_leaf(depth + 1, choice & 12 != 0)]
+    };
+    Subtree::try_from(nodes).unwrap().into()
+}
+
+fn make_root_frontier() -> (Frontier, LeafId) {
+    let (mut frontier, id) = (Frontier::default(), LeafId::derive_root(b"test"));
+    frontier.add_leaf(Leaf { id, path: Vec::new(), bound: 0.0 }, None);
+    (frontier, id)
+}
+
+proptest! {
+    #[test]
+    fn each_point_is_counted_once(steps in prop::collection::vec((0..8u8, any::<u8>()), 0..400)) {
+        let (mut frontier, root_id) = make_root_frontier();
+        let mut ledger = ReferenceLedger::default();
+        ledger.open_paths.insert(root_id, Vec::new());
+        let mut tasks = Vec::new();
+        for (operation, choice) in steps {
+            match operation {
+                0..=1 => tasks.extend(frontier.take_task(Selection::BestBound)),
+                2 => tasks.extend(frontier.take_task(Selection::Newest)),
+                3..=6 if !tasks.is_empty() => {
+                    let task: Task = tasks.swap_remove(usize::from(choice) % tasks.len());
+                    let exploration = explore_randomly(task.path.len(), choice);
+                    prop_assert!(frontier.complete_task(task.id, exploration, Cutoff::NONE));
+                }
+                _ => {
+                    let checkpoint = frontier.release_leaves(usize::from(choice % 4), |node| node.bound);
+                    ledger.apply_checkpoint(checkpoint, &mut frontier);
+                    prop_assert_eq!(frontier.iter_held_leaves().len(), ledger.open_paths.len());
+                }
+            }
+        }
+        tasks.extend(std::iter::from_fn(|| frontier.take_task(Selection::Oldest)));
+        for task in tasks {
+            frontier.complete_task(task.id, explore_randomly(task.path.len(), 0), Cutoff::NONE);
+        }
+        ledger.apply_checkpoint(frontier.take_checkpoint(), &mut frontier);
+        prop_assert_eq!((ledger.point_count, ledger.open_paths.len()), (1 << DEPTH, 0));
+    }
+
+    #[test]
+    fn decoding_accepts_only_full_binary_trees(bytes in prop::collection::vec(0..6u8, 0..40)) {
+        if let Ok(subtree) = postcard::from_bytes::<Subtree>(&bytes) {
+            let is_branch = |node: &&SubtreeNode| matches!(node, SubtreeNode::Branch(_));
+            let branch_count = subtree.nodes().iter().filter(is_branch).count();
+            prop_assert_eq!(subtree.nodes().len(), 2 * branch_count + 1);
+        }
+    }
+}
+
+#[test]
+fn revoking_a_leaf_drops_its_checkpointed_descendants() {
+    let (mut frontier, root_id) = make_root_frontier();
+    let root = frontier.take_task(Selection::BestBound).unwrap();
+    frontier.complete_task(root.id, explore_randomly(0, 255), Cutoff::NONE);
+    assert_eq!(frontier.take_checkpoint().refinements.len(), 1);
+    let child = frontier.take_task(Selection::BestBound).unwrap();
+    frontier.revoke_leaves(&[root_id]);
+    assert!(!frontier.complete_task(child.id, explore_randomly(1, 0), Cutoff::NONE));
+    assert_eq!((frontier.queued_count(), frontier.iter_held_leaves().len()), (0, 0));
+}
