@@ -6,14 +6,31 @@
 mod array;
 mod blob;
 mod matrix;
+mod named_solution;
 mod problem;
 mod read;
+mod solution_encoding;
+mod summary;
 mod validate;
 mod verify;
+mod write;
 
 pub use array::Array;
 pub use blob::{BlobReader, BlobWriter, DecodeError};
 pub use matrix::{SparseMatrix, SparseVector};
+pub use named_solution::{MatchedSolution, NamedSolution};
 pub use problem::{Model, Problem, ProblemBuilder, Sense};
-pub use read::{Format, ParsedModel, ReadError, parse_model, read_model, read_model_with_warnings};
+pub use read::{
+    Format, ParsedModel, ReadError, parse_model, read_model, read_model_with_warnings,
+    solution::{parse_solution, read_solution},
+};
+pub use solution_encoding::{
+    decode_solution, decode_solution_difference, encode_solution, encode_solution_difference,
+};
+pub use summary::{MagnitudeRange, ModelSummary};
 pub use verify::{FEASIBILITY_TOLERANCE, Violation, ViolationKind};
+pub use write::{
+    file::write_file_atomically,
+    mps::{write_mps, write_mps_file},
+    solution::{write_solution, write_solution_file},
+};

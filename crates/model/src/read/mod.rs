@@ -1,12 +1,15 @@
 //! Model readers. They stream their input, and every error names the file, the line and the value.
 
 mod draft;
-pub(crate) mod error;
-pub(crate) mod lines;
+mod error;
+mod lines;
+mod lp;
+mod lp_lexer;
 mod mps;
 mod mps_fields;
 mod or_library;
-pub(crate) mod text;
+pub(crate) mod solution;
+mod text;
 
 use std::{io::Read, path::Path};
 
@@ -20,6 +23,8 @@ use crate::Model;
 pub enum Format {
     /// Free or fixed MPS
     Mps,
+    /// CPLEX LP
+    Lp,
     /// OR-Library set cover, by row
     Scp,
     /// OR-Library set cover, by column
@@ -67,6 +72,7 @@ pub fn parse_model(
     let draft = lines::parse_stream(input, file_name, |lines| {
         match format.map_or_else(|| detect_format(lines), Ok)? {
             Format::Mps => mps::parse_mps(lines),
+            Format::Lp => lp::parse_lp(lines),
             format => or_library::parse_or_library(lines, format),
         }
     })?;
@@ -83,8 +89,15 @@ fn detect_format(lines: &mut LineReader) -> Result<Format, ParseError> {
                  scp, rail, spp, stein, mknap, jooken or pisinger",
             ));
         }
+        let starts_objective = line
+            .trim_ascii_start()
+            .get(..3)
+            .is_some_and(|prefix| text::is_keyword(prefix, &["min", "max"]));
+        let is_lp = matches!(first_byte, b'\\' | b'/')
+            || starts_objective
+            || lp_lexer::find_keyword(line).is_some();
         lines.unread_line();
-        return Ok(Format::Mps);
+        return Ok(if is_lp { Format::Lp } else { Format::Mps });
     }
     Err(ParseError::new("the file is empty"))
 }

@@ -29,7 +29,7 @@ pub(super) fn parse_or_library(lines: &mut LineReader, format: Format) -> ParseR
         Format::Mknap => parser.parse_mknap()?,
         Format::Jooken => parser.parse_jooken()?,
         Format::Pisinger => parser.parse_pisinger()?,
-        Format::Mps => unreachable!("{format:?} has its own parser"),
+        Format::Mps | Format::Lp => unreachable!("{format:?} has its own parser"),
     }
     if parser.has_number()? {
         bail!("unexpected number {} after the end of the model", parser.read_number("number")?);

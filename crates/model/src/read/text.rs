@@ -29,7 +29,7 @@ pub(crate) fn parse_number(word: &[u8]) -> ParseResult<f64> {
 
 #[inline]
 pub(crate) fn check_coefficient(value: f64) -> ParseResult<f64> {
-    if value.abs() >= INFINITY_THRESHOLD {
+    if value.is_nan() || value.abs() >= INFINITY_THRESHOLD {
         bail!("coefficient {value:e} is too large; the magnitude must be below 1e20");
     }
     Ok(value)

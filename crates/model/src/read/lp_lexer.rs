@@ -1,0 +1,225 @@
+//! Tokens of the CPLEX LP format.
+
+use super::{
+    error::{INDICATOR, NONLINEAR, ParseError, ParseResult, QUADRATIC, SEMICONTINUOUS, SOS, bail},
+    lines::LineReader,
+    text::{is_keyword, quote_text},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Relation {
+    AtMost,
+    AtLeast,
+    Equal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Token {
+    Name,
+    /// A name followed by a colon.
+    Label,
+    Number(f64),
+    /// 1 or -1.
+    Sign(f64),
+    Relation(Relation),
+    EndOfFile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Section {
+    Minimize,
+    Maximize,
+    Constraints,
+    Bounds,
+    Integers,
+    Binaries,
+    Unsupported(&'static str),
+    End,
+}
+
+/// Longer keywords precede their prefixes.
+const KEYWORDS: [(&[&str], Section); 11] = [
+    (&["minimize", "minimise", "minimum", "min"], Section::Minimize),
+    (&["maximize", "maximise", "maximum", "max"], Section::Maximize),
+    (&["subject to", "such that", "s.t.", "st.", "st"], Section::Constraints),
+    (&["lazy constraints", "user cuts"], Section::Constraints),
+    (&["bounds", "bound"], Section::Bounds),
+    (&["general constraints", "genconstrs", "pwlobj", "pwl"], Section::Unsupported(NONLINEAR)),
+    (&["generals", "general", "gen", "integers", "integer", "int"], Section::Integers),
+    (&["binaries", "binary", "bin"], Section::Binaries),
+    (&["semi-continuous", "semis", "semi"], Section::Unsupported(SEMICONTINUOUS)),
+    (&["sos"], Section::Unsupported(SOS)),
+    (&["end"], Section::End),
+];
+
+/// A section keyword at the start of a line. It may still be a column with that name.
+#[derive(Clone, Copy)]
+pub(super) struct Keyword {
+    pub section: Section,
+    pub is_alone_and_unindented: bool,
+    end: usize,
+}
+
+/// Returns the keyword that `line` starts with, unless what follows shows that it is a name.
+pub(super) fn find_keyword(line: &[u8]) -> Option<Keyword> {
+    let text = line.trim_ascii_start();
+    let (section, rest) = KEYWORDS.iter().find_map(|&(keywords, section)| {
+        Some((section, keywords.iter().find_map(|keyword| strip_words(text, keyword))?))
+    })?;
+    let precedes_expression =
+        matches!(section, Section::Minimize | Section::Maximize | Section::Constraints);
+    let next_byte = rest.first().filter(|&&byte| byte != b'\\');
+    match next_byte {
+        Some(b':' | b'<' | b'>' | b'=') => None,
+        Some(b'+' | b'-') if !precedes_expression => None,
+        _ => Some(Keyword {
+            section,
+            is_alone_and_unindented: next_byte.is_none() && text.len() == line.len(),
+            end: line.len() - rest.len(),
+        }),
+    }
+}
+
+fn strip_words<'a>(text: &'a [u8], keyword: &str) -> Option<&'a [u8]> {
+    if !text.first()?.eq_ignore_ascii_case(&keyword.as_bytes()[0]) {
+        return None;
+    }
+    keyword.split(' ').try_fold(text, |text, word| {
+        let (prefix, rest) = text.split_at_checked(word.len())?;
+        let ends_word =
+            rest.first().is_none_or(|&byte| byte.is_ascii_whitespace() || byte == b'\\');
+        (ends_word && is_keyword(prefix, &[word])).then(|| rest.trim_ascii_start())
+    })
+}
+
+/// A cursor with one token of lookahead. `text_start..text_end` of the current line is the token.
+pub(super) struct Lexer<'a, 'b> {
+    lines: &'a mut LineReader<'b>,
+    pub token: Token,
+    /// Whether the token is the first on its line.
+    pub starts_line: bool,
+    pub keyword: Option<Keyword>,
+    text_start: usize,
+    text_end: usize,
+    position: usize,
+}
+
+impl<'a, 'b> Lexer<'a, 'b> {
+    pub fn new(lines: &'a mut LineReader<'b>) -> ParseResult<Self> {
+        let mut lexer = Self {
+            lines,
+            token: Token::EndOfFile,
+            starts_line: true,
+            keyword: None,
+            text_start: 0,
+            text_end: 0,
+            position: usize::MAX,
+        };
+        lexer.advance_token()?;
+        Ok(lexer)
+    }
+
+    pub fn get_text(&self) -> &[u8] {
+        self.lines.get_line().get(self.text_start..self.text_end).unwrap_or_default()
+    }
+
+    pub fn get_line_number(&self) -> u64 {
+        self.lines.line_number
+    }
+
+    /// Returns an error that names the current token.
+    pub fn reject_token<T>(&self, expected: &str) -> ParseResult<T> {
+        match self.token {
+            Token::EndOfFile => bail!("the file ends without End, so it is probably truncated"),
+            _ => bail!("expected {expected}, found {}", quote_text(self.get_text())),
+        }
+    }
+
+    pub fn skip_keyword(&mut self, keyword: Keyword) -> ParseResult {
+        self.position = keyword.end;
+        self.advance_token()
+    }
+
+    pub fn advance_token(&mut self) -> ParseResult {
+        self.starts_line = false;
+        self.keyword = None;
+        loop {
+            let line = self.lines.get_line();
+            let rest = line.get(self.position..).unwrap_or_default().trim_ascii_start();
+            if rest.first().is_some_and(|&byte| byte != b'\\') {
+                let (token, text_length, length) = scan_token(rest, self.starts_line)?;
+                self.token = token;
+                self.text_start = line.len() - rest.len();
+                self.text_end = self.text_start + text_length;
+                self.position = self.text_start + length;
+                self.keyword = if self.starts_line { find_keyword(line) } else { None };
+                return Ok(());
+            }
+            (self.position, self.starts_line) = (0, true);
+            if self.lines.read_line()?.is_none() {
+                (self.token, self.position) = (Token::EndOfFile, usize::MAX);
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Returns the token at the start of `text`, the length of its text, and the length to consume.
+fn scan_token(text: &[u8], starts_line: bool) -> ParseResult<(Token, usize, usize)> {
+    // A label may start with a digit or contain an operator, as in `2024-01:`.
+    if starts_line
+        && let Some([label @ .., b':']) = text.split(u8::is_ascii_whitespace).next()
+        && !label.is_empty()
+        && !label.ends_with(b":")
+        && !label.contains(&b'\\')
+    {
+        return Ok((Token::Label, label.len(), label.len() + 1));
+    }
+    let (token, length) = match text {
+        [b'-', b'>', ..] | [b'<', b'-', b'>', ..] => {
+            return Err(ParseError::refuse_feature(INDICATOR));
+        }
+        [b'[' | b'^' | b'*', ..] => return Err(ParseError::refuse_feature(QUADRATIC)),
+        [b'+', ..] => (Token::Sign(1.0), 1),
+        [b'-', ..] => (Token::Sign(-1.0), 1),
+        [b'<', b'=', ..] | [b'=', b'<', ..] => (Token::Relation(Relation::AtMost), 2),
+        [b'>', b'=', ..] | [b'=', b'>', ..] => (Token::Relation(Relation::AtLeast), 2),
+        [b'=', b'=', ..] => (Token::Relation(Relation::Equal), 2),
+        [b'<', ..] => (Token::Relation(Relation::AtMost), 1),
+        [b'>', ..] => (Token::Relation(Relation::AtLeast), 1),
+        [b'=', ..] => (Token::Relation(Relation::Equal), 1),
+        [b':', ..] => bail!("a colon must follow a row name"),
+        [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => match fast_float2::parse_partial(text) {
+            // `1,5 x` and `1.2.3 x` are typing errors, not a number and a name.
+            Ok((value, length)) if !matches!(text.get(length), Some(b'.' | b',' | b';')) => {
+                (Token::Number(value), length)
+            }
+            _ => bail!("{} is not a number", quote_text(&text[..measure_name(text)])),
+        },
+        _ => {
+            let length = measure_name(text);
+            return match text[length..].trim_ascii_start() {
+                [b':', b':', ..] => Err(ParseError::refuse_feature(SOS)),
+                [b':', rest @ ..] => Ok((Token::Label, length, text.len() - rest.len())),
+                _ => Ok((Token::Name, length, length)),
+            };
+        }
+    };
+    Ok((token, length, length))
+}
+
+/// Returns the length of the name at the start of `text`. Operators inside brackets belong to the
+/// name, as in `x[a-b]`.
+fn measure_name(text: &[u8]) -> usize {
+    let mut depth = 0usize;
+    let is_delimiter = |&byte: &u8| {
+        match byte {
+            b'[' | b'(' => depth += 1,
+            b']' | b')' => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        let is_operator = matches!(byte, b'+' | b'-' | b'<' | b'>' | b'=' | b':' | b'*' | b'^');
+        byte.is_ascii_whitespace() || byte == b'\\' || is_operator && depth == 0
+    };
+    text.iter().position(is_delimiter).unwrap_or(text.len())
+}

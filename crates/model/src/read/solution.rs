@@ -1,0 +1,219 @@
+//! Solution files of MIPLIB, Gurobi, HiGHS, CPLEX, SCIP and CBC. The content decides the format.
+
+use std::{io::Read, path::Path};
+
+use indexmap::IndexMap;
+use quick_xml::events::{BytesStart, Event};
+
+use super::{
+    error::{ParseError, ParseResult, ReadError, bail},
+    lines::{LineReader, open_file, parse_stream},
+    text::{decode_text, parse_number, quote_text},
+};
+use crate::NamedSolution;
+
+pub fn read_solution(path: impl AsRef<Path>) -> Result<NamedSolution, ReadError> {
+    parse_solution(open_file(path.as_ref())?, &path.as_ref().to_string_lossy())
+}
+
+/// Reads a solution from a stream. `file_name` appears in messages.
+pub fn parse_solution(input: impl Read, file_name: &str) -> Result<NamedSolution, ReadError> {
+    parse_stream(input, file_name, |lines| {
+        let mut parser = SolutionParser {
+            lines,
+            objective: None,
+            omits_zeros: false,
+            values: Default::default(),
+        };
+        parser.parse_file()?;
+        let SolutionParser { objective, omits_zeros, values, .. } = parser;
+        if objective.is_none() && values.is_empty() {
+            bail!("the file contains no solution");
+        }
+        Ok(NamedSolution { objective, omits_zeros, values: values.into_iter().collect() })
+    })
+}
+
+struct SolutionParser<'a, 'b> {
+    lines: &'a mut LineReader<'b>,
+    objective: Option<f64>,
+    omits_zeros: bool,
+    values: IndexMap<String, f64, foldhash::fast::RandomState>,
+}
+
+/// Splits off the last word. The rest may be a name with spaces.
+fn split_last_word(line: &str) -> ParseResult<(&str, &str)> {
+    match line.rsplit_once([' ', '\t']) {
+        Some((rest, word)) => Ok((rest.trim_ascii_end(), word)),
+        None => bail!("expected NAME VALUE, found {}", quote_text(line.as_bytes())),
+    }
+}
+
+fn strip_keyword<'a>(line: &'a str, keyword: &str) -> Option<&'a str> {
+    let (prefix, rest) = line.split_at_checked(keyword.len())?;
+    prefix.eq_ignore_ascii_case(keyword).then(|| rest.trim_ascii())
+}
+
+/// A name may start with `#`, so `#x 1` is an entry.
+fn is_comment(line: &str) -> bool {
+    let is_entry = split_last_word(line).is_ok_and(|(name, value)| {
+        name.len() > 1 && !name.contains([' ', '\t']) && parse_number(value.as_bytes()).is_ok()
+    });
+    line.starts_with('#') && !is_entry
+}
+
+impl SolutionParser<'_, '_> {
+    /// Returns the next line that is not blank, trimmed.
+    fn read_line(&mut self) -> ParseResult<Option<String>> {
+        while let Some(line) = self.lines.read_line()? {
+            if !line.trim_ascii().is_empty() {
+                return Ok(Some(decode_text(line.trim_ascii())));
+            }
+        }
+        Ok(None)
+    }
+
+    fn set_objective(&mut self, text: &str) -> ParseResult {
+        self.objective = Some(parse_number(text.as_bytes())?);
+        Ok(())
+    }
+
+    fn add_value(&mut self, name: &str, text: &str) -> ParseResult {
+        let value = parse_number(text.as_bytes())?;
+        if !value.is_finite() {
+            bail!("{} has the value {value}", quote_text(name.as_bytes()));
+        }
+        if let Some(other) = self.values.insert(name.into(), value).filter(|&other| other != value)
+        {
+            bail!("{} has two values: {other} and {value}", quote_text(name.as_bytes()));
+        }
+        Ok(())
+    }
+
+    fn parse_file(&mut self) -> ParseResult {
+        let Some(line) = self.read_line()? else { return Ok(()) };
+        if line.starts_with("<?xml") || line.starts_with("<CPLEX") {
+            self.parse_cplex(line)
+        } else if line.eq_ignore_ascii_case("Model status") {
+            self.parse_highs()
+        } else if let Some((_, objective)) = line.split_once(" - objective value") {
+            self.set_objective(objective.trim_ascii())?;
+            self.parse_cbc()
+        } else {
+            self.lines.unread_line();
+            self.parse_pairs()
+        }
+    }
+
+    /// MIPLIB, SCIP and Gurobi: `NAME VALUE` lines after a header.
+    fn parse_pairs(&mut self) -> ParseResult {
+        while let Some(line) = self.read_line()? {
+            let find_header = |keywords: [&str; 2]| {
+                keywords.iter().find_map(|keyword| strip_keyword(&line, keyword))
+            };
+            if let Some(objective) = find_header(["=obj=", "objective value:"]) {
+                self.omits_zeros = true;
+                self.set_objective(objective)?;
+            } else if let Some(objective) = strip_keyword(&line, "# Objective value =") {
+                self.set_objective(objective)?;
+            } else if find_header(["=infeas=", "no solution available"]).is_some() {
+                bail!("the file states that there is no solution");
+            } else if !is_comment(&line) && strip_keyword(&line, "solution status:").is_none() {
+                let entry = line.rsplit_once("(obj:").map_or(&*line, |(entry, _)| entry);
+                let (name, value) = split_last_word(entry.trim_ascii_end())?;
+                self.add_value(name, value)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The raw and the sparse style. The sparse one has a negative count and an index per line.
+    fn parse_highs(&mut self) -> ParseResult {
+        let count = loop {
+            let Some(line) = self.read_line()? else { return Ok(()) };
+            if let Some(objective) = strip_keyword(&line, "Objective ") {
+                self.set_objective(objective)?;
+            } else if let Some(count) = strip_keyword(&line, "# Columns") {
+                break parse_number(count.as_bytes())?;
+            } else if line.starts_with("# Dual") {
+                return Ok(());
+            }
+        };
+        self.omits_zeros = count <= 0.0;
+        for index in 0..count.abs() as u64 {
+            let Some(line) = self.read_line()? else {
+                bail!("the file is truncated after {index} of {} columns", count.abs());
+            };
+            let entry = if self.omits_zeros { split_last_word(&line)?.0 } else { &line };
+            let (name, value) = split_last_word(entry)?;
+            self.add_value(name, value)?;
+        }
+        Ok(())
+    }
+
+    /// `INDEX NAME VALUE COST` lines for the nonzero columns; `**` marks an infeasible one.
+    fn parse_cbc(&mut self) -> ParseResult {
+        self.omits_zeros = true;
+        while let Some(line) = self.read_line()? {
+            let words: Vec<&str> = line.trim_start_matches('*').split_ascii_whitespace().collect();
+            let [_, name, value, _] = words[..] else {
+                bail!("expected INDEX NAME VALUE COST, found {}", quote_text(line.as_bytes()));
+            };
+            self.add_value(name, value)?;
+        }
+        Ok(())
+    }
+
+    /// The XML of `.sol` and `.mst` files. Of several solutions, the first is the incumbent.
+    fn parse_cplex(&mut self, mut document: String) -> ParseResult {
+        let first_line_number = self.lines.line_number;
+        while let Some(line) = self.lines.read_line()? {
+            document.extend(["\n", &decode_text(line)]);
+        }
+        let mut reader = quick_xml::Reader::from_str(&document);
+        let result = self.parse_cplex_elements(&mut reader);
+        let consumed = document.bytes().take(reader.buffer_position() as usize);
+        self.lines.line_number =
+            first_line_number + consumed.filter(|&b| b == b'\n').count() as u64;
+        result
+    }
+
+    fn parse_cplex_elements(&mut self, reader: &mut quick_xml::Reader<&[u8]>) -> ParseResult {
+        loop {
+            match reader.read_event().map_err(convert_xml_error)? {
+                Event::Start(element) | Event::Empty(element) => self.handle_element(&element)?,
+                Event::End(element) if &*element == "CPLEXSolution" => return Ok(()),
+                Event::Eof => bail!("the file ends before </CPLEXSolution>, so it is truncated"),
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_element(&mut self, element: &BytesStart) -> ParseResult {
+        let get_attribute = |key: &str| -> ParseResult<Option<String>> {
+            let attribute = element.try_get_attribute(key).map_err(convert_xml_error)?;
+            attribute
+                .map(|attribute| {
+                    Ok(attribute
+                        .normalized_value(quick_xml::XmlVersion::Implicit1_0)
+                        .map_err(convert_xml_error)?
+                        .into())
+                })
+                .transpose()
+        };
+        if let Some(objective) = get_attribute("objectiveValue")? {
+            self.set_objective(&objective)?;
+        }
+        if element.name().as_ref() != "variable" {
+            return Ok(());
+        }
+        match (get_attribute("name")?, get_attribute("value")?) {
+            (Some(name), Some(value)) => self.add_value(&name, &value),
+            _ => bail!("<variable> needs the attributes name and value"),
+        }
+    }
+}
+
+fn convert_xml_error(error: impl std::fmt::Display) -> ParseError {
+    ParseError::new(format!("invalid XML: {error}"))
+}
