@@ -1,0 +1,25 @@
+//! A node engine on a dense dual simplex tableau, for problems with few rows and large trees.
+//!
+//! Invariants:
+//! - The single-precision tableau is never trusted. Every prune and every reduced-cost fixing
+//!   follows from duals that are certified in double precision against the model data.
+//! - A node whose tableau has drifted is solved again from the model data. If that fails too, the
+//!   node is abandoned, which leaves it open for another engine.
+//! - A node allocates nothing once the stack has reached its depth.
+
+mod branching;
+mod certificate;
+mod engine;
+mod frame;
+mod local_model;
+mod node;
+mod primal;
+mod scaling;
+mod simd;
+mod simplex;
+mod suitability;
+mod tableau;
+
+pub use engine::{DenseEngine, KernelCounters};
+pub use simd::InstructionSet;
+pub use suitability::is_suitable;

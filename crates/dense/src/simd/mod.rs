@@ -1,0 +1,213 @@
+//! Fixed-width vectors with one implementation per instruction set.
+//!
+//! A value of a type that implements [`Simd`] proves that the processor has that instruction set.
+//! Kernels are generic over it and `#[inline(always)]`, so that [`Simd::vectorize`] compiles them
+//! with the matching target features.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod scalar;
+
+pub use scalar::Scalar;
+#[cfg(target_arch = "x86_64")]
+pub use {avx2::Avx2, avx512::Avx512};
+
+use bytemuck::{Pod, Zeroable};
+
+pub const LANE_COUNT: usize = 16;
+pub const DOUBLE_LANE_COUNT: usize = 8;
+
+#[cfg(target_arch = "x86_64")]
+const LANE_INDICES: [u32; LANE_COUNT] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+
+/// One bit per lane of a [`Block`].
+pub type Mask = u16;
+
+/// A single-precision vector in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct Block(pub [f32; LANE_COUNT]);
+
+/// A double-precision vector in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct DoubleBlock(pub [f64; DOUBLE_LANE_COUNT]);
+
+/// Vector operations. `min` and `max` return their second operand if either is NaN.
+pub trait Simd: Copy {
+    type Single: Copy;
+    type Double: Copy;
+
+    /// Calls `function` with the target features of this instruction set enabled.
+    fn vectorize<R>(self, function: impl FnOnce() -> R) -> R;
+
+    fn splat(self, value: f32) -> Self::Single;
+    fn load(self, block: &Block) -> Self::Single;
+    fn store(self, vector: Self::Single) -> Block;
+    fn add(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    fn sub(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    fn mul(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    /// Returns `a * b + c`.
+    fn mul_add(self, a: Self::Single, b: Self::Single, c: Self::Single) -> Self::Single;
+    fn min(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    fn max(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    fn floor(self, a: Self::Single) -> Self::Single;
+    /// Returns `1 / a` with a relative error below 2^-11.
+    fn estimate_reciprocal(self, a: Self::Single) -> Self::Single;
+    fn compare_greater(self, a: Self::Single, b: Self::Single) -> Mask;
+    /// Takes the lanes in `mask` from `if_set`, and the others from `if_clear`.
+    fn select(self, mask: Mask, if_set: Self::Single, if_clear: Self::Single) -> Self::Single;
+    fn reduce_max(self, a: Self::Single) -> f32;
+    /// Replaces the low mantissa bits `index_mask` of each finite lane with `first_index + lane`,
+    /// so that a maximum also names its position. `first_index` is a multiple of 16.
+    fn tag_lanes(self, a: Self::Single, first_index: usize, index_mask: u32) -> Self::Single;
+    /// Returns lane `lane` of each of the first 16 `blocks`, padded with zeros.
+    fn gather_lane(self, blocks: &[Block], lane: usize) -> Self::Single;
+
+    fn splat_double(self, value: f64) -> Self::Double;
+    fn load_double(self, block: &DoubleBlock) -> Self::Double;
+    fn store_double(self, vector: Self::Double) -> DoubleBlock;
+    fn add_double(self, a: Self::Double, b: Self::Double) -> Self::Double;
+    fn mul_add_double(self, a: Self::Double, b: Self::Double, c: Self::Double) -> Self::Double;
+    fn abs_double(self, a: Self::Double) -> Self::Double;
+    /// Takes `if_negative` in the lanes where `a < 0`, and `otherwise` in the others.
+    fn select_negative_double(
+        self,
+        a: Self::Double,
+        if_negative: Self::Double,
+        otherwise: Self::Double,
+    ) -> Self::Double;
+    fn sum_double(self, a: Self::Double) -> f64;
+
+    /// Writes one lane with a full-width store, which a later vector load can forward from.
+    #[inline(always)]
+    fn set_lane(self, block: &mut Block, lane: usize, value: f32) {
+        *block = self.store(self.select(1 << lane, self.splat(value), self.load(block)));
+    }
+}
+
+/// The instruction set that the kernels run on.
+#[derive(Clone, Copy, Debug)]
+pub enum InstructionSet {
+    #[cfg(target_arch = "x86_64")]
+    Avx512(Avx512),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(Avx2),
+    Scalar(Scalar),
+}
+
+impl InstructionSet {
+    /// Returns the instruction sets of this processor, fastest first.
+    pub fn list_supported() -> Vec<Self> {
+        let mut supported = Vec::new();
+        #[cfg(target_arch = "x86_64")]
+        {
+            supported.extend(Avx512::detect().map(Self::Avx512));
+            supported.extend(Avx2::detect().map(Self::Avx2));
+        }
+        supported.push(Self::Scalar(Scalar));
+        supported
+    }
+
+    pub fn detect_fastest() -> Self {
+        Self::list_supported()[0]
+    }
+}
+
+/// Evaluates `$body` with `$simd` bound to the token of `$instruction_set`, and its features enabled.
+macro_rules! dispatch {
+    ($instruction_set:expr, $simd:ident => $body:expr) => {
+        match $instruction_set {
+            #[cfg(target_arch = "x86_64")]
+            $crate::simd::InstructionSet::Avx512($simd) => $crate::simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            ),
+            #[cfg(target_arch = "x86_64")]
+            $crate::simd::InstructionSet::Avx2($simd) => $crate::simd::Simd::vectorize(
+                $simd,
+                #[inline(always)]
+                || $body,
+            ),
+            $crate::simd::InstructionSet::Scalar($simd) => $body,
+        }
+    };
+}
+pub(crate) use dispatch;
+
+/// Iterates over the set lanes of `mask` in ascending order.
+#[inline(always)]
+pub fn iterate_lanes(mut mask: Mask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        (mask != 0).then(|| {
+            let lane = mask.trailing_zeros() as usize;
+            mask &= mask - 1;
+            lane
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    /// Applies every exact operation. The inputs are small dyadic numbers, so nothing is rounded.
+    #[inline(always)]
+    fn apply_operations<S: Simd>(simd: S, blocks: &[Block], mask: Mask, lane: usize) -> Vec<f64> {
+        let [a, b, c] = [0, 1, 2].map(|index| simd.load(&blocks[index]));
+        let singles = [
+            simd.add(a, b),
+            simd.sub(a, b),
+            simd.mul(a, simd.splat(3.0)),
+            simd.mul_add(a, b, c),
+            simd.min(a, b),
+            simd.max(a, b),
+            simd.floor(a),
+            simd.select(mask, a, b),
+            simd.tag_lanes(a, 32, 63),
+            simd.gather_lane(blocks, lane),
+        ];
+        let [x, y, z] = [0, 1, 2].map(|index| {
+            simd.load_double(&DoubleBlock(std::array::from_fn(|k| blocks[index].0[k].into())))
+        });
+        let doubles = [
+            simd.add_double(x, simd.splat_double(0.5)),
+            simd.mul_add_double(x, y, z),
+            simd.abs_double(x),
+            simd.select_negative_double(x, y, z),
+        ];
+        let mut results =
+            vec![simd.sum_double(x), simd.compare_greater(a, b).into(), simd.reduce_max(a).into()];
+        results.extend(singles.iter().flat_map(|&vector| simd.store(vector).0.map(f64::from)));
+        results.extend(doubles.iter().flat_map(|&vector| simd.store_double(vector).0));
+        results
+    }
+
+    #[test]
+    fn every_instruction_set_matches_the_scalar_operations() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        for _ in 0..1000 {
+            let blocks: Vec<Block> = (0..random.random_range(3..20))
+                .map(|_| Block(std::array::from_fn(|_| random.random_range(-40..40) as f32 / 4.0)))
+                .collect();
+            let (mask, lane) = (random.random(), random.random_range(0..LANE_COUNT));
+            let expected = apply_operations(Scalar, &blocks, mask, lane);
+            let divisor = random.random_range(1e-6..1e6);
+            for instruction_set in InstructionSet::list_supported() {
+                let actual =
+                    dispatch!(instruction_set, simd => apply_operations(simd, &blocks, mask, lane));
+                assert_eq!(actual, expected, "{instruction_set:?}");
+                let reciprocal = dispatch!(instruction_set, simd => {
+                    simd.store(simd.estimate_reciprocal(simd.splat(divisor))).0[lane]
+                });
+                assert!((reciprocal * divisor - 1.0).abs() < 1.0 / 2048.0, "{instruction_set:?}");
+            }
+        }
+    }
+}
