@@ -9,6 +9,7 @@
 mod context;
 mod depth_first;
 mod node_engine;
+pub mod testing;
 
 pub use context::{Request, SearchContext, Submission};
 pub use depth_first::explore_task;
