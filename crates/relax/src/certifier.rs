@@ -104,6 +104,12 @@ impl Certifier {
         &self.reduced_costs
     }
 
+    pub(crate) fn clear_reduced_costs(&mut self) {
+        self.reduced_costs.entries.clear();
+        self.reduced_costs.bound = CertifiedBound::TRIVIAL;
+        self.reduced_costs.threshold_limit = f64::INFINITY;
+    }
+
     /// Returns the bound that `row_duals` proves over the column bounds `lower..=upper`. A positive
     /// dual multiplies the lower side of its row.
     pub fn certify_duals(
@@ -186,9 +192,7 @@ impl Certifier {
         objective.sum.add_product(cost_factor, self.problem.objective_offset);
         self.add_rows(multipliers, &mut objective.sum);
         self.unbounded_columns.clear();
-        self.reduced_costs.entries.clear();
-        self.reduced_costs.bound = CertifiedBound::TRIVIAL;
-        self.reduced_costs.threshold_limit = f64::INFINITY;
+        self.clear_reduced_costs();
 
         let support_count = self.collect_support(lower, upper);
         let (problem, multipliers) = (&self.problem, self.multipliers.as_slice());

@@ -5,12 +5,17 @@
 
 mod bound;
 mod certifier;
+mod factor;
 mod implied_bounds;
+mod kernels;
 mod reduced_costs;
+mod simplex;
 mod summation;
+mod work_vector;
 
 pub use bound::{CertifiedBound, get_rounding_error_factor};
 pub use certifier::{Certifier, Precision};
 pub use implied_bounds::ImpliedBounds;
 pub use reduced_costs::{ReducedCosts, Tightening};
+pub use simplex::{Basis, Certificate, Limits, LpStatus, Simplex, State};
 pub use summation::{CompensatedSum, PlainSum, ProductSum};

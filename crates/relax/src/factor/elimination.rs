@@ -1,0 +1,177 @@
+//! Gaussian elimination of a basis: singletons first, then the remaining kernel.
+
+use super::markowitz::MarkowitzKernel;
+use super::vector_list::VectorList;
+
+pub const UNPIVOTED: u32 = u32::MAX;
+
+/// A column with no larger entry is linearly dependent on the pivoted ones.
+pub const SINGULARITY_TOLERANCE: f64 = 1e-10;
+
+/// The factors in pivot order: vector `k` of `lower_columns` and `upper_rows` belongs to pivot `k`.
+#[derive(Clone, Debug, Default)]
+pub struct Factors {
+    pub pivot_rows: Vec<u32>,
+    pub pivot_columns: Vec<u32>,
+    pub inverse_pivots: Vec<f64>,
+    pub row_to_pivot: Vec<u32>,
+    pub column_to_pivot: Vec<u32>,
+    pub lower_columns: VectorList,
+    pub upper_rows: VectorList,
+}
+
+impl Factors {
+    fn reset(&mut self, dimension: usize) {
+        self.pivot_rows.clear();
+        self.pivot_columns.clear();
+        self.inverse_pivots.clear();
+        for map in [&mut self.row_to_pivot, &mut self.column_to_pivot] {
+            map.clear();
+            map.resize(dimension, UNPIVOTED);
+        }
+        self.lower_columns.clear();
+        self.upper_rows.clear();
+    }
+
+    /// Records a pivot whose entries of L and U have been pushed.
+    #[inline]
+    pub fn finish_pivot(&mut self, row: usize, column: usize, value: f64) {
+        self.row_to_pivot[row] = self.pivot_rows.len() as u32;
+        self.column_to_pivot[column] = self.pivot_rows.len() as u32;
+        self.pivot_rows.push(row as u32);
+        self.pivot_columns.push(column as u32);
+        self.inverse_pivots.push(1.0 / value);
+        self.lower_columns.finish_vector();
+        self.upper_rows.finish_vector();
+    }
+
+    /// Pivots on a unit column in place of each dependent column. Returns `(column, row)` of each.
+    fn replace_dependent_columns(&mut self) -> Vec<(usize, usize)> {
+        let list_unpivoted = |map: &[u32]| -> Vec<usize> {
+            (0..map.len()).filter(|&index| map[index] == UNPIVOTED).collect()
+        };
+        for entry in &mut self.upper_rows.entries {
+            if self.column_to_pivot[entry.index as usize] == UNPIVOTED {
+                entry.value = 0.0;
+            }
+        }
+        let columns = list_unpivoted(&self.column_to_pivot);
+        let pairs: Vec<_> = columns.into_iter().zip(list_unpivoted(&self.row_to_pivot)).collect();
+        pairs.iter().for_each(|&(column, row)| self.finish_pivot(row, column, 1.0));
+        pairs
+    }
+}
+
+/// Reusable storage for the elimination.
+#[derive(Clone, Debug, Default)]
+pub struct Elimination {
+    /// The input: the basis by column.
+    pub columns: VectorList,
+    rows: VectorList,
+    counts: Vec<u32>,
+    singletons: Vec<u32>,
+    kernel: MarkowitzKernel,
+}
+
+/// What an elimination found and cost.
+pub struct EliminationResult {
+    /// `(column, row)` for each dependent column that the unit vector of `row` replaced.
+    pub replacements: Vec<(usize, usize)>,
+    pub estimated_cycles: usize,
+}
+
+impl Elimination {
+    /// Factorizes `self.columns`. A pivot is at least `threshold` times the largest in its column.
+    /// The indices in `factors` are pivot numbers, so L and U are triangular as stored.
+    pub fn factorize(&mut self, factors: &mut Factors, threshold: f64) -> EliminationResult {
+        let dimension = self.columns.vector_count();
+        factors.reset(dimension);
+        self.rows.assign_transpose(&self.columns, dimension);
+        self.eliminate_column_singletons(factors);
+        self.eliminate_row_singletons(factors, threshold);
+        let mut estimated_cycles = 100 * dimension + 20 * self.columns.entries.len();
+        if factors.pivot_rows.len() < dimension {
+            estimated_cycles += self.kernel.eliminate(&self.columns, factors, threshold);
+        }
+        let is_singular = factors.pivot_rows.len() < dimension;
+        let replacements = if is_singular { factors.replace_dependent_columns() } else { vec![] };
+        for entry in &mut factors.lower_columns.entries {
+            entry.index = factors.row_to_pivot[entry.index as usize];
+        }
+        for entry in &mut factors.upper_rows.entries {
+            entry.index = factors.column_to_pivot[entry.index as usize];
+        }
+        EliminationResult { replacements, estimated_cycles }
+    }
+
+    fn collect_singletons(&mut self) {
+        self.singletons.clear();
+        let counts = &self.counts;
+        self.singletons
+            .extend((0..counts.len() as u32).filter(|&index| counts[index as usize] == 1));
+    }
+
+    fn eliminate_column_singletons(&mut self, factors: &mut Factors) {
+        self.counts.clear();
+        let columns = 0..self.columns.vector_count();
+        self.counts.extend(columns.map(|column| self.columns.get_vector(column).len() as u32));
+        self.collect_singletons();
+        // Breadth-first order keeps dependent pivots apart, which shortens stalls in the solves.
+        let mut cursor = 0;
+        while let Some(&column) = self.singletons.get(cursor) {
+            cursor += 1;
+            let mut entries = self.columns.get_vector(column as usize).iter();
+            let pivot =
+                entries.find(|entry| factors.row_to_pivot[entry.index as usize] == UNPIVOTED);
+            let Some(pivot) = pivot.filter(|pivot| pivot.value.abs() > SINGULARITY_TOLERANCE)
+            else {
+                continue;
+            };
+            for entry in self.rows.get_vector(pivot.index as usize) {
+                if entry.index != column {
+                    factors.upper_rows.entries.push(*entry);
+                    self.counts[entry.index as usize] -= 1;
+                    if self.counts[entry.index as usize] == 1 {
+                        self.singletons.push(entry.index);
+                    }
+                }
+            }
+            factors.finish_pivot(pivot.index as usize, column as usize, pivot.value);
+        }
+    }
+
+    fn eliminate_row_singletons(&mut self, factors: &mut Factors, threshold: f64) {
+        // An unpivoted row has no entry in a column that was a singleton.
+        for (row, count) in self.counts.iter_mut().enumerate() {
+            let is_active = factors.row_to_pivot[row] == UNPIVOTED;
+            *count = if is_active { self.rows.get_vector(row).len() as u32 } else { 0 };
+        }
+        self.collect_singletons();
+        let mut cursor = 0;
+        while let Some(&row) = self.singletons.get(cursor) {
+            cursor += 1;
+            let mut entries = self.rows.get_vector(row as usize).iter();
+            let Some(pivot) =
+                entries.find(|entry| factors.column_to_pivot[entry.index as usize] == UNPIVOTED)
+            else {
+                continue;
+            };
+            let others = self.columns.get_vector(pivot.index as usize).iter().filter(|entry| {
+                entry.index != row && factors.row_to_pivot[entry.index as usize] == UNPIVOTED
+            });
+            // A row singleton changes no other entry, so a loose threshold suffices.
+            let largest = others.clone().fold(0.0, |largest, entry| entry.value.abs().max(largest));
+            if pivot.value.abs() < (1e-3 * threshold * largest).max(SINGULARITY_TOLERANCE) {
+                continue;
+            }
+            for entry in others {
+                factors.lower_columns.push_entry(entry.index as usize, entry.value / pivot.value);
+                self.counts[entry.index as usize] -= 1;
+                if self.counts[entry.index as usize] == 1 {
+                    self.singletons.push(entry.index);
+                }
+            }
+            factors.finish_pivot(row as usize, pivot.index as usize, pivot.value);
+        }
+    }
+}

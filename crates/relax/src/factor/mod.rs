@@ -1,0 +1,326 @@
+//! Sparse LU factorization of a basis, with append-only Forrest-Tomlin updates.
+//!
+//! Update `k` retires the pivot of the leaving column and appends pivot `dimension + k`. A retired
+//! pivot has inverse 0, so entries in its row and column need no deletion. L and U are therefore
+//! immutable and shared, and a saved state copies only the updates.
+
+mod elimination;
+mod markowitz;
+mod sweep;
+mod vector_list;
+
+use std::sync::Arc;
+
+use self::elimination::{Elimination, Factors};
+use self::sweep::{Sweep, is_significant};
+use self::vector_list::Entry;
+pub use self::vector_list::VectorList;
+use crate::work_vector::WorkVector;
+
+/// Bounds the growth of rounding error.
+const UPDATE_LIMIT: usize = 200;
+
+/// The most right-hand sides of one solve.
+const LANE_LIMIT: usize = 3;
+
+/// Solves track nonzeros while the expected density of the result is below this.
+const SPARSE_DENSITY_LIMIT: f64 = 0.25;
+
+/// The result of the last factorization.
+#[derive(Clone, Debug, Default)]
+struct Triangles {
+    factors: Factors,
+    lower_rows: VectorList,
+    upper_columns: VectorList,
+    nonempty_lower_columns: Vec<u32>,
+    nonempty_lower_rows: Vec<u32>,
+    estimated_cycles: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Update {
+    retired_pivot: u32,
+    position: u32,
+}
+
+/// The factorization of one basis.
+#[derive(Clone, Debug, Default)]
+pub struct Factorization {
+    triangles: Arc<Triangles>,
+    inverse_pivots: Vec<f64>,
+    position_to_pivot: Vec<u32>,
+    updates: Vec<Update>,
+    /// The column of U that each update appended.
+    spikes: VectorList,
+    /// The multipliers that eliminated the row of each retired pivot.
+    row_etas: VectorList,
+    /// The estimated cycles that solves have spent on the updates.
+    update_cycles: usize,
+}
+
+impl Factorization {
+    /// Copies `source` without allocating.
+    pub fn assign(&mut self, source: &Self) {
+        self.triangles.clone_from(&source.triangles);
+        self.inverse_pivots.clone_from(&source.inverse_pivots);
+        self.position_to_pivot.clone_from(&source.position_to_pivot);
+        self.updates.clone_from(&source.updates);
+        self.spikes.clone_from(&source.spikes);
+        self.row_etas.clone_from(&source.row_etas);
+        self.update_cycles = source.update_cycles;
+    }
+
+    fn solve_columns<const N: usize, const IS_SPARSE: bool>(
+        &self,
+        mut sweep: Sweep<N, IS_SPARSE>,
+        vectors: &mut [&mut WorkVector; N],
+        spike: Option<&mut PartialResult>,
+    ) {
+        let (triangles, dimension) = (&*self.triangles, self.position_to_pivot.len());
+        for (lane, vector) in vectors.iter_mut().enumerate() {
+            for (row, value) in vector.iter() {
+                let pivot = triangles.factors.row_to_pivot[row] as usize;
+                sweep.values[pivot][lane] = value;
+                sweep.mark(pivot);
+            }
+            vector.clear();
+        }
+        sweep.solve_unit::<true>(
+            &triangles.factors.lower_columns,
+            &triangles.nonempty_lower_columns,
+        );
+        for (number, update) in self.updates.iter().enumerate() {
+            let retired = sweep.take(update.retired_pivot as usize);
+            let value = sweep.subtract_dot(retired, self.row_etas.get_vector(number));
+            sweep.set(dimension + number, value);
+        }
+        if let Some(spike) = spike {
+            spike.count = sweep.copy_first_lane(self.inverse_pivots.len(), &mut spike.entries);
+        }
+        for number in (0..self.updates.len()).rev() {
+            let pivot = dimension + number;
+            sweep.eliminate(pivot, self.inverse_pivots[pivot], self.spikes.get_vector(number));
+        }
+        sweep.visit_descending(dimension, |sweep, pivot| {
+            sweep.eliminate(
+                pivot,
+                self.inverse_pivots[pivot],
+                triangles.upper_columns.get_vector(pivot),
+            );
+        });
+        // A later update of one position overwrites the 0 of its retired pivot.
+        for (number, update) in self.updates.iter().enumerate() {
+            let value = sweep.take(dimension + number);
+            sweep.set(update.position as usize, value);
+        }
+        sweep.drain(dimension, |position, value| {
+            (0..N).for_each(|lane| vectors[lane].push(position, value[lane]));
+        });
+    }
+
+    fn solve_row<const IS_SPARSE: bool>(
+        &self,
+        mut sweep: Sweep<1, IS_SPARSE>,
+        vector: &mut WorkVector,
+        row_eta: Option<&mut PartialResult>,
+    ) {
+        let (triangles, dimension) = (&*self.triangles, self.position_to_pivot.len());
+        for (position, value) in vector.iter() {
+            sweep.set(self.position_to_pivot[position] as usize, [value]);
+        }
+        vector.clear();
+        sweep.visit_ascending(dimension, |sweep, pivot| {
+            let entries = triangles.factors.upper_rows.get_vector(pivot);
+            sweep.eliminate(pivot, self.inverse_pivots[pivot], entries);
+        });
+        for number in 0..self.updates.len() {
+            let pivot = dimension + number;
+            if self.inverse_pivots[pivot] != 0.0 {
+                let [value] =
+                    sweep.subtract_dot(sweep.values[pivot], self.spikes.get_vector(number));
+                sweep.set(pivot, [value * self.inverse_pivots[pivot]]);
+            }
+        }
+        if let Some(row_eta) = row_eta {
+            row_eta.count = sweep.copy_first_lane(self.inverse_pivots.len(), &mut row_eta.entries);
+        }
+        for (number, update) in self.updates.iter().enumerate().rev() {
+            let value = sweep.take(dimension + number);
+            if is_significant(value) {
+                sweep.set(update.retired_pivot as usize, value);
+                sweep.scatter(self.row_etas.get_vector(number), value);
+            }
+        }
+        sweep.solve_unit::<false>(&triangles.lower_rows, &triangles.nonempty_lower_rows);
+        sweep.drain(dimension, |pivot, [value]| {
+            vector.push(triangles.factors.pivot_rows[pivot] as usize, value);
+        });
+    }
+}
+
+/// An intermediate vector of a solve that the next update needs.
+#[derive(Clone, Debug, Default)]
+struct PartialResult {
+    entries: Vec<Entry>,
+    count: usize,
+}
+
+/// How a factorization changed the basis.
+pub struct BasisChange<'a> {
+    /// `(old position, row)` for each dependent column that the logical of `row` replaced.
+    pub replacements: Vec<(usize, usize)>,
+    /// The old position of each new position.
+    pub old_positions: &'a [u32],
+}
+
+/// A factorization with the storage that its operations need.
+#[derive(Clone, Debug, Default)]
+pub struct BasisSolver {
+    pub factorization: Factorization,
+    elimination: Elimination,
+    /// All zero between solves, as are `marks`.
+    values: Vec<f64>,
+    marks: Vec<u64>,
+    spike: PartialResult,
+    row_eta: PartialResult,
+    column_density: f64,
+    row_density: f64,
+}
+
+impl BasisSolver {
+    pub fn new(dimension: usize) -> Self {
+        Self {
+            values: vec![0.0; LANE_LIMIT * (dimension + UPDATE_LIMIT)],
+            marks: vec![0; (dimension + UPDATE_LIMIT).div_ceil(64)],
+            ..Self::default()
+        }
+    }
+
+    /// Factorizes the columns that `fill_columns` appends, and reorders the basis positions.
+    pub fn factorize(
+        &mut self,
+        threshold: f64,
+        fill_columns: impl FnOnce(&mut VectorList),
+    ) -> BasisChange<'_> {
+        self.elimination.columns.clear();
+        fill_columns(&mut self.elimination.columns);
+        let dimension = self.elimination.columns.vector_count();
+        let factorization = &mut self.factorization;
+        if Arc::get_mut(&mut factorization.triangles).is_none() {
+            factorization.triangles = Arc::default();
+        }
+        let triangles = Arc::make_mut(&mut factorization.triangles);
+        let result = self.elimination.factorize(&mut triangles.factors, threshold);
+        triangles.estimated_cycles = result.estimated_cycles;
+        triangles.lower_rows.assign_transpose(&triangles.factors.lower_columns, dimension);
+        triangles.upper_columns.assign_transpose(&triangles.factors.upper_rows, dimension);
+        for (nonempty, vectors) in [
+            (&mut triangles.nonempty_lower_columns, &triangles.factors.lower_columns),
+            (&mut triangles.nonempty_lower_rows, &triangles.lower_rows),
+        ] {
+            nonempty.clear();
+            nonempty.extend(
+                (0..dimension as u32).filter(|&k| !vectors.get_vector(k as usize).is_empty()),
+            );
+        }
+        factorization.inverse_pivots.clone_from(&triangles.factors.inverse_pivots);
+        factorization.position_to_pivot.clear();
+        factorization.position_to_pivot.extend(0..dimension as u32);
+        factorization.updates.clear();
+        factorization.spikes.clear();
+        factorization.row_etas.clear();
+        factorization.update_cycles = 0;
+        BasisChange {
+            replacements: result.replacements,
+            old_positions: &triangles.factors.pivot_columns,
+        }
+    }
+
+    pub fn has_updates(&self) -> bool {
+        !self.factorization.updates.is_empty()
+    }
+
+    /// Returns whether the updates have cost `cost_factor` factorizations, or allow no further one.
+    pub fn is_refactorization_due(&self, cost_factor: usize) -> bool {
+        let factorization = &self.factorization;
+        factorization.updates.len() >= UPDATE_LIMIT
+            || factorization.update_cycles > cost_factor * factorization.triangles.estimated_cycles
+    }
+
+    /// Solves `B x = vector` in place (FTRAN).
+    pub fn solve_column(&mut self, vector: &mut WorkVector) {
+        let sweep = Sweep::<1, false> { values: self.values.as_chunks_mut().0, marks: &mut [] };
+        self.factorization.solve_columns(sweep, &mut [vector], None);
+    }
+
+    /// Solves `B x = vector` for each of `vectors`. The first is the entering column.
+    pub fn solve_entering_columns<const N: usize>(&mut self, mut vectors: [&mut WorkVector; N]) {
+        const { assert!(N <= LANE_LIMIT) };
+        let (values, marks) = (self.values.as_chunks_mut().0, self.marks.as_mut_slice());
+        let spike = Some(&mut self.spike);
+        if self.column_density < SPARSE_DENSITY_LIMIT {
+            self.factorization.solve_columns(
+                Sweep::<N, true> { values, marks },
+                &mut vectors,
+                spike,
+            );
+        } else {
+            self.factorization.solve_columns(
+                Sweep::<N, false> { values, marks },
+                &mut vectors,
+                spike,
+            );
+        }
+        let densest = vectors.iter().max_by_key(|vector| vector.count);
+        densest.inspect(|vector| update_density(&mut self.column_density, vector));
+    }
+
+    /// Solves `B^T y = vector` in place (BTRAN).
+    pub fn solve_row(&mut self, vector: &mut WorkVector) {
+        let sweep = Sweep::<1, false> { values: self.values.as_chunks_mut().0, marks: &mut [] };
+        self.factorization.solve_row(sweep, vector, None);
+    }
+
+    /// Sets `vector` to row `position` of the inverse.
+    pub fn solve_leaving_row(&mut self, position: usize, vector: &mut WorkVector) {
+        vector.clear();
+        vector.push(position, 1.0);
+        let (values, marks) = (self.values.as_chunks_mut().0, self.marks.as_mut_slice());
+        let row_eta = Some(&mut self.row_eta);
+        if self.row_density < SPARSE_DENSITY_LIMIT {
+            self.factorization.solve_row(Sweep::<1, true> { values, marks }, vector, row_eta);
+        } else {
+            self.factorization.solve_row(Sweep::<1, false> { values, marks }, vector, row_eta);
+        }
+        update_density(&mut self.row_density, vector);
+    }
+
+    /// Replaces the column at `position`, after [`Self::solve_leaving_row`] for it and
+    /// [`Self::solve_entering_columns`], whose result has `pivot_value` there.
+    pub fn replace_column(&mut self, position: usize, pivot_value: f64) {
+        let factorization = &mut self.factorization;
+        let new_pivot = factorization.inverse_pivots.len() as u32;
+        let retired_pivot =
+            std::mem::replace(&mut factorization.position_to_pivot[position], new_pivot);
+        let inverse = std::mem::take(&mut factorization.inverse_pivots[retired_pivot as usize]);
+        factorization.inverse_pivots.push(inverse / pivot_value);
+        factorization.updates.push(Update { retired_pivot, position: position as u32 });
+        for (list, partial, factor) in [
+            (&mut factorization.spikes, &self.spike, 1.0),
+            (&mut factorization.row_etas, &self.row_eta, -1.0 / inverse),
+        ] {
+            for entry in
+                partial.entries[..partial.count].iter().filter(|e| e.index != retired_pivot)
+            {
+                list.push_entry(entry.index as usize, factor * entry.value);
+            }
+            list.finish_vector();
+        }
+        let entry_count = factorization.spikes.entries.len() + factorization.row_etas.entries.len();
+        factorization.update_cycles += 3 * entry_count + 50 * factorization.updates.len();
+    }
+}
+
+fn update_density(density: &mut f64, vector: &WorkVector) {
+    *density += 0.1 * (vector.count as f64 / vector.values.len() as f64 - *density);
+}

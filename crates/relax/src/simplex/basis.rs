@@ -1,0 +1,75 @@
+//! The status of each variable, in two bits.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct BitSet {
+    pub words: Vec<u64>,
+}
+
+impl BitSet {
+    pub fn new(bit_count: usize) -> Self {
+        Self { words: vec![0; bit_count.div_ceil(64)] }
+    }
+
+    /// Returns false for an `index` beyond the end.
+    #[inline]
+    pub fn contains(&self, index: usize) -> bool {
+        self.words.get(index / 64).is_some_and(|word| word >> (index % 64) & 1 != 0)
+    }
+
+    #[inline]
+    pub fn set(&mut self, index: usize, value: bool) {
+        let word = &mut self.words[index / 64];
+        *word = *word & !(1 << (index % 64)) | u64::from(value) << (index % 64);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
+        self.words.iter().enumerate().flat_map(|(index, &word)| iterate_bits(index, word))
+    }
+}
+
+/// Iterates over the indices of the set bits of word number `word_index`.
+#[inline]
+pub(super) fn iterate_bits(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(word_index * 64 + bit)
+    })
+}
+
+/// A warm start. It is only a hint: any value is safe to pass to [`super::Simplex::set_basis`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    pub(super) variable_count: usize,
+    pub(super) is_basic: BitSet,
+    /// The preferred bound of a nonbasic variable. It persists while the variable is fixed.
+    pub(super) is_at_upper: BitSet,
+}
+
+impl Basis {
+    pub(super) fn new(variable_count: usize) -> Self {
+        let empty = BitSet::new(variable_count);
+        Self { variable_count, is_basic: empty.clone(), is_at_upper: empty }
+    }
+
+    /// Copies `source` without allocating.
+    pub(super) fn assign(&mut self, source: &Self) {
+        self.variable_count = source.variable_count;
+        self.is_basic.words.clone_from(&source.is_basic.words);
+        self.is_at_upper.words.clone_from(&source.is_at_upper.words);
+    }
+
+    /// Iterates over the variables whose status differs in `other`, a basis of the same size.
+    pub(super) fn iterate_differences<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = usize> + 'a {
+        (0..self.is_basic.words.len()).flat_map(|index| {
+            let basic = self.is_basic.words[index] ^ other.is_basic.words[index];
+            let at_upper = self.is_at_upper.words[index] ^ other.is_at_upper.words[index];
+            iterate_bits(index, basic | at_upper)
+        })
+    }
+}

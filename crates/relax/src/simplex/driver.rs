@@ -1,0 +1,236 @@
+//! The phases of a solve: dual phase 1, the dual simplex, and the primal clean-up.
+
+use super::dual::{DualOutcome, LARGE_DUAL_INFEASIBILITY};
+use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
+
+/// The dual infeasibility that an optimal basis may have, in the first rounds.
+const OPTIMALITY_TOLERANCE: f64 = 1e-9;
+
+/// Alternations of the dual and primal simplex before a solve fails.
+const ROUND_LIMIT: usize = 20;
+
+/// The costs are perturbed after this many degenerate pivots.
+const DEGENERATE_PIVOT_LIMIT: usize = 8;
+
+/// Perturbed costs are perturbed again after this many consecutive degenerate pivots.
+const STALL_LIMIT: usize = 500;
+
+/// A basic reduced cost above this calls for a fresh factorization.
+const DUAL_RESIDUAL_LIMIT: f64 = 1e-9;
+
+/// The limits of one solve, in terms of the cumulative iteration count.
+pub(super) struct Budget<'a> {
+    limits: Limits<'a>,
+    first_iteration: u64,
+    /// A solve that needs more iterations is cycling.
+    failure_iteration_count: u64,
+}
+
+impl Budget<'_> {
+    /// Returns the status to stop with, if any.
+    #[inline]
+    pub fn check(&self, iteration_count: u64) -> Option<LpStatus> {
+        let used_count = iteration_count - self.first_iteration;
+        if used_count >= self.limits.iteration_limit {
+            Some(LpStatus::IterationLimit)
+        } else if used_count >= self.failure_iteration_count {
+            Some(LpStatus::NumericalFailure)
+        } else if used_count % 16 == 15 && self.limits.should_stop.is_some_and(|stop| stop()) {
+            Some(LpStatus::Interrupted)
+        } else {
+            None
+        }
+    }
+}
+
+impl Simplex {
+    /// Optimizes from the current basis.
+    pub fn solve(&mut self, limits: &Limits) -> LpStatus {
+        self.invalidate_result();
+        let status = if self.crossed_bound_count > 0 {
+            self.farkas_ray.fill(0.0);
+            LpStatus::Infeasible
+        } else {
+            let status = self.run_phases(&self.create_budget(limits));
+            self.restore_costs();
+            self.publish_basic_values();
+            if self.objective.is_finite() { status } else { self.reset_to_logical_basis() }
+        };
+        *self.status.insert(status)
+    }
+
+    pub(super) fn create_budget<'a>(&self, limits: &Limits<'a>) -> Budget<'a> {
+        let failure_iteration_count = 10_000 + 100 * self.variables.len() as u64;
+        Budget { limits: *limits, first_iteration: self.iteration_count, failure_iteration_count }
+    }
+
+    pub(super) fn publish_basic_values(&mut self) {
+        for (&variable, value) in self.basic_variables.iter().zip(&self.basic.values) {
+            if let Some(column_value) = self.column_values.get_mut(variable as usize) {
+                *column_value = value * self.scaled.scales[variable as usize];
+            }
+        }
+    }
+
+    /// Discards a basis whose values overflowed, so that the next solve starts afresh.
+    fn reset_to_logical_basis(&mut self) -> LpStatus {
+        self.set_basis(&super::Basis::default());
+        self.basic.weights.fill(1.0);
+        (self.nonbasic_drift, self.objective) = (f64::INFINITY, f64::NEG_INFINITY);
+        LpStatus::NumericalFailure
+    }
+
+    fn run_phases(&mut self, budget: &Budget) -> LpStatus {
+        self.synchronize();
+        let mut is_primal_feasible = std::mem::take(&mut self.has_new_objective) && {
+            self.compute_basic_values();
+            self.basic.select_leaving_position().is_none()
+        };
+        if !is_primal_feasible && self.needs_phase_one() {
+            let status = self.run_phase_one(budget);
+            if matches!(status, LpStatus::IterationLimit | LpStatus::Interrupted) {
+                self.compute_basic_values();
+                return status;
+            }
+        }
+        for round in 0..ROUND_LIMIT {
+            if !is_primal_feasible {
+                let first_iteration = self.iteration_count;
+                let status = self.run_dual(budget);
+                if status != LpStatus::Optimal
+                    || (budget.limits.is_estimate && !self.has_large_cost_shift)
+                {
+                    return status;
+                }
+                if self.has_cost_changes || self.iteration_count > first_iteration {
+                    self.restore_costs();
+                    self.recompute_solution();
+                }
+            }
+            let tolerance = if round < 3 { OPTIMALITY_TOLERANCE } else { DUAL_TOLERANCE };
+            if self.basic.select_leaving_position().is_none() {
+                if self.find_largest_dual_infeasibility() <= tolerance {
+                    return LpStatus::Optimal;
+                }
+                let status = self.run_primal(tolerance, budget);
+                self.recompute_solution();
+                let is_feasible = self.basic.select_leaving_position().is_none();
+                match status {
+                    LpStatus::Unbounded if is_feasible => return status,
+                    LpStatus::IterationLimit | LpStatus::Interrupted => return status,
+                    // A reduced cost within the dual tolerance may be too small to verify its ray.
+                    LpStatus::NumericalFailure if round >= 3 => return status,
+                    _ => {}
+                }
+            }
+            is_primal_feasible = self.basic.select_leaving_position().is_none();
+        }
+        LpStatus::NumericalFailure
+    }
+
+    /// Replaces the updated values and reduced costs with computed ones.
+    pub(super) fn recompute_solution(&mut self) {
+        self.has_reduced_costs = true;
+        self.synchronize();
+        if self.compute_reduced_costs() > DUAL_RESIDUAL_LIMIT && self.solver.has_updates() {
+            self.is_factorized = false;
+            self.synchronize();
+        }
+        self.compute_basic_values();
+    }
+
+    /// Returns whether a variable that cannot be flipped has a large dual infeasibility.
+    fn needs_phase_one(&self) -> bool {
+        self.find_largest_dual_infeasibility() > LARGE_DUAL_INFEASIBILITY && {
+            let reduced_costs = &self.working_set.reduced_costs;
+            let mut free_slots = self.iterate_free_nonbasic_slots();
+            free_slots.any(|slot| reduced_costs[slot].abs() > LARGE_DUAL_INFEASIBILITY)
+                || self.working_set.iter().any(|(slot, variable)| {
+                    self.get_dual_infeasibility(slot) > LARGE_DUAL_INFEASIBILITY
+                        && !self.variables[variable].is_boxed()
+                })
+        }
+    }
+
+    /// Minimizes the dual infeasibilities. Any that remain are shifted away by the dual simplex, and
+    /// the primal simplex then finds the unbounded ray.
+    fn run_phase_one(&mut self, budget: &Budget) -> LpStatus {
+        self.is_phase_one = true;
+        self.mark_all_pending();
+        self.synchronize();
+        let status = self.run_dual(budget);
+        self.is_phase_one = false;
+        self.mark_all_pending();
+        self.synchronize();
+        status
+    }
+
+    /// Runs the dual simplex from a synchronized state until it is primal feasible.
+    fn run_dual(&mut self, budget: &Budget) -> LpStatus {
+        self.enforce_dual_feasibility();
+        self.compute_basic_values();
+        let offset = self.scaled.problem.objective_offset;
+        let limit = if self.is_phase_one { f64::INFINITY } else { budget.limits.objective_limit };
+        let mut check_objective = (limit - offset) / self.scaled.objective_scale;
+        let mut check_margin = 1e-6 * (1.0 + check_objective.abs());
+        // A short solve from a saved state would repeat its factorization after each restore.
+        let cost_factor = if budget.limits.is_estimate { 3 } else { 1 };
+        let (mut degenerate_count, mut rejection_count) = (0, 0);
+        loop {
+            if !self.is_factorized || self.solver.is_refactorization_due(cost_factor) {
+                self.is_factorized = false;
+                self.synchronize();
+                self.enforce_dual_feasibility();
+                self.compute_basic_values();
+            }
+            if self.objective >= check_objective && !self.has_large_cost_shift {
+                if self.certify_objective_limit(limit) {
+                    return LpStatus::ObjectiveLimit;
+                }
+                check_objective = self.objective + check_margin;
+                check_margin *= 30.0;
+            }
+            if let Some(status) = budget.check(self.iteration_count) {
+                let is_feasible = self.basic.select_leaving_position().is_none();
+                return if is_feasible { LpStatus::Optimal } else { status };
+            }
+            match self.perform_dual_iteration() {
+                DualOutcome::Pivoted { is_degenerate } => {
+                    rejection_count = 0;
+                    degenerate_count = self.count_degenerate_pivot(degenerate_count, is_degenerate);
+                }
+                DualOutcome::Rejected if rejection_count > 100 + 4 * self.variables.len() => {
+                    return LpStatus::NumericalFailure;
+                }
+                DualOutcome::Rejected => rejection_count += 1,
+                DualOutcome::PrimalFeasible => return LpStatus::Optimal,
+                DualOutcome::NeedsRefactorization => self.is_factorized = false,
+                DualOutcome::DualUnbounded { sign } => {
+                    self.scaled.unscale_multipliers(
+                        &self.inverse_row.values,
+                        sign,
+                        &mut self.farkas_ray,
+                    );
+                    if (!self.is_phase_one && self.certify_infeasibility(limit))
+                        || !self.solver.has_updates()
+                    {
+                        return LpStatus::Infeasible;
+                    }
+                    self.is_factorized = false;
+                }
+            }
+        }
+    }
+
+    /// Perturbs the costs if degeneracy calls for it. Returns the new count of degenerate pivots.
+    fn count_degenerate_pivot(&mut self, count: usize, is_degenerate: bool) -> usize {
+        if !is_degenerate {
+            return if self.is_perturbed { 0 } else { count };
+        }
+        if count < if self.is_perturbed { STALL_LIMIT } else { DEGENERATE_PIVOT_LIMIT } {
+            return count + 1;
+        }
+        self.perturb_costs();
+        0
+    }
+}

@@ -1,0 +1,162 @@
+//! The dual ratio test, with bound flipping and Harris's tolerance.
+
+use super::working_set::WorkingSet;
+use super::{DUAL_TOLERANCE, Variable};
+use crate::kernels::vectorized;
+
+/// Smaller entries of the pivot row count as 0.
+const PIVOT_TOLERANCE: f64 = 1e-9;
+
+/// A step is shortened to avoid a pivot below this fraction of the largest one that it passes.
+const RELATIVE_PIVOT_THRESHOLD: f64 = 0.05;
+
+/// A nonbasic variable whose reduced cost moves toward 0.
+#[derive(Clone, Copy, Debug)]
+struct Breakpoint {
+    slot: u32,
+    /// The magnitude of the pivot row entry.
+    rate: f64,
+    /// The distance of the reduced cost from 0. Negative within the tolerance.
+    slack: f64,
+    ratio: f64,
+    /// The infeasibility that flipping the variable to its other bound removes.
+    capacity: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RatioTest {
+    breakpoints: Vec<Breakpoint>,
+    /// No step is longer: there, one variable alone removes the whole infeasibility.
+    step_limit: f64,
+    infeasibility: f64,
+    /// The slots to flip for the selected step.
+    pub flips: Vec<u32>,
+}
+
+vectorized! {
+    /// Passes the slots whose ratio is within the running step limit to `RatioTest::consider`.
+    fn scan_dense_row(test: &mut RatioTest, set: &WorkingSet, variables: &[Variable], sign: f64) {
+        let row = set.pivot_row.entries.values.as_chunks::<8>().0;
+        let chunks = set.directions.as_chunks::<8>().0.iter().zip(set.reduced_costs.as_chunks::<8>().0);
+        for (chunk, ((directions, reduced_costs), entries)) in chunks.zip(row).enumerate() {
+            let mut mask = 0u8;
+            for lane in 0..8 {
+                let rate = sign * entries[lane] * directions[lane];
+                let is_within = reduced_costs[lane] * directions[lane] <= test.step_limit * rate;
+                mask |= u8::from((rate > PIVOT_TOLERANCE) & is_within) << lane;
+            }
+            while mask != 0 {
+                test.consider(set, variables, chunk * 8 + mask.trailing_zeros() as usize);
+                mask &= mask - 1;
+            }
+        }
+    }
+}
+
+impl RatioTest {
+    /// Returns the entering slot, or `None` if the dual is unbounded. The reduced costs move by a
+    /// positive multiple of `-sign * pivot_row`.
+    pub fn select_entering_slot(
+        &mut self,
+        set: &WorkingSet,
+        variables: &[Variable],
+        free_slots: impl Iterator<Item = usize>,
+        sign: f64,
+        infeasibility: f64,
+    ) -> Option<usize> {
+        self.breakpoints.clear();
+        self.flips.clear();
+        (self.step_limit, self.infeasibility) = (1e200, infeasibility);
+        for slot in free_slots {
+            if set.pivot_row.entries.values[slot].abs() > PIVOT_TOLERANCE {
+                self.consider(set, variables, slot);
+            }
+        }
+        if set.pivot_row.is_listed {
+            for (slot, entry) in set.pivot_row.entries.iter() {
+                let rate = sign * entry * set.directions[slot];
+                let slack = set.reduced_costs[slot] * set.directions[slot];
+                if (rate > PIVOT_TOLERANCE) & (slack <= self.step_limit * rate) {
+                    self.consider(set, variables, slot);
+                }
+            }
+        } else {
+            scan_dense_row(self, set, variables, sign);
+        }
+        let last = self.sort_until_exhausted()?;
+        let selected = self.select_stable_breakpoint(last);
+        let step = self.breakpoints[selected].slack.max(0.0) / self.breakpoints[selected].rate;
+        let passed = self.breakpoints[..selected.min(last)].iter();
+        let infeasible = passed.filter(|point| point.slack - step * point.rate < -DUAL_TOLERANCE);
+        self.flips.extend(infeasible.map(|point| point.slot));
+        Some(self.breakpoints[selected].slot as usize)
+    }
+
+    #[inline(always)]
+    fn consider(&mut self, set: &WorkingSet, variables: &[Variable], slot: usize) {
+        let variable = &variables[set.variables[slot] as usize];
+        let rate = set.pivot_row.entries.values[slot].abs();
+        let slack = set.reduced_costs[slot] * set.directions[slot];
+        let (capacity, inverse_rate) = (rate * (variable.upper - variable.lower), 1.0 / rate);
+        if capacity >= self.infeasibility {
+            self.step_limit = self.step_limit.min((slack.max(0.0) + DUAL_TOLERANCE) * inverse_rate);
+        }
+        // The constant orders degenerate breakpoints by descending rate.
+        let ratio = (slack.max(0.0) + 1e-20) * inverse_rate;
+        self.breakpoints.push(Breakpoint { slot: slot as u32, rate, slack, ratio, capacity });
+    }
+
+    /// Sorts the first breakpoints by ratio, and returns the index of the one that cannot be passed.
+    fn sort_until_exhausted(&mut self) -> Option<usize> {
+        let step_limit = self.step_limit;
+        self.breakpoints.retain(|point| point.slack <= step_limit * point.rate);
+        let get_key = |point: &Breakpoint| point.ratio.to_bits();
+        let (mut start, mut remaining) = (0, self.infeasibility);
+        while start < self.breakpoints.len() {
+            let unsorted = &mut self.breakpoints[start..];
+            let count = unsorted.len().min(20 + 2 * start);
+            if count < unsorted.len() {
+                unsorted.select_nth_unstable_by_key(count, get_key);
+            }
+            unsorted[..count].sort_unstable_by_key(get_key);
+            for (offset, point) in unsorted[..count].iter().enumerate() {
+                remaining -= point.capacity;
+                if remaining <= 0.0 {
+                    return Some(start + offset);
+                }
+            }
+            start += count;
+        }
+        None
+    }
+
+    /// Returns the largest pivot within the tolerance of breakpoint `last`, or an earlier one if
+    /// that is much larger.
+    fn select_stable_breakpoint(&self, last: usize) -> usize {
+        let points = &self.breakpoints;
+        let relaxed_ratios =
+            points[last..].iter().map(|p| (p.slack + DUAL_TOLERANCE).max(0.0) / p.rate);
+        let harris_step = relaxed_ratios.fold(f64::INFINITY, f64::min);
+        let mut selected = last;
+        for (index, point) in points.iter().enumerate().skip(last) {
+            if point.slack <= harris_step * point.rate && point.rate > points[selected].rate {
+                selected = index;
+            }
+        }
+        // The earlier breakpoints that tie with `last` are not flipped, so they compete too.
+        let (mut largest_rate, step) = (0.0, points[last].ratio);
+        for (index, point) in points[..last].iter().enumerate() {
+            largest_rate = point.rate.max(largest_rate);
+            if point.slack + DUAL_TOLERANCE >= step * point.rate
+                && point.rate > points[selected].rate
+            {
+                selected = index;
+            }
+        }
+        let required_rate = RELATIVE_PIVOT_THRESHOLD * largest_rate.min(1.0);
+        if points[selected].rate >= required_rate {
+            return selected;
+        }
+        points[..last].iter().rposition(|point| point.rate >= required_rate).unwrap_or(selected)
+    }
+}
