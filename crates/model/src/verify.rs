@@ -114,11 +114,25 @@ impl Problem {
             return Err(violations);
         }
         for (row, estimate) in self.estimate_rows(values).into_iter().enumerate() {
-            if !self.is_row_certainly_satisfied(row, estimate) {
+            if !self.is_row_certainly_satisfied(row, estimate, FEASIBILITY_TOLERANCE) {
                 violations.extend(self.check_row(row, values));
             }
         }
         if violations.is_empty() { Ok(self.compute_objective(values)) } else { Err(violations) }
+    }
+
+    /// Returns true only if `values` is feasible without any tolerance. It may return false for a
+    /// feasible point that lies within rounding error of a row bound.
+    pub fn is_exactly_feasible(&self, values: &[f64]) -> bool {
+        let is_in_domain = |(column, &value): (usize, &f64)| {
+            (self.column_lower[column]..=self.column_upper[column]).contains(&value)
+                && value.is_finite()
+                && (!self.is_integer[column] || is_small_integer(value))
+        };
+        values.len() == self.column_count()
+            && values.iter().enumerate().all(is_in_domain)
+            && (self.estimate_rows(values).into_iter().enumerate())
+                .all(|(row, estimate)| self.is_row_certainly_satisfied(row, estimate, 0.0))
     }
 
     /// Returns the objective of `values`, offset included, accurate to the last place or so.
@@ -175,12 +189,17 @@ impl Problem {
         estimates
     }
 
-    fn is_row_certainly_satisfied(&self, row: usize, estimate: RowEstimate) -> bool {
+    fn is_row_certainly_satisfied(
+        &self,
+        row: usize,
+        estimate: RowEstimate,
+        tolerance: f64,
+    ) -> bool {
         let RowEstimate { activity, magnitude, has_fractional_factor } = estimate;
         let error = (self.get_row(row).len() + 2) as f64 * f64::EPSILON * magnitude;
         let margin = match (has_fractional_factor, magnitude < EXACT_INTEGER_LIMIT) {
             (false, true) => 0.0,
-            (true, true) => error - FEASIBILITY_TOLERANCE,
+            (true, true) => error - tolerance,
             (_, false) => return false,
         };
         activity - self.row_lower[row] >= margin && self.row_upper[row] - activity >= margin
