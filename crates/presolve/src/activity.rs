@@ -1,9 +1,10 @@
 //! Row activity bounds with their rounding error, and the numerical tolerances.
 
+/// Only a violation above this proves infeasibility.
+pub use shunter_model::FEASIBILITY_TOLERANCE;
+
 use crate::working::WorkingProblem;
 
-/// A violation above this proves infeasibility. It equals the tolerance of the verifier.
-pub const FEASIBILITY_TOLERANCE: f64 = 1e-6;
 /// The violation that one reduction may introduce in one row.
 pub const EPSILON: f64 = 1e-9;
 /// Integers below this magnitude are added and compared exactly, with a margin below 2^53.
@@ -11,6 +12,7 @@ pub const EXACT_LIMIT: f64 = 4e15;
 /// Derived bounds beyond this magnitude would make later activities inaccurate.
 pub const BOUND_LIMIT: f64 = 1e9;
 
+/// Returns whether `value` is an integer below 2^63 in magnitude.
 #[inline]
 pub fn is_integer(value: f64) -> bool {
     // The conversion avoids a call to `trunc`, which baseline x86-64 has no instruction for.

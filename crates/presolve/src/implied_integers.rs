@@ -8,7 +8,8 @@ use crate::{
 
 impl WorkingProblem<'_> {
     pub fn detect_implied_integers(&mut self) {
-        if self.columns.iter().all(|column| column.is_integral()) {
+        if !self.allows_dual_reductions() || self.columns.iter().all(|column| column.is_integral())
+        {
             return;
         }
         for row in self.list_active_rows() {

@@ -31,6 +31,7 @@ mod working;
 
 use std::sync::atomic::AtomicBool;
 
+pub use activity::is_integer;
 pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
 pub use postsolve::Postsolve;
 pub use probing::Implication;
@@ -45,6 +46,9 @@ pub enum Mode {
     Full,
     /// Only the reductions that keep every feasible point of a pure integer problem.
     CountPreserving,
+    /// Keeps every feasible point and only removes fixed columns, so that a bound on a reduced
+    /// column is the same bound on its original column. For restarts inside a tree.
+    ColumnPreserving,
     /// The cheap reductions, for sub-MIPs. Infeasibility is not explained.
     Fast,
 }

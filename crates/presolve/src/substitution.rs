@@ -88,7 +88,8 @@ impl WorkingProblem<'_> {
             }
         }
         let constant = equality.upper / pivot;
-        (is_integral || !state.is_integral())
+        self.allows_substitution()
+            && (is_integral || !state.is_integral())
             && largest_ratio * PIVOT_THRESHOLD <= 1.0
             && is_accurate(state.cost * constant)
             && self.iterate_column(column).all(|(_, value)| {
@@ -228,6 +229,7 @@ impl WorkingProblem<'_> {
         let sides = [self.rows[row].lower, self.rows[row].upper];
         let (minimum, maximum) = state.get_term_range(pivot);
         if state.length != 1
+            || !self.allows_substitution()
             || state.cost != 0.0
             || !(self.allows_dual_reductions() || self.rows[row].is_equality())
             || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))

@@ -6,7 +6,7 @@ use shunter_model::Problem;
 
 use crate::{
     Mode,
-    activity::{FEASIBILITY_TOLERANCE, Sum},
+    activity::{FEASIBILITY_TOLERANCE, Sum, is_integer},
     postsolve::Step,
 };
 
@@ -127,8 +127,8 @@ impl<'a> WorkingProblem<'a> {
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
         for (row, &length) in row_lengths.iter().enumerate() {
             let activity = fixed_activities[row].get_value();
-            let (lower, upper) =
-                (problem.row_lower[row] - activity, problem.row_upper[row] - activity);
+            let (lower, upper) = get_effective_sides(problem, row);
+            let (lower, upper) = (lower - activity, upper - activity);
             let tolerance = FEASIBILITY_TOLERANCE + fixed_activities[row].get_error();
             if lower > upper + tolerance || length == 0 && lower.max(-upper) > tolerance {
                 return Err(Conflict(Some(row)));
@@ -187,7 +187,11 @@ impl<'a> WorkingProblem<'a> {
     }
 
     pub fn allows_dual_reductions(&self) -> bool {
-        self.mode != Mode::CountPreserving
+        matches!(self.mode, Mode::Full | Mode::Fast)
+    }
+
+    pub fn allows_substitution(&self) -> bool {
+        self.mode != Mode::ColumnPreserving
     }
 
     pub fn iterate_row(&self, row: usize) -> impl Iterator<Item = (usize, f64)> + Clone {
@@ -300,11 +304,22 @@ impl<'a> WorkingProblem<'a> {
     }
 }
 
+/// Rounds the sides of a row of integers without tolerance, as the verifier does.
+fn get_effective_sides(problem: &Problem, row: usize) -> (f64, f64) {
+    let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
+    let is_integral =
+        |(column, value): (usize, f64)| problem.is_integer[column] && is_integer(value);
+    let has_fraction = [lower, upper].into_iter().any(|side| side.is_finite() && !is_integer(side));
+    if has_fraction && problem.get_row(row).iter().all(is_integral) {
+        (lower.ceil(), upper.floor())
+    } else {
+        (lower, upper)
+    }
+}
+
 /// Returns whether the bounds fix `column` to a value that needs no further check.
 pub fn is_fixed(problem: &Problem, column: usize, lower: f64, upper: f64) -> bool {
-    lower == upper
-        && lower.is_finite()
-        && (!problem.is_integer[column] || crate::activity::is_integer(lower))
+    lower == upper && lower.is_finite() && (!problem.is_integer[column] || is_integer(lower))
 }
 
 fn iterate_active(

@@ -1,0 +1,190 @@
+//! Compares presolved random problems with the exact oracle. `PRESOLVE_SEED_COUNT` lengthens the run.
+
+mod common;
+
+use std::sync::atomic::AtomicBool;
+
+use common::generate_structured_problem;
+use shunter_generate::random::{
+    Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
+};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_presolve::{Infeasible, Mode, Options, Presolved, is_integer, presolve};
+
+fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, Problem)> {
+    let seed_count =
+        std::env::var("PRESOLVE_SEED_COUNT").map_or(1500, |text| text.parse().unwrap());
+    let options = RandomOptions {
+        max_continuous_count: 3 * usize::from(allows_continuous),
+        ..RandomOptions::default()
+    };
+    (0..seed_count).flat_map(move |seed| {
+        [
+            (format!("random seed {seed}"), generate_random_model(seed, &options).problem),
+            (
+                format!("structured seed {seed}"),
+                generate_structured_problem(seed, allows_continuous),
+            ),
+        ]
+    })
+}
+
+fn run_presolve(problem: &Problem, mode: Mode) -> Result<Presolved, Infeasible> {
+    presolve(
+        problem,
+        &Options { mode, add_cardinality_column: mode != Mode::ColumnPreserving },
+        &AtomicBool::new(false),
+    )
+}
+
+/// Copies `rows`, widening the inexact ones by the rounding error that a substitution may cause.
+fn copy_rows(problem: &Problem, rows: impl IntoIterator<Item = usize>, margin: f64) -> Problem {
+    let mut builder = ProblemBuilder::default();
+    builder.objective_offset = problem.objective_offset;
+    for column in 0..problem.column_count() {
+        let margin = if problem.is_integer[column] { 0.0 } else { margin };
+        let (lower, upper) =
+            (problem.column_lower[column] - margin, problem.column_upper[column] + margin);
+        builder.add_column(problem.objective[column], lower, upper, problem.is_integer[column]);
+    }
+    for row in rows {
+        let is_exact = problem
+            .get_row(row)
+            .iter()
+            .all(|(column, value)| problem.is_integer[column] && is_integer(value));
+        let margin = if is_exact { 0.0 } else { margin };
+        builder.add_row(
+            problem.row_lower[row] - margin,
+            problem.row_upper[row] + margin,
+            problem.get_row(row).iter(),
+        );
+    }
+    builder.build()
+}
+
+fn assert_close(actual: f64, expected: f64, label: &str) {
+    assert!(
+        (actual - expected).abs() <= 1e-6 + 1e-15 * expected.abs(),
+        "{label}: {actual} instead of {expected}"
+    );
+}
+
+fn assert_consistent_with_point(presolved: &Presolved, values: &[f64], label: &str) {
+    for clique in 0..presolved.cliques.clique_count() {
+        let true_count: f64 = presolved
+            .cliques
+            .get_clique(clique)
+            .iter()
+            .map(|literal| literal.evaluate(values))
+            .sum();
+        assert!(true_count <= 1.0, "{label}: clique {clique}");
+    }
+    for implication in presolved
+        .implications
+        .iter()
+        .filter(|implication| implication.literal.evaluate(values) == 1.0)
+    {
+        let excess = values[implication.column as usize] - implication.bound;
+        assert!(
+            if implication.is_upper { excess <= 1e-6 } else { excess >= -1e-6 },
+            "{label}: {implication:?}"
+        );
+    }
+}
+
+fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) {
+    let presolved = match run_presolve(problem, mode) {
+        Ok(presolved) => presolved,
+        Err(Infeasible { rows }) => {
+            assert_eq!(*expected, Answer::Infeasible, "{label}");
+            if mode == Mode::Full && problem.column_upper.iter().all(|bound| bound.is_finite()) {
+                assert_eq!(
+                    solve_by_enumeration(&copy_rows(problem, rows, 0.0)),
+                    Answer::Infeasible,
+                    "{label}"
+                );
+            }
+            return;
+        }
+    };
+    let reduced = &presolved.problem;
+    reduced.validate().unwrap();
+    let (mut optimum, expected) = match (
+        solve_by_enumeration(&copy_rows(reduced, 0..reduced.row_count(), 1e-11)),
+        expected,
+    ) {
+        (Answer::Optimal(optimum), Answer::Optimal(expected)) => (optimum, expected),
+        (actual, expected) => {
+            return assert_eq!(actual, *expected, "{label}\n{problem:?}\n{reduced:?}");
+        }
+    };
+    assert_close(optimum.objective, expected.objective, label);
+    reduced.verify_solution(&mut optimum.values).unwrap();
+    let restored =
+        problem.verify_solution(&mut presolved.postsolve.restore_solution(&optimum.values));
+    assert_close(
+        restored.unwrap_or_else(|violations| panic!("{label}: {violations:?}")),
+        expected.objective,
+        label,
+    );
+    if let Some(lattice) = presolved.lattice {
+        let index = ((expected.objective - lattice.offset) / lattice.step).round();
+        assert_close(lattice.offset + index * lattice.step, expected.objective, label);
+    }
+    if !presolved.is_implied_integer.contains(&true) {
+        assert_consistent_with_point(&presolved, &optimum.values, label);
+    }
+}
+
+#[test]
+fn optimum_and_status_are_preserved() {
+    for (label, problem) in generate_problems(true) {
+        let expected = solve_by_enumeration(&problem);
+        for mode in [Mode::Full, Mode::Fast, Mode::ColumnPreserving] {
+            check_optimum(&problem, &expected, mode, &format!("{label}, {mode:?}"));
+        }
+    }
+}
+
+#[test]
+fn feasible_points_are_mapped_one_to_one() {
+    for (label, problem) in generate_problems(false) {
+        let expected = enumerate_feasible_points(&problem);
+        for mode in [Mode::CountPreserving, Mode::ColumnPreserving] {
+            let Ok(presolved) = run_presolve(&problem, mode) else {
+                assert!(expected.is_empty(), "{label}");
+                continue;
+            };
+            let mut actual = Vec::new();
+            for values in enumerate_feasible_points(&presolved.problem) {
+                let restored = presolved.postsolve.restore_solution(&values);
+                assert_eq!(presolved.postsolve.reduce_solution(&restored), values, "{label}");
+                assert_close(
+                    presolved.problem.compute_objective(&values),
+                    problem.compute_objective(&restored),
+                    &label,
+                );
+                assert_consistent_with_point(&presolved, &values, &label);
+                actual.push(restored);
+            }
+            actual.sort_by(|first, second| first.partial_cmp(second).unwrap());
+            assert_eq!(actual, expected, "{label}, {mode:?}");
+        }
+    }
+}
+
+#[test]
+fn every_reduced_point_postsolves_to_a_feasible_point() {
+    for (label, problem) in generate_problems(false) {
+        let Ok(presolved) = run_presolve(&problem, Mode::Full) else { continue };
+        for values in enumerate_feasible_points(&presolved.problem) {
+            let objective =
+                problem.verify_solution(&mut presolved.postsolve.restore_solution(&values));
+            assert_close(
+                objective.expect(&label),
+                presolved.problem.compute_objective(&values),
+                &label,
+            );
+        }
+    }
+}
