@@ -40,15 +40,13 @@ impl TryFrom<String> for ClusterId {
     }
 }
 
-/// One coordinator replica. Both addresses have the form `HOST:PORT`.
+/// One coordinator replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub id: ReplicaId,
-    /// Serves the other replicas and the workers.
-    pub node_address: String,
-    /// Serves HTTPS clients.
-    pub api_address: String,
+    /// `HOST:PORT`. It serves the other replicas, the workers and HTTPS clients.
+    pub address: String,
 }
 
 /// A configuration or credential file that is missing, unreadable or invalid.
@@ -143,13 +141,12 @@ impl ClusterConfig {
             if !ids.insert(member.id) {
                 return fail(format!("replica id {} appears twice", member.id));
             }
-            for address in [&member.node_address, &member.api_address] {
-                if split_address(address).is_none() {
-                    return fail(format!("address {address:?} is not of the form HOST:PORT"));
-                }
-                if !addresses.insert(address) {
-                    return fail(format!("address {address} appears twice"));
-                }
+            let address = &member.address;
+            if split_address(address).is_none() {
+                return fail(format!("address {address:?} is not of the form HOST:PORT"));
+            }
+            if !addresses.insert(address) {
+                return fail(format!("address {address} appears twice"));
             }
         }
         Ok(())

@@ -98,7 +98,7 @@ impl Credentials {
                 .with_safe_default_protocol_versions()?
                 .with_root_certificates(roots)
                 .with_client_auth_cert(chain, key)?;
-            Ok(NodeTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+            Ok(NodeTls { server_config: Arc::new(server), connector: Arc::new(client).into() })
         })
     }
 

@@ -4,11 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::ServerConfig;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::handshake::exchange_greetings;
-use crate::tls::NodeTls;
+use crate::tls::{NodeTls, get_role_host_name};
 use crate::{
     BoxStream, ClusterConfig, ClusterId, ConfigError, FrameReader, FrameWriter, Listener, Network,
     Role, TcpNetwork,
@@ -17,6 +19,7 @@ use crate::{
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Further clients wait in the kernel's backlog.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
+const MAX_QUEUED_API_CLIENTS: usize = 1024;
 /// `accept` fails immediately and repeatedly while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -28,6 +31,12 @@ pub struct Connection {
     pub writer: FrameWriter,
 }
 
+/// An encrypted stream from a client that is not a node.
+pub struct ApiClient {
+    pub stream: BoxStream,
+    pub peer_address: String,
+}
+
 /// Opens and accepts connections as one role of one cluster. Clones are cheap.
 #[derive(Clone)]
 pub struct Endpoint {
@@ -35,18 +44,33 @@ pub struct Endpoint {
     cluster_id: ClusterId,
     role: Role,
     tls: Option<NodeTls>,
+    api: Option<(Arc<ServerConfig>, mpsc::Sender<ApiClient>)>,
 }
 
 impl Endpoint {
     /// Creates an endpoint on TCP with mutual TLS. It reads only the credentials of `role`.
     pub fn new(config: &ClusterConfig, role: Role) -> Result<Self, ConfigError> {
         let tls = Some(config.get_credentials().load_node_tls(role)?);
-        Ok(Self { network: Arc::new(TcpNetwork), cluster_id: config.cluster_id, role, tls })
+        Ok(Self {
+            network: Arc::new(TcpNetwork),
+            cluster_id: config.cluster_id,
+            role,
+            tls,
+            api: None,
+        })
     }
 
     /// Creates an endpoint without TLS, for a `network` that does not leave the process.
     pub fn new_in_process(network: Arc<dyn Network>, cluster_id: ClusterId, role: Role) -> Self {
-        Self { network, cluster_id, role, tls: None }
+        Self { network, cluster_id, role, tls: None, api: None }
+    }
+
+    /// Makes later listeners also serve TLS clients that do not ask for a node's server name, with
+    /// `config`, and returns the queue of those clients. They are not authenticated.
+    pub fn divert_api_clients(&mut self, config: ServerConfig) -> mpsc::Receiver<ApiClient> {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_API_CLIENTS);
+        self.api = Some((Arc::new(config), sender));
+        receiver
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -95,7 +119,8 @@ impl Endpoint {
             let endpoint = self.clone();
             tokio::spawn(async move {
                 match endpoint.verify_client(stream, peer_address.clone()).await {
-                    Ok(connection) => drop(permit.send(connection)),
+                    Ok(Some(connection)) => drop(permit.send(connection)),
+                    Ok(None) => {}
                     Err(error) if is_refusal(&error) => {
                         tracing::warn!(peer_address, %error, "refused a connection");
                     }
@@ -105,11 +130,27 @@ impl Endpoint {
         }
     }
 
-    async fn verify_client(&self, stream: BoxStream, address: String) -> io::Result<Connection> {
+    /// Returns `None` for a client of the API.
+    async fn verify_client(
+        &self,
+        stream: BoxStream,
+        address: String,
+    ) -> io::Result<Option<Connection>> {
         let handshake = async {
-            let Some(tls) = &self.tls else { return self.greet_peer(stream, address, None).await };
-            let (stream, certified_role) = tls.accept(stream).await?;
-            self.greet_peer(stream, address, Some(certified_role)).await
+            let Some(tls) = &self.tls else {
+                return self.greet_peer(stream, address, None).await.map(Some);
+            };
+            let hello = LazyConfigAcceptor::new(Default::default(), stream).await?;
+            if let Some((config, api_clients)) = &self.api
+                && hello.client_hello().server_name() != Some(get_role_host_name(self.role))
+            {
+                let stream = Box::new(hello.into_stream(config.clone()).await?);
+                // A full queue closes the connection.
+                api_clients.try_send(ApiClient { stream, peer_address: address }).ok();
+                return Ok(None);
+            }
+            let (stream, certified_role) = tls.accept(hello).await?;
+            self.greet_peer(stream, address, Some(certified_role)).await.map(Some)
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }

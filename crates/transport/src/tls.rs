@@ -3,15 +3,16 @@
 use std::io;
 use std::sync::Arc;
 
+use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{StartHandshake, TlsConnector};
 
 use crate::{BoxStream, Role};
 
 #[derive(Clone)]
 pub(crate) struct NodeTls {
-    pub acceptor: TlsAcceptor,
+    pub server_config: Arc<ServerConfig>,
     pub connector: TlsConnector,
 }
 
@@ -39,8 +40,8 @@ impl NodeTls {
     }
 
     /// Returns the encrypted stream and the role in the client's certificate.
-    pub async fn accept(&self, stream: BoxStream) -> io::Result<(BoxStream, Role)> {
-        let stream = self.acceptor.accept(stream).await?;
+    pub async fn accept(&self, hello: StartHandshake<BoxStream>) -> io::Result<(BoxStream, Role)> {
+        let stream = hello.into_stream(self.server_config.clone()).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let role = certificate.and_then(find_certified_role).ok_or_else(|| {
             io::Error::new(io::ErrorKind::PermissionDenied, "the client certificate has no role")

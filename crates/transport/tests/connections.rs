@@ -11,8 +11,7 @@ use tokio::io::AsyncWriteExt;
 
 fn create_cluster() -> (TempDir, ClusterConfig) {
     let directory = TempDir::new().unwrap();
-    let member =
-        Member { id: 1, node_address: "127.0.0.1:1".into(), api_address: "127.0.0.1:2".into() };
+    let member = Member { id: 1, address: "127.0.0.1:1".into() };
     let config = ClusterConfig::create(directory.path(), vec![member]).unwrap();
     (directory, config)
 }
@@ -120,16 +119,23 @@ fn config_loads_as_editors_save_it_and_refuses_other_versions() {
 }
 
 #[tokio::test]
-async fn api_certificate_verifies_only_for_its_hosts() {
+async fn api_shares_the_port_and_verifies_only_for_its_hosts() {
     let (_directory, config) = create_cluster();
     let credentials = config.get_credentials();
     let server_config = credentials.create_api_server_config(&["planner.example"]).unwrap();
-    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(server_config));
+    let mut endpoint = Endpoint::new(&config, Role::Coordinator).unwrap();
+    let mut api_clients = endpoint.divert_api_clients(server_config);
+    let address = start_server(endpoint.clone()).await;
     let client_config = credentials.create_api_client_config().unwrap();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(client_config));
     for (host, is_valid) in [("planner.example", true), ("127.0.0.1", true), ("b.example", false)] {
-        let (client, server) = tokio::io::duplex(1 << 16);
-        let connect = connector.connect(host.try_into().unwrap(), client);
-        assert_eq!(tokio::join!(connect, acceptor.accept(server)).0.is_ok(), is_valid, "{host}");
+        let stream = TcpNetwork.connect(&address).await.unwrap();
+        let client = connector.connect(host.try_into().unwrap(), stream).await;
+        assert_eq!(client.is_ok(), is_valid, "{host}");
+        if is_valid {
+            assert!(api_clients.recv().await.is_some());
+        }
     }
+    assert_eq!(fetch_role(&endpoint, &address).await.unwrap(), "Coordinator");
+    assert!(api_clients.is_empty());
 }

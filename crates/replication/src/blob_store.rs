@@ -1,0 +1,230 @@
+//! Immutable files addressed by their BLAKE3 hash.
+//!
+//! Every entry and snapshot in memory pins the blobs that it refers to, so garbage collection
+//! needs no list of roots and cannot race with a proposal.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shunter_transport::run_blocking;
+use tokio::time::Instant;
+
+use crate::disk::{AppendMode, Disk, TEMPORARY_PREFIX};
+use crate::error::StopSignal;
+
+/// The BLAKE3 hash of a blob.
+pub type BlobId = [u8; 32];
+
+const BLOB_PREFIX: &str = "blob-";
+/// Hashing this much takes less time than a handoff to another thread.
+const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
+/// A large blob is synced in parts. One large fsync would stall the log's on the same device.
+const SYNC_INTERVAL_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BlobReference {
+    pub id: BlobId,
+    /// While any clone of this exists, the blob stays. `None` until [`BlobStore::pin_blob`].
+    #[serde(skip)]
+    pin: Option<Arc<()>>,
+}
+
+impl BlobReference {
+    pub fn new(id: BlobId) -> Self {
+        Self { id, pin: None }
+    }
+}
+
+struct StoredBlob {
+    pin: Arc<()>,
+    /// The blob stays until then without a pin, so that its writer can propose it.
+    retained_until: Instant,
+}
+
+pub(crate) struct BlobStore {
+    disk: Arc<dyn Disk>,
+    stop_signal: StopSignal,
+    /// The blobs that are durable and were verified in this boot.
+    index: Mutex<BTreeMap<BlobId, StoredBlob>>,
+    /// Writers hold this shared while they publish a name, and the collector exclusively.
+    names_lock: tokio::sync::RwLock<()>,
+    temporary_file_count: AtomicU64,
+    written_bytes: AtomicU64,
+}
+
+pub(crate) fn format_blob_id(id: &BlobId) -> String {
+    blake3::Hash::from_bytes(*id).to_string()
+}
+
+fn get_file_name(id: &BlobId) -> String {
+    format!("{BLOB_PREFIX}{}", format_blob_id(id))
+}
+
+fn parse_file_name(name: &str) -> Option<BlobId> {
+    Some(blake3::Hash::from_hex(name.strip_prefix(BLOB_PREFIX)?).ok()?.into())
+}
+
+async fn compute_hash(data: Bytes) -> BlobId {
+    if data.len() <= MAX_INLINE_HASH_BYTES {
+        return blake3::hash(&data).into();
+    }
+    run_blocking(move || blake3::hash(&data).into()).await
+}
+
+impl BlobStore {
+    /// Indexes the intact blobs among `file_names`. Changes nothing on the disk.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        file_names: &[String],
+        stop_signal: StopSignal,
+    ) -> io::Result<Self> {
+        let mut index = BTreeMap::new();
+        for name in file_names {
+            let Some(id) = parse_file_name(name) else { continue };
+            if compute_hash(disk.read_file(name).await?).await == id {
+                index
+                    .insert(id, StoredBlob { pin: Arc::default(), retained_until: Instant::now() });
+            } else {
+                tracing::warn!(name, "ignoring a blob whose contents do not match its hash");
+            }
+        }
+        Ok(Self {
+            disk,
+            stop_signal,
+            index: Mutex::new(index),
+            names_lock: Default::default(),
+            temporary_file_count: AtomicU64::new(0),
+            written_bytes: AtomicU64::new(0),
+        })
+    }
+
+    /// Pins the blob of `reference`. Returns false if this replica does not hold it.
+    pub fn pin_blob(&self, reference: &mut BlobReference) -> bool {
+        reference.pin = self.index.lock().get(&reference.id).map(|blob| blob.pin.clone());
+        reference.pin.is_some()
+    }
+
+    /// Keeps the blob `id` for at least `duration`, pinned or not.
+    pub fn retain_blob(&self, id: &BlobId, duration: Duration) {
+        if let Some(blob) = self.index.lock().get_mut(id) {
+            blob.retained_until = Instant::now() + duration;
+        }
+    }
+
+    /// Returns the total size of the blobs written in this boot.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the verified contents of a blob. A corrupt one stops the replica, whose next boot
+    /// copies it from a peer.
+    pub async fn read_blob(&self, id: BlobId) -> io::Result<Bytes> {
+        let (mut reference, name) = (BlobReference::new(id), get_file_name(&id));
+        if !self.pin_blob(&mut reference) {
+            return Err(io::Error::new(io::ErrorKind::NotFound, format!("{name} does not exist")));
+        }
+        let read_verified = async {
+            let data = self.disk.read_file(&name).await?;
+            if compute_hash(data.clone()).await != id {
+                return Err(io::Error::other(format!("{name} does not match its hash")));
+            }
+            Ok(data)
+        };
+        self.stop_signal.stop_on_error(read_verified.await)
+    }
+
+    /// Stores `data` durably and returns a pinned reference.
+    pub async fn write_blob(self: &Arc<Self>, mut data: Bytes) -> io::Result<BlobReference> {
+        let mut reference = BlobReference::new(compute_hash(data.clone()).await);
+        if self.pin_blob(&mut reference) {
+            return Ok(reference);
+        }
+        let mut writer = self.create_writer();
+        while data.len() > SYNC_INTERVAL_BYTES {
+            writer.write_chunk(data.split_to(SYNC_INTERVAL_BYTES)).await?;
+        }
+        writer.finish_blob(data, reference.id).await
+    }
+
+    pub fn create_writer(self: &Arc<Self>) -> BlobWriter {
+        let number = self.temporary_file_count.fetch_add(1, Ordering::Relaxed);
+        let name = format!("{TEMPORARY_PREFIX}{BLOB_PREFIX}{number}");
+        BlobWriter { store: self.clone(), name, has_file: false, unsynced_bytes: 0 }
+    }
+
+    /// Removes the blobs that are neither pinned nor retained. `flush_log` must make the log in
+    /// memory durable: until then, the log on the disk may still refer to them.
+    pub async fn collect_garbage(
+        &self,
+        flush_log: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let _exclusive = self.names_lock.write().await;
+        let now = Instant::now();
+        let is_garbage = |_: &BlobId, blob: &mut StoredBlob| {
+            Arc::strong_count(&blob.pin) == 1 && blob.retained_until <= now
+        };
+        let garbage: Vec<_> = self.index.lock().extract_if(.., is_garbage).collect();
+        if !garbage.is_empty() {
+            flush_log.await?;
+        }
+        for (id, _) in garbage {
+            self.stop_signal.stop_on_error(self.disk.remove_file(&get_file_name(&id)).await)?;
+        }
+        Ok(())
+    }
+}
+
+/// Writes one blob in chunks. Dropping it before the end removes the partial file.
+pub(crate) struct BlobWriter {
+    store: Arc<BlobStore>,
+    name: String,
+    has_file: bool,
+    unsynced_bytes: usize,
+}
+
+impl BlobWriter {
+    pub async fn write_chunk(&mut self, chunk: Bytes) -> io::Result<()> {
+        self.unsynced_bytes += chunk.len();
+        self.append_chunk(chunk, self.unsynced_bytes >= SYNC_INTERVAL_BYTES).await
+    }
+
+    /// Writes `last_chunk` and publishes the blob. The caller has verified that `id` is its hash.
+    pub async fn finish_blob(mut self, last_chunk: Bytes, id: BlobId) -> io::Result<BlobReference> {
+        self.append_chunk(last_chunk, true).await?;
+        let store = self.store.clone();
+        let _shared = store.names_lock.read().await;
+        let renamed = store.disk.rename_file(&self.name, &get_file_name(&id)).await;
+        store.stop_signal.stop_on_error(renamed)?;
+        self.has_file = false;
+        let new_blob = StoredBlob { pin: Arc::default(), retained_until: Instant::now() };
+        let pin = store.index.lock().entry(id).or_insert(new_blob).pin.clone();
+        Ok(BlobReference { id, pin: Some(pin) })
+    }
+
+    async fn append_chunk(&mut self, chunk: Bytes, is_synced: bool) -> io::Result<()> {
+        let is_new = !std::mem::replace(&mut self.has_file, true);
+        if is_synced {
+            self.unsynced_bytes = 0;
+        }
+        self.store.written_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        let append =
+            self.store.disk.append_to_file(&self.name, chunk, AppendMode { is_new, is_synced });
+        self.store.stop_signal.stop_on_error(append.await)
+    }
+}
+
+impl Drop for BlobWriter {
+    fn drop(&mut self) {
+        if let (true, Ok(runtime)) = (self.has_file, tokio::runtime::Handle::try_current()) {
+            let (disk, name) = (self.store.disk.clone(), std::mem::take(&mut self.name));
+            // If this fails, the next boot removes the file.
+            runtime.spawn(async move { disk.remove_file(&name).await });
+        }
+    }
+}

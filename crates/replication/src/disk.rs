@@ -1,0 +1,158 @@
+//! The interface to a replica's directory, and its implementation on the file system.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use shunter_transport::run_blocking;
+
+/// Files with this prefix are incomplete, and a boot removes them.
+pub(crate) const TEMPORARY_PREFIX: &str = "incomplete-";
+/// Below this size, a copy is cheaper than a mapping.
+const MIN_MAPPED_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct AppendMode {
+    /// The file is new. Otherwise it must exist.
+    pub is_new: bool,
+    /// The whole file is durable when the call returns.
+    pub is_synced: bool,
+}
+
+/// A flat directory of append-only files.
+pub trait Disk: Send + Sync + 'static {
+    /// Returns the file names in ascending order.
+    fn list_files(&self) -> BoxFuture<'_, io::Result<Vec<String>>>;
+
+    fn read_file(&self, name: &str) -> BoxFuture<'_, io::Result<Bytes>>;
+
+    fn append_to_file(
+        &self,
+        name: &str,
+        data: Bytes,
+        mode: AppendMode,
+    ) -> BoxFuture<'_, io::Result<()>>;
+
+    /// Replaces `new_name` atomically. The name is durable when the call returns.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>>;
+
+    fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>>;
+}
+
+/// Replaces the file `name` atomically and durably.
+pub(crate) async fn replace_file(disk: &dyn Disk, name: &str, data: Bytes) -> io::Result<()> {
+    let temporary_name = format!("{TEMPORARY_PREFIX}{name}");
+    disk.append_to_file(&temporary_name, data, AppendMode { is_new: true, is_synced: true })
+        .await?;
+    disk.rename_file(&temporary_name, name).await
+}
+
+/// A directory that this process has locked.
+pub struct FileDisk {
+    path: PathBuf,
+    /// Holds the lock, which therefore outlives every operation in progress.
+    directory: Arc<File>,
+}
+
+impl FileDisk {
+    /// Creates `path` if necessary and locks it. Fails if another process uses it.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let directory = lock_directory(&path).map_err(|error| name_path(&path, error))?;
+        Ok(Self { path, directory: Arc::new(directory) })
+    }
+
+    fn run_operation<T: Send + 'static>(
+        &self,
+        name: &str,
+        operation: impl FnOnce(&Path, &File) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'_, io::Result<T>> {
+        let (path, directory) = (self.path.join(name), self.directory.clone());
+        Box::pin(run_blocking(move || {
+            operation(&path, &directory).map_err(|error| name_path(&path, error))
+        }))
+    }
+}
+
+fn lock_directory(path: &Path) -> io::Result<File> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    for parent in path.ancestors().skip(1).take(missing_count) {
+        File::open(parent)?.sync_all()?;
+    }
+    let directory = File::open(path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::WouldBlock) => Err(io::Error::new(
+            io::ErrorKind::ResourceBusy,
+            "the data directory is in use by another process",
+        )),
+    }
+}
+
+fn name_path(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[allow(unsafe_code)]
+fn map_file(file: &File) -> io::Result<Bytes> {
+    // SAFETY: the directory is locked, and this crate only appends to, renames and unlinks its
+    // files, none of which changes the bytes of an existing mapping.
+    Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(file) }?))
+}
+
+impl Disk for FileDisk {
+    fn list_files(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
+        self.run_operation("", |path, _| {
+            let mut names = Vec::new();
+            for entry in fs::read_dir(path)? {
+                names.push(entry?.file_name().to_string_lossy().into_owned());
+            }
+            names.sort();
+            Ok(names)
+        })
+    }
+
+    fn read_file(&self, name: &str) -> BoxFuture<'_, io::Result<Bytes>> {
+        self.run_operation(name, |path, _| {
+            let mut file = File::open(path)?;
+            if file.metadata()?.len() >= MIN_MAPPED_BYTES {
+                return map_file(&file);
+            }
+            let mut data = Vec::new();
+            file.read_to_end(&mut data)?;
+            Ok(data.into())
+        })
+    }
+
+    fn append_to_file(
+        &self,
+        name: &str,
+        data: Bytes,
+        mode: AppendMode,
+    ) -> BoxFuture<'_, io::Result<()>> {
+        self.run_operation(name, move |path, _| {
+            let mut file =
+                OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path)?;
+            file.write_all(&data)?;
+            if mode.is_synced { file.sync_data() } else { Ok(()) }
+        })
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>> {
+        let new_path = self.path.join(new_name);
+        self.run_operation(old_name, |old_path, directory| {
+            fs::rename(old_path, new_path)?;
+            directory.sync_all()
+        })
+    }
+
+    fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>> {
+        self.run_operation(name, |path, _| fs::remove_file(path))
+    }
+}

@@ -1,0 +1,39 @@
+//! A replicated state machine with a blob store that survives lost and rolled-back disks.
+//!
+//! Invariants:
+//! - A replica acknowledges an entry or a snapshot only when it and every blob that it refers to
+//!   are durable. After any disk error the replica stops.
+//! - Raft runs only after the recovery barrier (`barrier.rs`). Until then a replica cannot vote,
+//!   campaign, acknowledge or answer, because it has no Raft instance.
+//! - Only [`Replica::bootstrap`] creates a cluster; an empty directory never does.
+//! - Safety depends on no clock. Time comes from `tokio::time`, and randomness from one seed.
+
+mod barrier;
+mod blob_store;
+mod blob_transfer;
+mod disk;
+mod error;
+mod health;
+mod log_format;
+mod log_image;
+mod log_store;
+mod membership;
+mod messages;
+mod monitor;
+mod node;
+mod offline;
+mod peer_client;
+mod peer_server;
+mod recovery;
+mod replica;
+mod state_machine;
+mod types;
+
+pub use blob_store::BlobId;
+pub use disk::{AppendMode, Disk, FileDisk};
+pub use error::ReplicaError;
+pub use health::{Health, Leadership, PeerHealth, Phase};
+pub use log_format::STORAGE_FORMAT_VERSION;
+pub use offline::{OfflineState, force_recovery, read_offline_state};
+pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};
+pub use state_machine::StateMachine;

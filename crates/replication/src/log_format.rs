@@ -1,0 +1,166 @@
+//! The log file: a header, one frame with a [`LogImage`], then one frame of records per fsync.
+//!
+//! Header: magic (8 bytes), format version (4), cluster id (16), replica id (8), CRC-32 (4).
+//! Frame: payload length (8), CRC-32 of the payload (4), CRC-32 of those 12 bytes (4), payload.
+//! Integers are little-endian. The header keeps this layout in every version.
+
+use std::io;
+
+use serde::Serialize;
+use shunter_transport::{ClusterId, ReplicaId, decode_message};
+
+use crate::log_image::{LogImage, Record};
+
+/// The version of everything in a data directory, the commands and the state included.
+pub const STORAGE_FORMAT_VERSION: u32 = 1;
+pub(crate) const LOG_FILE_NAME: &str = "log";
+const MAGIC: &[u8; 8] = b"SHNTLOG\0";
+const FILE_HEADER_BYTES: usize = 40;
+const FRAME_HEADER_BYTES: usize = 16;
+
+/// The replica to which a data directory belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Identity {
+    pub cluster_id: ClusterId,
+    pub replica_id: ReplicaId,
+}
+
+/// The readable prefix of a log file.
+#[derive(Default)]
+pub(crate) struct DecodedLog {
+    pub identity: Option<Identity>,
+    pub image: LogImage,
+    /// Data that had been synced is unreadable. A torn last frame is not damage.
+    pub is_damaged: bool,
+}
+
+fn append_checksum(mut data: Vec<u8>) -> Vec<u8> {
+    data.extend(crc32fast::hash(&data).to_le_bytes());
+    data
+}
+
+fn strip_checksum(data: &[u8]) -> Option<&[u8]> {
+    let (contents, checksum) = data.split_last_chunk()?;
+    (crc32fast::hash(contents) == u32::from_le_bytes(*checksum)).then_some(contents)
+}
+
+fn encode_header(version: u32, identity: Identity) -> Vec<u8> {
+    let (cluster_id, replica_id) = (identity.cluster_id.0, identity.replica_id);
+    let fields =
+        [&MAGIC[..], &version.to_le_bytes(), &cluster_id.to_le_bytes(), &replica_id.to_le_bytes()];
+    append_checksum(fields.concat())
+}
+
+fn decode_header(file: &[u8]) -> Option<(u32, Identity)> {
+    let fields = strip_checksum(file.get(..FILE_HEADER_BYTES)?)?.strip_prefix(MAGIC)?;
+    let (version, fields) = fields.split_first_chunk()?;
+    let (cluster_id, fields) = fields.split_first_chunk()?;
+    let cluster_id = ClusterId(u128::from_le_bytes(*cluster_id));
+    let replica_id = u64::from_le_bytes(*fields.first_chunk()?);
+    Some((u32::from_le_bytes(*version), Identity { cluster_id, replica_id }))
+}
+
+pub(crate) fn encode_frame(value: &impl Serialize) -> Vec<u8> {
+    let mut frame = vec![0; FRAME_HEADER_BYTES];
+    postcard::to_io(value, &mut frame).expect("log records are serializable");
+    let (header, payload) = frame.split_at_mut(FRAME_HEADER_BYTES);
+    let (length, checksum) = (payload.len() as u64, crc32fast::hash(payload));
+    header.copy_from_slice(&append_checksum(
+        [&length.to_le_bytes()[..], &checksum.to_le_bytes()].concat(),
+    ));
+    frame
+}
+
+/// Returns the payload of the intact frame at the start of `data`, and the bytes after it.
+fn split_frame(data: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (header, rest) = data.split_at_checked(FRAME_HEADER_BYTES)?;
+    let (length, checksum) = strip_checksum(header)?.split_first_chunk()?;
+    let (payload, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    (crc32fast::hash(payload).to_le_bytes() == checksum).then_some((payload, rest))
+}
+
+pub(crate) fn encode_log(identity: Identity, image: &LogImage) -> Vec<u8> {
+    [encode_header(STORAGE_FORMAT_VERSION, identity), encode_frame(image)].concat()
+}
+
+/// Fails only for an intact file of another format.
+pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
+    let Some((version, identity)) = decode_header(file) else {
+        return Ok(DecodedLog { is_damaged: true, ..DecodedLog::default() });
+    };
+    if version != STORAGE_FORMAT_VERSION {
+        let message = format!(
+            "the data directory has storage format version {version}, expected \
+             {STORAGE_FORMAT_VERSION}"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let identity = Some(identity);
+    let Some((payload, mut rest)) = split_frame(&file[FILE_HEADER_BYTES..]) else {
+        return Ok(DecodedLog { identity, image: LogImage::default(), is_damaged: true });
+    };
+    let mut image: LogImage = decode_message(payload)?;
+    while let Some((payload, next)) = split_frame(rest) {
+        let records: Vec<Record> = decode_message(payload)?;
+        records.into_iter().for_each(|record| image.apply_record(record));
+        rest = next;
+    }
+    // A frame is written only after the previous one is synced, so a crash tears only the last.
+    let is_damaged = (1..rest.len()).any(|offset| split_frame(&rest[offset..]).is_some());
+    Ok(DecodedLog { identity, image, is_damaged })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+    use crate::types::{Entry, create_log_id};
+
+    const IDENTITY: Identity = Identity { cluster_id: ClusterId(7), replica_id: 3 };
+
+    /// Returns a log with one entry per frame, and the end offset of the image and of each frame.
+    fn create_log(entry_count: u64) -> (Vec<u8>, Vec<usize>) {
+        let mut file = encode_log(IDENTITY, &LogImage::default());
+        let mut frame_ends = vec![file.len()];
+        for index in 0..entry_count {
+            let entry = Entry {
+                log_id: create_log_id(1, 1, index),
+                payload: openraft::EntryPayload::Blank,
+            };
+            file.extend(encode_frame(&vec![Record::Append(entry)]));
+            frame_ends.push(file.len());
+        }
+        (file, frame_ends)
+    }
+
+    proptest! {
+        #[test]
+        fn truncation_keeps_the_complete_frames(entry_count in 0..9u64, position: Index) {
+            let (file, frame_ends) = create_log(entry_count);
+            let length = position.index(file.len() + 1);
+            let frame_count = frame_ends.partition_point(|end| *end <= length);
+            let decoded = decode_log(&file[..length]).unwrap();
+            prop_assert_eq!(decoded.image.entries.len(), frame_count.saturating_sub(1));
+            prop_assert_eq!(decoded.is_damaged, frame_count == 0);
+        }
+
+        #[test]
+        fn flipped_bit_ends_the_log_before_it(entry_count in 1..9u64, position: Index, bit in 0..8u8) {
+            let (mut file, frame_ends) = create_log(entry_count);
+            let offset = position.index(file.len());
+            file[offset] ^= 1u8 << bit;
+            let frame_count = frame_ends.partition_point(|end| *end <= offset);
+            let decoded = decode_log(&file).unwrap();
+            prop_assert_eq!(decoded.image.entries.len(), frame_count.saturating_sub(1));
+            prop_assert_eq!(decoded.is_damaged, frame_count + 1 < frame_ends.len());
+        }
+    }
+
+    #[test]
+    fn unknown_version_is_refused_by_number() {
+        let error = decode_log(&encode_header(99, IDENTITY)).err().unwrap();
+        assert!(error.to_string().contains("storage format version 99, expected 1"), "{error}");
+    }
+}

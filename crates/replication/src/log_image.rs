@@ -1,0 +1,123 @@
+//! Everything that a replica must remember, as a value: vote, snapshot and log.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use shunter_transport::{Member, ReplicaId};
+
+use crate::blob_store::{BlobReference, BlobStore};
+use crate::types::{Entry, LogId, Membership, Snapshot, Vote, list_entry_blobs_mut};
+
+/// A change to a [`LogImage`], as the log file stores it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Record {
+    SetVote(Vote),
+    Append(Entry),
+    TruncateAfter(Option<LogId>),
+    SetCommitted(Option<LogId>),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LogImage {
+    pub vote: Option<Vote>,
+    /// A lower bound on the commit point.
+    pub committed: Option<LogId>,
+    pub snapshot: Option<Snapshot>,
+    /// Consecutive entries. Those that the snapshot covers are kept in memory only, until purged.
+    pub entries: VecDeque<Entry>,
+}
+
+impl LogImage {
+    pub fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::SetVote(vote) => self.vote = Some(vote),
+            Record::Append(entry) => self.entries.push_back(entry),
+            Record::SetCommitted(committed) => self.committed = committed,
+            Record::TruncateAfter(last) => self.entries.truncate(self.count_entries_through(last)),
+        }
+    }
+
+    /// Returns the number of entries whose index is at most that of `last`.
+    pub fn count_entries_through(&self, last: Option<LogId>) -> usize {
+        last.map_or(0, |last| {
+            self.entries.partition_point(|entry| entry.log_id.index <= last.index)
+        })
+    }
+
+    pub fn get_snapshot_log_id(&self) -> Option<LogId> {
+        self.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id)
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).max(self.get_snapshot_log_id())
+    }
+
+    /// Returns whether the log can be continued from `log_id` without the snapshot.
+    pub fn contains_log_id(&self, log_id: LogId) -> bool {
+        let position = self.count_entries_through(Some(log_id)).checked_sub(1);
+        self.get_snapshot_log_id() == Some(log_id)
+            || position.is_some_and(|position| self.entries[position].log_id == log_id)
+    }
+
+    /// Replaces the snapshot. Entries that do not connect to it are obsolete and are dropped.
+    pub fn set_snapshot(&mut self, snapshot: Snapshot) {
+        if !snapshot.meta.last_log_id.is_some_and(|log_id| self.contains_log_id(log_id)) {
+            self.entries.clear();
+        }
+        self.snapshot = Some(snapshot);
+    }
+
+    /// Returns a copy without the entries that the snapshot covers.
+    pub fn copy_compacted(&self) -> Self {
+        let entries = self.entries.range(self.count_entries_through(self.get_snapshot_log_id())..);
+        Self { snapshot: self.snapshot.clone(), entries: entries.cloned().collect(), ..*self }
+    }
+
+    pub fn list_blobs_mut(&mut self) -> impl Iterator<Item = &mut BlobReference> {
+        let snapshot_blobs = self.snapshot.iter_mut().flat_map(Snapshot::list_blobs_mut);
+        snapshot_blobs.chain(self.entries.iter_mut().flat_map(list_entry_blobs_mut))
+    }
+
+    /// Pins every blob, and drops the part of the log from the first missing one on. Returns
+    /// whether the log was complete.
+    pub fn pin_or_truncate(&mut self, store: &BlobStore) -> bool {
+        let is_complete = |snapshot: &mut Snapshot| {
+            snapshot.list_blobs_mut().all(|reference| store.pin_blob(reference))
+        };
+        if !self.snapshot.as_mut().is_none_or(is_complete) {
+            *self = Self { vote: self.vote, ..Self::default() };
+            return false;
+        }
+        let first_incomplete = self.entries.iter_mut().position(|entry| {
+            !list_entry_blobs_mut(entry).iter_mut().all(|reference| store.pin_blob(reference))
+        });
+        self.entries.truncate(first_incomplete.unwrap_or(usize::MAX));
+        self.committed = self.committed.min(self.get_last_log_id());
+        first_incomplete.is_none()
+    }
+
+    /// Returns the memberships that may be in force: the last one known to be committed and all
+    /// later ones, newest first.
+    pub fn list_memberships(&self) -> Vec<&Membership> {
+        let mut memberships: Vec<&Membership> = Vec::new();
+        let start = self.count_entries_through(self.get_snapshot_log_id());
+        for entry in self.entries.range(start..).rev() {
+            if let EntryPayload::Membership(membership) = &entry.payload {
+                memberships.push(membership);
+                if Some(entry.log_id) <= self.committed {
+                    return memberships;
+                }
+            }
+        }
+        let snapshot = self.snapshot.as_ref();
+        memberships.extend(snapshot.map(|snapshot| snapshot.meta.last_membership.membership()));
+        memberships
+    }
+
+    /// Returns the voters and learners of all [`Self::list_memberships`].
+    pub fn list_members(&self) -> BTreeMap<ReplicaId, Member> {
+        let nodes = self.list_memberships().into_iter().rev().flat_map(Membership::nodes);
+        nodes.map(|(id, member)| (*id, member.clone())).collect()
+    }
+}

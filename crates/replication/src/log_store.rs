@@ -1,0 +1,229 @@
+//! The Raft log: read from memory, written to one append-only file with group commit.
+//!
+//! A new snapshot replaces the whole file atomically, which is also how the log is compacted.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use shunter_defects::{Defect, is_enabled};
+use shunter_transport::run_blocking;
+use tokio::sync::{Notify, oneshot};
+
+use crate::disk::{AppendMode, Disk, replace_file};
+use crate::log_format::{Identity, LOG_FILE_NAME, encode_frame, encode_log};
+use crate::log_image::{LogImage, Record};
+use crate::types::{Entry, LogId, Snapshot, Types, Vote, estimate_entry_bytes};
+
+/// A replication request ends with the entry that reaches this size.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// The changes that the next write makes durable.
+#[derive(Default)]
+struct PendingWrite {
+    records: Vec<Record>,
+    is_rewrite: bool,
+    on_durable: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+#[derive(Default)]
+struct LogMemory {
+    image: LogImage,
+    pending: PendingWrite,
+    is_closed: bool,
+    bytes_since_snapshot: u64,
+    /// The newest appended membership entry, until its commit is recorded.
+    uncommitted_membership: Option<LogId>,
+}
+
+impl LogMemory {
+    fn add_record(&mut self, record: Record) {
+        if let Record::Append(entry) = &record {
+            self.bytes_since_snapshot += estimate_entry_bytes(entry) as u64;
+            if matches!(entry.payload, EntryPayload::Membership(_)) {
+                self.uncommitted_membership = Some(entry.log_id);
+            }
+        }
+        self.pending.records.push(record.clone());
+        self.image.apply_record(record);
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct LogStore {
+    memory: Arc<Mutex<LogMemory>>,
+    write_request: Arc<Notify>,
+}
+
+impl LogStore {
+    pub fn with_image<T>(&self, read: impl FnOnce(&LogImage) -> T) -> T {
+        read(&self.memory.lock().image)
+    }
+
+    /// Replaces the contents. The next write replaces the file. Only valid before Raft runs.
+    pub fn replace_image(&self, image: LogImage) {
+        let mut memory = self.memory.lock();
+        let entry_bytes = image.entries.iter().map(estimate_entry_bytes);
+        memory.bytes_since_snapshot = entry_bytes.sum::<usize>() as u64;
+        memory.image = image;
+        memory.pending.is_rewrite = true;
+    }
+
+    /// Stores `snapshot` durably, unless the current one is at least as recent.
+    pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
+        {
+            let mut memory = self.memory.lock();
+            if snapshot.meta.last_log_id > memory.image.get_snapshot_log_id() {
+                memory.image.set_snapshot(snapshot);
+                memory.bytes_since_snapshot = 0;
+                memory.pending.is_rewrite = true;
+            }
+        }
+        self.flush_log().await
+    }
+
+    pub fn get_bytes_since_snapshot(&self) -> u64 {
+        self.memory.lock().bytes_since_snapshot
+    }
+
+    /// Returns once every earlier change is durable. Never succeeds after a disk error.
+    pub async fn flush_log(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.request_write(move || sender.send(()).unwrap_or(()));
+        receiver.await.map_err(|_| io::Error::other("the log writer has stopped"))
+    }
+
+    fn request_write(&self, on_durable: impl FnOnce() + Send + 'static) {
+        let mut memory = self.memory.lock();
+        if !memory.is_closed {
+            memory.pending.on_durable.push(Box::new(on_durable));
+            self.write_request.notify_one();
+        }
+    }
+
+    /// Writes one batch at a time, until a disk error.
+    pub async fn write_batches(&self, disk: &dyn Disk, identity: Identity) -> io::Result<()> {
+        loop {
+            self.write_request.notified().await;
+            let (pending, image) = {
+                let mut memory = self.memory.lock();
+                let pending = std::mem::take(&mut memory.pending);
+                let image = pending.is_rewrite.then(|| memory.image.copy_compacted());
+                (pending, image)
+            };
+            if let Some(image) = image {
+                let file = run_blocking(move || encode_log(identity, &image)).await;
+                replace_file(disk, LOG_FILE_NAME, file.into()).await?;
+            } else if !pending.records.is_empty() {
+                let mode = AppendMode { is_new: false, is_synced: !is_enabled(Defect::SkipFsync) };
+                let frame = encode_frame(&pending.records);
+                disk.append_to_file(LOG_FILE_NAME, frame.into(), mode).await?;
+            }
+            pending.on_durable.into_iter().for_each(|callback| callback());
+        }
+    }
+
+    /// Fails every current and later [`Self::flush_log`].
+    pub fn close_log(&self) {
+        let mut memory = self.memory.lock();
+        memory.is_closed = true;
+        memory.pending.on_durable.clear();
+    }
+
+    fn copy_entries(&self, range: impl RangeBounds<u64>, max_bytes: usize) -> Vec<Entry> {
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let entries = &self.memory.lock().image.entries;
+        let mut total_bytes = 0;
+        let is_selected = |entry: &&Entry| {
+            let has_room = total_bytes < max_bytes;
+            total_bytes += estimate_entry_bytes(entry);
+            has_room && range.contains(&entry.log_id.index)
+        };
+        let position = entries.partition_point(|entry| entry.log_id.index < start);
+        entries.range(position..).take_while(is_selected).cloned().collect()
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.copy_entries(range, usize::MAX))
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        Ok(self.copy_entries(start..end, MAX_BATCH_BYTES))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.with_image(|image| image.vote))
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    /// Raft calls this at startup only, when the entries begin right after the snapshot.
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(self.with_image(|image| LogState {
+            last_purged_log_id: image.get_snapshot_log_id(),
+            last_log_id: image.get_last_log_id(),
+        }))
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.memory.lock().add_record(Record::SetVote(*vote));
+        self.flush_log().await
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let mut memory = self.memory.lock();
+        memory.add_record(Record::SetCommitted(committed));
+        // The record normally waits for the next append. But until a membership is known to be
+        // committed, the recovery barrier also waits for the replicas that it removed.
+        if memory.uncommitted_membership.take_if(|log_id| Some(*log_id) <= committed).is_some() {
+            self.write_request.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.with_image(|image| image.committed.min(image.get_last_log_id())))
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let mut memory = self.memory.lock();
+        entries.into_iter().for_each(|entry| memory.add_record(Record::Append(entry)));
+        drop(memory);
+        self.request_write(|| callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.memory.lock().add_record(Record::TruncateAfter(last_log_id));
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let image = &mut self.memory.lock().image;
+        image.entries.drain(..image.count_entries_through(Some(log_id)));
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! The messages between replicas. A connection carries a [`Hello`], then one request at a time.
+
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+use shunter_transport::ReplicaId;
+
+use crate::barrier::Report;
+use crate::blob_store::BlobId;
+use crate::log_image::LogImage;
+use crate::types::{LogId, Snapshot, Types, Vote};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub sender_id: ReplicaId,
+    /// Tells a replica with an empty disk where the cluster is.
+    pub sender_address: Option<String>,
+    pub receiver_id: ReplicaId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Raft(RaftRequest),
+    Poll,
+    /// Asks the leader to commit a new entry.
+    CommitBarrier,
+    /// Asks for the log after the first of `known_log_ids` that the receiver has too.
+    CopyLog {
+        known_log_ids: Vec<LogId>,
+    },
+    /// Answered by a blob transfer instead of a [`Reply`].
+    CopyBlob(BlobId),
+}
+
+/// The requests that only a replica past the recovery barrier serves.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
+    Append(AppendEntriesRequest<Types>),
+    InstallSnapshot(Vote, Snapshot),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The receiver is recovering, or is not the leader.
+    Unavailable,
+    /// Not final: the requester transfers this blob and waits for the next reply.
+    NeedBlob(BlobId),
+    Append(Result<Option<LogId>, StreamAppendError<Types>>),
+    InstallSnapshot(SnapshotResponse<Types>),
+    Vote(VoteResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
+    Poll(Report),
+    BarrierCommitted(LogId),
+    /// `image` has no entries: `entry_count` frames follow, with the entries after `common_log_id`
+    /// or, without that, after the snapshot.
+    CopyLog {
+        image: LogImage,
+        common_log_id: Option<LogId>,
+        entry_count: u64,
+    },
+}

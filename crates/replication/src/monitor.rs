@@ -1,0 +1,146 @@
+//! The main task of a replica: recovery, then Raft with its housekeeping.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Config, SnapshotPolicy};
+use tokio::time::{sleep, timeout};
+
+use crate::health::derive_leadership;
+use crate::membership::complete_membership_change;
+use crate::node::Node;
+use crate::peer_client::PeerClientFactory;
+use crate::recovery::pass_barrier;
+use crate::state_machine::Applier;
+use crate::types::{Raft, SeededRuntime};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 100;
+/// A follower campaigns after the maximum (its lease) plus a random timeout: 1.05 to 1.5 s.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..750;
+/// Contact times age without any event, so the leadership is also derived this often.
+const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
+
+fn create_raft_config() -> Config {
+    Config {
+        heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.start,
+        election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        enable_pre_vote: Some(true),
+        // The log store limits batches by bytes, and `compact_storage` triggers snapshots by bytes.
+        max_payload_entries: 16_384,
+        snapshot_policy: SnapshotPolicy::Never,
+        // The snapshot of a follower that lags by a few batches would cost far more than these.
+        max_in_snapshot_log_to_keep: 256,
+        backoff: Some("10ms 20ms ...200ms".to_owned()),
+        // Restoring a large snapshot must not block votes and heartbeats.
+        enable_unbounded_state_machine_buffer: Some(true),
+        // Only after an operator's override can a follower have less than it acknowledged.
+        allow_log_reversion: Some(true),
+        ..Config::default()
+    }
+}
+
+/// Starts the task that runs the replica until it is stopped or fails.
+pub(crate) fn spawn_main_task(node: Arc<Node>, compaction_bytes: u64) {
+    let tasks = node.tasks.clone();
+    tasks.spawn(async move {
+        let log = &node.storage.log;
+        // A task of its own, so that waking the writer polls nothing else.
+        let writer_node = node.clone();
+        node.spawn_task(async move {
+            let node = writer_node;
+            let writes = node.storage.log.write_batches(&*node.disk, node.get_identity());
+            node.stop_signal.stop_on_error(writes.await).ok();
+        });
+        let run = run_replica(&node, compaction_bytes);
+        if let Some(Err(error)) = node.stop_signal.token.run_until_cancelled(run).await {
+            tracing::error!(%error, "this replica stops");
+            node.stop_signal.stop(error.to_string());
+        }
+        node.leadership.send_modify(|view| (view.is_leader, view.leader) = (false, None));
+        log.close_log();
+        if let Some(raft) = node.raft.get() {
+            raft.shutdown().await.ok();
+        }
+    });
+}
+
+async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> {
+    pass_barrier(node).await?;
+    let config = Arc::new(create_raft_config().validate().map_err(io::Error::other)?);
+    let should_campaign = should_campaign_at_once(node);
+    let network = PeerClientFactory(node.clone());
+    let applier = Applier::new(node.storage.clone());
+    let start = Raft::new(node.id, config, network, node.storage.log.clone(), applier);
+    let raft = SeededRuntime::scope(node.seed, start).await.map_err(io::Error::other)?;
+    node.raft.set(raft.clone()).ok();
+    if should_campaign {
+        raft.trigger().elect(true).await.map_err(io::Error::other)?;
+    }
+    tokio::select! {
+        biased;
+        error = publish_leadership(node, &raft) => Err(error),
+        result = compact_storage(node, &raft, compaction_bytes) => result,
+        () = complete_membership_change(node, &raft) => Ok(()),
+    }
+}
+
+/// Saves the election timeout in a new cluster, where the lowest id campaigns. After a restart,
+/// openraft does the same for the previous leader.
+fn should_campaign_at_once(node: &Node) -> bool {
+    let report = node.create_report();
+    let was_leader_known = report.vote.is_some_and(|vote| vote.is_committed());
+    !was_leader_known && report.voter_sets.iter().flatten().min() == Some(&node.id)
+}
+
+/// Returns the error with which Raft stopped.
+async fn publish_leadership(node: &Node, raft: &Raft) -> io::Error {
+    let mut metrics = raft.metrics();
+    loop {
+        let leadership = match &*metrics.borrow_watched() {
+            openraft::RaftMetrics { running_state: Err(error), .. } => {
+                return io::Error::other(error.clone());
+            }
+            metrics => derive_leadership(metrics),
+        };
+        if leadership.leader.is_some() {
+            node.is_forced.store(false, Ordering::SeqCst);
+        }
+        if *node.leadership.borrow() != leadership {
+            let leader_id = leadership.leader.as_ref().map(|leader| leader.id);
+            tracing::info!(term = leadership.term, ?leader_id, "leadership changed");
+            node.leadership.send_replace(leadership);
+        }
+        if let Ok(Err(_)) = timeout(LEADERSHIP_INTERVAL, metrics.changed()).await {
+            return io::Error::other("the Raft task ended");
+        }
+    }
+}
+
+/// Takes a snapshot when the log and the new blobs outweigh both `compaction_bytes` and the last
+/// snapshot, which bounds the write amplification by 2. Removes unreferenced blobs.
+async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io::Result<()> {
+    let storage = &node.storage;
+    let (mut snapshot_log_id, mut blob_bytes_at_snapshot) = (None, 0);
+    loop {
+        sleep(HOUSEKEEPING_INTERVAL).await;
+        let blob_bytes = storage.blobs.get_written_bytes();
+        let current_log_id = storage.log.with_image(|image| image.get_snapshot_log_id());
+        if current_log_id != snapshot_log_id {
+            (snapshot_log_id, blob_bytes_at_snapshot) = (current_log_id, blob_bytes);
+        }
+        let new_bytes =
+            storage.log.get_bytes_since_snapshot() + blob_bytes - blob_bytes_at_snapshot;
+        let has_new_state =
+            *storage.applied_index.borrow() > snapshot_log_id.map_or(0, |id| id.index);
+        let threshold_bytes = compaction_bytes.max(storage.snapshot_bytes.load(Ordering::Relaxed));
+        if has_new_state && new_bytes > threshold_bytes {
+            raft.trigger().snapshot().await.map_err(io::Error::other)?;
+        }
+        storage.blobs.collect_garbage(storage.log.flush_log()).await?;
+    }
+}

@@ -1,0 +1,70 @@
+//! Operations on the data directory of a stopped replica.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use shunter_transport::decode_message;
+
+use crate::blob_store::{BlobId, BlobStore};
+use crate::disk::{AppendMode, Disk};
+use crate::error::StopSignal;
+use crate::log_format::LOG_FILE_NAME;
+use crate::node::{FORCE_FILE_NAME, load_directory};
+use crate::state_machine::StateMachine;
+
+/// The state according to one replica's disk. It may lack the latest commits, and may include
+/// commands that were proposed but never committed.
+pub struct OfflineState<M> {
+    pub state: M,
+    /// Part of the directory is unreadable, and `state` stops before it.
+    pub is_damaged: bool,
+    blobs: BlobStore,
+}
+
+impl<M> OfflineState<M> {
+    pub async fn get_blob(&self, id: BlobId) -> io::Result<Bytes> {
+        self.blobs.read_blob(id).await
+    }
+}
+
+async fn list_replica_files(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    let file_names = disk.list_files().await?;
+    if !file_names.iter().any(|name| name == LOG_FILE_NAME) {
+        return Err(io::Error::new(io::ErrorKind::NotFound, "the data directory holds no log"));
+    }
+    Ok(file_names)
+}
+
+/// Replays the whole log on `disk` onto `initial_state`. Changes nothing on the disk.
+pub async fn read_offline_state<M: StateMachine>(
+    disk: Arc<dyn Disk>,
+    initial_state: M,
+) -> io::Result<OfflineState<M>> {
+    let file_names = list_replica_files(&*disk).await?;
+    let (log, blobs) = load_directory(&disk, &file_names, StopSignal::default()).await?;
+    let mut state = match &log.image.snapshot {
+        Some(snapshot) => decode_message(&blobs.read_blob(snapshot.state.id).await?)?,
+        None => initial_state,
+    };
+    for entry in &log.image.entries {
+        if let EntryPayload::Normal(proposal) = &entry.payload {
+            state.apply(decode_message(&proposal.command)?);
+        }
+    }
+    Ok(OfflineState { state, is_damaged: log.is_damaged, blobs })
+}
+
+/// Overrides the recovery barrier for the next boot on `disk`: as soon as a majority of the voters
+/// answers, empty ones included, they all continue from the most recent log among them.
+///
+/// This is safe only if none of them has lost data. Otherwise, whatever only the unreachable
+/// replicas hold is lost for good, acknowledged jobs and solutions included.
+pub async fn force_recovery(disk: Arc<dyn Disk>) -> io::Result<()> {
+    if list_replica_files(&*disk).await?.iter().any(|name| name == FORCE_FILE_NAME) {
+        return Ok(());
+    }
+    let mode = AppendMode { is_new: true, is_synced: true };
+    disk.append_to_file(FORCE_FILE_NAME, Bytes::new(), mode).await
+}

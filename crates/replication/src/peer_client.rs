@@ -1,0 +1,191 @@
+//! The calling side of the connections between replicas.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use shunter_transport::{Connection, Member, ReplicaId, Role};
+use tokio::time::timeout;
+
+use crate::barrier::Report;
+use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, send_blob};
+use crate::messages::{Hello, RaftRequest, Reply, Request};
+use crate::node::Node;
+use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
+
+/// For connecting, and for a request that carries no data. After it, a new connection replaces one
+/// on which TCP would back off for minutes.
+pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The receiver decodes the whole state before it replies.
+const INSTALL_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A connection to one replica, opened on demand.
+pub(crate) struct PeerClient {
+    node: Arc<Node>,
+    peer_id: ReplicaId,
+    address: String,
+    /// Taken out during a call, so that a failed or cancelled call discards it. The mutex only
+    /// makes the client `Sync`.
+    idle_connection: parking_lot::Mutex<Option<Connection>>,
+}
+
+pub(crate) fn create_unexpected_reply_error() -> io::Error {
+    io::Error::other("the replica is recovering or cannot serve the request")
+}
+
+impl PeerClient {
+    pub fn new(node: Arc<Node>, peer_id: ReplicaId, address: String) -> Self {
+        Self { node, peer_id, address, idle_connection: Default::default() }
+    }
+
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    pub async fn open_connection(&self) -> io::Result<Connection> {
+        let connect = self.node.endpoint.connect(&self.address, Role::Coordinator);
+        let mut connection = timeout(CONTROL_TIMEOUT, connect).await??;
+        connection.writer.enqueue(&Hello {
+            sender_id: self.node.id,
+            sender_address: self.node.find_own_address(),
+            receiver_id: self.peer_id,
+        })?;
+        Ok(connection)
+    }
+
+    /// Sends `request` and the blobs that the peer asks for. `step_timeout` limits each wait.
+    pub async fn call_peer(
+        &mut self,
+        request: &Request,
+        step_timeout: Duration,
+    ) -> io::Result<Reply> {
+        let mut connection = match self.idle_connection.get_mut().take() {
+            Some(connection) => connection,
+            None => self.open_connection().await?,
+        };
+        timeout(step_timeout, connection.writer.send(request)).await??;
+        loop {
+            match timeout(step_timeout, connection.reader.receive()).await?? {
+                Reply::NeedBlob(id) => {
+                    send_blob(&mut connection, &self.node.storage.blobs, id).await?;
+                }
+                reply => {
+                    *self.idle_connection.get_mut() = Some(connection);
+                    return Ok(reply);
+                }
+            }
+        }
+    }
+
+    pub async fn fetch_report(&mut self) -> io::Result<Report> {
+        match self.call_peer(&Request::Poll, CONTROL_TIMEOUT).await? {
+            Reply::Poll(report) => Ok(report),
+            _ => Err(create_unexpected_reply_error()),
+        }
+    }
+
+    async fn call_raft(
+        &mut self,
+        request: RaftRequest,
+        step_timeout: Duration,
+    ) -> Result<Reply, Unreachable<Types>> {
+        let result = self.call_peer(&Request::Raft(request), step_timeout).await;
+        result.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn request_vote(
+        &mut self,
+        request: RaftRequest,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // The recovery barrier does not poll a removed replica, so that one must not collect votes.
+        if !self.node.is_voter() {
+            return Err(Unreachable::new(&io::Error::other("this replica was removed")).into());
+        }
+        match self.call_raft(request, CONTROL_TIMEOUT).await? {
+            Reply::Vote(response) => Ok(response),
+            _ => Err(create_unavailable_error().into()),
+        }
+    }
+}
+
+fn create_unavailable_error() -> Unreachable<Types> {
+    Unreachable::new(&create_unexpected_reply_error())
+}
+
+impl RaftNetworkV2<Types> for PeerClient {
+    type SnapshotData = Snapshot;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let step_timeout =
+            if request.entries.is_empty() { CONTROL_TIMEOUT } else { TRANSFER_STEP_TIMEOUT };
+        match self.call_raft(RaftRequest::Append(request), step_timeout).await? {
+            Reply::Append(result) => Ok(result.map_err(Into::into)),
+            _ => Err(create_unavailable_error().into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.request_vote(RaftRequest::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.request_vote(RaftRequest::PreVote(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: RaftSnapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let request = RaftRequest::InstallSnapshot(vote, snapshot.snapshot);
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            reply = self.call_raft(request, INSTALL_SNAPSHOT_TIMEOUT) => match reply? {
+                Reply::InstallSnapshot(response) => Ok(response),
+                _ => Err(create_unavailable_error().into()),
+            },
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call_raft(RaftRequest::TransferLeader(request), CONTROL_TIMEOUT).await? {
+            Reply::TransferLeader(response) => Ok(response),
+            _ => Err(create_unavailable_error().into()),
+        }
+    }
+}
+
+pub(crate) struct PeerClientFactory(pub Arc<Node>);
+
+impl RaftNetworkFactory<Types> for PeerClientFactory {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, peer_id: ReplicaId, member: &Member) -> PeerClient {
+        PeerClient::new(self.0.clone(), peer_id, member.address.clone())
+    }
+}

@@ -1,0 +1,297 @@
+//! The handle through which the application uses a replica.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::ReadPolicy;
+use openraft::errors::ClientWriteError;
+use openraft::impls::ProgressResponder;
+use openraft::raft::ClientWriteResult;
+use parking_lot::RwLock;
+use shunter_defects::{Defect, is_enabled};
+use shunter_transport::{Connection, Endpoint, Member, ReplicaId, encode_message};
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::timeout;
+
+use crate::blob_store::{BlobId, BlobReference, format_blob_id};
+use crate::disk::Disk;
+use crate::error::ReplicaError;
+use crate::health::{Health, Leadership, derive_health};
+use crate::node::Node;
+use crate::state_machine::StateMachine;
+use crate::types::{Proposal, Raft, Types};
+use crate::{membership, monitor, peer_server};
+
+/// The largest encoded command. With a full batch before it, it still fits in a frame.
+pub const MAX_COMMAND_BYTES: usize = 48 << 20;
+const MAX_QUEUED_PROPOSALS: usize = 1 << 18;
+const MAX_QUEUED_WORKERS: usize = 1 << 15;
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+
+type Responder = ProgressResponder<Types, ClientWriteResult<Types>>;
+
+pub struct ReplicaOptions {
+    pub id: ReplicaId,
+    /// The address to bind for replicas and workers.
+    pub listen_address: String,
+    pub endpoint: Endpoint,
+    pub disk: Arc<dyn Disk>,
+    /// Must differ between boots. Default: random.
+    pub seed: u64,
+    /// The growth of the log and the blobs after which a snapshot is taken. Default: 64 MiB.
+    pub compaction_bytes: u64,
+    /// How long a blob that nothing refers to yet is kept. Default: 10 minutes.
+    pub blob_retention: Duration,
+    /// There is no peer to repair a damaged directory from, so it is an error at once.
+    pub is_standalone: bool,
+}
+
+impl ReplicaOptions {
+    pub fn new(
+        id: ReplicaId,
+        listen_address: impl Into<String>,
+        endpoint: Endpoint,
+        disk: Arc<dyn Disk>,
+    ) -> Self {
+        Self {
+            id,
+            listen_address: listen_address.into(),
+            endpoint,
+            disk,
+            seed: rand::random(),
+            compaction_bytes: 64 << 20,
+            blob_retention: Duration::from_secs(600),
+            is_standalone: false,
+        }
+    }
+}
+
+/// One replica of the state machine `M`. It runs until [`Self::shutdown`] or a disk error.
+#[derive(Clone)]
+pub struct Replica<M> {
+    node: Arc<Node>,
+    state: Arc<RwLock<M>>,
+    proposals: mpsc::Sender<(Proposal, Responder)>,
+    workers: Arc<Mutex<mpsc::Receiver<Connection>>>,
+    local_address: Arc<str>,
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Loads the disk and listens. Recovery continues in the background.
+    pub async fn start(options: ReplicaOptions, initial_state: M) -> io::Result<Self> {
+        let state = Arc::new(RwLock::new(initial_state));
+        let node = Arc::new(Node::load(&options, state.clone()).await?);
+        let acceptor = options.endpoint.listen(&options.listen_address).await?;
+        let local_address = acceptor.get_local_address().into();
+        let (worker_sender, workers) = mpsc::channel(MAX_QUEUED_WORKERS);
+        let (proposals, proposal_receiver) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        node.spawn_task(peer_server::dispatch_connections(node.clone(), acceptor, worker_sender));
+        node.spawn_task(forward_proposals(node.clone(), proposal_receiver));
+        monitor::spawn_main_task(node.clone(), options.compaction_bytes);
+        Ok(Self { node, state, proposals, workers: Arc::new(Mutex::new(workers)), local_address })
+    }
+
+    pub fn get_id(&self) -> ReplicaId {
+        self.node.id
+    }
+
+    pub fn get_local_address(&self) -> &str {
+        &self.local_address
+    }
+
+    /// Returns the next connection from a worker, on leaders and followers alike. Cancel safe.
+    pub async fn accept_worker(&self) -> Connection {
+        match self.workers.lock().await.recv().await {
+            Some(connection) => connection,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Appends `command` to the log, in the order of the calls, whether or not the future is
+    /// polled. The future resolves when the command is committed and applied, or leadership ends.
+    /// The blobs of `command` must have been stored with [`Self::put_blob`] on this replica.
+    pub fn propose(
+        &self,
+        command: M::Command,
+    ) -> impl Future<Output = Result<M::Reply, ReplicaError>> + Send + use<M> {
+        let (responder, completion) = Responder::complete_only();
+        let enqueued = self.enqueue_proposal(&command, responder);
+        let node = self.node.clone();
+        async move {
+            match run_while_leading(&node, enqueued?, completion).await? {
+                Ok(Ok(response)) => {
+                    let reply = response.data.value.and_then(|reply| reply.downcast().ok());
+                    Ok(*reply.expect("a command yields the reply type of its state machine"))
+                }
+                Ok(Err(ClientWriteError::ForwardToLeader(_))) => Err(explain_refusal(&node)),
+                _ => Err(ReplicaError::OutcomeUnknown),
+            }
+        }
+    }
+
+    /// Returns the term in which the proposal was made.
+    fn enqueue_proposal(
+        &self,
+        command: &M::Command,
+        responder: Responder,
+    ) -> Result<u64, ReplicaError> {
+        let (_, term) = self.check_leading()?;
+        let reject = ReplicaError::Rejected;
+        let encoded = encode_message(command).map_err(|error| reject(error.to_string()))?;
+        if encoded.len() > MAX_COMMAND_BYTES {
+            return Err(reject(format!(
+                "command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes",
+                encoded.len()
+            )));
+        }
+        let mut blobs: Vec<_> =
+            M::list_command_blobs(command).into_iter().map(BlobReference::new).collect();
+        for reference in &mut blobs {
+            if !self.node.storage.blobs.pin_blob(reference) {
+                return Err(reject(format!(
+                    "blob {} is not stored",
+                    format_blob_id(&reference.id)
+                )));
+            }
+        }
+        let proposal = Proposal { command: encoded.into(), blobs };
+        self.proposals.try_send((proposal, responder)).map_err(|_| ReplicaError::NoQuorum)?;
+        Ok(term)
+    }
+
+    /// Runs `read` on a state that includes every command acknowledged before this call. Only the
+    /// leader answers, after a quorum has confirmed that it still leads.
+    pub async fn read<T>(&self, read: impl FnOnce(&M) -> T) -> Result<T, ReplicaError> {
+        if is_enabled(Defect::AnswerFromDeposedLeader)
+            && self.node.raft.get().is_some_and(Raft::is_leader)
+        {
+            return Ok(self.with_state(read));
+        }
+        let (raft, _) = self.check_leading()?;
+        match timeout(READ_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
+            Ok(Ok(_)) => Ok(self.with_state(read)),
+            _ => Err(explain_refusal(&self.node)),
+        }
+    }
+
+    /// Runs `read` on this replica's state, which is committed but possibly stale. Commands wait
+    /// meanwhile, and `read` must not call this method again.
+    pub fn with_state<T>(&self, read: impl FnOnce(&M) -> T) -> T {
+        read(&self.state.read())
+    }
+
+    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
+        self.node.leadership.subscribe()
+    }
+
+    pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
+        self.node.storage.applied_index.subscribe()
+    }
+
+    pub fn get_health(&self) -> Health {
+        derive_health(&self.node)
+    }
+
+    /// Stores `data` durably on this replica. A proposal that refers to it copies it to the others.
+    pub async fn put_blob(&self, data: Bytes) -> Result<BlobId, ReplicaError> {
+        let blobs = &self.node.storage.blobs;
+        let reference = blobs.write_blob(data).await.map_err(|error| self.convert_error(error))?;
+        blobs.retain_blob(&reference.id, self.node.blob_retention);
+        Ok(reference.id)
+    }
+
+    /// Returns a blob of this replica, memory-mapped if it is large. Each call verifies the hash.
+    pub async fn get_blob(&self, id: BlobId) -> Result<Bytes, ReplicaError> {
+        self.node.storage.blobs.read_blob(id).await.map_err(|error| self.convert_error(error))
+    }
+
+    /// Creates the cluster and waits for its first leader. Call it on one of `members`, all of
+    /// which must be running and empty.
+    pub async fn bootstrap(&self, members: Vec<Member>) -> Result<(), ReplicaError> {
+        membership::bootstrap_cluster(&self.node, members).await
+    }
+
+    /// Makes the running replica `member` a voter, once it has copied the state. Safe to retry.
+    pub async fn add_member(&self, member: Member) -> Result<(), ReplicaError> {
+        let (raft, term) = self.check_leading()?;
+        self.read(|_| ()).await?;
+        run_while_leading(&self.node, term, membership::add_member(&self.node, raft, member))
+            .await?
+    }
+
+    /// Removes replica `id`. Safe to retry. If `id` is the leader, it hands over the leadership
+    /// and returns `NotLeader`.
+    pub async fn remove_member(&self, id: ReplicaId) -> Result<(), ReplicaError> {
+        let (raft, term) = self.check_leading()?;
+        self.read(|_| ()).await?;
+        let removal = membership::remove_member(&self.node, raft, id);
+        if id == self.node.id {
+            removal.await
+        } else {
+            run_while_leading(&self.node, term, removal).await?
+        }
+    }
+
+    /// Returns when the replica has stopped, with the cause.
+    pub async fn wait_for_failure(&self) -> ReplicaError {
+        self.node.stop_signal.token.cancelled().await;
+        explain_refusal(&self.node)
+    }
+
+    /// Stops the replica. Everything acknowledged is durable already, so this writes nothing.
+    pub async fn shutdown(&self) {
+        self.node.stop_signal.stop("shutdown was requested".to_owned());
+        self.node.tasks.close();
+        self.node.tasks.wait().await;
+    }
+
+    fn check_leading(&self) -> Result<(&Raft, u64), ReplicaError> {
+        let Leadership { is_leader, term, .. } = *self.node.leadership.borrow();
+        let raft = self.node.raft.get().filter(|_| is_leader);
+        raft.map(|raft| (raft, term)).ok_or_else(|| explain_refusal(&self.node))
+    }
+
+    fn convert_error(&self, error: io::Error) -> ReplicaError {
+        self.node.stop_signal.get_error().unwrap_or(ReplicaError::Rejected(error.to_string()))
+    }
+}
+
+/// Returns why this replica did not accept a request.
+fn explain_refusal(node: &Node) -> ReplicaError {
+    let leader = node.leadership.borrow().leader.clone().filter(|leader| leader.id != node.id);
+    match node.stop_signal.get_error() {
+        Some(error) => error,
+        None if node.raft.get().is_some_and(Raft::is_leader) => ReplicaError::NoQuorum,
+        None => ReplicaError::NotLeader { leader },
+    }
+}
+
+/// Waits for `operation`, which a cut-off leader would never finish, while `term` lasts.
+async fn run_while_leading<T>(
+    node: &Node,
+    term: u64,
+    operation: impl Future<Output = T>,
+) -> Result<T, ReplicaError> {
+    let mut leadership = node.leadership.subscribe();
+    tokio::select! {
+        biased;
+        output = operation => Ok(output),
+        _ = leadership.wait_for(|view| !view.is_leader || view.term != term) => {
+            Err(ReplicaError::OutcomeUnknown)
+        }
+    }
+}
+
+/// Turns the synchronous order of `propose` calls into the order of the log.
+async fn forward_proposals(node: Arc<Node>, mut proposals: mpsc::Receiver<(Proposal, Responder)>) {
+    let raft = node.raft.wait().await;
+    let mut batch = Vec::new();
+    while proposals.recv_many(&mut batch, 4096).await > 0 {
+        let writes = batch.drain(..).map(|(proposal, responder)| (proposal, Some(responder)));
+        if raft.write_many(writes).await.is_err() {
+            return;
+        }
+    }
+}

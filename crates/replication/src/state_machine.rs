@@ -1,0 +1,180 @@
+//! The application's state machine, and its adapter to openraft.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::RwLock;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use shunter_transport::{decode_message, encode_message, run_blocking};
+use tokio::sync::watch;
+
+use crate::blob_store::{BlobId, BlobReference, BlobStore};
+use crate::log_store::LogStore;
+use crate::types::{
+    ErasedReply, LogId, RaftSnapshot, Snapshot, SnapshotMeta, StoredMembership, Types,
+};
+
+/// A deterministic state machine. A snapshot is a clone that is serialized while commands go on.
+pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'static {
+    type Command: Serialize + DeserializeOwned + Send;
+    type Reply: Send + Sync + 'static;
+
+    fn apply(&mut self, command: Self::Command) -> Self::Reply;
+
+    /// Returns the blobs that every replica must hold before it acknowledges `command`.
+    fn list_command_blobs(command: &Self::Command) -> Vec<BlobId>;
+
+    /// Returns the blobs that the state refers to. Each was listed by an applied command.
+    fn list_blobs(&self) -> Vec<BlobId>;
+
+    /// Called on every replica after the command at log `index` was applied.
+    fn observe_applied_index(&mut self, _index: u64) {}
+}
+
+type SerializeState = Box<dyn FnOnce() -> io::Result<(Vec<u8>, Vec<BlobId>)> + Send>;
+
+/// A [`StateMachine`] without its type, so that Raft is compiled once.
+pub(crate) trait ErasedState: Send + Sync {
+    fn apply_command(&self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>>;
+    fn capture_state(&self) -> SerializeState;
+    fn restore_state(&self, data: &[u8]) -> io::Result<()>;
+}
+
+impl<M: StateMachine> ErasedState for RwLock<M> {
+    fn apply_command(&self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let command = decode_message(command)?;
+        let mut state = self.write();
+        let reply = state.apply(command);
+        state.observe_applied_index(index);
+        Ok(Box::new(reply))
+    }
+
+    fn capture_state(&self) -> SerializeState {
+        let state = self.read().clone();
+        Box::new(move || Ok((encode_message(&state)?, state.list_blobs())))
+    }
+
+    fn restore_state(&self, data: &[u8]) -> io::Result<()> {
+        let state = decode_message(data)?;
+        // The old state is freed after the lock is released.
+        let _old_state = std::mem::replace(&mut *self.write(), state);
+        Ok(())
+    }
+}
+
+/// The parts of a replica that applying entries and building snapshots use.
+#[derive(Clone)]
+pub(crate) struct Storage {
+    pub state: Arc<dyn ErasedState>,
+    pub log: LogStore,
+    pub blobs: Arc<BlobStore>,
+    pub applied_index: watch::Sender<u64>,
+    /// The size of the last snapshot built in this boot.
+    pub snapshot_bytes: Arc<AtomicU64>,
+}
+
+pub(crate) struct Applier {
+    storage: Storage,
+    meta: SnapshotMeta,
+}
+
+impl Applier {
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, meta: SnapshotMeta::default() }
+    }
+
+    fn publish_applied_index(&self) {
+        self.storage.applied_index.send_replace(self.meta.last_log_id.map_or(0, |id| id.index));
+    }
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = Snapshot;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.meta.last_log_id = Some(entry.log_id);
+            let reply = match entry.payload {
+                EntryPayload::Blank => None,
+                EntryPayload::Normal(proposal) => {
+                    Some(self.storage.state.apply_command(entry.log_id.index, &proposal.command)?)
+                }
+                EntryPayload::Membership(membership) => {
+                    self.meta.last_membership =
+                        StoredMembership::new(Some(entry.log_id), membership);
+                    None
+                }
+            };
+            if let Some(responder) = responder {
+                responder.send(ErasedReply { value: reply });
+            }
+            // A long backlog must not keep heartbeats off this thread.
+            tokio::task::consume_budget().await;
+        }
+        self.publish_applied_index();
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        let state = self.storage.state.clone();
+        let serialize_state = Some(run_blocking(move || state.capture_state()).await);
+        let serialize_state = parking_lot::Mutex::new(serialize_state);
+        SnapshotBuilder { storage: self.storage.clone(), meta: self.meta.clone(), serialize_state }
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
+        let data = self.storage.blobs.read_blob(snapshot.state.id).await?;
+        let state = self.storage.state.clone();
+        run_blocking(move || state.restore_state(&data)).await?;
+        self.meta = snapshot.meta.clone();
+        self.publish_applied_index();
+        self.storage.log.save_snapshot(snapshot).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        let snapshot = self.storage.log.with_image(|image| image.snapshot.clone());
+        Ok(snapshot.map(Snapshot::into_raft_snapshot))
+    }
+}
+
+pub(crate) struct SnapshotBuilder {
+    storage: Storage,
+    meta: SnapshotMeta,
+    /// The mutex only makes the builder `Sync`.
+    serialize_state: parking_lot::Mutex<Option<SerializeState>>,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Snapshot;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        let serialize_state = self.serialize_state.get_mut().take();
+        let (data, blob_ids) =
+            run_blocking(serialize_state.expect("a builder builds one snapshot")).await?;
+        self.storage.snapshot_bytes.store(data.len() as u64, Ordering::Relaxed);
+        let mut blobs: Vec<_> = blob_ids.into_iter().map(BlobReference::new).collect();
+        // The previous snapshot and the log still pin these. One can be missing only if a newer
+        // snapshot was installed meanwhile, and then `save_snapshot` discards this one.
+        for reference in &mut blobs {
+            self.storage.blobs.pin_blob(reference);
+        }
+        let state = self.storage.blobs.write_blob(data.into()).await?;
+        let snapshot = Snapshot { meta: self.meta.clone(), state, blobs };
+        self.storage.log.save_snapshot(snapshot.clone()).await?;
+        Ok(snapshot.into_raft_snapshot())
+    }
+}

@@ -1,0 +1,128 @@
+//! The recovery barrier, with disks that are empty, old, truncated or corrupt.
+
+use std::path::Path;
+
+use shunter_replication::{
+    Replica, ReplicaError, ReplicaOptions, force_recovery, read_offline_state,
+};
+
+use crate::fixture::{Cluster, History, copy_directory, create_member};
+
+fn edit_file(directory: &Path, prefix: &str, edit: impl Fn(&mut Vec<u8>)) {
+    let mut entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let entry = entries.find(|entry| entry.file_name().to_str().unwrap().starts_with(prefix));
+    let path = entry.unwrap().path();
+    let mut data = std::fs::read(&path).unwrap();
+    edit(&mut data);
+    std::fs::write(path, data).unwrap();
+}
+
+fn flip_middle_bit(data: &mut Vec<u8>) {
+    let middle = data.len() / 2;
+    data.splice(middle..=middle, [data[middle] ^ 1]);
+}
+
+/// Commits a value on replicas 1 and 2 only, damages 2, and brings up 2 and 3. They are a majority
+/// that has never heard of the value. `damage` gets the directory of 2 and an old copy of it.
+async fn block_on_lost_value(damage: impl Fn(&Path, &Path)) -> Cluster {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    let old_copy = cluster.get_directory(99);
+    copy_directory(&cluster.get_directory(2), &old_copy);
+    cluster.stop_replica(3).await;
+    cluster.append_value(2, Some(b"solution")).await;
+    cluster.stop_replica(1).await;
+    cluster.stop_replica(2).await;
+    damage(&cluster.get_directory(2), &old_copy);
+    cluster.start_replica(2).await;
+    cluster.start_replica(3).await;
+    cluster.assert_blocked(3, "replicas [1] to answer").await;
+    cluster
+}
+
+async fn assert_value_survives(damage: impl Fn(&Path, &Path)) {
+    let mut cluster = block_on_lost_value(damage).await;
+    cluster.start_replica(1).await;
+    cluster.append_value(3, None).await;
+    cluster.assert_converges(&[1, 2, 3], Some(b"solution")).await;
+}
+
+#[tokio::test]
+async fn empty_disk_loses_nothing() {
+    assert_value_survives(|directory, _| std::fs::remove_dir_all(directory).unwrap()).await;
+}
+
+#[tokio::test]
+async fn rolled_back_disk_loses_nothing() {
+    assert_value_survives(|directory, old_copy| copy_directory(old_copy, directory)).await;
+}
+
+#[tokio::test]
+async fn truncated_log_loses_nothing() {
+    assert_value_survives(|directory, _| edit_file(directory, "log", |data| data.truncate(150)))
+        .await;
+}
+
+#[tokio::test]
+async fn corrupt_log_loses_nothing() {
+    assert_value_survives(|directory, _| edit_file(directory, "log", flip_middle_bit)).await;
+}
+
+#[tokio::test]
+async fn corrupt_blob_loses_nothing() {
+    assert_value_survives(|directory, _| edit_file(directory, "blob-", flip_middle_bit)).await;
+}
+
+#[tokio::test]
+async fn override_continues_without_a_dead_replica() {
+    let mut cluster = block_on_lost_value(|_, _| ()).await;
+    cluster.stop_replica(3).await;
+    force_recovery(cluster.open_disk(3).await).await.unwrap();
+    cluster.start_replica(3).await;
+    cluster.append_value(3, None).await;
+    cluster.start_replica(1).await;
+    cluster.assert_converges(&[1, 2, 3], Some(b"solution")).await;
+}
+
+#[tokio::test]
+async fn empty_majority_waits_for_the_operator() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, Some(b"model")).await;
+    cluster.assert_converges(&[1], None).await;
+    for id in 1..=3 {
+        cluster.stop_replica(id).await;
+    }
+    for id in 1..=3 {
+        if id != 3 {
+            std::fs::remove_dir_all(cluster.get_directory(id)).unwrap();
+        }
+        cluster.start_replica(id).await;
+    }
+    cluster.assert_blocked(3, "form a majority").await;
+    let bootstrap = cluster.replicas[&1].bootstrap((1..=3).map(create_member).collect()).await;
+    assert_eq!(bootstrap, Err(ReplicaError::AlreadyBootstrapped));
+    cluster.stop_replica(3).await;
+    force_recovery(cluster.open_disk(3).await).await.unwrap();
+    cluster.start_replica(3).await;
+    cluster.append_value(2, None).await;
+    cluster.assert_converges(&[1, 2], Some(b"model")).await;
+}
+
+#[tokio::test]
+async fn damaged_standalone_replica_is_refused_but_readable_offline() {
+    let mut cluster = Cluster::new().bootstrap_replicas(1).await;
+    for value in 0..20 {
+        cluster.append_value(value, (value == 0).then_some(b"model")).await;
+    }
+    cluster.stop_replica(1).await;
+    edit_file(&cluster.get_directory(1), "log", flip_middle_bit);
+    let disk = cluster.open_disk(1).await;
+    let options = ReplicaOptions { is_standalone: true, ..cluster.create_options(1, disk.clone()) };
+    let error = Replica::start(options, History::default()).await.err().unwrap();
+    assert!(error.to_string().contains("damaged"), "{error}");
+
+    let offline = read_offline_state(disk, History::default()).await.unwrap();
+    assert!(offline.is_damaged && (1..20).contains(&offline.state.values.len()));
+    assert_eq!(offline.get_blob(offline.state.blob.unwrap()).await.unwrap(), &b"model"[..]);
+}
