@@ -1,0 +1,154 @@
+//! A finished cut, and the clean-up that makes an inequality fit for the LP.
+
+use shunter_model::SparseVector;
+
+use crate::{
+    CutKind,
+    accumulator::Inequality,
+    point::{Point, TOLERANCE},
+};
+
+/// The largest ratio between two coefficients of a cut.
+const DYNAMISM_LIMIT: f64 = 1e6;
+
+/// `values * x <= upper`, with ascending `indices`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cut {
+    pub indices: Vec<u32>,
+    pub values: Vec<f64>,
+    pub upper: f64,
+    pub kind: CutKind,
+}
+
+impl Cut {
+    pub fn get_vector(&self) -> SparseVector<'_> {
+        SparseVector { indices: &self.indices, values: &self.values }
+    }
+
+    pub(crate) fn compute_norm(&self) -> f64 {
+        self.values.iter().map(|value| value * value).sum::<f64>().sqrt()
+    }
+
+    /// Returns the distance from the point to the cut within the face of the column bounds that
+    /// block a move toward the cut, or 0 if the cut is not violated.
+    pub(crate) fn compute_efficacy(&self, point: &Point) -> f64 {
+        let (mut violation, mut norm, mut largest) = (-self.upper, 0.0, 0.0f64);
+        for (column, value) in self.get_vector().iter() {
+            let state = &point.variables[column];
+            violation += value * state.value;
+            largest = largest.max(value.abs());
+            let room =
+                if value > 0.0 { state.value - state.lower } else { state.upper - state.value };
+            norm += if room > TOLERANCE { value * value } else { 0.0 };
+        }
+        if violation > 10.0 * TOLERANCE * largest.max(1.0) {
+            violation / norm.sqrt().max(1e-3 * largest)
+        } else {
+            0.0
+        }
+    }
+
+    /// Relaxes and scales an inequality in columns. Fails if it stays badly scaled.
+    pub(crate) fn from_inequality(
+        mut inequality: Inequality,
+        point: &Point,
+        kind: CutKind,
+    ) -> Option<Self> {
+        tighten_coefficients(&mut inequality, point);
+        remove_small_coefficients(&mut inequality, point)?;
+        if !scale_to_integers(&mut inequality, point) {
+            let scale = (-get_largest_coefficient(&inequality).log2().floor()).exp2();
+            inequality.terms.iter_mut().for_each(|term| term.1 *= scale);
+            inequality.upper *= scale;
+        }
+        let Inequality { mut terms, upper } = inequality;
+        terms.sort_unstable_by_key(|term| term.0);
+        let (indices, values) =
+            terms.into_iter().map(|(column, value)| (column as u32, value)).unzip();
+        (upper.abs() < 1e10).then_some(Self { indices, values, upper, kind })
+    }
+}
+
+fn get_largest_coefficient(inequality: &Inequality) -> f64 {
+    inequality.terms.iter().fold(0.0, |largest, term| term.1.abs().max(largest))
+}
+
+fn remove_small_coefficients(inequality: &mut Inequality, point: &Point) -> Option<()> {
+    let threshold = get_largest_coefficient(inequality) / DYNAMISM_LIMIT;
+    let Inequality { terms, upper } = inequality;
+    terms.retain_mut(|(column, value)| {
+        if value.abs() >= threshold {
+            return true;
+        }
+        let state = &point.variables[*column];
+        let (minimizer, maximizer) =
+            if *value > 0.0 { (state.lower, state.upper) } else { (state.upper, state.lower) };
+        // Without a bound to remove the term at, growing the coefficient is also a relaxation.
+        let (new_value, bound) = if minimizer.is_finite() {
+            (0.0, minimizer)
+        } else {
+            (threshold.copysign(*value), maximizer)
+        };
+        let shift = (new_value - *value) * bound;
+        *upper += shift + f64::EPSILON * (shift.abs() + upper.abs());
+        *value = new_value;
+        new_value != 0.0
+    });
+    (upper.is_finite() && !terms.is_empty()).then_some(())
+}
+
+/// Caps the coefficients of integer columns at the largest possible violation.
+fn tighten_coefficients(inequality: &mut Inequality, point: &Point) {
+    let get_maximizer = |column: usize, value: f64| {
+        if value > 0.0 { point.variables[column].upper } else { point.variables[column].lower }
+    };
+    let (mut excess, mut magnitude) = (-inequality.upper, inequality.upper.abs());
+    for &(column, value) in &inequality.terms {
+        excess += value * get_maximizer(column, value);
+        magnitude += (value * get_maximizer(column, value)).abs();
+    }
+    let error = f64::EPSILON * magnitude * (inequality.terms.len() + 2) as f64;
+    if !excess.is_finite() || excess <= 1e7 * error {
+        return;
+    }
+    let (cap, old_upper) = (excess + error, inequality.upper);
+    for (column, value) in &mut inequality.terms {
+        if point.variables[*column].is_integral && value.abs() > cap * (1.0 + 1e-6) {
+            inequality.upper -= (*value - cap.copysign(*value)) * get_maximizer(*column, *value);
+            *value = cap.copysign(*value);
+        }
+    }
+    inequality.upper += if inequality.upper == old_upper { 0.0 } else { error };
+}
+
+/// Scales a cut in integer columns to small integers if that is possible, and rounds its side down.
+fn scale_to_integers(inequality: &mut Inequality, point: &Point) -> bool {
+    if !inequality.terms.iter().all(|term| point.variables[term.0].is_integral) {
+        return false;
+    }
+    let smallest =
+        inequality.terms.iter().fold(f64::INFINITY, |smallest, term| term.1.abs().min(smallest));
+    let scale_limit = 1e3 / get_largest_coefficient(inequality);
+    let is_integral = |&scale: &f64| {
+        inequality
+            .terms
+            .iter()
+            .all(|term| (term.1 * scale - (term.1 * scale).round()).abs() <= 1e-7)
+    };
+    let mut scales = (1..=24)
+        .map(|factor| f64::from(factor) / smallest)
+        .take_while(|&scale| scale <= scale_limit);
+    let Some(scale) = scales.find(is_integral) else { return false };
+    let get_error = |&(column, value): &(usize, f64)| {
+        ((value * scale - (value * scale).round()).abs() + f64::EPSILON * (value * scale).abs())
+            * point.variables[column].magnitude
+    };
+    let error = inequality.terms.iter().map(get_error).sum::<f64>()
+        + f64::EPSILON * (inequality.upper * scale).abs();
+    if error > 0.01 {
+        return false;
+    }
+    inequality.terms.iter_mut().for_each(|term| term.1 = (term.1 * scale).round());
+    inequality.upper = (inequality.upper * scale + error + TOLERANCE).floor();
+    true
+}

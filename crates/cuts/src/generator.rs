@@ -1,0 +1,167 @@
+//! Turns valid inequalities into cuts: the step that all separators share.
+
+use crate::{
+    Cut, CutKind, CutKinds,
+    accumulator::{Accumulator, Inequality},
+    flow_cover::find_flow_cover,
+    knapsack_cover::find_cover_cut,
+    mir::find_mir_cut,
+    mixed_knapsack::MixedKnapsack,
+    point::Point,
+    variable_bounds::{TightestBounds, VariableBound},
+};
+
+const MINIMUM_EFFICACY: f64 = 1e-4;
+
+pub struct Generator<'a> {
+    pub point: &'a Point<'a>,
+    pub bounds: TightestBounds<'a>,
+    pub kinds: CutKinds,
+    pub cuts: Vec<Cut>,
+    /// Work outside `sum`, in terms visited.
+    pub work: u64,
+    length_limit: usize,
+    sum: Accumulator,
+    should_stop: &'a dyn Fn() -> bool,
+}
+
+impl<'a> Generator<'a> {
+    pub fn new(
+        point: &'a Point<'a>,
+        variable_bounds: &'a [VariableBound],
+        kinds: CutKinds,
+        should_stop: &'a dyn Fn() -> bool,
+    ) -> Self {
+        Self {
+            point,
+            bounds: TightestBounds::new(variable_bounds, point),
+            kinds,
+            cuts: Vec::new(),
+            work: 0,
+            length_limit: (500 + point.problem.column_count() / 10).min(3000),
+            sum: Accumulator::new(point),
+            should_stop,
+        }
+    }
+
+    /// Returns the work count at which one separator that starts now has to stop.
+    pub fn get_work_limit(&self) -> u64 {
+        self.work + self.sum.work + 2_000_000 + 10 * self.point.problem.nonzero_count() as u64
+    }
+
+    pub fn should_stop(&self, work_limit: u64) -> bool {
+        self.work + self.sum.work > work_limit || (self.should_stop)()
+    }
+
+    /// Adds `inequality` itself if it is violated.
+    pub fn add_inequality(&mut self, inequality: &Inequality, kind: CutKind) {
+        self.sum.clear();
+        self.sum.add_constant(-inequality.upper);
+        inequality
+            .terms
+            .iter()
+            .for_each(|&(variable, value)| self.sum.add_term(self.point, variable, value));
+        let cut = self.finish_cut(kind);
+        self.cuts.extend(cut.map(|(_, cut)| cut));
+    }
+
+    /// Adds the best cut that rounding or a cover derives from either direction of the identity in
+    /// `aggregation`, and returns whether there is one. `kind` names the source of the aggregation.
+    pub fn round_aggregation(&mut self, aggregation: &mut Accumulator, kind: CutKind) -> bool {
+        self.work += std::mem::take(&mut aggregation.work);
+        let mut best: Option<(f64, Cut)> = None;
+        for sign in [1.0, -1.0] {
+            let base = aggregation.create_inequality(self.point, sign);
+            self.work += 4 * base.terms.len() as u64;
+            for candidate in self.derive_cuts(&base, kind).into_iter().flatten() {
+                if best.as_ref().is_none_or(|best| candidate.0 > best.0 * (1.0 + 1e-6)) {
+                    best = Some(candidate);
+                }
+            }
+        }
+        best.map(|(_, cut)| self.cuts.push(cut)).is_some()
+    }
+
+    fn derive_cuts(&mut self, base: &Inequality, kind: CutKind) -> [Option<(f64, Cut)>; 3] {
+        let mut cuts = [None, None, None];
+        let is_row = kind == CutKind::MixedIntegerRounding;
+        if is_row
+            && self.kinds.contains(CutKind::FlowCover)
+            && find_flow_cover(base, self.point, &self.bounds, &mut self.sum).is_some()
+        {
+            cuts[2] = self.finish_cut(CutKind::FlowCover);
+        }
+        let Some(mut knapsack) = MixedKnapsack::new(base, self.point, &self.bounds, &mut self.sum)
+        else {
+            return cuts;
+        };
+        if self.kinds.contains(kind)
+            && let Some(cut) = find_mir_cut(&mut knapsack)
+        {
+            knapsack.expand_cut(&cut, self.point, &mut self.sum);
+            cuts[1] = self.finish_cut(kind);
+        }
+        if self.kinds.contains(CutKind::KnapsackCover)
+            && let Some(cut) = find_cover_cut(&mut knapsack)
+        {
+            knapsack.expand_cut(&cut, self.point, &mut self.sum);
+            cuts[0] = self.finish_cut(CutKind::KnapsackCover);
+        }
+        cuts
+    }
+
+    /// Converts `sum <= 0` to a cut in columns, and returns it with its efficacy if it is of use.
+    fn finish_cut(&mut self, kind: CutKind) -> Option<(f64, Cut)> {
+        let (point, column_count) = (self.point, self.point.problem.column_count());
+        let inequality = self.sum.create_inequality(point, 1.0);
+        let activity: f64 = inequality
+            .terms
+            .iter()
+            .map(|&(variable, value)| value * point.variables[variable].value)
+            .sum();
+        if activity <= inequality.upper {
+            return None;
+        }
+        self.sum.clear();
+        self.sum.add_constant(-inequality.upper);
+        for (variable, value) in inequality.terms {
+            match variable.checked_sub(column_count) {
+                Some(row) => self.sum.add_row_terms(point, row, value),
+                None => self.sum.add_term(point, variable, value),
+            }
+        }
+        let mut inequality = self.sum.create_inequality(point, 1.0);
+        shorten_inequality(&mut inequality, point, self.length_limit)?;
+        let cut = Cut::from_inequality(inequality, point, kind)?;
+        let efficacy = cut.compute_efficacy(point);
+        (efficacy > MINIMUM_EFFICACY).then_some((efficacy, cut))
+    }
+}
+
+/// Relaxes the smallest terms at their minimizing bounds away, which keeps the violation.
+fn shorten_inequality(
+    inequality: &mut Inequality,
+    point: &Point,
+    length_limit: usize,
+) -> Option<()> {
+    let Some(surplus) = inequality.terms.len().checked_sub(length_limit).filter(|&count| count > 0)
+    else {
+        return Some(());
+    };
+    let get_minimizer = |&(column, value): &(usize, f64)| {
+        if value > 0.0 { point.variables[column].lower } else { point.variables[column].upper }
+    };
+    let get_key = |term: &(usize, f64)| {
+        let is_at_bound = (point.variables[term.0].value - get_minimizer(term)).abs() <= 1e-9;
+        if is_at_bound { term.1.abs() } else { f64::INFINITY }
+    };
+    let (_, last, _) = inequality
+        .terms
+        .select_nth_unstable_by(surplus - 1, |a, b| get_key(a).total_cmp(&get_key(b)));
+    get_key(last).is_finite().then_some(())?;
+    for term in inequality.terms.drain(..surplus) {
+        let shift = term.1 * get_minimizer(&term);
+        inequality.upper += f64::EPSILON * (shift.abs() + inequality.upper.abs()) - shift;
+    }
+    Some(())
+}

@@ -1,0 +1,69 @@
+//! Cutting planes, and the loop that adds them to the root LP.
+//!
+//! Invariants:
+//! - A cut holds for every feasible point within the column bounds of the LP that is integral in
+//!   the integer and implied integer columns.
+//! - A cut is derived from the rows and bounds alone. The LP solution and the basis only choose
+//!   multipliers, and the rounding error of each step relaxes the right-hand side.
+//! - Limits count work and not time, so the result is deterministic.
+
+mod accumulator;
+mod aggregation;
+mod bit_set;
+mod clique;
+mod cut;
+mod flow_cover;
+mod generator;
+mod gomory;
+mod knapsack_cover;
+mod mir;
+mod mixed_knapsack;
+mod point;
+mod pool;
+mod root_loop;
+mod variable_bounds;
+mod zero_half;
+
+pub use cut::Cut;
+pub use root_loop::{RootLoopOptions, RootLoopResult, Separator};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CutKind {
+    KnapsackCover,
+    Clique,
+    MixedIntegerRounding,
+    Gomory,
+    FlowCover,
+    ZeroHalf,
+    ImpliedBound,
+}
+
+impl CutKind {
+    pub const ALL: [Self; 7] = [
+        Self::KnapsackCover,
+        Self::Clique,
+        Self::MixedIntegerRounding,
+        Self::Gomory,
+        Self::FlowCover,
+        Self::ZeroHalf,
+        Self::ImpliedBound,
+    ];
+}
+
+/// A set of [`CutKind`]s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CutKinds(u8);
+
+impl CutKinds {
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn contains(self, kind: CutKind) -> bool {
+        self.0 >> kind as u8 & 1 == 1
+    }
+}
+
+impl FromIterator<CutKind> for CutKinds {
+    fn from_iter<I: IntoIterator<Item = CutKind>>(kinds: I) -> Self {
+        Self(kinds.into_iter().fold(0, |bits, kind| bits | 1 << kind as u8))
+    }
+}

@@ -1,0 +1,84 @@
+//! The LP solution to separate, with columns and row activities as one kind of variable.
+
+use shunter_model::Problem;
+use shunter_presolve::is_integer;
+
+/// The magnitude at which rounding errors are accounted for a variable without a finite bound.
+const UNBOUNDED_MAGNITUDE: f64 = 1e6;
+/// A value within this distance of a bound or an integer counts as equal to it.
+pub const TOLERANCE: f64 = 1e-6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Variable {
+    pub lower: f64,
+    pub upper: f64,
+    pub value: f64,
+    /// Bounds the absolute value, to convert the error of a coefficient into one of the side.
+    pub magnitude: f64,
+    pub is_integral: bool,
+}
+
+impl Variable {
+    pub fn is_binary(&self) -> bool {
+        self.is_integral && self.lower == 0.0 && self.upper == 1.0
+    }
+
+    pub fn get_bound_distance(&self) -> f64 {
+        (self.value - self.lower).min(self.upper - self.value).max(0.0)
+    }
+
+    pub fn get_fractionality(&self) -> f64 {
+        (self.value - self.value.round()).abs()
+    }
+}
+
+pub struct Point<'a> {
+    /// The rows of the LP, earlier cuts included.
+    pub problem: &'a Problem,
+    /// The columns, followed by the activity of each row.
+    pub variables: Vec<Variable>,
+}
+
+impl<'a> Point<'a> {
+    pub fn new(
+        problem: &'a Problem,
+        lower: &[f64],
+        upper: &[f64],
+        values: &[f64],
+        is_integral: &[bool],
+    ) -> Self {
+        let mut variables = Vec::with_capacity(problem.column_count() + problem.row_count());
+        for column in 0..problem.column_count() {
+            let (lower, upper, value) = (lower[column], upper[column], values[column]);
+            let get_magnitude = |bound: f64| {
+                if bound.is_finite() {
+                    bound.abs()
+                } else {
+                    UNBOUNDED_MAGNITUDE.max(100.0 * value.abs())
+                }
+            };
+            let magnitude = get_magnitude(lower).max(get_magnitude(upper));
+            let is_integral = is_integral[column]
+                && [lower, upper].into_iter().all(|bound| bound.is_infinite() || is_integer(bound));
+            variables.push(Variable { lower, upper, value, magnitude, is_integral });
+        }
+        for row in 0..problem.row_count() {
+            let (mut lower, mut upper) = (problem.row_lower[row], problem.row_upper[row]);
+            let (mut value, mut magnitude, mut is_integral) = (0.0, 0.0, true);
+            for (column, coefficient) in problem.get_row(row).iter() {
+                value += coefficient * variables[column].value;
+                magnitude += coefficient.abs() * variables[column].magnitude;
+                is_integral &= variables[column].is_integral && is_integer(coefficient);
+            }
+            if is_integral {
+                (lower, upper) = ((lower - TOLERANCE).ceil(), (upper + TOLERANCE).floor());
+            }
+            variables.push(Variable { lower, upper, value, magnitude, is_integral });
+        }
+        Self { problem, variables }
+    }
+
+    pub fn get_row_variable(&self, row: usize) -> &Variable {
+        &self.variables[self.problem.column_count() + row]
+    }
+}

@@ -1,0 +1,109 @@
+//! The cuts that are not in the LP: duplicate detection, ageing and selection.
+
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::{FxHashMap, FxHasher};
+
+use crate::{Cut, point::Point};
+
+/// A cut is dropped after this many rounds without being selected.
+const AGE_LIMIT: u32 = 8;
+/// The largest cosine between two cuts that are selected together.
+const PARALLELISM_LIMIT: f64 = 0.8;
+
+struct PooledCut {
+    cut: Cut,
+    hash: u64,
+    age: u32,
+}
+
+#[derive(Default)]
+pub struct CutPool {
+    cuts: Vec<PooledCut>,
+    positions: FxHashMap<u64, usize>,
+}
+
+impl CutPool {
+    /// Of two cuts with the same coefficients in single precision, the tighter one is kept.
+    pub fn add_cut(&mut self, cut: Cut) {
+        let mut hasher = FxHasher::default();
+        cut.get_vector()
+            .iter()
+            .for_each(|(column, value)| (column, (value as f32).to_bits()).hash(&mut hasher));
+        let hash = hasher.finish();
+        let position = *self.positions.entry(hash).or_insert(self.cuts.len());
+        match self.cuts.get_mut(position) {
+            None => self.cuts.push(PooledCut { cut, hash, age: 0 }),
+            Some(old) if cut.upper <= old.cut.upper => *old = PooledCut { cut, hash, age: 0 },
+            Some(_) => {}
+        }
+    }
+
+    /// Removes and returns efficacious, sparse and mutually non-parallel cuts, and ages the rest.
+    pub fn select_cuts(
+        &mut self,
+        point: &Point,
+        count_limit: usize,
+        nonzero_limit: usize,
+    ) -> Vec<Cut> {
+        let get_score =
+            |cut: &Cut| cut.compute_efficacy(point) / (10.0 + cut.indices.len() as f64).powf(0.25);
+        let mut candidates: Vec<(f64, usize)> = self
+            .cuts
+            .iter()
+            .map(|pooled| get_score(&pooled.cut))
+            .zip(0..)
+            .filter(|entry| entry.0 > 0.0)
+            .collect();
+        candidates.sort_by(|first, second| second.0.total_cmp(&first.0));
+        let mut selection =
+            Selection { cuts: Vec::new(), columns: FxHashMap::default(), nonzero_count: 0 };
+        for &(score, position) in &candidates {
+            if selection.cuts.len() >= count_limit
+                || selection.nonzero_count >= nonzero_limit
+                || score < 1e-3 * candidates[0].0
+            {
+                break;
+            } else if selection.try_add_cut(&self.cuts[position].cut) {
+                self.cuts[position].age = AGE_LIMIT;
+            }
+        }
+        self.cuts.retain_mut(|pooled| {
+            pooled.age += 1;
+            pooled.age <= AGE_LIMIT
+        });
+        self.positions = self.cuts.iter().map(|pooled| pooled.hash).zip(0..).collect();
+        selection.cuts
+    }
+}
+
+struct Selection {
+    cuts: Vec<Cut>,
+    /// `(cut, normalized coefficient)` by column.
+    columns: FxHashMap<usize, Vec<(u32, f32)>>,
+    nonzero_count: usize,
+}
+
+impl Selection {
+    fn try_add_cut(&mut self, cut: &Cut) -> bool {
+        let norm = cut.compute_norm();
+        let mut cosines = vec![0.0f32; self.cuts.len()];
+        for (column, value) in cut.get_vector().iter() {
+            for &(other, other_value) in self.columns.get(&column).into_iter().flatten() {
+                cosines[other as usize] += (value / norm) as f32 * other_value;
+            }
+        }
+        if cosines.iter().any(|&cosine| f64::from(cosine) > PARALLELISM_LIMIT) {
+            return false;
+        }
+        for (column, value) in cut.get_vector().iter() {
+            self.columns
+                .entry(column)
+                .or_default()
+                .push((self.cuts.len() as u32, (value / norm) as f32));
+        }
+        self.nonzero_count += cut.indices.len();
+        self.cuts.push(cut.clone());
+        true
+    }
+}

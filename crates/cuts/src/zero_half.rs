@@ -1,0 +1,156 @@
+//! {0, 1/2}-Chvatal-Gomory cuts, by Gaussian elimination modulo 2 (Koster, Zymolka and Kutschka).
+
+use rustc_hash::FxHashSet;
+
+use crate::{
+    CutKind, accumulator::Accumulator, bit_set::BitSet, generator::Generator, point::TOLERANCE,
+};
+
+const ROW_LIMIT: usize = 3000;
+const COLUMN_LIMIT: usize = 6000;
+const CANDIDATE_LIMIT: usize = 300;
+/// A combination is violated by half of what its loss leaves of 1.
+const LOSS_LIMIT: f64 = 0.95;
+
+/// A sum of rows modulo 2. Each odd element, a column or the slack of a row, loses its distance
+/// from the bound when the sum is halved and rounded.
+#[derive(Clone)]
+struct Combination {
+    /// Columns by descending distance, followed by the rows.
+    elements: BitSet,
+    is_odd: bool,
+    slack: f64,
+    is_pivot: bool,
+}
+
+impl Generator<'_> {
+    pub fn separate_zero_half(&mut self, row_count: usize) {
+        let point = self.point;
+        let get_slack = |row: usize| point.get_row_variable(row).get_bound_distance();
+        let is_fractional =
+            |(column, _): (usize, f64)| point.variables[column].get_fractionality() > TOLERANCE;
+        let mut rows: Vec<usize> = (0..row_count)
+            .filter(|&row| point.get_row_variable(row).is_integral && get_slack(row) < LOSS_LIMIT)
+            .filter(|&row| point.problem.get_row(row).iter().any(is_fractional))
+            .collect();
+        let get_key =
+            |row: usize| ((get_slack(row) * 1e3) as u64, point.problem.get_row(row).len());
+        rows.sort_by_key(|&row| get_key(row));
+        rows.truncate(ROW_LIMIT);
+        let get_distance = |column: usize| point.variables[column].get_bound_distance();
+        let entries = rows.iter().flat_map(|&row| point.problem.get_row(row).iter());
+        let mut columns: Vec<usize> = entries
+            .map(|entry| entry.0)
+            .filter(|&column| get_distance(column) > TOLERANCE)
+            .collect();
+        columns.sort_by(|&a, &b| get_distance(b).total_cmp(&get_distance(a)).then(a.cmp(&b)));
+        columns.dedup();
+        columns.truncate(COLUMN_LIMIT);
+        let losses: Vec<f64> = columns
+            .iter()
+            .map(|&column| get_distance(column))
+            .chain(rows.iter().map(|&row| get_slack(row)))
+            .collect();
+        let mut combinations = self.reduce_rows_modulo_two(&rows, &columns);
+        let mut candidates = self.eliminate_columns(&mut combinations, columns.len(), &losses);
+        candidates.sort_by(|first, second| first.0.total_cmp(&second.0));
+        let (mut aggregation, work_limit) = (Accumulator::new(point), self.get_work_limit());
+        for (_, elements) in candidates.into_iter().take(CANDIDATE_LIMIT) {
+            if self.should_stop(work_limit) {
+                break;
+            }
+            let members = elements.iter().filter_map(|element| element.checked_sub(columns.len()));
+            // With these signs every slack has a positive coefficient, and is rounded away.
+            let get_weight = |row: usize| {
+                let state = point.get_row_variable(row);
+                if state.upper - state.value < state.value - state.lower { 0.5 } else { -0.5 }
+            };
+            let multipliers: Vec<_> =
+                members.map(|index| (rows[index], get_weight(rows[index]))).collect();
+            self.separate_multipliers(&multipliers, CutKind::ZeroHalf, &mut aggregation);
+        }
+    }
+
+    /// Measures each variable from its closest bound.
+    fn reduce_rows_modulo_two(&self, rows: &[usize], columns: &[usize]) -> Vec<Combination> {
+        let point = self.point;
+        let mut positions = vec![None; point.problem.column_count()];
+        columns
+            .iter()
+            .enumerate()
+            .for_each(|(position, &column)| positions[column] = Some(position));
+        let is_odd = |value: f64| value as i64 % 2 != 0;
+        let has_odd_bound = |variable: usize| {
+            let state = &point.variables[variable];
+            is_odd(if state.upper - state.value < state.value - state.lower {
+                state.upper
+            } else {
+                state.lower
+            })
+        };
+        let reduce_row = |(index, &row): (usize, &usize)| {
+            let mut elements = BitSet::new(columns.len() + rows.len());
+            elements.toggle(columns.len() + index);
+            let mut has_odd_side = has_odd_bound(point.problem.column_count() + row);
+            for (column, _) in point.problem.get_row(row).iter().filter(|entry| is_odd(entry.1)) {
+                has_odd_side ^= has_odd_bound(column);
+                positions[column].into_iter().for_each(|position| elements.toggle(position));
+            }
+            Combination {
+                elements,
+                is_odd: has_odd_side,
+                slack: point.get_row_variable(row).get_bound_distance(),
+                is_pivot: false,
+            }
+        };
+        rows.iter().enumerate().map(reduce_row).collect()
+    }
+
+    /// Returns the distinct violated combinations that arise, each with a score; lower is better.
+    fn eliminate_columns(
+        &mut self,
+        combinations: &mut [Combination],
+        column_count: usize,
+        losses: &[f64],
+    ) -> Vec<(f64, BitSet)> {
+        let (mut candidates, mut seen) = (Vec::new(), FxHashSet::default());
+        let work_limit = self.get_work_limit();
+        for column in 0..column_count {
+            let odd: Vec<usize> = (0..combinations.len())
+                .filter(|&index| combinations[index].elements.contains(column))
+                .collect();
+            self.work += combinations.len() as u64 / 8;
+            let unused = odd.iter().copied().filter(|&index| !combinations[index].is_pivot);
+            let Some(pivot) = unused.min_by_key(|&index| (combinations[index].slack * 1e3) as u64)
+            else {
+                continue;
+            };
+            if self.should_stop(work_limit) || candidates.len() > 10 * CANDIDATE_LIMIT {
+                break;
+            }
+            combinations[pivot].is_pivot = true;
+            let source = combinations[pivot].clone();
+            for &index in odd.iter().filter(|&&index| index != pivot) {
+                let target = &mut combinations[index];
+                if target.is_pivot && source.slack > losses[column] {
+                    continue;
+                }
+                target.elements.combine(&source.elements, |first, second| first ^ second);
+                target.is_odd ^= source.is_odd;
+                target.slack += source.slack;
+                self.work += 1 + source.elements.word_count() as u64 / 8;
+                let add_loss = |(loss, count): (f64, f64), element: usize| {
+                    Some((loss + losses[element], count + 1.0)).filter(|sum| sum.0 < LOSS_LIMIT)
+                };
+                if target.is_odd
+                    && let Some((loss, count)) =
+                        target.elements.iter().try_fold((0.0, 0.0), add_loss)
+                    && seen.insert(target.elements.clone())
+                {
+                    candidates.push((count.sqrt() / (1.0 - loss), target.elements.clone()));
+                }
+            }
+        }
+        candidates
+    }
+}

@@ -1,0 +1,160 @@
+//! Checks every separated cut against all feasible points of small random problems.
+//! `CUTS_SEED_COUNT` lengthens the run.
+
+use std::sync::atomic::AtomicBool;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_cuts::{Cut, CutKind, CutKinds, RootLoopOptions, Separator};
+use shunter_generate::random::{
+    Answer, RandomOptions, generate_random_model, solve_by_enumeration,
+};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_presolve::{Mode, Options, Presolved, presolve};
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+const INFINITY: f64 = f64::INFINITY;
+
+/// Returns a fixed-charge flow node for even seeds, and a packing and covering problem otherwise.
+fn generate_structured_problem(seed: u64) -> Problem {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut draw = |maximum: u32| f64::from(rng.random_range(1..=maximum));
+    let mut builder = ProblemBuilder::default();
+    if seed.is_multiple_of(2) {
+        let mut entries = Vec::new();
+        for _ in 0..5 {
+            let (sign, capacity) = (if draw(3) == 1.0 { -1.0 } else { 1.0 }, 2.0 + draw(40) / 2.0);
+            let switch = builder.add_column(draw(20) - 4.0, 0.0, 1.0, true);
+            if draw(3) == 1.0 {
+                entries.push((switch, sign * capacity));
+                continue;
+            }
+            let flow = builder.add_column(-sign * draw(5), 0.0, INFINITY, false);
+            builder.add_row(
+                -INFINITY,
+                if draw(6) == 1.0 { 1.0 } else { 0.0 },
+                [(flow, 1.0), (switch, -capacity)],
+            );
+            entries.push((flow, sign * draw(2)));
+        }
+        builder.add_row(-INFINITY, draw(30) - 4.0, entries.clone());
+        builder.add_row(
+            -INFINITY,
+            draw(30),
+            entries.into_iter().map(|(column, _)| (column, draw(9) - 3.0)),
+        );
+    } else {
+        (0..10).for_each(|_| _ = builder.add_column(-draw(9), 0.0, 1.0, true));
+        for _ in 0..12 {
+            let first = draw(10) as usize;
+            let columns =
+                [first % 10, (first + draw(4) as usize) % 10, (first + 4 + draw(4) as usize) % 10];
+            builder.add_row(
+                -INFINITY,
+                1.0 + f64::from(draw(4) == 1.0),
+                columns.map(|column| (column, 1.0)).into_iter().take(1 + draw(2) as usize),
+            );
+        }
+        builder.add_row(-INFINITY, 20.0 + draw(40), (0..10).map(|column| (column, draw(30))));
+    }
+    builder.build()
+}
+
+fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simplex)> {
+    let seed_count = std::env::var("CUTS_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    let problems = (0..seed_count).flat_map(|seed| {
+        [
+            (
+                format!("random seed {seed}"),
+                generate_random_model(seed, &RandomOptions::default()).problem,
+            ),
+            (format!("structured seed {seed}"), generate_structured_problem(seed)),
+        ]
+    });
+    problems.filter_map(|(label, problem)| {
+        let presolved =
+            presolve(&problem, &Options::new(Mode::ColumnPreserving), &AtomicBool::new(false))
+                .ok()?;
+        let mut simplex = Simplex::new(&presolved.problem);
+        (simplex.solve(&Limits::default()) == LpStatus::Optimal)
+            .then_some((label, presolved, simplex))
+    })
+}
+
+/// Maximizes the left-hand side of `cut` exactly over the feasible points.
+fn assert_valid(problem: &Problem, cut: &Cut, label: &str) {
+    let mut objective = vec![0.0; problem.column_count()];
+    cut.get_vector().iter().for_each(|(column, value)| objective[column] = -value);
+    match solve_by_enumeration(&Problem {
+        objective: objective.into(),
+        objective_offset: cut.upper,
+        ..problem.clone()
+    }) {
+        Answer::Optimal(optimum) => {
+            assert!(optimum.objective >= 0.0, "{label}: {cut:?} cuts off {optimum:?}")
+        }
+        answer => assert_eq!(answer, Answer::Infeasible, "{label}: {cut:?}"),
+    }
+}
+
+#[test]
+fn no_cut_removes_a_feasible_point() {
+    let mut counts = [0; CutKind::ALL.len()];
+    for (label, presolved, mut simplex) in generate_solved_problems() {
+        let mut separator =
+            Separator::new(&presolved.problem, &presolved.cliques, &presolved.implications, &[]);
+        // The second pass derives cuts from earlier cuts.
+        for round_limit in [2, 0] {
+            for kind in CutKind::ALL {
+                for cut in
+                    separator.separate_cuts(&mut simplex, CutKinds::from_iter([kind]), &|| false)
+                {
+                    assert_valid(&presolved.problem, &cut, &label);
+                    counts[cut.kind as usize] += 1;
+                }
+            }
+            let options = RootLoopOptions { round_limit, ..RootLoopOptions::default() };
+            if separator.run_root_loop(&mut simplex, &options, &|| false, &mut |_| true).status
+                != LpStatus::Optimal
+            {
+                break;
+            }
+        }
+    }
+    assert!(counts.iter().all(|&count| count >= 10), "a separator is hardly tested: {counts:?}");
+}
+
+#[test]
+fn root_loop_closes_most_of_the_gap_and_never_passes_the_optimum() {
+    let mut closed_shares = Vec::new();
+    for (label, presolved, mut simplex) in generate_solved_problems() {
+        let Some(optimum) = solve_by_enumeration(&presolved.problem).into_optimum() else {
+            continue;
+        };
+        let relaxation = simplex.get_objective_value();
+        let mut separator =
+            Separator::new(&presolved.problem, &presolved.cliques, &presolved.implications, &[]);
+        let result = separator.run_root_loop(
+            &mut simplex,
+            &RootLoopOptions::default(),
+            &|| false,
+            &mut |_| true,
+        );
+        assert_eq!(
+            simplex.get_problem().row_count(),
+            presolved.problem.row_count() + result.cut_count
+        );
+        let bound = simplex.certify(INFINITY).bound.get_value();
+        assert!(
+            bound <= optimum.objective + 1e-6 + 1e-15 * optimum.objective.abs(),
+            "{label}: bound {bound}, {optimum:?}"
+        );
+        if optimum.objective > relaxation + 1e-3 {
+            closed_shares.push(
+                (simplex.get_objective_value() - relaxation) / (optimum.objective - relaxation),
+            );
+        }
+    }
+    let mean = closed_shares.iter().sum::<f64>() / closed_shares.len() as f64;
+    assert!(mean > 0.9, "mean closed gap {mean}");
+}
