@@ -1,0 +1,68 @@
+//! Solves a model file in one process, without a ledger, and prints one line of results.
+//!
+//! `RUST_LOG=debug` shows the progress.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use shunter_model::{Format, read_model};
+use shunter_search::{Settings, SolveOptions, solve};
+
+#[derive(Parser)]
+struct Arguments {
+    model: PathBuf,
+    #[arg(long)]
+    format: Option<Format>,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    #[arg(long, default_value_t = 60.0)]
+    time_limit: f64,
+    #[arg(long, default_value_t = 0.0)]
+    gap: f64,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    #[arg(long)]
+    count: bool,
+    #[arg(long, default_value_t = 1_000_000)]
+    max_open_nodes: usize,
+    /// The fields of `Settings` that differ from the default, such as '{"reliability": 8}'.
+    #[arg(long, default_value = "{}")]
+    settings: String,
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+        .with_timer(tracing_subscriber::fmt::time::uptime())
+        .with_target(false)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
+    let start = Instant::now();
+    let model = read_model(&arguments.model, arguments.format)?;
+    let options = SolveOptions {
+        thread_count: arguments.threads,
+        seed: arguments.seed,
+        gap: arguments.gap,
+        is_counting: arguments.count,
+        time_limit: Some(Duration::try_from_secs_f64(arguments.time_limit)?),
+        max_open_node_count: arguments.max_open_nodes,
+        settings: serde_json::from_str::<Settings>(&arguments.settings)?,
+        ..SolveOptions::default()
+    };
+    let result = solve(&model.problem, &options);
+    let summary = serde_json::json!({
+        "status": format!("{:?}", result.status),
+        "objective": result.objective.map(|objective| model.sense.convert_objective(objective)),
+        "bound": model.sense.convert_objective(result.bound),
+        "seconds": start.elapsed().as_secs_f64(),
+        "solution_count": arguments.count.then(|| result.solution_count.to_string()),
+        "statistics": result.statistics,
+    });
+    println!("{summary}");
+    Ok(())
+}

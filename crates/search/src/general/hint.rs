@@ -1,0 +1,44 @@
+//! What a branched node passes to a child that waits in the frontier.
+
+use std::sync::Arc;
+
+use shunter_relax::Basis;
+
+use crate::{domain::BoundChange, relaxation::Fractional};
+
+/// The bound changes of a node and its ancestors. Open nodes share the links that they have in
+/// common. The changes stay valid because the cutoff never rises.
+pub(super) struct ChangeChain {
+    pub changes: Box<[BoundChange]>,
+    pub parent: Option<Arc<ChangeChain>>,
+}
+
+impl ChangeChain {
+    /// Iterates from the deepest link to the root, so a column's tightest bound comes early.
+    pub fn iter_changes(&self) -> impl Iterator<Item = BoundChange> {
+        std::iter::successors(Some(self), |link| link.parent.as_deref())
+            .flat_map(|link| link.changes.iter().copied())
+    }
+}
+
+impl Drop for ChangeChain {
+    /// Iterative, because a chain can be longer than the call stack allows.
+    fn drop(&mut self) {
+        while let Some(mut parent) = self.parent.take().and_then(Arc::into_inner) {
+            self.parent = parent.parent.take();
+        }
+    }
+}
+
+/// The LP solution at which a node branched, from which a child learns its pseudocost.
+#[derive(Clone, Copy)]
+pub(super) struct BranchingPoint {
+    pub objective: f64,
+    pub fractional: Fractional,
+}
+
+pub(crate) struct NodeHint {
+    pub(super) basis: Basis,
+    pub(super) changes: Arc<ChangeChain>,
+    pub(super) point: Option<BranchingPoint>,
+}

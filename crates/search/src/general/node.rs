@@ -1,0 +1,188 @@
+//! The evaluation of one node: propagate, solve, certify, fix, and branch.
+
+use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
+use shunter_relax::{CertifiedBound, Limits, LpStatus};
+use shunter_tree::{Branch, Side};
+
+use super::{GeneralEngine, branching::Selection, hint::BranchingPoint};
+use crate::{count::bisect_range, domain::Infeasible, relaxation::INTEGRALITY_TOLERANCE};
+
+/// With slower iterations, the first node of a task reports its bound before it branches.
+const SLOW_ITERATION_WORK: f64 = 20.0;
+
+impl GeneralEngine {
+    /// An error means that the node holds no point of interest.
+    pub(super) fn process_node(
+        &mut self,
+        context: &mut dyn SearchContext,
+    ) -> Result<NodeResult, Infeasible> {
+        self.propagate_entry()?;
+        let mut origin = self.entry.origin;
+        loop {
+            let status = self.solve_node_lp(context, origin.take())?;
+            match status {
+                LpStatus::Optimal => {}
+                LpStatus::Interrupted => return Ok(self.postpone_node()),
+                _ => return self.branch_without_lp(context),
+            }
+            let trail_length = self.relaxation.domain.get_trail_length();
+            self.relaxation.fix_by_reduced_costs(context.get_threshold())?;
+            if self.relaxation.is_solution_cut_off(trail_length) {
+                continue;
+            }
+            self.relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut self.fractionals);
+            if self.fractionals.is_empty() {
+                return self.process_integral_solution(context);
+            }
+            if let Some(result) = self.branch_on_fractional(context)? {
+                return Ok(result);
+            }
+        }
+    }
+
+    fn propagate_entry(&mut self) -> Result<(), Infeasible> {
+        if self.entry.is_infeasible {
+            return Err(Infeasible);
+        }
+        let trail_length = self.relaxation.domain.get_trail_length();
+        let result = self.relaxation.domain.propagate();
+        if let Some((point, side)) = self.entry.origin {
+            let inference_count = self.relaxation.domain.get_trail_length() - trail_length;
+            self.brancher.record_inferences(point.fractional.column, side, inference_count);
+        }
+        result
+    }
+
+    /// Solves and certifies the LP. `origin` is the branch whose pseudocost the result updates.
+    fn solve_node_lp(
+        &mut self,
+        context: &mut dyn SearchContext,
+        origin: Option<(BranchingPoint, Side)>,
+    ) -> Result<LpStatus, Infeasible> {
+        let iteration_count = self.relaxation.lp.get_iteration_count();
+        let status = self.relaxation.solve_lp(context);
+        self.brancher.record_node_lp(self.relaxation.lp.get_iteration_count() - iteration_count);
+        if let Some((point, side)) = origin
+            && matches!(status, LpStatus::Optimal | LpStatus::ObjectiveLimit)
+        {
+            let gain = self.relaxation.lp.get_objective_value() - point.objective;
+            self.brancher.record_gain(point.fractional, side, gain);
+        }
+        if status == LpStatus::Interrupted {
+            return Ok(status);
+        }
+        self.certify_node(context)?;
+        if status != LpStatus::ObjectiveLimit {
+            return Ok(status);
+        }
+        // The certificate fell short of the limit by its rounding error. More pivots raise it.
+        let status = self.relaxation.solve_with_limits(context, Limits::default());
+        self.certify_node(context)?;
+        Ok(status)
+    }
+
+    fn certify_node(&mut self, context: &mut dyn SearchContext) -> Result<(), Infeasible> {
+        self.entry.bound = self.entry.bound.max(self.relaxation.certify_bound(context));
+        if self.entry.bound.get_value() > context.get_threshold() {
+            Err(Infeasible)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns `None` if strong branching tightened a bound, so that the LP has to be solved again.
+    fn branch_on_fractional(
+        &mut self,
+        context: &mut dyn SearchContext,
+    ) -> Result<Option<NodeResult>, Infeasible> {
+        if self.stack.get_depth() == 0 {
+            self.root.publish_node_solution(self.relaxation.lp.get_column_values());
+            if self.relaxation.get_iteration_work() > SLOW_ITERATION_WORK {
+                context.raise_task_bound(self.entry.bound.get_value());
+            }
+        }
+        let objective = self.relaxation.lp.get_objective_value();
+        let state = self.stack.save_lp_state(&mut self.relaxation);
+        let selection =
+            self.brancher.select_branch(&mut self.relaxation, state, &self.fractionals, context)?;
+        let Selection::Branch { fractional, first_side, child_bounds } = selection else {
+            return Ok(None);
+        };
+        let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
+        let point = Some(BranchingPoint { objective, fractional });
+        Ok(Some(self.push_branch(Branching { branch, first_side, child_bounds }, point)))
+    }
+
+    fn process_integral_solution(
+        &mut self,
+        context: &mut dyn SearchContext,
+    ) -> Result<NodeResult, Infeasible> {
+        self.relaxation.submit_lp_solution(context);
+        if self.entry.bound.get_value() > context.get_threshold() {
+            return Err(Infeasible);
+        }
+        self.certify_node(context)?;
+        // Rounding broke a row or raised the objective, as under a big-M coefficient.
+        self.relaxation.collect_fractionals(0.0, &mut self.fractionals);
+        let problem = &self.relaxation.problem;
+        let Some(&fractional) = self.fractionals.iter().max_by(|first, second| {
+            let [first, second] = [first, second].map(|fractional| {
+                let values = problem.get_column(fractional.column).values.iter();
+                let cost = problem.objective[fractional.column].abs();
+                let largest = values.fold(cost, |largest, value| largest.max(value.abs()));
+                largest * fractional.get_distance(fractional.get_nearest_side())
+            });
+            first.total_cmp(&second)
+        }) else {
+            return self.branch_without_lp(context);
+        };
+        let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
+        Ok(self.push_plain_branch(branch, fractional.get_nearest_side()))
+    }
+
+    /// Splits an integer column although the LP names none. This never closes a node on the word
+    /// of an uncertified LP: only a single point is decided, by the verifier.
+    fn branch_without_lp(
+        &mut self,
+        context: &mut dyn SearchContext,
+    ) -> Result<NodeResult, Infeasible> {
+        let (problem, domain) = (&self.relaxation.problem, &self.relaxation.domain);
+        let (lower, upper) = (domain.get_lower(), domain.get_upper());
+        let values = self.relaxation.lp.get_column_values();
+        // A value outside its bounds is the likeliest cause of a rejected solution.
+        let get_excess =
+            |column: usize| (lower[column] - values[column]).max(values[column] - upper[column]);
+        let column = (0..problem.column_count())
+            .filter(|&column| problem.is_integer[column] && !domain.is_fixed(column))
+            .max_by(|&first, &second| get_excess(first).total_cmp(&get_excess(second)));
+        if let Some(column) = column {
+            return Ok(match bisect_range(column, lower[column], upper[column]) {
+                Some(branch) if values[column] > branch.value as f64 + 0.5 => {
+                    self.push_plain_branch(branch, Side::Up)
+                }
+                Some(branch) => self.push_plain_branch(branch, Side::Down),
+                None => NodeResult::abandon_node(self.entry.bound),
+            });
+        }
+        let is_decided = !self.relaxation.has_continuous_column
+            && (context.submit_solution(lower) != Submission::Rejected
+                || problem.verify_solution(&mut lower.to_vec()).is_err());
+        if is_decided { Err(Infeasible) } else { Ok(NodeResult::abandon_node(self.entry.bound)) }
+    }
+
+    fn push_plain_branch(&mut self, branch: Branch, first_side: Side) -> NodeResult {
+        self.stack.save_lp_state(&mut self.relaxation);
+        let child_bounds = [CertifiedBound::TRIVIAL; 2];
+        self.push_branch(Branching { branch, first_side, child_bounds }, None)
+    }
+
+    fn push_branch(
+        &mut self,
+        mut branching: Branching,
+        point: Option<BranchingPoint>,
+    ) -> NodeResult {
+        branching.child_bounds = branching.child_bounds.map(|bound| bound.max(self.entry.bound));
+        self.stack.push_frame(&self.relaxation, point, branching.child_bounds);
+        NodeResult::Branched(branching)
+    }
+}

@@ -1,0 +1,204 @@
+//! Large neighbourhood search: fix most integer columns at a reference point, solve the rest.
+//!
+//! Each neighbourhood is an order in which to fix the columns. The number left free adapts: it
+//! grows when a sub-MIP is exhausted and shrinks when one reaches its work limit.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use rand::{Rng, seq::IndexedRandom};
+use shunter_engine::SearchContext;
+
+use crate::{
+    atomic_float::AtomicFloat,
+    domain::Domain,
+    pool::{Heuristic, ThreadContext},
+    relaxation::{INTEGRALITY_TOLERANCE, apply_reduced_costs},
+    root::RootModel,
+    sub_mip::{SubMip, SubMipEnd},
+};
+
+/// The work limit of a sub-MIP, in simplex iterations on the full problem.
+const ITERATION_BUDGET: f64 = 3000.0;
+const MAX_FREE_FRACTION: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Neighbourhood {
+    /// Fixes the integral columns of an LP solution, by descending reduced cost (RENS).
+    Rens,
+    /// Fixes the columns in which an LP solution agrees with the incumbent (RINS).
+    Rins,
+    /// Frees a connected part of the incumbent, and the columns that fit into its rows.
+    Connected,
+    /// Frees random columns of the incumbent, with a bias toward low reduced costs.
+    Mutation,
+}
+
+impl Neighbourhood {
+    pub const ALL: [Self; 4] = [Self::Rens, Self::Rins, Self::Connected, Self::Mutation];
+}
+
+pub(super) struct NeighbourhoodSearch {
+    root: Arc<RootModel>,
+    kind: Neighbourhood,
+    /// The fraction of the unfixed integer columns that stays free.
+    free_fraction: AtomicFloat,
+}
+
+impl Heuristic for NeighbourhoodSearch {
+    fn get_name(&self) -> &'static str {
+        match self.kind {
+            Neighbourhood::Rens => "RENS",
+            Neighbourhood::Rins => "RINS",
+            Neighbourhood::Connected => "connected neighbourhood",
+            Neighbourhood::Mutation => "mutation",
+        }
+    }
+
+    fn is_applicable(&self, has_solution: bool) -> bool {
+        has_solution || self.kind == Neighbourhood::Rens
+    }
+
+    fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
+        let root = &*self.root;
+        context.columns = Some(root.columns.clone());
+        let mut domain = root.relaxation.domain.clone();
+        if apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold()).is_err() {
+            return;
+        }
+        let free_fraction = self.free_fraction.load();
+        let (reference, priorities) = self.rank_columns(context, call_index);
+        self.fix_columns(&mut domain, &reference, &priorities, free_fraction);
+        let (lower, upper) = domain.get_integer_bounds();
+        let growth = (1.0 + call_index as f64 / 4.0).sqrt();
+        let work_limit = growth * ITERATION_BUDGET * root.relaxation.get_iteration_work();
+        let submit_solution = context.create_solution_sink();
+        let end = SubMip::new(context, &root.relaxation.problem, (&lower, &upper), work_limit)
+            .solve(context, move |values| _ = submit_solution(values));
+        if !context.should_stop() {
+            let factor = if end == SubMipEnd::Exhausted { 1.25 } else { 0.75 };
+            self.free_fraction.store((factor * free_fraction).min(MAX_FREE_FRACTION));
+        }
+    }
+}
+
+impl NeighbourhoodSearch {
+    pub fn new(root: Arc<RootModel>, kind: Neighbourhood) -> Self {
+        let problem = &root.relaxation.problem;
+        // A basis has one column per row, so a wide problem needs few of its columns.
+        let basic_fraction = problem.row_count() as f64 / problem.column_count().max(1) as f64;
+        let free_fraction = AtomicFloat::new((3.0 * basic_fraction).clamp(0.01, 0.3));
+        Self { root, kind, free_fraction }
+    }
+
+    /// Returns the point to fix at, and each column's priority for being fixed.
+    fn rank_columns(&self, context: &mut ThreadContext, call_index: u64) -> (Vec<f64>, Vec<f64>) {
+        let lp_values = match call_index % 2 {
+            0 => self.root.relaxation.lp.get_column_values().to_vec(),
+            _ => self.root.get_node_solution(),
+        };
+        let incumbent = context.get_incumbent_values().filter(|_| self.kind != Neighbourhood::Rens);
+        let reference =
+            incumbent.unwrap_or_else(|| lp_values.iter().map(|value| value.round()).collect());
+        let prices = self.rank_prices(context, &reference, call_index);
+        let priorities = match self.kind {
+            Neighbourhood::Rens | Neighbourhood::Rins => (0..reference.len())
+                .map(|column| match (lp_values[column] - reference[column]).abs() {
+                    distance if distance > INTEGRALITY_TOLERANCE => -distance,
+                    _ => prices[column],
+                })
+                .collect(),
+            Neighbourhood::Mutation => {
+                prices.iter().map(|price| price + 2.0 * context.random.random::<f64>()).collect()
+            }
+            Neighbourhood::Connected => self.rank_by_connection(context, &reference, &prices),
+        };
+        (reference, priorities)
+    }
+
+    /// Returns for each column a value in `[0, 1)` that grows with the reduced cost of leaving
+    /// `reference`. Later calls are noisier.
+    fn rank_prices(
+        &self,
+        context: &mut ThreadContext,
+        reference: &[f64],
+        call_index: u64,
+    ) -> Vec<f64> {
+        let prices = &self.root.column_prices;
+        let mean = prices.iter().map(|price| price.abs()).sum::<f64>() / prices.len() as f64 + 1e-9;
+        let noise =
+            if call_index == 0 { 0.001 } else { 0.3 * context.random.random::<f64>().powi(2) };
+        let root_values = self.root.relaxation.lp.get_column_values();
+        let rank_price = |column: usize| {
+            let is_at_root_value = (reference[column] - root_values[column]).abs() < 0.5;
+            let price = if is_at_root_value { prices[column].abs() } else { 0.0 };
+            (1.0 - noise) * price / (price + mean) + noise * context.random.random::<f64>()
+        };
+        (0..prices.len()).map(rank_price).collect()
+    }
+
+    /// Visits the rows breadth-first from a random one. A column becomes free when the search has
+    /// reached most of its rows, so the free columns can replace each other.
+    fn rank_by_connection(
+        &self,
+        context: &mut ThreadContext,
+        reference: &[f64],
+        prices: &[f64],
+    ) -> Vec<f64> {
+        let problem = &self.root.relaxation.problem;
+        let row_count = problem.row_count();
+        let max_row_length = 10 + 4 * problem.nonzero_count() / row_count.max(1);
+        let mut row_ranks = vec![f64::INFINITY; row_count];
+        let (mut queue, mut visited_count) = (VecDeque::new(), 0);
+        let first_row = context.random.random_range(0..row_count.max(1));
+        for seed_row in (first_row..row_count).chain(0..first_row) {
+            queue.push_back(seed_row);
+            while let Some(row) = queue.pop_front() {
+                if row_ranks[row].is_finite() {
+                    continue;
+                }
+                row_ranks[row] = visited_count as f64 / row_count as f64;
+                visited_count += 1;
+                let columns = problem.get_row(row).indices;
+                if columns.len() > max_row_length {
+                    row_ranks[row] = 0.0;
+                    continue;
+                }
+                let used = columns.iter().filter(|&&column| reference[column as usize] != 0.0);
+                let sampled: Vec<_> = columns.choose_multiple(&mut context.random, 2).collect();
+                for &column in used.chain(sampled) {
+                    let rows = problem.get_column(column as usize).iter().map(|(row, _)| row);
+                    queue.extend(rows.filter(|&row| row_ranks[row].is_infinite()));
+                }
+            }
+        }
+        let rank_column = |column: usize| {
+            let ranks = problem.get_column(column).iter().map(|(row, _)| row_ranks[row]);
+            let mean = ranks.clone().sum::<f64>() / ranks.len().max(1) as f64;
+            let rank = if reference[column] != 0.0 { mean } else { ranks.fold(0.0, f64::max) };
+            rank + 0.3 * prices[column]
+        };
+        (0..problem.column_count()).map(rank_column).collect()
+    }
+
+    /// Fixes columns by descending priority, with propagation, until `free_fraction` is left.
+    fn fix_columns(
+        &self,
+        domain: &mut Domain,
+        reference: &[f64],
+        priorities: &[f64],
+        free_fraction: f64,
+    ) {
+        let problem = &self.root.relaxation.problem;
+        let is_free = |&column: &usize| problem.is_integer[column] && !domain.is_fixed(column);
+        let mut columns: Vec<_> = (0..problem.column_count()).filter(is_free).collect();
+        columns
+            .sort_unstable_by(|&first, &second| priorities[second].total_cmp(&priorities[first]));
+        let fixed_count = ((1.0 - free_fraction) * columns.len() as f64) as usize;
+        for &column in &columns[..fixed_count] {
+            if self.kind == Neighbourhood::Rens && priorities[column] < 0.0 {
+                break;
+            }
+            domain.try_fix_column(column, reference[column].round());
+        }
+    }
+}

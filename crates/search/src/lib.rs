@@ -1,0 +1,29 @@
+//! The search of one process: presolve, the thread pool, engine selection and the general engine.
+//!
+//! Invariants:
+//! - A reduction after [`prepare`] excludes only points that are infeasible or not below the cutoff,
+//!   so each leaf stays valid by itself. Only sub-MIPs, which close nothing, may do more.
+//! - Only a certified bound closes a node. A numerical failure leads to a branch or an open leaf.
+//! - A solution prunes only after it passed the verifier in the original columns and was reported.
+
+mod atomic_float;
+mod count;
+mod domain;
+mod formulation;
+mod general;
+mod heuristics;
+mod pool;
+mod prepare;
+mod pseudocosts;
+mod relaxation;
+mod restriction;
+mod root;
+mod settings;
+mod solve;
+mod start_solution;
+mod sub_mip;
+
+pub use pool::{PoolConfig, SearchEvent, SearchPool, StartOutcome};
+pub use prepare::{PrepareOptions, Prepared, prepare};
+pub use settings::Settings;
+pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};

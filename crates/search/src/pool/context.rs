@@ -1,0 +1,240 @@
+//! The services that a pool thread offers to the engine, job or heuristic that it runs.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_defects::Defect;
+use shunter_engine::{Request, SearchContext, Submission};
+use shunter_tree::{Exploration, Statistics, Subtree, SubtreeNode, TaskId};
+
+use super::{
+    Shared,
+    schedule::{Attempt, Funding},
+};
+use crate::{formulation::Formulation, restriction::Restriction};
+
+/// A task returns its open nodes after this long at the latest, so that checkpoints stay current.
+const MAX_SLICE_DURATION: Duration = Duration::from_millis(500);
+
+/// The task that a thread is searching.
+pub(super) struct ActiveTask {
+    pub id: TaskId,
+    pub formulation: Arc<Formulation>,
+    remaining_poll_count: u64,
+    /// The clock is read when `remaining_poll_count` has none of these bits.
+    clock_mask: u64,
+    deadline: Instant,
+}
+
+impl ActiveTask {
+    pub fn new(id: TaskId, formulation: Arc<Formulation>) -> Self {
+        let remaining_poll_count = formulation.get_slice_poll_count();
+        let clock_mask = (remaining_poll_count / 256).next_power_of_two() - 1;
+        let deadline = Instant::now() + MAX_SLICE_DURATION;
+        Self { id, formulation, remaining_poll_count, clock_mask, deadline }
+    }
+
+    #[inline]
+    fn consume_poll(&mut self) -> bool {
+        self.remaining_poll_count = self.remaining_poll_count.saturating_sub(1);
+        if self.remaining_poll_count & self.clock_mask == 0 && Instant::now() > self.deadline {
+            self.remaining_poll_count = 0;
+        }
+        self.remaining_poll_count > 0
+    }
+}
+
+/// See the module documentation. As a [`SearchContext`] it uses the columns of `columns`.
+pub(crate) struct ThreadContext<'a> {
+    pub shared: &'a Arc<Shared>,
+    pub random: Xoshiro256PlusPlus,
+    /// Maps submitted solutions to the presolved columns. `None` is the identity.
+    pub columns: Option<Arc<Restriction>>,
+    /// Whether a solution from this thread lowered the threshold.
+    has_improved: Arc<AtomicBool>,
+    pub(super) thread_index: usize,
+    pub(super) task: Option<ActiveTask>,
+    pub(super) statistics: Statistics,
+    pub(super) work: f64,
+    pub(super) is_preemptible: bool,
+    /// The stop condition of the thread that runs this pool as a sub-MIP.
+    pub(super) should_parent_stop: Option<&'a dyn Fn() -> bool>,
+}
+
+impl<'a> ThreadContext<'a> {
+    pub(super) fn new(
+        shared: &'a Arc<Shared>,
+        thread_index: usize,
+        should_parent_stop: Option<&'a dyn Fn() -> bool>,
+    ) -> Self {
+        let seed = shared.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ thread_index as u64;
+        Self {
+            shared,
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            columns: None,
+            has_improved: Arc::default(),
+            thread_index,
+            task: None,
+            statistics: Statistics::default(),
+            work: 0.0,
+            is_preemptible: false,
+            should_parent_stop,
+        }
+    }
+
+    /// Charges `work`, in estimated microseconds, to the current task, job or heuristic.
+    pub fn add_work(&mut self, work: f64) {
+        self.work += work;
+    }
+
+    /// Returns the work charged since the current task, job or heuristic began.
+    pub fn get_work(&self) -> f64 {
+        self.work
+    }
+
+    /// Takes back the count of a node that the engine postponed without evaluating it.
+    pub fn retract_node(&mut self) {
+        self.statistics.node_count -= 1;
+    }
+
+    /// Returns the nodes that the current task has recorded.
+    pub fn get_node_count(&self) -> u64 {
+        self.statistics.node_count
+    }
+
+    /// Returns whether a job or heuristic has to end. Blocks while the pool is suspended.
+    pub fn should_stop(&self) -> bool {
+        let signals = &self.shared.signals;
+        if signals.is_suspended.load(Relaxed) {
+            let mut state = self.shared.lock_state();
+            self.shared
+                .wakeup
+                .wait_while(&mut state, |state| state.is_suspended && !state.is_stopped);
+        }
+        signals.is_finished.load(Relaxed)
+            || (self.is_preemptible && signals.available_work_count.load(Relaxed) > 0)
+            || self.should_parent_stop.is_some_and(|should_stop| should_stop())
+    }
+
+    /// Returns [`SearchContext::submit_solution`] as a function that does not borrow this context.
+    pub fn create_solution_sink(&self) -> impl Fn(&[f64]) -> Submission + Send + Sync + use<> {
+        let (shared, columns) = (self.shared.clone(), self.columns.clone());
+        let has_improved = self.has_improved.clone();
+        move |values| {
+            let threshold = shared.signals.threshold.load();
+            let submission = shared.submit_presolved_solution(match &columns {
+                Some(columns) => columns.expand_values(values),
+                None => values.to_vec(),
+            });
+            if matches!(submission, Submission::Feasible { objective } if objective <= threshold) {
+                has_improved.store(true, Relaxed);
+            }
+            submission
+        }
+    }
+
+    /// Runs the heuristic whose turn it is, as part of the current job. Returns false if none applies.
+    pub fn run_next_heuristic(&mut self) -> bool {
+        let Some(attempt) = self.shared.lock_state().start_attempt(Funding::Job) else {
+            return false;
+        };
+        self.run_attempt(attempt);
+        true
+    }
+
+    pub(super) fn run_attempt(&mut self, attempt: Attempt) {
+        let (columns, start_work, start) = (self.columns.take(), self.work, Instant::now());
+        self.has_improved.store(false, Relaxed);
+        self.is_preemptible = attempt.funding == Funding::IdleThread;
+        attempt.heuristic.run_attempt(self, attempt.call_index);
+        // The floor keeps an attempt that returns at once from being repeated without limit.
+        self.work = self.work.max(start_work + 50.0);
+        (self.columns, self.is_preemptible) = (columns, false);
+        let (work, has_improved) = (self.work - start_work, self.has_improved.load(Relaxed));
+        if self.shared.settings.sub_mip_depth == 0 {
+            let name = attempt.heuristic.get_name();
+            tracing::trace!(name, work, has_improved, elapsed = ?start.elapsed(), "heuristic");
+        }
+        self.shared.lock_state().heuristics.finish_attempt(&attempt, work, has_improved);
+    }
+
+    /// Returns the best known solution in the columns of this context. Presolve may have removed
+    /// it, so it is a guide that can be infeasible.
+    pub fn get_incumbent_values(&self) -> Option<Vec<f64>> {
+        let solution = self.shared.lock_state().best_solution.clone()?;
+        let values = self.shared.prepared.reduce_solution(&solution.values);
+        Some(match &self.columns {
+            Some(columns) => columns.restrict_values(&values),
+            None => values,
+        })
+    }
+}
+
+impl SearchContext for ThreadContext<'_> {
+    #[inline]
+    fn get_threshold(&self) -> f64 {
+        self.shared.signals.threshold.load()
+    }
+
+    fn poll_request(&mut self) -> Request {
+        let Some(task) = &mut self.task else {
+            return if self.should_stop() { Request::Stop } else { Request::Continue };
+        };
+        if self.should_parent_stop.is_some_and(|should_stop| should_stop()) {
+            return Request::Stop;
+        }
+        let request = self.shared.signals.get_request(self.thread_index);
+        if task.consume_poll() || request == Request::Stop { request } else { Request::Yield }
+    }
+
+    fn submit_solution(&mut self, values: &[f64]) -> Submission {
+        self.create_solution_sink()(values)
+    }
+
+    fn record_statistics(&mut self, statistics: Statistics) {
+        self.statistics += statistics;
+    }
+
+    fn share_work(&mut self, mut exploration: Exploration, mut retained_index: usize) {
+        let task = self.task.as_mut().expect("only a task is asked to share");
+        if shunter_defects::is_enabled(Defect::DropStolenNode) {
+            (exploration, retained_index) = (close_other_leaves(&exploration, retained_index), 0);
+        }
+        task.formulation.export_exploration(&mut exploration);
+        self.shared.update_state(|state| {
+            let cutoff = state.frontier.get_cutoff();
+            // A revoked task keeps its id, for which the thread is then asked to stop.
+            if let Some(id) =
+                state.frontier.split_task(task.id, exploration, cutoff, retained_index)
+            {
+                task.id = id;
+                state.threads[self.thread_index].task = Some(id);
+            }
+        });
+    }
+
+    fn raise_task_bound(&mut self, bound: f64) {
+        let Some(task) = &self.task else { return };
+        self.shared.update_state(|state| {
+            let cutoff = state.frontier.get_cutoff();
+            state.frontier.raise_task_bound(task.id, bound, cutoff);
+        });
+    }
+}
+
+/// Implements [`Defect::DropStolenNode`].
+fn close_other_leaves(exploration: &Exploration, retained_index: usize) -> Exploration {
+    let mut nodes = exploration.subtree.nodes().to_vec();
+    let open_nodes = nodes.iter_mut().filter(|node| matches!(node, SubtreeNode::Open { .. }));
+    for (_, node) in open_nodes.enumerate().filter(|&(index, _)| index != retained_index) {
+        *node = SubtreeNode::Closed { solution_count: 0 };
+    }
+    Subtree::try_from(nodes).expect("the shape is unchanged").into()
+}

@@ -1,0 +1,118 @@
+//! Divides thread time between the tree search and the primal heuristics.
+//!
+//! Budgets are in work units, estimated microseconds that follow from iteration and node counts
+//! rather than from a clock, so that a one-thread solve is reproducible.
+
+use std::sync::Arc;
+
+use super::ThreadContext;
+
+/// A repeatable attempt to improve the incumbent. This is the plug-in point for background work.
+pub(crate) trait Heuristic: Send + Sync {
+    fn get_name(&self) -> &'static str;
+
+    fn is_applicable(&self, has_solution: bool) -> bool;
+
+    /// Makes one attempt, and reports its cost through [`ThreadContext::add_work`]. `call_index`
+    /// counts the earlier attempts. It returns soon after [`ThreadContext::should_stop`].
+    fn run_attempt(&self, context: &mut ThreadContext, call_index: u64);
+}
+
+#[derive(Default)]
+struct Record {
+    name: &'static str,
+    call_count: u64,
+    running_count: u32,
+    work: f64,
+    /// The improvements, discounted at each call.
+    success_weight: f64,
+}
+
+impl Record {
+    /// Lower is better. A running call is charged in advance, so that threads choose differently.
+    fn get_priority(&self) -> f64 {
+        let mean_work = (self.work + 1.0) / (self.call_count as f64 + 1.0);
+        let work = self.work + f64::from(self.running_count) * mean_work.max(1e3);
+        work / (1.0 + 4.0 * self.success_weight)
+    }
+}
+
+/// Whose time an attempt uses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Funding {
+    /// The share that the tree search has earned.
+    Credit,
+    /// That of the job that runs it.
+    Job,
+    /// That of a thread without a node. The attempt ends when one is queued.
+    IdleThread,
+}
+
+/// One scheduled call of a heuristic.
+pub(crate) struct Attempt {
+    pub heuristic: Arc<dyn Heuristic>,
+    pub call_index: u64,
+    pub funding: Funding,
+    record_index: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct HeuristicSchedule {
+    /// A record outlives the replacement of its heuristic by one of the same name.
+    entries: Vec<(Arc<dyn Heuristic>, Record)>,
+    /// The work that heuristics may still spend.
+    credit: f64,
+    charged_running_count: usize,
+    success_weight: f64,
+}
+
+impl HeuristicSchedule {
+    /// Adds `heuristic`, or replaces the one of the same name.
+    pub fn register_heuristic(&mut self, heuristic: Arc<dyn Heuristic>) {
+        let name = heuristic.get_name();
+        match self.entries.iter_mut().find(|(_, record)| record.name == name) {
+            Some(entry) => entry.0 = heuristic,
+            None => self.entries.push((heuristic, Record { name, ..Record::default() })),
+        }
+    }
+
+    /// Returns the heuristic work that one unit of search work earns.
+    fn get_share(&self, base_share: f64) -> f64 {
+        base_share * (1.0 + 4.0 * self.success_weight.min(3.0))
+    }
+
+    pub fn record_search_work(&mut self, work: f64, base_share: f64) {
+        self.credit += work * self.get_share(base_share);
+    }
+
+    /// Returns whether a thread should run a heuristic although nodes are queued.
+    pub fn is_due(&self, base_share: f64, thread_count: usize) -> bool {
+        let share = self.get_share(base_share);
+        let max_running_count = thread_count as f64 * share / (1.0 + share);
+        self.credit > 0.0 && (self.charged_running_count as f64) < max_running_count
+    }
+
+    pub fn start_attempt(&mut self, has_solution: bool, funding: Funding) -> Option<Attempt> {
+        let (record_index, (heuristic, record)) = (self.entries.iter_mut().enumerate())
+            .filter(|(_, (heuristic, _))| heuristic.is_applicable(has_solution))
+            .min_by(|(_, (_, a)), (_, (_, b))| a.get_priority().total_cmp(&b.get_priority()))?;
+        let call_index = record.call_count;
+        record.call_count += 1;
+        record.running_count += 1;
+        self.charged_running_count += usize::from(funding == Funding::Credit);
+        Some(Attempt { heuristic: heuristic.clone(), call_index, funding, record_index })
+    }
+
+    pub fn finish_attempt(&mut self, attempt: &Attempt, work: f64, has_improved: bool) {
+        let success = f64::from(u8::from(has_improved));
+        let record = &mut self.entries[attempt.record_index].1;
+        record.running_count -= 1;
+        record.work += work;
+        record.success_weight = 0.9 * record.success_weight + success;
+        self.success_weight = 0.93 * self.success_weight + success;
+        if attempt.funding == Funding::Credit {
+            self.charged_running_count -= 1;
+            self.credit -= work;
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! The state that the threads of a pool share, behind one lock, and its lock-free mirror.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use shunter_engine::{Request, Submission};
+use shunter_model::Problem;
+use shunter_tree::{CutoffRule, Frontier, Selection, Statistics, Subtree, TaskId};
+
+use super::{
+    PoolConfig, SearchEvent, ThreadContext,
+    schedule::{Attempt, Funding, HeuristicSchedule},
+};
+use crate::{
+    Prepared, Settings, atomic_float::AtomicFloat, formulation::Formulation,
+    pseudocosts::Pseudocosts, root,
+};
+
+/// Work that runs once on some thread, ahead of all tasks.
+pub(crate) type Job = Box<dyn FnOnce(&mut ThreadContext) + Send>;
+
+/// What a thread's time is accounted to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Activity {
+    Waiting,
+    Search,
+    Heuristics,
+}
+
+pub(crate) struct ThreadState {
+    pub task: Option<TaskId>,
+    pub must_yield: bool,
+    activity: Activity,
+    accounted_until: Instant,
+}
+
+/// The best solution that has values, in the original columns.
+#[derive(Clone)]
+pub(crate) struct Solution {
+    pub objective: f64,
+    pub values: Arc<[f64]>,
+}
+
+pub(crate) struct State {
+    pub frontier: Frontier,
+    pub jobs: VecDeque<Job>,
+    /// `None` until the root is processed. No task starts before that.
+    pub formulation: Option<Arc<Formulation>>,
+    pub heuristics: HeuristicSchedule,
+    pub threads: Vec<ThreadState>,
+    pub cutoff_rule: CutoffRule,
+    pub incumbent_objective: Option<f64>,
+    pub best_solution: Option<Solution>,
+    /// No feasible point lies below both this bound and the cutoff.
+    pub root_bound: f64,
+    pub statistics: Statistics,
+    pub max_open_node_count: usize,
+    /// The threads that wait, or run a heuristic only until a node is queued.
+    pub idle_count: usize,
+    pub is_dry_reported: bool,
+    pub is_flush_requested: bool,
+    pub is_surplus_requested: bool,
+    pub is_suspended: bool,
+    pub is_stopped: bool,
+    was_drained: bool,
+}
+
+impl State {
+    pub fn apply_cutoff_rule(&mut self) {
+        self.frontier.tighten_cutoff(self.cutoff_rule.get_cutoff(self.incumbent_objective));
+    }
+
+    pub fn is_root_closed(&self) -> bool {
+        self.frontier.get_cutoff().prunes(self.root_bound)
+    }
+
+    pub fn start_attempt(&mut self, funding: Funding) -> Option<Attempt> {
+        if self.is_root_closed() {
+            return None;
+        }
+        self.heuristics.start_attempt(self.best_solution.is_some(), funding)
+    }
+
+    pub fn set_activity(&mut self, thread_index: usize, activity: Activity) {
+        let (thread, now) = (&mut self.threads[thread_index], Instant::now());
+        let seconds = &mut self.statistics.thread_seconds;
+        *match std::mem::replace(&mut thread.activity, activity) {
+            Activity::Waiting => &mut seconds.waiting,
+            Activity::Search => &mut seconds.search,
+            Activity::Heuristics => &mut seconds.heuristics,
+        } += (now - std::mem::replace(&mut thread.accounted_until, now)).as_secs_f64();
+    }
+
+    pub fn take_statistics(&mut self) -> Statistics {
+        for index in 0..self.threads.len() {
+            self.set_activity(index, self.threads[index].activity);
+        }
+        std::mem::take(&mut self.statistics)
+    }
+
+    /// Raises the queued nodes to the root bound, and returns whether there was one below it.
+    fn apply_root_bound(&mut self) -> bool {
+        let bound = self.cutoff_rule.round_bound(self.root_bound);
+        let has_lower_node = self.frontier.get_queued_bound() < bound;
+        while self.frontier.get_queued_bound() < bound {
+            let task = self.frontier.take_task(Selection::BestBound).expect("a node is queued");
+            let cutoff = self.frontier.get_cutoff();
+            self.frontier.complete_task(task.id, Subtree::open(bound).into(), cutoff);
+        }
+        has_lower_node
+    }
+}
+
+/// The part of [`State`] that engines read at each node.
+pub(crate) struct Signals {
+    pub threshold: AtomicFloat,
+    /// The lowest bound of a queued node, or infinity if the frontier is too full for a switch.
+    pub queued_bound: AtomicFloat,
+    /// The queued jobs, and the queued nodes once tasks can start.
+    pub available_work_count: AtomicUsize,
+    /// The pool is stopped, or the root bound leaves nothing to search.
+    pub is_finished: AtomicBool,
+    pub is_suspended: AtomicBool,
+    requests: Box<[AtomicU8]>,
+}
+
+impl Signals {
+    #[inline]
+    pub fn get_request(&self, thread_index: usize) -> Request {
+        const REQUESTS: [Request; 4] =
+            [Request::Continue, Request::Share, Request::Yield, Request::Stop];
+        REQUESTS[usize::from(self.requests[thread_index].load(Relaxed) & 3)]
+    }
+}
+
+pub(crate) struct Shared {
+    pub original: Problem,
+    pub prepared: Arc<Prepared>,
+    pub settings: Settings,
+    pub seed: u64,
+    pub thread_count: usize,
+    pub pseudocosts: Arc<Pseudocosts>,
+    pub signals: Arc<Signals>,
+    pub wakeup: Condvar,
+    state: Mutex<State>,
+    on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
+}
+
+impl Shared {
+    pub fn new(config: PoolConfig, on_event: Box<dyn Fn(SearchEvent) + Send + Sync>) -> Arc<Self> {
+        let create_thread = |_| ThreadState {
+            task: None,
+            must_yield: false,
+            activity: Activity::Waiting,
+            accounted_until: Instant::now(),
+        };
+        let state = State {
+            frontier: Frontier::default(),
+            jobs: VecDeque::from([Box::new(root::process_root) as Job]),
+            formulation: None,
+            heuristics: HeuristicSchedule::default(),
+            threads: (0..config.thread_count).map(create_thread).collect(),
+            cutoff_rule: config.cutoff_rule,
+            incumbent_objective: None,
+            best_solution: None,
+            root_bound: f64::NEG_INFINITY,
+            statistics: Statistics::default(),
+            max_open_node_count: config.max_open_node_count,
+            idle_count: 0,
+            is_dry_reported: false,
+            is_flush_requested: false,
+            is_surplus_requested: false,
+            is_suspended: false,
+            is_stopped: false,
+            was_drained: true,
+        };
+        let signals = Signals {
+            threshold: AtomicFloat::new(f64::MAX),
+            queued_bound: AtomicFloat::new(f64::INFINITY),
+            available_work_count: AtomicUsize::new(0),
+            is_finished: AtomicBool::new(false),
+            is_suspended: AtomicBool::new(false),
+            requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
+        };
+        let shared = Arc::new(Self {
+            original: config.original,
+            pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
+            prepared: config.prepared,
+            settings: config.settings,
+            seed: config.seed,
+            thread_count: config.thread_count,
+            signals: Arc::new(signals),
+            wakeup: Condvar::new(),
+            state: Mutex::new(state),
+            on_event,
+        });
+        shared.update_state(State::apply_cutoff_rule);
+        shared
+    }
+
+    /// A caller that changes the state calls [`Self::publish_state`] before it unlocks.
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    pub fn update_state<R>(&self, update: impl FnOnce(&mut State) -> R) -> R {
+        let mut state = self.lock_state();
+        let result = update(&mut state);
+        self.publish_state(&mut state);
+        result
+    }
+
+    pub fn emit_event(&self, event: SearchEvent) {
+        (self.on_event)(event);
+    }
+
+    /// Derives the signals and events from `state`, and wakes the threads that have work.
+    pub fn publish_state(&self, state: &mut State) {
+        state.was_drained &= state.frontier.queued_count() == 0;
+        if state.apply_root_bound() {
+            self.emit_event(SearchEvent::RootBoundRaised);
+        }
+        self.emit_frontier_events(state);
+        let (signals, queued_count) = (&self.signals, state.frontier.queued_count());
+        signals.threshold.store(state.frontier.get_cutoff().threshold);
+        let is_full = queued_count >= state.max_open_node_count;
+        signals.queued_bound.store(if is_full {
+            f64::INFINITY
+        } else {
+            state.frontier.get_queued_bound()
+        });
+        signals.is_finished.store(state.is_stopped || state.is_root_closed(), Relaxed);
+        let was_suspended = signals.is_suspended.swap(state.is_suspended, Relaxed);
+        let task_count = if state.formulation.is_some() { queued_count } else { 0 };
+        let work_count = task_count + state.jobs.len();
+        signals.available_work_count.store(work_count, Relaxed);
+        self.publish_requests(state);
+        if state.is_stopped || was_suspended != state.is_suspended {
+            self.wakeup.notify_all();
+        } else if !state.is_suspended {
+            for _ in 0..work_count.min(state.idle_count) {
+                self.wakeup.notify_one();
+            }
+        }
+    }
+
+    fn emit_frontier_events(&self, state: &mut State) {
+        let queued_count = state.frontier.queued_count();
+        let is_drained = queued_count + state.frontier.running_count() == 0;
+        if !std::mem::replace(&mut state.was_drained, is_drained) && is_drained {
+            self.emit_event(SearchEvent::Drained);
+        }
+        if state.is_surplus_requested && queued_count > state.idle_count {
+            state.is_surplus_requested = false;
+            self.emit_event(SearchEvent::SurplusAvailable);
+        }
+        if state.is_flush_requested && !state.threads.iter().any(|thread| thread.must_yield) {
+            state.is_flush_requested = false;
+            self.emit_event(SearchEvent::Flushed);
+        }
+    }
+
+    fn publish_requests(&self, state: &State) {
+        let demand = state.idle_count + usize::from(state.is_surplus_requested);
+        let is_work_short = demand > state.frontier.queued_count();
+        for (thread, signal) in state.threads.iter().zip(&self.signals.requests) {
+            let Some(task) = thread.task else { continue };
+            let request = if state.is_stopped || !state.frontier.is_running(task) {
+                Request::Stop
+            } else if thread.must_yield || state.is_suspended {
+                Request::Yield
+            } else if is_work_short {
+                Request::Share
+            } else {
+                Request::Continue
+            } as u8;
+            if signal.load(Relaxed) != request {
+                signal.store(request, Relaxed);
+            }
+        }
+    }
+
+    /// Verifies a point in the original columns, and makes it the incumbent if it is better.
+    pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
+        let Ok(objective) = self.original.verify_solution(&mut values) else {
+            return Submission::Rejected;
+        };
+        let values: Arc<[f64]> = values.into();
+        self.update_state(|state| {
+            let is_better = state.incumbent_objective.is_none_or(|best| objective < best);
+            if is_better && state.cutoff_rule.admits_objective(objective) {
+                self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
+                state.incumbent_objective = Some(objective);
+                state.best_solution = Some(Solution { objective, values });
+                state.apply_cutoff_rule();
+            }
+        });
+        Submission::Feasible { objective }
+    }
+
+    /// As [`Self::submit_original_solution`], for a point in the presolved columns.
+    pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
+        self.submit_original_solution(self.prepared.restore_solution(values))
+    }
+
+    pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
+        self.update_state(|state| {
+            let lowest = state.incumbent_objective.map_or(objective, |best| best.min(objective));
+            state.incumbent_objective = Some(lowest);
+            state.apply_cutoff_rule();
+            if let Some(values) =
+                values.filter(|values| values.len() == self.original.column_count())
+                && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)
+            {
+                state.best_solution = Some(Solution { objective, values });
+            }
+        });
+    }
+
+    /// Records that no feasible point lies below both `bound` and the current cutoff.
+    pub fn raise_root_bound(&self, bound: f64) {
+        self.update_state(|state| state.root_bound = state.root_bound.max(bound));
+    }
+}

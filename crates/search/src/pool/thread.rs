@@ -1,0 +1,203 @@
+//! The loop of one pool thread: jobs first, then tasks and heuristics by their budget.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use parking_lot::MutexGuard;
+use shunter_tree::{Selection, Subtree, Task};
+
+use super::{
+    SearchEvent, Shared, ThreadContext,
+    context::ActiveTask,
+    schedule::{Attempt, Funding},
+    shared::{Activity, Job, State},
+};
+use crate::formulation::{Formulation, TaskEngine};
+
+/// A stolen node arrives within microseconds, which is less than the latency of a wakeup.
+const SPIN_DURATION: Duration = Duration::from_micros(100);
+/// A thread that has found no node for this long runs heuristics.
+const IDLE_HEURISTIC_DELAY: Duration = Duration::from_millis(2);
+
+enum Work {
+    Job(Job),
+    Task(Task, Arc<Formulation>),
+    Heuristic(Attempt),
+}
+
+struct PoolThread<'a> {
+    context: ThreadContext<'a>,
+    engine: Option<(Arc<Formulation>, Box<dyn TaskEngine>)>,
+    /// Whether this thread is included in [`State::idle_count`].
+    is_idle: bool,
+    /// With a limit, the thread runs a sub-MIP and returns rather than waiting for work.
+    work_limit: Option<f64>,
+    total_work: f64,
+}
+
+/// Runs thread `index` until the pool stops, and turns a panic into [`SearchEvent::Failed`].
+pub(super) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
+    let run = || PoolThread::new(ThreadContext::new(shared, index, None), None).run_loop();
+    if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
+        let message = (payload.downcast_ref::<String>().map(String::as_str))
+            .or_else(|| payload.downcast_ref::<&str>().copied())
+            .unwrap_or("a search thread panicked");
+        shared.update_state(|state| state.is_stopped = true);
+        shared.emit_event(SearchEvent::Failed { message: message.to_owned() });
+    }
+}
+
+/// Runs a one-thread pool on the calling thread until its frontier is empty, it has spent
+/// `work_limit`, or `should_stop` holds. Returns the work spent.
+pub(crate) fn run_thread(
+    shared: &Arc<Shared>,
+    work_limit: f64,
+    should_stop: &dyn Fn() -> bool,
+) -> f64 {
+    PoolThread::new(ThreadContext::new(shared, 0, Some(should_stop)), Some(work_limit)).run_loop()
+}
+
+impl<'a> PoolThread<'a> {
+    fn new(context: ThreadContext<'a>, work_limit: Option<f64>) -> Self {
+        Self { context, engine: None, is_idle: false, work_limit, total_work: 0.0 }
+    }
+
+    fn run_loop(mut self) -> f64 {
+        let shared = self.context.shared;
+        let mut state = shared.lock_state();
+        while let Some(work) = self.acquire_work(&mut state) {
+            shared.publish_state(&mut state);
+            drop(state);
+            self.context.columns = None;
+            state = match work {
+                Work::Job(job) => self.run_job(job),
+                Work::Task(task, formulation) => self.run_task(task, formulation),
+                Work::Heuristic(attempt) => self.run_heuristic(attempt),
+            };
+            self.total_work += std::mem::take(&mut self.context.work);
+            state.statistics += std::mem::take(&mut self.context.statistics);
+        }
+        state.set_activity(self.context.thread_index, Activity::Waiting);
+        shared.publish_state(&mut state);
+        self.total_work
+    }
+
+    fn acquire_work(&mut self, state: &mut MutexGuard<'a, State>) -> Option<Work> {
+        let shared = self.context.shared;
+        if let Some(work_limit) = self.work_limit {
+            let is_over = self.total_work > work_limit || self.context.should_stop();
+            return if is_over { None } else { self.take_work(state) };
+        }
+        let mut has_spun = self.is_idle;
+        let mut has_waited = self.is_idle;
+        while !state.is_stopped {
+            if let Some(work) = self.take_work(state) {
+                state.idle_count -= usize::from(std::mem::take(&mut self.is_idle));
+                return Some(work);
+            }
+            self.become_idle(state);
+            if !std::mem::replace(&mut has_spun, true) {
+                MutexGuard::unlocked(state, || spin_for_work(shared));
+            } else if state.is_suspended {
+                shared.wakeup.wait(state);
+            } else if has_waited && let Some(work) = self.take_heuristic(state, Funding::IdleThread)
+            {
+                return Some(work);
+            } else {
+                let timeout = IDLE_HEURISTIC_DELAY * if has_waited { 10 } else { 1 };
+                has_waited |= shared.wakeup.wait_for(state, timeout).timed_out();
+            }
+        }
+        None
+    }
+
+    fn become_idle(&mut self, state: &mut State) {
+        state.set_activity(self.context.thread_index, Activity::Waiting);
+        if !std::mem::replace(&mut self.is_idle, true) {
+            state.idle_count += 1;
+            let is_dry = state.frontier.queued_count() == 0;
+            if is_dry && !std::mem::replace(&mut state.is_dry_reported, true) {
+                self.context.shared.emit_event(SearchEvent::RunningDry);
+            }
+        }
+        self.context.shared.publish_state(state);
+    }
+
+    fn take_work(&mut self, state: &mut State) -> Option<Work> {
+        let (shared, index) = (self.context.shared, self.context.thread_index);
+        if state.is_suspended {
+            return None;
+        }
+        if let Some(job) = state.jobs.pop_front() {
+            state.set_activity(index, Activity::Search);
+            return Some(Work::Job(job));
+        }
+        let formulation = state.formulation.clone()?;
+        let queued_count = state.frontier.queued_count();
+        if queued_count > 0
+            && state.heuristics.is_due(shared.settings.heuristic_share, shared.thread_count)
+            && let Some(work) = self.take_heuristic(state, Funding::Credit)
+        {
+            return Some(work);
+        }
+        let is_full = queued_count >= state.max_open_node_count;
+        let selection = if is_full || state.cutoff_rule.is_counting {
+            Selection::Newest
+        } else {
+            Selection::BestBound
+        };
+        let task = state.frontier.take_task(selection)?;
+        state.threads[index].task = Some(task.id);
+        state.set_activity(index, Activity::Search);
+        Some(Work::Task(task, formulation))
+    }
+
+    fn take_heuristic(&mut self, state: &mut State, funding: Funding) -> Option<Work> {
+        let attempt = state.start_attempt(funding)?;
+        state.set_activity(self.context.thread_index, Activity::Heuristics);
+        Some(Work::Heuristic(attempt))
+    }
+
+    fn run_job(&mut self, job: Job) -> MutexGuard<'a, State> {
+        job(&mut self.context);
+        self.context.shared.lock_state()
+    }
+
+    fn run_heuristic(&mut self, attempt: Attempt) -> MutexGuard<'a, State> {
+        self.context.run_attempt(attempt);
+        self.context.shared.lock_state()
+    }
+
+    fn run_task(&mut self, task: Task, formulation: Arc<Formulation>) -> MutexGuard<'a, State> {
+        let context = &mut self.context;
+        self.engine.take_if(|(current, _)| !Arc::ptr_eq(current, &formulation));
+        let (_, engine) = (self.engine)
+            .get_or_insert_with(|| (formulation.clone(), formulation.create_engine(context)));
+        context.columns = formulation.get_columns();
+        context.task = Some(ActiveTask::new(task.id, formulation.clone()));
+        let mut exploration = match formulation.import_task(&task) {
+            Ok((path, hint)) => engine.explore_task(context, &path, hint),
+            Err(_) => Subtree::closed(0).into(),
+        };
+        formulation.export_exploration(&mut exploration);
+        let id = context.task.take().expect("the task is active").id;
+        let mut state = context.shared.lock_state();
+        state.heuristics.record_search_work(context.work, context.shared.settings.heuristic_share);
+        let cutoff = state.frontier.get_cutoff();
+        state.frontier.complete_task(id, exploration, cutoff);
+        let thread = &mut state.threads[self.context.thread_index];
+        (thread.task, thread.must_yield) = (None, false);
+        state
+    }
+}
+
+fn spin_for_work(shared: &Shared) {
+    let start = Instant::now();
+    while shared.signals.available_work_count.load(Relaxed) == 0 && start.elapsed() < SPIN_DURATION
+    {
+        std::hint::spin_loop();
+    }
+}

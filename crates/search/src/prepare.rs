@@ -1,0 +1,124 @@
+//! The job's single presolve, and its encoding as a blob.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use shunter_model::{Array, BlobReader, BlobWriter, DecodeError, Problem};
+use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve};
+use shunter_tree::ObjectiveLattice;
+
+const BLOB_TAG: [u8; 8] = *b"SHPREP01";
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PrepareOptions {
+    /// Restricts presolve to the reductions that keep every feasible point.
+    pub is_counting: bool,
+}
+
+/// The problem that the tree of a job refers to, and the way back to the original columns.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Prepared(Outcome);
+
+#[derive(Clone, Debug, PartialEq)]
+enum Outcome {
+    Reduced(Arc<Presolved>),
+    Infeasible { original: Box<Problem>, rows: Vec<usize> },
+}
+
+/// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
+/// problem is no error: a pool closes its root at once.
+pub fn prepare(original: &Problem, options: &PrepareOptions, stop: &AtomicBool) -> Prepared {
+    let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
+    let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
+    Prepared(match presolve(original, &options, stop) {
+        Ok(presolved) => Outcome::Reduced(Arc::new(presolved)),
+        Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
+    })
+}
+
+impl From<Presolved> for Prepared {
+    fn from(presolved: Presolved) -> Self {
+        Self(Outcome::Reduced(Arc::new(presolved)))
+    }
+}
+
+impl Prepared {
+    /// Returns the presolved problem, or the original one if presolve proved it infeasible.
+    pub fn get_problem(&self) -> &Problem {
+        match &self.0 {
+            Outcome::Reduced(presolved) => &presolved.problem,
+            Outcome::Infeasible { original, .. } => original,
+        }
+    }
+
+    pub fn get_lattice(&self) -> Option<ObjectiveLattice> {
+        self.get_presolved()?.lattice
+    }
+
+    /// Returns original rows that contradict each other, if presolve proved infeasibility.
+    pub fn get_conflicting_rows(&self) -> Option<&[usize]> {
+        match &self.0 {
+            Outcome::Reduced(_) => None,
+            Outcome::Infeasible { rows, .. } => Some(rows),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut writer = BlobWriter::new(BLOB_TAG);
+        writer.write_problem(self.get_problem());
+        writer.write_value(&self.get_conflicting_rows());
+        if let Some(presolved) = self.get_presolved() {
+            writer.write_value(&presolved.postsolve);
+            writer.write_value(&presolved.lattice);
+            writer.write_value(&presolved.cliques);
+            writer.write_value(&presolved.implications);
+            writer.write_value(&presolved.is_implied_integer);
+            writer.write_value(&presolved.cardinality_column);
+        }
+        writer.into_bytes()
+    }
+
+    /// The arrays of the problem share the memory of `bytes`, which may be a mapped file.
+    pub fn decode(bytes: Array<u8>) -> Result<Self, DecodeError> {
+        let mut reader = BlobReader::new(bytes, BLOB_TAG)?;
+        let problem = reader.read_problem()?;
+        Ok(match reader.read_value()? {
+            Some(rows) => Self(Outcome::Infeasible { original: problem.into(), rows }),
+            None => Self::from(Presolved {
+                problem,
+                postsolve: reader.read_value()?,
+                lattice: reader.read_value()?,
+                cliques: reader.read_value()?,
+                implications: reader.read_value()?,
+                is_implied_integer: reader.read_value()?,
+                cardinality_column: reader.read_value()?,
+            }),
+        })
+    }
+
+    /// Returns `None` for an infeasible problem.
+    pub(crate) fn get_presolved(&self) -> Option<&Arc<Presolved>> {
+        match &self.0 {
+            Outcome::Reduced(presolved) => Some(presolved),
+            Outcome::Infeasible { .. } => None,
+        }
+    }
+
+    /// Rounds the integer columns of a presolved point, and maps it to the original columns.
+    pub(crate) fn restore_solution(&self, mut values: Vec<f64>) -> Vec<f64> {
+        let Some(Presolved { problem, postsolve, .. }) = self.get_presolved().map(Arc::as_ref)
+        else {
+            return values;
+        };
+        for (value, _) in values.iter_mut().zip(&*problem.is_integer).filter(|(_, flag)| **flag) {
+            *value = value.round();
+        }
+        postsolve.restore_solution(&values)
+    }
+
+    pub(crate) fn reduce_solution(&self, original_values: &[f64]) -> Vec<f64> {
+        match self.get_presolved() {
+            Some(presolved) => presolved.postsolve.reduce_solution(original_values),
+            None => original_values.to_vec(),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The root of a pool: LP, cuts, heuristics and restarts, ending in the choice of an engine.
+//!
+//! Every pool processes the root by itself, without holding the root leaf. Its results are a bound
+//! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
+
+mod engines;
+mod model;
+
+mod unbounded;
+
+use std::sync::Arc;
+
+pub(crate) use model::RootModel;
+use shunter_cuts::{RootLoopOptions, Separator};
+use shunter_engine::SearchContext;
+use shunter_presolve::Presolved;
+use shunter_relax::{LpStatus, Simplex};
+
+use self::model::RootInput;
+use crate::{
+    count::CountEngine,
+    domain::{Domain, Infeasible},
+    formulation::Formulation,
+    heuristics,
+    pool::{Shared, ThreadContext},
+    relaxation::{INTEGRALITY_TOLERANCE, Relaxation, apply_reduced_costs},
+    restriction::Restriction,
+};
+
+/// The estimated microseconds of one node of [`CountEngine`].
+const COUNT_NODE_WORK: f64 = 0.5;
+
+/// The work of separating one round of cuts, in simplex iterations.
+const SEPARATION_ITERATION_COUNT: f64 = 200.0;
+
+/// Why the root ended without a formulation.
+enum RootEnd {
+    /// No point of interest is left.
+    Closed,
+    /// The pool is stopping, or the problem is unbounded.
+    Abandoned,
+}
+
+impl From<Infeasible> for RootEnd {
+    fn from(_: Infeasible) -> Self {
+        Self::Closed
+    }
+}
+
+/// The first job of a pool.
+pub(crate) fn process_root(context: &mut ThreadContext) {
+    let shared = context.shared;
+    let Some(presolved) = shared.prepared.get_presolved() else {
+        return publish_result(shared, Err(RootEnd::Closed));
+    };
+    let problem = &presolved.problem;
+    let columns = Arc::new(Restriction::identity(problem.column_count()));
+    let is_counting = shared.lock_state().cutoff_rule.is_counting;
+    let result = if is_counting {
+        let engine = CountEngine::new(problem, context.get_threshold());
+        Ok(Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone()))
+    } else {
+        build_formulation(context, RootInput { presolved: presolved.clone(), columns, cuts: None })
+    };
+    publish_result(shared, result);
+}
+
+/// Solves the root again within `domain`, while the other threads search with the old formulation.
+pub(crate) fn schedule_restart(shared: &Shared, root: Arc<RootModel>, domain: Domain) {
+    let job = move |context: &mut ThreadContext| {
+        let input = root.restrict_to_domain(&domain, &context.shared.signals.is_finished);
+        let result =
+            input.map_err(RootEnd::from).and_then(|input| build_formulation(context, input));
+        publish_result(context.shared, result);
+    };
+    shared.update_state(|state| state.jobs.push_back(Box::new(job)));
+}
+
+fn publish_result(shared: &Shared, result: Result<Formulation, RootEnd>) {
+    match result {
+        Ok(formulation) => {
+            shared.update_state(|state| state.formulation = Some(formulation.into()))
+        }
+        Err(RootEnd::Closed) => shared.raise_root_bound(f64::INFINITY),
+        Err(RootEnd::Abandoned) => {}
+    }
+}
+
+fn build_formulation(
+    context: &mut ThreadContext,
+    mut input: RootInput,
+) -> Result<Formulation, RootEnd> {
+    loop {
+        context.columns = Some(input.columns.clone());
+        if let Some(formulation) = engines::select_without_lp(context, &input) {
+            return Ok(formulation);
+        }
+        let root = strengthen_root(context, &input)?;
+        let mut domain = root.relaxation.domain.clone();
+        apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold())?;
+        if !context.shared.settings.uses_restarts || !root.is_restart_worthwhile(&domain) {
+            return Ok(engines::select_after_lp(context, &input, root));
+        }
+        input = root.restrict_to_domain(&domain, &context.shared.signals.is_finished)?;
+    }
+}
+
+fn strengthen_root(
+    context: &mut ThreadContext,
+    input: &RootInput,
+) -> Result<Arc<RootModel>, RootEnd> {
+    let start_work = context.get_work();
+    let mut relaxation = input.create_relaxation();
+    relaxation.domain.propagate()?;
+    let status = solve_root_lp(context, &mut relaxation)?;
+    let mut root = Arc::new(RootModel::new(input, &mut relaxation));
+    if status != LpStatus::Optimal {
+        return Ok(root);
+    }
+    heuristics::register_lp_heuristics(context.shared, &root);
+    if context.get_threshold() == f64::MAX {
+        heuristics::run_first_dive(context, &root);
+    }
+    if context.shared.settings.cut_round_limit > 0
+        && input.presolved.problem.is_integer.contains(&true)
+    {
+        check_stop(context)?;
+        separate_cuts(context, input, &mut relaxation)?;
+        if solve_root_lp(context, &mut relaxation)? == LpStatus::Optimal {
+            root = Arc::new(RootModel::new(input, &mut relaxation));
+            heuristics::register_lp_heuristics(context.shared, &root);
+        }
+    }
+    run_root_heuristics(context, context.get_work() - start_work)?;
+    Ok(root)
+}
+
+/// Solves the LP, publishes its bound and applies its reduced costs, until that changes nothing.
+fn solve_root_lp(
+    context: &mut ThreadContext,
+    relaxation: &mut Relaxation,
+) -> Result<LpStatus, RootEnd> {
+    loop {
+        let status = relaxation.solve_lp(context);
+        context.add_work(relaxation.take_work());
+        match status {
+            LpStatus::Unbounded => {
+                return Err(unbounded::decide_feasibility(context, &relaxation.problem));
+            }
+            LpStatus::Optimal => {
+                let mut fractionals = Vec::new();
+                relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+                if fractionals.is_empty() {
+                    relaxation.submit_lp_solution(context);
+                }
+            }
+            _ => {}
+        }
+        let bound = relaxation.certify_bound(context).get_value();
+        context.shared.raise_root_bound(bound);
+        let (columns, rows) =
+            (relaxation.problem.column_count(), relaxation.lp.get_problem().row_count());
+        let iterations = relaxation.lp.get_iteration_count();
+        if context.shared.settings.sub_mip_depth == 0 {
+            tracing::debug!(?status, bound, columns, rows, iterations, "root LP");
+        }
+        check_stop(context)?;
+        let trail_length = relaxation.domain.get_trail_length();
+        relaxation.fix_by_reduced_costs(context.get_threshold())?;
+        if status != LpStatus::Optimal || !relaxation.is_solution_cut_off(trail_length) {
+            relaxation.push_bounds_to_lp();
+            return Ok(status);
+        }
+    }
+}
+
+/// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
+fn separate_cuts(
+    context: &mut ThreadContext,
+    input: &RootInput,
+    relaxation: &mut Relaxation,
+) -> Result<(), Infeasible> {
+    let Presolved { problem, cliques, implications, is_implied_integer, .. } = &*input.presolved;
+    // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
+    let is_slack_cut = |row| row >= problem.row_count() && relaxation.lp.is_row_basic(row);
+    let is_removed: Vec<_> =
+        (0..relaxation.lp.get_problem().row_count()).map(is_slack_cut).collect();
+    relaxation.lp.remove_rows(&is_removed);
+    if relaxation.solve_lp(context) != LpStatus::Optimal {
+        return Ok(());
+    }
+    let options = RootLoopOptions {
+        round_limit: context.shared.settings.cut_round_limit,
+        objective_limit: context.get_threshold().next_up(),
+        ..RootLoopOptions::default()
+    };
+    let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));
+    let mut finish_round = |lp: &mut Simplex| {
+        let threshold = context.get_threshold();
+        let certificate = lp.certify(threshold.next_up());
+        if !certificate.uses_tolerance {
+            context.shared.raise_root_bound(certificate.bound.get_value());
+        }
+        fixing = apply_reduced_costs(domain, lp.get_reduced_costs(), threshold);
+        domain.drain_changed_columns(|column, lower, upper| {
+            lp.set_column_bounds(column, lower, upper)
+        });
+        fixing.is_ok()
+    };
+    let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
+        .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);
+    context.add_work(
+        result.round_count as f64 * SEPARATION_ITERATION_COUNT * relaxation.get_iteration_work(),
+    );
+    fixing
+}
+
+/// Runs heuristics for about as long as the LP took, and for as long again after each improvement.
+/// The idle threads of the pool run them at the same time.
+fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), RootEnd> {
+    let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
+    let (mut threshold, mut end_work) = (context.get_threshold(), context.get_work() + budget);
+    while context.get_work() < end_work && context.run_next_heuristic() {
+        check_stop(context)?;
+        if context.get_threshold() < threshold {
+            (threshold, end_work) = (context.get_threshold(), context.get_work() + budget);
+        }
+    }
+    check_stop(context)
+}
+
+fn check_stop(context: &ThreadContext) -> Result<(), RootEnd> {
+    if context.should_stop() { Err(RootEnd::Abandoned) } else { Ok(()) }
+}

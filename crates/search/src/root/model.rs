@@ -1,0 +1,116 @@
+//! The input of a root solve, and the snapshot of its result that engines and heuristics start from.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use parking_lot::Mutex;
+use shunter_model::Problem;
+use shunter_presolve::{Mode, Options, Presolved, presolve_with_bounds};
+use shunter_relax::{ReducedCosts, State};
+
+use crate::{
+    domain::{Domain, Infeasible},
+    relaxation::Relaxation,
+    restriction::Restriction,
+};
+
+/// A restart pays for itself once this fraction of the integer columns is fixed.
+const RESTART_FIXED_FRACTION: f64 = 0.25;
+
+/// The presolved problem, or what the cutoff has left of it.
+#[derive(Clone)]
+pub(crate) struct RootInput {
+    pub presolved: Arc<Presolved>,
+    /// Maps the columns of this problem to those of the job's tree.
+    pub columns: Arc<Restriction>,
+    /// Its rows are the cuts of an earlier root.
+    pub cuts: Option<Problem>,
+}
+
+impl RootInput {
+    pub fn create_relaxation(&self) -> Relaxation {
+        let mut relaxation = Relaxation::new(&self.presolved.problem);
+        if let Some(cuts) = &self.cuts {
+            let get_cut = |row| (cuts.row_lower[row], cuts.row_upper[row], cuts.get_row(row));
+            relaxation.lp.add_rows((0..cuts.row_count()).map(get_cut));
+        }
+        relaxation
+    }
+}
+
+/// A solved root. It is immutable apart from two fields that threads use to coordinate.
+pub(crate) struct RootModel {
+    pub relaxation: Relaxation,
+    pub columns: Arc<Restriction>,
+    pub lp_state: State,
+    pub reduced_costs: ReducedCosts,
+    /// The uncertified reduced cost of each column, for ordering columns in heuristics.
+    pub column_prices: Vec<f64>,
+    /// Whether a restart is scheduled.
+    pub is_superseded: AtomicBool,
+
+    node_solution: Mutex<Vec<f64>>,
+}
+
+impl RootModel {
+    /// Copies `relaxation`, whose LP was just solved and certified.
+    pub fn new(input: &RootInput, relaxation: &mut Relaxation) -> Self {
+        let mut lp_state = State::default();
+        relaxation.lp.save_state(&mut lp_state);
+        let duals = relaxation.lp.get_row_duals().to_vec();
+        let problem = relaxation.lp.get_problem();
+        let get_price = |column: usize| {
+            let entries = problem.get_column(column).iter();
+            problem.objective[column] - entries.map(|(row, value)| duals[row] * value).sum::<f64>()
+        };
+        Self {
+            column_prices: (0..problem.column_count()).map(get_price).collect(),
+            reduced_costs: relaxation.lp.get_reduced_costs().clone(),
+            node_solution: Mutex::new(relaxation.lp.get_column_values().to_vec()),
+            relaxation: relaxation.clone(),
+            columns: input.columns.clone(),
+
+            is_superseded: AtomicBool::new(false),
+            lp_state,
+        }
+    }
+
+    /// Offers the LP solution of a tree node as a guide for heuristics.
+    pub fn publish_node_solution(&self, values: &[f64]) {
+        if let Some(mut solution) = self.node_solution.try_lock() {
+            solution.copy_from_slice(values);
+        }
+    }
+
+    pub fn get_node_solution(&self) -> Vec<f64> {
+        self.node_solution.lock().clone()
+    }
+
+    pub fn is_restart_worthwhile(&self, domain: &Domain) -> bool {
+        let problem = &self.relaxation.problem;
+        let integer_columns =
+            (0..problem.column_count()).filter(|&column| problem.is_integer[column]);
+        let fixed_count = integer_columns.clone().filter(|&column| domain.is_fixed(column)).count();
+        fixed_count as f64 > RESTART_FIXED_FRACTION * integer_columns.count() as f64
+    }
+
+    /// Presolves this root within `domain`, keeping each point and the meaning of each column.
+    pub fn restrict_to_domain(
+        &self,
+        domain: &Domain,
+        stop: &AtomicBool,
+    ) -> Result<RootInput, Infeasible> {
+        let (problem, (lower, upper)) = (&self.relaxation.problem, domain.get_integer_bounds());
+        let options = Options::new(Mode::ColumnPreserving);
+        let presolved =
+            presolve_with_bounds(problem, &lower, &upper, &options, stop).or(Err(Infeasible))?;
+        let restriction = Restriction::from_presolved(&presolved);
+        let with_cuts = self.relaxation.lp.get_problem();
+        Ok(RootInput {
+            cuts: Some(
+                restriction.restrict_rows(with_cuts, problem.row_count()..with_cuts.row_count()),
+            ),
+            columns: Arc::new(self.columns.compose(&restriction)),
+            presolved: Arc::new(presolved),
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! Decides a problem whose relaxation has an improving ray.
+//!
+//! With rational data such a problem is unbounded as soon as it has one feasible point.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use shunter_engine::Submission;
+use shunter_model::Problem;
+
+use super::RootEnd;
+use crate::{
+    SearchEvent,
+    pool::ThreadContext,
+    sub_mip::{SubMip, SubMipEnd},
+};
+
+/// With unbounded integer columns the search for a feasible point need not end.
+const WORK_LIMIT: f64 = 2e7;
+
+pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {
+    let objective = vec![0.0; problem.column_count()].into();
+    let problem = Problem { objective, objective_offset: 0.0, ..problem.clone() };
+    let bounds = (&*problem.column_lower, &*problem.column_upper);
+    let sub_mip =
+        SubMip { threshold: f64::MAX, ..SubMip::new(context, &problem, bounds, WORK_LIMIT) };
+    let flags = Arc::new([AtomicBool::new(false), AtomicBool::new(false)]);
+    let (submit_solution, callback_flags) = (context.create_solution_sink(), flags.clone());
+    let end = sub_mip.solve(context, move |values| {
+        let [has_candidate, is_feasible] = &*callback_flags;
+        has_candidate.store(true, Relaxed);
+        is_feasible.fetch_or(submit_solution(values) != Submission::Rejected, Relaxed);
+    });
+    let [has_candidate, is_feasible] = flags.each_ref().map(|flag| flag.load(Relaxed));
+    if end == SubMipEnd::Exhausted && !has_candidate {
+        return RootEnd::Closed;
+    }
+    if !context.should_stop() {
+        context.shared.emit_event(SearchEvent::Unbounded { is_feasible });
+    }
+    RootEnd::Abandoned
+}

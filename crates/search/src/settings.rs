@@ -1,0 +1,49 @@
+//! The parameters in which searches of one problem may differ.
+
+/// None of these changes an answer, only the time that it takes.
+#[derive(Clone, Debug, PartialEq, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The work for heuristics per unit of search work, before successes raise it.
+    pub heuristic_share: f64,
+    /// The limit on rounds of cuts at the root.
+    pub cut_round_limit: usize,
+    /// Strong branching skips a column with this many samples on both sides.
+    pub reliability: u32,
+    /// A plunge ends this far from the best queued bound toward the cutoff.
+    pub plunge_gap_fraction: f64,
+    /// Whether dense, knapsack and covering problems get their own engines.
+    pub uses_special_engines: bool,
+    /// Whether the root is solved again after its reduced costs have fixed many columns.
+    pub uses_restarts: bool,
+    /// The number of sub-MIPs that enclose this search.
+    pub sub_mip_depth: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heuristic_share: 0.1,
+            cut_round_limit: 100,
+            reliability: 4,
+            plunge_gap_fraction: 0.25,
+            uses_special_engines: true,
+            uses_restarts: true,
+            sub_mip_depth: 0,
+        }
+    }
+}
+
+impl Settings {
+    /// Returns the settings of one participant in a race. Variant 0 is the default.
+    pub fn for_racing_variant(variant: u32) -> Self {
+        let default = Self::default();
+        match variant % 5 {
+            0 => default,
+            1 => Self { cut_round_limit: 0, ..default },
+            2 => Self { heuristic_share: 0.5, ..default },
+            3 => Self { reliability: 16, plunge_gap_fraction: 0.1, ..default },
+            _ => Self { cut_round_limit: 5, reliability: 1, ..default },
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Searches a neighbourhood as a problem of its own, on the calling thread.
+//!
+//! A sub-MIP is a one-thread pool with its own presolve, root and engine. Nothing that it proves
+//! reaches the job's tree: its only output is solutions.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use rand::Rng;
+use shunter_engine::SearchContext;
+use shunter_model::Problem;
+use shunter_presolve::{Mode, Options, presolve_with_bounds};
+use shunter_tree::CutoffRule;
+
+use crate::{
+    PoolConfig, SearchEvent, Settings,
+    pool::{Shared, ThreadContext, run_thread},
+    solve::add_root_leaf,
+};
+
+/// A problem and the bounds that define a neighbourhood in it.
+pub(crate) struct SubMip<'a> {
+    pub problem: &'a Problem,
+    pub lower: &'a [f64],
+    pub upper: &'a [f64],
+    /// Only solutions up to this objective are of interest.
+    pub threshold: f64,
+    pub work_limit: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SubMipEnd {
+    /// The neighbourhood holds no better solution than those reported.
+    Exhausted,
+    LimitReached,
+}
+
+impl<'a> SubMip<'a> {
+    /// Describes a search for a solution that improves on the incumbent of `context`.
+    pub fn new(
+        context: &ThreadContext,
+        problem: &'a Problem,
+        (lower, upper): (&'a [f64], &'a [f64]),
+        work_limit: f64,
+    ) -> Self {
+        Self { problem, lower, upper, threshold: context.get_threshold(), work_limit }
+    }
+
+    /// Runs the search. `on_solution` receives each improvement in the columns of `problem`.
+    pub fn solve(
+        &self,
+        context: &mut ThreadContext,
+        on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
+    ) -> SubMipEnd {
+        let Self { problem, lower, upper, .. } = *self;
+        context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
+        let options = Options::new(Mode::Fast);
+        let Ok(presolved) =
+            presolve_with_bounds(problem, lower, upper, &options, &AtomicBool::new(false))
+        else {
+            return SubMipEnd::Exhausted;
+        };
+        let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
+        let parent_settings = &context.shared.settings;
+        let config = PoolConfig {
+            original: problem.clone(),
+            cutoff_rule: CutoffRule {
+                lattice: presolved.lattice,
+                objective_limit,
+                ..CutoffRule::default()
+            },
+            prepared: Arc::new(presolved.into()),
+            thread_count: 1,
+            seed: context.random.random(),
+            settings: Settings {
+                cut_round_limit: parent_settings.cut_round_limit.min(5),
+                reliability: 1,
+                plunge_gap_fraction: 0.5,
+                sub_mip_depth: parent_settings.sub_mip_depth + 1,
+                ..parent_settings.clone()
+            },
+            max_open_node_count: 100_000,
+        };
+        let forward_solution = move |event| {
+            if let SearchEvent::Solution { values, .. } = event {
+                on_solution(&values);
+            }
+        };
+        let shared = Shared::new(config, Box::new(forward_solution));
+        shared.update_state(|state| add_root_leaf(&mut state.frontier));
+        let work = run_thread(&shared, self.work_limit, &|| context.should_stop());
+        context.add_work(work);
+        let frontier = &mut shared.lock_state().frontier;
+        let is_exhausted =
+            frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty();
+        if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached }
+    }
+}

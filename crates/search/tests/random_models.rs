@@ -1,0 +1,74 @@
+//! Compares the search with exact enumeration on small random models.
+//!
+//! `SHUNTER_SEED_COUNT` sets the number of models in each test.
+
+use std::time::Duration;
+
+use shunter_generate::random::{
+    Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
+};
+use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
+
+fn list_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |count| count.parse().unwrap())
+}
+
+/// Varies the engine, the racing settings and the thread count with the seed.
+fn create_options(seed: u64) -> SolveOptions {
+    let settings = Settings::for_racing_variant((seed / 4 % 8) as u32);
+    SolveOptions {
+        seed,
+        thread_count: if seed.is_multiple_of(7) { 3 } else { 1 },
+        time_limit: Some(Duration::from_secs(60)),
+        settings: Settings { uses_special_engines: seed.is_multiple_of(4), ..settings },
+        ..SolveOptions::default()
+    }
+}
+
+#[test]
+fn status_and_optimum_match_enumeration() {
+    let mut failures = Vec::new();
+    for seed in list_seeds() {
+        let problem = generate_random_model(seed, &RandomOptions::default()).problem;
+        let (expected, result) =
+            (solve_by_enumeration(&problem), solve(&problem, &create_options(seed)));
+        let is_correct = match &expected {
+            Answer::Infeasible => result.status == SolveStatus::Infeasible,
+            Answer::Unbounded => result.status == SolveStatus::Unbounded,
+            Answer::Optimal(optimum) => {
+                let is_pure_integer = !problem.is_integer.contains(&false);
+                let tolerance =
+                    if is_pure_integer { 2e-6 } else { 1e-5 * (1.0 + optimum.objective.abs()) };
+                let is_close = |objective: f64| (objective - optimum.objective).abs() <= tolerance;
+                result.status == SolveStatus::Optimal && result.objective.is_some_and(is_close)
+            }
+        };
+        if !is_correct {
+            failures.push(format!("seed {seed}: expected {expected:?}, got {result:?}"));
+        }
+    }
+    assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn count_matches_enumeration_with_and_without_a_limit() {
+    let options = RandomOptions { max_continuous_count: 0, ..RandomOptions::default() };
+    for seed in list_seeds() {
+        let problem = generate_random_model(seed, &options).problem;
+        let points = enumerate_feasible_points(&problem);
+        let objectives: Vec<_> =
+            points.iter().map(|point| problem.compute_objective(point)).collect();
+        let objective_limit =
+            objectives.get(objectives.len() / 2).copied().filter(|_| seed % 2 == 0);
+        let is_within =
+            |objective: &&f64| objective_limit.is_none_or(|limit| **objective <= limit + 1e-7);
+        let expected = objectives.iter().filter(is_within).count() as u128;
+        let options = SolveOptions { is_counting: true, objective_limit, ..create_options(seed) };
+        let result = solve(&problem, &options);
+        assert_eq!(
+            (result.status, result.solution_count),
+            (SolveStatus::Counted, expected),
+            "seed {seed}"
+        );
+    }
+}
