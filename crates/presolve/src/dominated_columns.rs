@@ -122,6 +122,8 @@ impl WorkingProblem<'_> {
             || !search.signatures[better].may_dominate(search.signatures[worse])
             || !(self.is_column_active[better] && self.is_column_active[worse])
             || first.is_integral() && !second.is_integral()
+// Whole units of `worse` could leave a continuous `better` just short of its bound.
+|| !first.is_integral() && second.is_integral() && first.upper.is_finite()
             || second.lower.is_infinite()
             || self.should_stop(search.work_limit)
         {

@@ -1,0 +1,113 @@
+//! One small model for each reduction, with the expected result.
+
+use std::sync::atomic::AtomicBool;
+
+use shunter_generate::random::solve_by_enumeration;
+use shunter_model::{Format, Problem, parse_model};
+use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve, presolve_with_bounds};
+
+/// Parses LP format in which `;` separates lines.
+fn parse_problem(text: &str) -> Problem {
+    let text = format!("{}\nend\n", text.replace(';', "\n"));
+    parse_model(text.as_bytes(), "test.lp", Some(Format::Lp)).unwrap().model.problem
+}
+
+fn run_presolve(text: &str, mode: Mode) -> Result<Presolved, Infeasible> {
+    presolve(&parse_problem(text), &Options::new(mode), &AtomicBool::new(false))
+}
+
+/// Solves the reduced problem, and returns the verified objective of the postsolved optimum.
+fn solve_through_presolve(text: &str) -> f64 {
+    let presolved = run_presolve(text, Mode::Full).unwrap();
+    let optimum = solve_by_enumeration(&presolved.problem).into_optimum().unwrap();
+    parse_problem(text)
+        .verify_solution(&mut presolved.postsolve.restore_solution(&optimum.values))
+        .unwrap()
+}
+
+#[test]
+fn bounded_continuous_column_does_not_dominate_an_integer_column() {
+    let text = "min; -2 x - 2 y - 4 z; st; x + y + z >= 1; 5 x + 5 y - z = 5;
+        bounds; x <= 3; -4 <= y <= 4; general; y; binary; z";
+    assert!((solve_through_presolve(text) + 6.4).abs() < 1e-9);
+}
+
+#[test]
+fn integer_rows_are_exact_with_large_coefficients_and_fractional_sides() {
+    let large = "min; -3 x - y; st; 10000000000 x + 9999999999 y <= 9999999999; binary; x y";
+    assert_eq!(solve_through_presolve(large), -1.0);
+    let fractional = "min; -x - y; st; x + y <= 2.9999999; bounds; x <= 5; y <= 5; general; x y";
+    assert_eq!(solve_through_presolve(fractional), -2.0);
+}
+
+#[test]
+fn big_m_shrinks_to_the_implied_bound() {
+    let text = "min; -x - 2 z + 9 y; st; x - 1000000000 y <= 0; x + 1.5 z <= 7.5; binary; y";
+    let reduced = run_presolve(text, Mode::ColumnPreserving).unwrap().problem;
+    assert_eq!(*reduced.get_row(0).values, [1.0, -7.5]);
+}
+
+#[test]
+fn unbounded_column_is_not_reported_as_infeasible() {
+    let reduced =
+        run_presolve("min; -x + y; st; x + y >= 1; general; x", Mode::Full).unwrap().problem;
+    assert_eq!((&*reduced.objective, &*reduced.column_upper), (&[-1.0][..], &[f64::INFINITY][..]));
+}
+
+#[test]
+fn conflict_names_only_the_rows_involved() {
+    let text = "min; a; st; a + d + e <= 2; a + b >= 2; d + e >= 1; b + c <= 1; c + d - e >= 0;
+        a - c <= 0; binary; a b c d e";
+    assert_eq!(run_presolve(text, Mode::Full).unwrap_err().rows, [1, 3, 5]);
+}
+
+#[test]
+fn pairwise_conflicts_merge_into_one_clique() {
+    let text = "min; -a - b - c; st; a + b <= 1; b + c <= 1; a + c <= 1; binary; a b c";
+    let reduced = run_presolve(text, Mode::CountPreserving).unwrap().problem;
+    assert_eq!((reduced.row_count(), reduced.nonzero_count()), (1, 3));
+}
+
+#[test]
+fn probing_fixes_a_column_that_no_single_row_fixes() {
+    let text = "min; a; st; a - b <= 0; a - c <= 0; b + c + d <= 1; binary; a b c d";
+    let presolved = run_presolve(text, Mode::ColumnPreserving).unwrap();
+    assert_eq!(
+        (presolved.problem.column_count(), presolved.postsolve.get_original_column(0)),
+        (3, Some(1))
+    );
+}
+
+#[test]
+fn penalty_column_gets_a_finite_bound_and_an_objective_lattice() {
+    let text =
+        "min; 6 s - 9 a - 12 b - 15 c; st; 2 a + 3 b + 4 c - s <= 4; a + b + c <= 2; binary; a b c";
+    let presolved = run_presolve(text, Mode::Full).unwrap();
+    assert!(presolved.problem.column_upper.iter().all(|bound| bound.is_finite()));
+    assert_eq!((presolved.is_implied_integer[0], presolved.lattice.unwrap().step), (true, 3.0));
+}
+
+#[test]
+fn knapsack_gets_the_cardinality_column_last() {
+    let problem = parse_problem(
+        "min; -5 a - 6 b - 7 c - 9 d - 4 e; st; 11 a + 13 b + 17 c + 19 d + 10 e <= 41; binary; a b c d e",
+    );
+    let options = Options { mode: Mode::Full, add_cardinality_column: true };
+    let presolved = presolve(&problem, &options, &AtomicBool::new(false)).unwrap();
+    assert_eq!(presolved.cardinality_column, Some(5));
+    assert_eq!(*presolved.problem.get_row(1).values, [1.0, 1.0, 1.0, 1.0, 1.0, -1.0]);
+    assert_eq!(presolved.postsolve.reduce_solution(&[1.0, 0.0, 1.0, 0.0, 0.0])[5], 2.0);
+}
+
+#[test]
+fn tightened_bounds_are_applied_also_when_stopped() {
+    let problem = parse_problem("min; a + 2 b + 3 c; st; a + b + c >= 2; binary; a b c");
+    for is_stopped in [false, true] {
+        let (options, stop) = (Options::new(Mode::Fast), AtomicBool::new(is_stopped));
+        let presolved =
+            presolve_with_bounds(&problem, &[0.0, 0.0, 1.0], &[1.0; 3], &options, &stop).unwrap();
+        let optimum = solve_by_enumeration(&presolved.problem).into_optimum().unwrap();
+        assert_eq!(optimum.objective, 4.0);
+        assert_eq!(presolved.postsolve.restore_solution(&optimum.values), [1.0, 0.0, 1.0]);
+    }
+}
