@@ -40,7 +40,7 @@ pub struct CrewOptions {
     #[arg(long = "duties", value_name = "COUNT", default_value_t = 3000)]
     pub duty_count: u32,
     /// Candidate duties per train; fewer give more rows
-    #[arg(long, default_value_t = 15)]
+    #[arg(long, default_value_t = 30)]
     pub duties_per_train: u32,
     /// Days in the timetable
     #[arg(long = "days", value_name = "COUNT", default_value_t = 1)]

@@ -1,0 +1,151 @@
+"""Run one solver once, as a child process that never outlives the run."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from .readers import read_solution
+from .results import Result
+
+PEER_SCRIPT = Path(__file__).with_name("peers.py")
+# A solver that exceeds its time limit by this much is killed.
+TIMEOUT_MARGIN_SECONDS = 60
+CLUSTER_START_TIMEOUT_SECONDS = 60
+STOP_TIMEOUT_SECONDS = 10
+
+
+class RunError(Exception):
+    """A child process gave no answer."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    binary: Path
+    solvers: tuple[str, ...]
+    thread_count: int
+    worker_count: int
+    time_limit_seconds: float
+    gap: float
+    repeat_count: int
+    solve_arguments: tuple[str, ...]
+
+
+@contextlib.contextmanager
+def start_process(command: list[str], log_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Start `command` in a new process group, and stop that group on exit."""
+    with log_path.open("wb") as log:
+        process = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log, process_group=0
+        )
+    with process:
+        try:
+            yield process
+        finally:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGTERM)
+                try:
+                    process.wait(STOP_TIMEOUT_SECONDS)
+                except subprocess.TimeoutExpired:
+                    os.killpg(process.pid, signal.SIGKILL)
+
+
+def run_command(command: list[str], directory: Path, timeout_seconds: float | None = None) -> bytes:
+    log_path = directory / "stderr.log"
+    with start_process(command, log_path) as process:
+        output, _ = process.communicate(timeout=timeout_seconds)
+    if process.returncode != 0:
+        message = (log_path.read_bytes()[-300:] + output[-500:]).decode(errors="replace")
+        raise RunError(f"exit_code={process.returncode}: {message.strip()}")
+    return output
+
+
+@contextlib.contextmanager
+def start_cluster(binary: str, settings: Settings, directory: Path) -> Iterator[Path]:
+    """Start 3 replicas and the workers on loopback; yield the cluster file."""
+    data_directory, log_path = directory / "cluster", directory / "up.log"
+    command = [binary, "up", "--data-dir", str(data_directory), "--replicas", "3"]
+    command += ["--workers", str(settings.worker_count)]
+    command += ["--threads", str(settings.thread_count // settings.worker_count)]
+    deadline = time.monotonic() + CLUSTER_START_TIMEOUT_SECONDS
+    with start_process(command, log_path) as process:
+        while not (data_directory / "processes.json").exists():
+            if process.poll() is not None or time.monotonic() > deadline:
+                raise RunError(f"the cluster did not start: {log_path.read_text()[-300:]}")
+            time.sleep(0.02)
+        yield data_directory / "cluster.toml"
+
+
+def run_product(
+    result: Result, model_arguments: list[str], settings: Settings, directory: Path
+) -> dict[str, float] | None:
+    mode, _, binary = result.solver.partition("=")
+    binary = binary or str(settings.binary)
+    solution_path = directory / "solution.sol"
+    command = [binary, "solve", *model_arguments, "--json", "--solution", str(solution_path)]
+    command += ["--time-limit", str(settings.time_limit_seconds), "--gap", str(settings.gap)]
+    command += settings.solve_arguments
+    with contextlib.ExitStack() as stack:
+        if mode == "cluster":
+            cluster_path = stack.enter_context(start_cluster(binary, settings, directory))
+            command += ["--cluster", str(cluster_path)]
+        else:
+            command += ["--threads", str(settings.thread_count)]
+            command += ["--data-dir", str(directory / "data")]
+        start_time = time.monotonic()
+        output = run_command(
+            command, directory, settings.time_limit_seconds + TIMEOUT_MARGIN_SECONDS
+        )
+        result.seconds = time.monotonic() - start_time
+    result.details = json.loads(output)
+    return read_solution(solution_path) if solution_path.exists() else None
+
+
+def run_peer(
+    result: Result, model_path: str, settings: Settings, directory: Path
+) -> dict[str, float] | None:
+    output_path = directory / "answer.json"
+    limits = [settings.thread_count, settings.time_limit_seconds, settings.gap]
+    command = [
+        sys.executable,
+        str(PEER_SCRIPT),
+        result.solver,
+        model_path,
+        *map(str, limits),
+        str(output_path),
+    ]
+    run_command(command, directory, settings.time_limit_seconds + TIMEOUT_MARGIN_SECONDS)
+    result.details = json.loads(output_path.read_text())
+    result.seconds = result.details.pop("seconds")
+    values: dict[str, float] | None = result.details.pop("values")
+    return values
+
+
+def run_solver(
+    result: Result, model_arguments: list[str], settings: Settings, directory: Path
+) -> dict[str, float] | None:
+    """Fill in `result`, and return the solver's solution."""
+    try:
+        if result.is_peer:
+            values = run_peer(result, model_arguments[0], settings, directory)
+        else:
+            values = run_product(result, model_arguments, settings, directory)
+    except subprocess.TimeoutExpired as error:
+        result.seconds = error.timeout
+        if result.is_peer:
+            result.status = "time_limit"
+        else:
+            result.errors.append(f"no exit within {error.timeout} s")
+        return None
+    except (RunError, ValueError) as error:
+        result.errors.append(str(error))
+        return None
+    for key in ("status", "objective", "bound", "node_count"):
+        setattr(result, key, result.details.pop(key))
+    return values
