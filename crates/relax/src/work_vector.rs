@@ -1,13 +1,15 @@
 //! Dense vectors that also list their nonzeros.
 
+use crate::kernels::{INDEX_PADDING, list_nonzeros};
+
 /// Computed entries of smaller magnitude are rounding noise, and are dropped.
 pub const DROP_TOLERANCE: f64 = 1e-14;
 
 /// Stands for an entry that cancelled, so that its index is not listed twice.
 const CANCELLED: f64 = 1e-100;
 
-/// Invariant: `indices[..count]` lists each nonzero of `values` once. Both arrays have one element
-/// beyond the dimension: its value stays 0, and branch-free appends may write its index.
+/// Invariant: `indices[..count]` lists each nonzero of `values` once. Both arrays extend beyond the
+/// dimension: the value there stays 0, and branch-free appends may write the indices.
 #[derive(Clone, Debug, Default)]
 pub struct WorkVector {
     pub values: Vec<f64>,
@@ -17,7 +19,11 @@ pub struct WorkVector {
 
 impl WorkVector {
     pub fn new(dimension: usize) -> Self {
-        Self { values: vec![0.0; dimension + 1], indices: vec![0; dimension + 1], count: 0 }
+        Self {
+            values: vec![0.0; dimension + 1],
+            indices: vec![0; dimension + INDEX_PADDING],
+            count: 0,
+        }
     }
 
     /// Returns whether a vectorized pass over all entries beats a pass over the nonzeros.
@@ -51,6 +57,11 @@ impl WorkVector {
         self.indices[self.count] = index as u32;
         self.count += usize::from(is_nonzero);
         self.values[index] = f64::from_bits(value.to_bits() & u64::from(is_nonzero).wrapping_neg());
+    }
+
+    /// Rebuilds the list after direct writes to `values[..end]`. The later values are 0.
+    pub fn list_nonzeros(&mut self, end: usize) {
+        self.count = list_nonzeros(&mut self.values[..end], &mut self.indices);
     }
 
     /// Iterates over `(index, value)` of the nonzeros.

@@ -129,7 +129,7 @@ impl Elimination {
             };
             for entry in self.rows.get_vector(pivot.index as usize) {
                 if entry.index != column {
-                    factors.upper_rows.entries.push(*entry);
+                    factors.upper_rows.push_entry(entry.index as usize, entry.value);
                     self.counts[entry.index as usize] -= 1;
                     if self.counts[entry.index as usize] == 1 {
                         self.singletons.push(entry.index);

@@ -215,7 +215,7 @@ impl MarkowitzKernel {
         }
         for entry in lower_column {
             if self.visit_stamps[entry.index as usize] != self.stamp {
-                entries.push(Entry { index: entry.index, value: -factor * entry.value });
+                entries.push(Entry { value: -factor * entry.value, ..*entry });
                 self.rows[entry.index as usize].push(column as u32);
             }
         }

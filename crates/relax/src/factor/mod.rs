@@ -12,19 +12,19 @@ mod vector_list;
 use std::sync::Arc;
 
 use self::elimination::{Elimination, Factors};
-use self::sweep::{Sweep, is_significant};
-use self::vector_list::Entry;
+use self::sweep::Sweep;
 pub use self::vector_list::VectorList;
+use crate::kernels::vectorized;
 use crate::work_vector::WorkVector;
 
 /// Bounds the growth of rounding error.
 const UPDATE_LIMIT: usize = 200;
 
 /// The most right-hand sides of one solve.
-const LANE_LIMIT: usize = 3;
+const LANE_LIMIT: usize = 4;
 
 /// Solves track nonzeros while the expected density of the result is below this.
-const SPARSE_DENSITY_LIMIT: f64 = 0.25;
+const SPARSE_DENSITY_LIMIT: f64 = 0.12;
 
 /// The result of the last factorization.
 #[derive(Clone, Debug, Default)]
@@ -32,8 +32,6 @@ struct Triangles {
     factors: Factors,
     lower_rows: VectorList,
     upper_columns: VectorList,
-    nonempty_lower_columns: Vec<u32>,
-    nonempty_lower_rows: Vec<u32>,
     estimated_cycles: usize,
 }
 
@@ -70,69 +68,62 @@ impl Factorization {
         self.update_cycles = source.update_cycles;
     }
 
+    #[inline(always)]
     fn solve_columns<const N: usize, const IS_SPARSE: bool>(
         &self,
         mut sweep: Sweep<N, IS_SPARSE>,
-        vectors: &mut [&mut WorkVector; N],
-        spike: Option<&mut PartialResult>,
+        vectors: &mut [&mut WorkVector],
+        spike: Option<&mut WorkVector>,
     ) {
         let (triangles, dimension) = (&*self.triangles, self.position_to_pivot.len());
-        for (lane, vector) in vectors.iter_mut().enumerate() {
+        let row_to_pivot = triangles.factors.row_to_pivot.as_slice();
+        for (lane, vector) in vectors.iter_mut().enumerate().take(N) {
             for (row, value) in vector.iter() {
-                let pivot = triangles.factors.row_to_pivot[row] as usize;
+                let pivot = row_to_pivot[row] as usize;
                 sweep.values[pivot][lane] = value;
                 sweep.mark(pivot);
             }
-            vector.clear();
+            if IS_SPARSE {
+                vector.clear();
+            }
         }
-        sweep.solve_unit::<true>(
-            &triangles.factors.lower_columns,
-            &triangles.nonempty_lower_columns,
-        );
+        sweep.solve::<true>(&triangles.factors.lower_columns, None);
         for (number, update) in self.updates.iter().enumerate() {
             let retired = sweep.take(update.retired_pivot as usize);
             let value = sweep.subtract_dot(retired, self.row_etas.get_vector(number));
             sweep.set(dimension + number, value);
         }
         if let Some(spike) = spike {
-            spike.count = sweep.copy_first_lane(self.inverse_pivots.len(), &mut spike.entries);
+            sweep.copy_first_lane(self.inverse_pivots.len(), spike);
         }
         for number in (0..self.updates.len()).rev() {
             let pivot = dimension + number;
             sweep.eliminate(pivot, self.inverse_pivots[pivot], self.spikes.get_vector(number));
         }
-        sweep.visit_descending(dimension, |sweep, pivot| {
-            sweep.eliminate(
-                pivot,
-                self.inverse_pivots[pivot],
-                triangles.upper_columns.get_vector(pivot),
-            );
-        });
+        sweep.solve::<false>(&triangles.upper_columns, Some(&self.inverse_pivots));
         // A later update of one position overwrites the 0 of its retired pivot.
         for (number, update) in self.updates.iter().enumerate() {
             let value = sweep.take(dimension + number);
             sweep.set(update.position as usize, value);
         }
-        sweep.drain(dimension, |position, value| {
-            (0..N).for_each(|lane| vectors[lane].push(position, value[lane]));
-        });
+        sweep.drain(dimension, vectors, |position| position);
     }
 
+    #[inline(always)]
     fn solve_row<const IS_SPARSE: bool>(
         &self,
         mut sweep: Sweep<1, IS_SPARSE>,
         vector: &mut WorkVector,
-        row_eta: Option<&mut PartialResult>,
+        row_eta: Option<&mut WorkVector>,
     ) {
         let (triangles, dimension) = (&*self.triangles, self.position_to_pivot.len());
         for (position, value) in vector.iter() {
             sweep.set(self.position_to_pivot[position] as usize, [value]);
         }
-        vector.clear();
-        sweep.visit_ascending(dimension, |sweep, pivot| {
-            let entries = triangles.factors.upper_rows.get_vector(pivot);
-            sweep.eliminate(pivot, self.inverse_pivots[pivot], entries);
-        });
+        if IS_SPARSE {
+            vector.clear();
+        }
+        sweep.solve::<true>(&triangles.factors.upper_rows, Some(&self.inverse_pivots));
         for number in 0..self.updates.len() {
             let pivot = dimension + number;
             if self.inverse_pivots[pivot] != 0.0 {
@@ -142,27 +133,41 @@ impl Factorization {
             }
         }
         if let Some(row_eta) = row_eta {
-            row_eta.count = sweep.copy_first_lane(self.inverse_pivots.len(), &mut row_eta.entries);
+            sweep.copy_first_lane(self.inverse_pivots.len(), row_eta);
         }
         for (number, update) in self.updates.iter().enumerate().rev() {
             let value = sweep.take(dimension + number);
-            if is_significant(value) {
-                sweep.set(update.retired_pivot as usize, value);
-                sweep.scatter(self.row_etas.get_vector(number), value);
-            }
+            sweep.set(update.retired_pivot as usize, value);
+            sweep.scatter(self.row_etas.get_vector(number), value);
         }
-        sweep.solve_unit::<false>(&triangles.lower_rows, &triangles.nonempty_lower_rows);
-        sweep.drain(dimension, |pivot, [value]| {
-            vector.push(triangles.factors.pivot_rows[pivot] as usize, value);
-        });
+        sweep.solve::<false>(&triangles.lower_rows, None);
+        let pivot_rows = &triangles.factors.pivot_rows[..dimension];
+        sweep.drain(dimension, &mut [vector], |pivot| pivot_rows[pivot] as usize);
     }
 }
 
-/// An intermediate vector of a solve that the next update needs.
-#[derive(Clone, Debug, Default)]
-struct PartialResult {
-    entries: Vec<Entry>,
-    count: usize,
+vectorized! {
+    fn solve_columns<const N: usize>(solver: &mut BasisSolver, vectors: &mut [&mut WorkVector], is_entering: bool) {
+        let (values, marks) = (solver.values.as_chunks_mut().0, solver.marks.as_mut_slice());
+        let spike = is_entering.then_some(&mut solver.spike);
+        if is_entering && solver.column_density < SPARSE_DENSITY_LIMIT {
+            solver.factorization.solve_columns(Sweep::<N, true> { values, marks }, vectors, spike);
+        } else {
+            solver.factorization.solve_columns(Sweep::<N, false> { values, marks }, vectors, spike);
+        }
+    }
+}
+
+vectorized! {
+    fn solve_row(solver: &mut BasisSolver, vector: &mut WorkVector, is_leaving: bool) {
+        let (values, marks) = (solver.values.as_chunks_mut().0, solver.marks.as_mut_slice());
+        let row_eta = is_leaving.then_some(&mut solver.row_eta);
+        if is_leaving && solver.row_density < SPARSE_DENSITY_LIMIT {
+            solver.factorization.solve_row(Sweep::<1, true> { values, marks }, vector, row_eta);
+        } else {
+            solver.factorization.solve_row(Sweep::<1, false> { values, marks }, vector, row_eta);
+        }
+    }
 }
 
 /// How a factorization changed the basis.
@@ -181,8 +186,9 @@ pub struct BasisSolver {
     /// All zero between solves, as are `marks`.
     values: Vec<f64>,
     marks: Vec<u64>,
-    spike: PartialResult,
-    row_eta: PartialResult,
+    /// The intermediate results of the last solves that the next update needs.
+    spike: WorkVector,
+    row_eta: WorkVector,
     column_density: f64,
     row_density: f64,
 }
@@ -192,6 +198,8 @@ impl BasisSolver {
         Self {
             values: vec![0.0; LANE_LIMIT * (dimension + UPDATE_LIMIT)],
             marks: vec![0; (dimension + UPDATE_LIMIT).div_ceil(64)],
+            spike: WorkVector::new(dimension + UPDATE_LIMIT),
+            row_eta: WorkVector::new(dimension + UPDATE_LIMIT),
             ..Self::default()
         }
     }
@@ -214,15 +222,6 @@ impl BasisSolver {
         triangles.estimated_cycles = result.estimated_cycles;
         triangles.lower_rows.assign_transpose(&triangles.factors.lower_columns, dimension);
         triangles.upper_columns.assign_transpose(&triangles.factors.upper_rows, dimension);
-        for (nonempty, vectors) in [
-            (&mut triangles.nonempty_lower_columns, &triangles.factors.lower_columns),
-            (&mut triangles.nonempty_lower_rows, &triangles.lower_rows),
-        ] {
-            nonempty.clear();
-            nonempty.extend(
-                (0..dimension as u32).filter(|&k| !vectors.get_vector(k as usize).is_empty()),
-            );
-        }
         factorization.inverse_pivots.clone_from(&triangles.factors.inverse_pivots);
         factorization.position_to_pivot.clear();
         factorization.position_to_pivot.extend(0..dimension as u32);
@@ -249,27 +248,15 @@ impl BasisSolver {
 
     /// Solves `B x = vector` in place (FTRAN).
     pub fn solve_column(&mut self, vector: &mut WorkVector) {
-        let sweep = Sweep::<1, false> { values: self.values.as_chunks_mut().0, marks: &mut [] };
-        self.factorization.solve_columns(sweep, &mut [vector], None);
+        solve_columns::<1>(self, &mut [vector], false);
     }
 
     /// Solves `B x = vector` for each of `vectors`. The first is the entering column.
-    pub fn solve_entering_columns<const N: usize>(&mut self, mut vectors: [&mut WorkVector; N]) {
-        const { assert!(N <= LANE_LIMIT) };
-        let (values, marks) = (self.values.as_chunks_mut().0, self.marks.as_mut_slice());
-        let spike = Some(&mut self.spike);
-        if self.column_density < SPARSE_DENSITY_LIMIT {
-            self.factorization.solve_columns(
-                Sweep::<N, true> { values, marks },
-                &mut vectors,
-                spike,
-            );
-        } else {
-            self.factorization.solve_columns(
-                Sweep::<N, false> { values, marks },
-                &mut vectors,
-                spike,
-            );
+    pub fn solve_entering_columns(&mut self, vectors: &mut [&mut WorkVector]) {
+        match vectors.len() {
+            1 => solve_columns::<1>(self, vectors, true),
+            2 => solve_columns::<2>(self, vectors, true),
+            _ => solve_columns::<LANE_LIMIT>(self, vectors, true),
         }
         let densest = vectors.iter().max_by_key(|vector| vector.count);
         densest.inspect(|vector| update_density(&mut self.column_density, vector));
@@ -277,21 +264,14 @@ impl BasisSolver {
 
     /// Solves `B^T y = vector` in place (BTRAN).
     pub fn solve_row(&mut self, vector: &mut WorkVector) {
-        let sweep = Sweep::<1, false> { values: self.values.as_chunks_mut().0, marks: &mut [] };
-        self.factorization.solve_row(sweep, vector, None);
+        solve_row(self, vector, false);
     }
 
     /// Sets `vector` to row `position` of the inverse.
     pub fn solve_leaving_row(&mut self, position: usize, vector: &mut WorkVector) {
         vector.clear();
         vector.push(position, 1.0);
-        let (values, marks) = (self.values.as_chunks_mut().0, self.marks.as_mut_slice());
-        let row_eta = Some(&mut self.row_eta);
-        if self.row_density < SPARSE_DENSITY_LIMIT {
-            self.factorization.solve_row(Sweep::<1, true> { values, marks }, vector, row_eta);
-        } else {
-            self.factorization.solve_row(Sweep::<1, false> { values, marks }, vector, row_eta);
-        }
+        solve_row(self, vector, true);
         update_density(&mut self.row_density, vector);
     }
 
@@ -309,10 +289,8 @@ impl BasisSolver {
             (&mut factorization.spikes, &self.spike, 1.0),
             (&mut factorization.row_etas, &self.row_eta, -1.0 / inverse),
         ] {
-            for entry in
-                partial.entries[..partial.count].iter().filter(|e| e.index != retired_pivot)
-            {
-                list.push_entry(entry.index as usize, factor * entry.value);
+            for (index, value) in partial.iter().filter(|entry| entry.0 != retired_pivot as usize) {
+                list.push_entry(index, factor * value);
             }
             list.finish_vector();
         }

@@ -1,9 +1,10 @@
 //! A growable sequence of sparse vectors.
 
 #[derive(Clone, Copy, Debug, Default)]
-#[repr(C, packed(4))]
 pub struct Entry {
     pub index: u32,
+    /// The vector that holds the entry.
+    pub vector: u32,
     pub value: f64,
 }
 
@@ -48,7 +49,7 @@ impl VectorList {
     /// Appends an entry to the vector that the next [`Self::finish_vector`] ends.
     #[inline]
     pub fn push_entry(&mut self, index: usize, value: f64) {
-        self.entries.push(Entry { index: index as u32, value });
+        self.entries.push(Entry { index: index as u32, vector: self.vector_count() as u32, value });
     }
 
     #[inline]
@@ -65,12 +66,10 @@ impl VectorList {
             self.starts[index] += self.starts[index - 1];
         }
         self.entries.resize(source.entries.len(), Entry::default());
-        for vector in 0..source.vector_count() {
-            for entry in source.get_vector(vector) {
-                let cursor = &mut self.starts[entry.index as usize + 1];
-                self.entries[*cursor as usize] = Entry { index: vector as u32, value: entry.value };
-                *cursor += 1;
-            }
+        for &Entry { index, vector, value } in &source.entries {
+            let cursor = &mut self.starts[index as usize + 1];
+            self.entries[*cursor as usize] = Entry { index: vector, vector: index, value };
+            *cursor += 1;
         }
         self.starts.pop();
     }

@@ -130,9 +130,10 @@ impl Simplex {
         self.load_entering_column(slot);
         std::mem::swap(&mut self.cross_products, &mut self.inverse_row);
         if self.ratio_test.flips.is_empty() {
-            return self
-                .solver
-                .solve_entering_columns([&mut self.entering_column, &mut self.cross_products]);
+            return self.solver.solve_entering_columns(&mut [
+                &mut self.entering_column,
+                &mut self.cross_products,
+            ]);
         }
         self.scratch.clear();
         for &slot in &self.ratio_test.flips {
@@ -141,7 +142,7 @@ impl Simplex {
             let change = self.working_set.directions[slot as usize] * range;
             self.scaled.visit_column(index, |row, value| self.scratch.add(row, change * value));
         }
-        let vectors = [&mut self.entering_column, &mut self.cross_products, &mut self.scratch];
+        let vectors = &mut [&mut self.entering_column, &mut self.cross_products, &mut self.scratch];
         self.solver.solve_entering_columns(vectors);
     }
 

@@ -55,7 +55,7 @@ impl Simplex {
     fn perform_primal_iteration(&mut self, slot: usize, weights: &mut [f64]) -> Option<LpStatus> {
         let direction = -self.working_set.reduced_costs[slot].signum();
         self.load_entering_column(slot);
-        self.solver.solve_entering_columns([&mut self.entering_column]);
+        self.solver.solve_entering_columns(&mut [&mut self.entering_column]);
         let entering = self.variables[self.working_set.variables[slot] as usize];
         let range = if direction > 0.0 {
             entering.upper - entering.value

@@ -2,7 +2,7 @@
 
 use super::working_set::WorkingSet;
 use super::{DUAL_TOLERANCE, Variable};
-use crate::kernels::vectorized;
+use crate::kernels::{RatioScan, SCAN_GROUP_CHUNK_COUNT};
 
 /// Smaller entries of the pivot row count as 0.
 const PIVOT_TOLERANCE: f64 = 1e-9;
@@ -33,26 +33,6 @@ pub struct RatioTest {
     pub flips: Vec<u32>,
 }
 
-vectorized! {
-    /// Passes the slots whose ratio is within the running step limit to `RatioTest::consider`.
-    fn scan_dense_row(test: &mut RatioTest, set: &WorkingSet, variables: &[Variable], sign: f64) {
-        let row = set.pivot_row.entries.values.as_chunks::<8>().0;
-        let chunks = set.directions.as_chunks::<8>().0.iter().zip(set.reduced_costs.as_chunks::<8>().0);
-        for (chunk, ((directions, reduced_costs), entries)) in chunks.zip(row).enumerate() {
-            let mut mask = 0u8;
-            for lane in 0..8 {
-                let rate = sign * entries[lane] * directions[lane];
-                let is_within = reduced_costs[lane] * directions[lane] <= test.step_limit * rate;
-                mask |= u8::from((rate > PIVOT_TOLERANCE) & is_within) << lane;
-            }
-            while mask != 0 {
-                test.consider(set, variables, chunk * 8 + mask.trailing_zeros() as usize);
-                mask &= mask - 1;
-            }
-        }
-    }
-}
-
 impl RatioTest {
     /// Returns the entering slot, or `None` if the dual is unbounded. The reduced costs move by a
     /// positive multiple of `-sign * pivot_row`.
@@ -81,7 +61,7 @@ impl RatioTest {
                 }
             }
         } else {
-            scan_dense_row(self, set, variables, sign);
+            self.scan_dense_row(set, variables, sign);
         }
         let last = self.sort_until_exhausted()?;
         let selected = self.select_stable_breakpoint(last);
@@ -90,6 +70,24 @@ impl RatioTest {
         let infeasible = passed.filter(|point| point.slack - step * point.rate < -DUAL_TOLERANCE);
         self.flips.extend(infeasible.map(|point| point.slot));
         Some(self.breakpoints[selected].slot as usize)
+    }
+
+    fn scan_dense_row(&mut self, set: &WorkingSet, variables: &[Variable], sign: f64) {
+        let scan = RatioScan {
+            entries: set.pivot_row.entries.values.as_chunks().0,
+            directions: set.directions.as_chunks().0,
+            reduced_costs: set.reduced_costs.as_chunks().0,
+            sign,
+            pivot_tolerance: PIVOT_TOLERANCE,
+        };
+        let mut first_chunk = 0;
+        while let Some((chunk, mut mask)) = scan.find_breakpoints(first_chunk, self.step_limit) {
+            while mask != 0 {
+                self.consider(set, variables, chunk * 8 + mask.trailing_zeros() as usize);
+                mask &= mask - 1;
+            }
+            first_chunk = chunk + SCAN_GROUP_CHUNK_COUNT;
+        }
     }
 
     #[inline(always)]

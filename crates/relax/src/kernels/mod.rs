@@ -1,5 +1,9 @@
 //! Dense loops, compiled for several instruction sets and selected at run time.
 
+mod selection;
+
+pub use self::selection::{INDEX_PADDING, RatioScan, SCAN_GROUP_CHUNK_COUNT, list_nonzeros};
+
 /// Compiles a function for AVX-512, AVX2 and the baseline.
 macro_rules! vectorized {
     ($function:item) => {
