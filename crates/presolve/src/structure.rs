@@ -13,13 +13,15 @@ impl WorkingProblem<'_> {
             .all(|(column, &is_active)| !is_active || column.is_binary())
     }
 
-    /// Returns whether the problem is a binary knapsack with one or a few dense rows.
+    /// Returns whether the problem is a binary knapsack with one or a few dense rows, and not
+    /// mostly a set packing.
     pub fn is_knapsack(&self) -> bool {
         let rows = self.list_active_rows();
         let column_count = self.is_column_active.iter().filter(|&&is_active| is_active).count();
         let nonzero_count: usize = rows.iter().map(|&row| self.rows[row].length as usize).sum();
         (1..=KNAPSACK_ROW_LIMIT).contains(&rows.len())
             && 2 * nonzero_count > rows.len() * column_count
+            && 2 * rows.iter().filter(|&&row| self.rows[row].upper == 1.0).count() <= rows.len()
             && self.has_only_binaries()
             && rows.iter().all(|&row| {
                 self.rows[row].lower.is_infinite()
