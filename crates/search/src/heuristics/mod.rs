@@ -1,16 +1,21 @@
 //! The primal heuristics that a pool schedules between its tasks.
 
 mod diving;
+mod jump;
 mod neighbourhood;
 
 use std::sync::Arc;
 
+use shunter_model::Problem;
+
 use self::{
     diving::{DiveRule, Diving, Locks},
+    jump::JumpSearch,
     neighbourhood::{Neighbourhood, NeighbourhoodSearch},
 };
 use crate::{
-    pool::{Heuristic, Shared, ThreadContext},
+    pool::{Heuristic, Shared},
+    restriction::Restriction,
     root::RootModel,
 };
 
@@ -29,8 +34,13 @@ pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
     });
 }
 
-/// Looks for a first incumbent, whose cutoff lets the cut loop fix columns and end early.
-pub(crate) fn run_first_dive(context: &mut ThreadContext, root: &Arc<RootModel>) {
-    let locks = Arc::new(Locks::new(&root.relaxation.problem));
-    Diving { root: root.clone(), locks, rule: DiveRule::RoundUp }.run_attempt(context, 0);
+pub(crate) fn register_feasibility_jump(
+    shared: &Shared,
+    problem: &Problem,
+    columns: &Arc<Restriction>,
+) {
+    if shared.settings.sub_mip_depth == 0 && problem.is_integer.contains(&true) {
+        let search = Arc::new(JumpSearch { problem: problem.clone(), columns: columns.clone() });
+        shared.update_state(|state| state.heuristics.register_heuristic(search));
+    }
 }

@@ -60,6 +60,8 @@ pub(crate) struct Attempt {
 pub(crate) struct HeuristicSchedule {
     /// A record outlives the replacement of its heuristic by one of the same name.
     entries: Vec<(Arc<dyn Heuristic>, Record)>,
+    /// The heuristic work per unit of search work, before successes raise it.
+    pub base_share: f64,
     /// The work that heuristics may still spend.
     credit: f64,
     charged_running_count: usize,
@@ -67,6 +69,10 @@ pub(crate) struct HeuristicSchedule {
 }
 
 impl HeuristicSchedule {
+    pub fn new(base_share: f64) -> Self {
+        Self { base_share, ..Self::default() }
+    }
+
     /// Adds `heuristic`, or replaces the one of the same name.
     pub fn register_heuristic(&mut self, heuristic: Arc<dyn Heuristic>) {
         let name = heuristic.get_name();
@@ -77,17 +83,17 @@ impl HeuristicSchedule {
     }
 
     /// Returns the heuristic work that one unit of search work earns.
-    fn get_share(&self, base_share: f64) -> f64 {
-        base_share * (1.0 + 4.0 * self.success_weight.min(3.0))
+    fn get_share(&self) -> f64 {
+        self.base_share * (1.0 + 4.0 * self.success_weight.min(3.0))
     }
 
-    pub fn record_search_work(&mut self, work: f64, base_share: f64) {
-        self.credit += work * self.get_share(base_share);
+    pub fn record_search_work(&mut self, work: f64) {
+        self.credit += work * self.get_share();
     }
 
     /// Returns whether a thread should run a heuristic although nodes are queued.
-    pub fn is_due(&self, base_share: f64, thread_count: usize) -> bool {
-        let share = self.get_share(base_share);
+    pub fn is_due(&self, thread_count: usize) -> bool {
+        let share = self.get_share();
         let max_running_count = thread_count as f64 * share / (1.0 + share);
         self.credit > 0.0 && (self.charged_running_count as f64) < max_running_count
     }

@@ -165,7 +165,7 @@ impl Shared {
             frontier: Frontier::default(),
             jobs: VecDeque::from([Box::new(root::process_root) as Job]),
             formulation: None,
-            heuristics: HeuristicSchedule::default(),
+            heuristics: HeuristicSchedule::new(config.settings.heuristic_share),
             threads: (0..config.thread_count).map(create_thread).collect(),
             cutoff_rule: config.cutoff_rule,
             incumbent_objective: None,

@@ -138,7 +138,7 @@ impl<'a> PoolThread<'a> {
         let formulation = state.formulation.clone()?;
         let queued_count = state.frontier.queued_count();
         if queued_count > 0
-            && state.heuristics.is_due(shared.settings.heuristic_share, shared.thread_count)
+            && state.heuristics.is_due(shared.thread_count)
             && let Some(work) = self.take_heuristic(state, Funding::Credit)
         {
             return Some(work);
@@ -185,7 +185,7 @@ impl<'a> PoolThread<'a> {
         formulation.export_exploration(&mut exploration);
         let id = context.task.take().expect("the task is active").id;
         let mut state = context.shared.lock_state();
-        state.heuristics.record_search_work(context.work, context.shared.settings.heuristic_share);
+        state.heuristics.record_search_work(context.work);
         let cutoff = state.frontier.get_cutoff();
         state.frontier.complete_task(id, exploration, cutoff);
         let thread = &mut state.threads[self.context.thread_index];

@@ -3,25 +3,28 @@
 //! Every pool processes the root by itself, without holding the root leaf. Its results are a bound
 //! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
 
-mod engines;
+mod cover;
+mod cuts;
+mod dense;
 mod model;
+mod special;
 
 mod unbounded;
 
 use std::sync::Arc;
 
 pub(crate) use model::RootModel;
-use shunter_cuts::{RootLoopOptions, Separator};
+
 use shunter_engine::SearchContext;
-use shunter_presolve::Presolved;
-use shunter_relax::{LpStatus, Simplex};
+
+use shunter_relax::LpStatus;
 
 use self::model::RootInput;
 use crate::{
     count::CountEngine,
     domain::{Domain, Infeasible},
     formulation::Formulation,
-    heuristics,
+    general, heuristics,
     pool::{Shared, ThreadContext},
     relaxation::{INTEGRALITY_TOLERANCE, Relaxation, apply_reduced_costs},
     restriction::Restriction,
@@ -30,8 +33,7 @@ use crate::{
 /// The estimated microseconds of one node of [`CountEngine`].
 const COUNT_NODE_WORK: f64 = 0.5;
 
-/// The work of separating one round of cuts, in simplex iterations.
-const SEPARATION_ITERATION_COUNT: f64 = 200.0;
+const MIN_ROOT_ATTEMPT_COUNT: usize = 2;
 
 /// Why the root ended without a formulation.
 enum RootEnd {
@@ -92,47 +94,59 @@ fn build_formulation(
 ) -> Result<Formulation, RootEnd> {
     loop {
         context.columns = Some(input.columns.clone());
-        if let Some(formulation) = engines::select_without_lp(context, &input) {
+        let uses_special_engines = context.shared.settings.uses_special_engines;
+        if uses_special_engines
+            && let Some(formulation) = cover::select_engine(context, &input)
+                .or_else(|| dense::select_without_lp(context, &input))
+        {
             return Ok(formulation);
         }
-        let root = strengthen_root(context, &input)?;
-        let mut domain = root.relaxation.domain.clone();
-        apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold())?;
-        if !context.shared.settings.uses_restarts || !root.is_restart_worthwhile(&domain) {
-            return Ok(engines::select_after_lp(context, &input, root));
+        match strengthen_root(context, &input)? {
+            RootResult::Restart(restricted) => input = *restricted,
+            RootResult::Solved(root) => {
+                let special =
+                    uses_special_engines.then(|| dense::select_after_lp(context, &input, &root));
+                return Ok(special.flatten().unwrap_or_else(|| general::create_formulation(root)));
+            }
         }
-        input = root.restrict_to_domain(&domain, &context.shared.signals.is_finished)?;
     }
 }
 
-fn strengthen_root(
-    context: &mut ThreadContext,
-    input: &RootInput,
-) -> Result<Arc<RootModel>, RootEnd> {
-    let start_work = context.get_work();
+enum RootResult {
+    Solved(Arc<RootModel>),
+    Restart(Box<RootInput>),
+}
+
+/// Heuristics run before the cuts as well as after them, because an early restart makes the cut
+/// loop cheaper.
+fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<RootResult, RootEnd> {
+    let (shared, problem) = (context.shared, &input.presolved.problem);
     let mut relaxation = input.create_relaxation();
     relaxation.domain.propagate()?;
-    let status = solve_root_lp(context, &mut relaxation)?;
-    let mut root = Arc::new(RootModel::new(input, &mut relaxation));
-    if status != LpStatus::Optimal {
-        return Ok(root);
-    }
-    heuristics::register_lp_heuristics(context.shared, &root);
-    if context.get_threshold() == f64::MAX {
-        heuristics::run_first_dive(context, &root);
-    }
-    if context.shared.settings.cut_round_limit > 0
-        && input.presolved.problem.is_integer.contains(&true)
-    {
-        check_stop(context)?;
-        separate_cuts(context, input, &mut relaxation)?;
-        if solve_root_lp(context, &mut relaxation)? == LpStatus::Optimal {
-            root = Arc::new(RootModel::new(input, &mut relaxation));
-            heuristics::register_lp_heuristics(context.shared, &root);
+    heuristics::register_feasibility_jump(shared, problem, &input.columns);
+    let mut start_work = context.get_work();
+    let mut should_separate = shared.settings.cut_round_limit > 0;
+    loop {
+        let status = solve_root_lp(context, &mut relaxation)?;
+        let root = Arc::new(RootModel::new(input, &mut relaxation));
+        if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
+            return Ok(RootResult::Solved(root));
         }
+        heuristics::register_lp_heuristics(shared, &root);
+        run_root_heuristics(context, context.get_work() - start_work)?;
+        let mut domain = root.relaxation.domain.clone();
+        apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold())?;
+        if shared.settings.uses_restarts && root.is_restart_worthwhile(&domain) {
+            let restricted = root.restrict_to_domain(&domain, &shared.signals.is_finished)?;
+            return Ok(RootResult::Restart(Box::new(restricted)));
+        }
+        if !std::mem::take(&mut should_separate) {
+            return Ok(RootResult::Solved(root));
+        }
+        start_work = context.get_work();
+        relaxation.domain = domain;
+        cuts::separate_cuts(context, input, &mut relaxation)?;
     }
-    run_root_heuristics(context, context.get_work() - start_work)?;
-    Ok(root)
 }
 
 /// Solves the LP, publishes its bound and applies its reduced costs, until that changes nothing.
@@ -174,53 +188,16 @@ fn solve_root_lp(
     }
 }
 
-/// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
-fn separate_cuts(
-    context: &mut ThreadContext,
-    input: &RootInput,
-    relaxation: &mut Relaxation,
-) -> Result<(), Infeasible> {
-    let Presolved { problem, cliques, implications, is_implied_integer, .. } = &*input.presolved;
-    // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
-    let is_slack_cut = |row| row >= problem.row_count() && relaxation.lp.is_row_basic(row);
-    let is_removed: Vec<_> =
-        (0..relaxation.lp.get_problem().row_count()).map(is_slack_cut).collect();
-    relaxation.lp.remove_rows(&is_removed);
-    if relaxation.solve_lp(context) != LpStatus::Optimal {
-        return Ok(());
-    }
-    let options = RootLoopOptions {
-        round_limit: context.shared.settings.cut_round_limit,
-        objective_limit: context.get_threshold().next_up(),
-        ..RootLoopOptions::default()
-    };
-    let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));
-    let mut finish_round = |lp: &mut Simplex| {
-        let threshold = context.get_threshold();
-        let certificate = lp.certify(threshold.next_up());
-        if !certificate.uses_tolerance {
-            context.shared.raise_root_bound(certificate.bound.get_value());
-        }
-        fixing = apply_reduced_costs(domain, lp.get_reduced_costs(), threshold);
-        domain.drain_changed_columns(|column, lower, upper| {
-            lp.set_column_bounds(column, lower, upper)
-        });
-        fixing.is_ok()
-    };
-    let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
-        .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);
-    context.add_work(
-        result.round_count as f64 * SEPARATION_ITERATION_COUNT * relaxation.get_iteration_work(),
-    );
-    fixing
-}
-
 /// Runs heuristics for about as long as the LP took, and for as long again after each improvement.
 /// The idle threads of the pool run them at the same time.
 fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), RootEnd> {
     let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
     let (mut threshold, mut end_work) = (context.get_threshold(), context.get_work() + budget);
-    while context.get_work() < end_work && context.run_next_heuristic() {
+    let mut attempt_count = 0;
+    while (context.get_work() < end_work || attempt_count < MIN_ROOT_ATTEMPT_COUNT)
+        && context.run_next_heuristic()
+    {
+        attempt_count += 1;
         check_stop(context)?;
         if context.get_threshold() < threshold {
             (threshold, end_work) = (context.get_threshold(), context.get_work() + budget);

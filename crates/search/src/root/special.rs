@@ -1,58 +1,19 @@
-//! Chooses the engine for a problem from its structure.
+//! Runs an engine for a special structure, with the general engine for the leaves that it gives up on.
 
 use std::sync::{Arc, OnceLock};
 
-use shunter_dense::DenseEngine;
 use shunter_engine::NodeEngine;
-use shunter_model::Problem;
 use shunter_tree::{Decision, Exploration, Hint};
 
 use super::model::{RootInput, RootModel};
 use crate::{
     formulation::{Formulation, TaskEngine, UniformEngine},
-    general::{self, GeneralEngine, NodeHint},
+    general::{GeneralEngine, NodeHint},
     pool::ThreadContext,
 };
 
-/// Returns an engine for a problem that gains nothing from the sparse LP and its cuts.
-pub(super) fn select_without_lp(context: &ThreadContext, input: &RootInput) -> Option<Formulation> {
-    let problem = &input.presolved.problem;
-    if !context.shared.settings.uses_special_engines {
-        return None;
-    }
-    (is_knapsack(problem) && shunter_dense::is_suitable(problem))
-        .then(|| create_dense_formulation(problem.clone(), Fallback::new(input.clone())))
-}
-
-pub(super) fn select_after_lp(
-    context: &ThreadContext,
-    input: &RootInput,
-    root: Arc<RootModel>,
-) -> Formulation {
-    let problem = root.relaxation.lp.get_problem().clone();
-    if context.shared.settings.uses_special_engines && shunter_dense::is_suitable(&problem) {
-        let fallback = Fallback { input: input.clone(), root: OnceLock::from(root) };
-        return create_dense_formulation(problem, fallback);
-    }
-    general::create_formulation(root)
-}
-
-/// Returns whether all columns are bounded integers, and the rows are nearly full.
-fn is_knapsack(problem: &Problem) -> bool {
-    let is_bounded = |column: usize| {
-        problem.is_integer[column]
-            && (problem.column_upper[column] - problem.column_lower[column]).is_finite()
-    };
-    (0..problem.column_count()).all(is_bounded)
-        && 3 * problem.nonzero_count() > 2 * problem.row_count() * problem.column_count()
-}
-
-fn create_dense_formulation(problem: Problem, fallback: Fallback) -> Formulation {
-    let node_work = 0.2 + 0.0005 * (problem.row_count() * problem.column_count()) as f64;
-    create_special_formulation(fallback, node_work, move || DenseEngine::new(&problem))
-}
-
-fn create_special_formulation<Engine: NodeEngine + 'static>(
+/// `node_work` is the estimated microseconds of one node. `create_engine` runs once on each thread.
+pub(super) fn create_special_formulation<Engine: NodeEngine + 'static>(
     fallback: Fallback,
     node_work: f64,
     create_engine: impl Fn() -> Engine + Send + Sync + 'static,
@@ -66,14 +27,14 @@ fn create_special_formulation<Engine: NodeEngine + 'static>(
 }
 
 /// The root of the general engine, built when a special engine first gives up on a leaf.
-struct Fallback {
+pub(super) struct Fallback {
     input: RootInput,
     root: OnceLock<Arc<RootModel>>,
 }
 
 impl Fallback {
-    fn new(input: RootInput) -> Self {
-        Self { input, root: OnceLock::new() }
+    pub fn new(input: &RootInput, root: Option<&Arc<RootModel>>) -> Self {
+        Self { input: input.clone(), root: root.cloned().map(OnceLock::from).unwrap_or_default() }
     }
 
     fn get_root(&self) -> Arc<RootModel> {

@@ -1,0 +1,72 @@
+//! Gives set cover problems their heuristic and, if it is preferred, their engine.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::Rng;
+use shunter_cover::{CoverEngine, CoverHeuristic, CoverProblem};
+
+use super::{
+    model::RootInput,
+    special::{Fallback, create_special_formulation},
+};
+use crate::{
+    formulation::Formulation,
+    pool::{Heuristic, ThreadContext},
+    restriction::Restriction,
+};
+
+/// The estimated microseconds of one node of [`CoverEngine`].
+const NODE_WORK: f64 = 20.0;
+
+/// Registers the covering heuristic, and returns the covering engine if it suits the problem.
+pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> Option<Formulation> {
+    let problem = &input.presolved.problem;
+    let cover = CoverProblem::detect_structure(problem)?;
+    if cover.is_heuristic_suitable() && context.shared.settings.sub_mip_depth == 0 {
+        let search = Arc::new(CoverSearch {
+            cover: cover.clone(),
+            columns: input.columns.clone(),
+            step_work: 1000.0 + 0.05 * problem.nonzero_count() as f64,
+            idle_searches: Mutex::default(),
+        });
+        context.shared.update_state(|state| state.heuristics.register_heuristic(search.clone()));
+        search.run_attempt(context, 0);
+    }
+    if !cover.is_engine_preferred() {
+        return None;
+    }
+    let engine = CoverEngine::new(cover);
+    Some(create_special_formulation(Fallback::new(input, None), NODE_WORK, move || engine.clone()))
+}
+
+struct CoverSearch {
+    cover: CoverProblem,
+    columns: Arc<Restriction>,
+    step_work: f64,
+    /// A search keeps its state between attempts, which may run on different threads.
+    idle_searches: Mutex<Vec<CoverHeuristic>>,
+}
+
+impl Heuristic for CoverSearch {
+    fn get_name(&self) -> &'static str {
+        "covering search"
+    }
+
+    fn is_applicable(&self, _has_solution: bool) -> bool {
+        true
+    }
+
+    fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
+        context.columns = Some(self.columns.clone());
+        let search = self.idle_searches.lock().pop();
+        let mut search = search
+            .unwrap_or_else(|| CoverHeuristic::new(self.cover.clone(), context.random.random()));
+        if let Some(values) = context.get_incumbent_values() {
+            search.set_incumbent(&values);
+        }
+        search.run_step(context);
+        context.add_work(self.step_work);
+        self.idle_searches.lock().push(search);
+    }
+}

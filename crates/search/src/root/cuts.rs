@@ -1,0 +1,57 @@
+//! Runs the cut loop on the root relaxation.
+
+use shunter_cuts::{RootLoopOptions, Separator};
+use shunter_engine::SearchContext;
+use shunter_presolve::Presolved;
+use shunter_relax::{LpStatus, Simplex};
+
+use super::RootInput;
+use crate::{
+    domain::Infeasible,
+    pool::ThreadContext,
+    relaxation::{Relaxation, apply_reduced_costs},
+};
+
+/// The work of separating one round of cuts, in simplex iterations.
+const SEPARATION_ITERATION_COUNT: f64 = 200.0;
+
+/// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
+pub(super) fn separate_cuts(
+    context: &mut ThreadContext,
+    input: &RootInput,
+    relaxation: &mut Relaxation,
+) -> Result<(), Infeasible> {
+    let Presolved { problem, cliques, implications, is_implied_integer, .. } = &*input.presolved;
+    // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
+    let is_slack_cut = |row| row >= problem.row_count() && relaxation.lp.is_row_basic(row);
+    let is_removed: Vec<_> =
+        (0..relaxation.lp.get_problem().row_count()).map(is_slack_cut).collect();
+    relaxation.lp.remove_rows(&is_removed);
+    if relaxation.solve_lp(context) != LpStatus::Optimal {
+        return Ok(());
+    }
+    let options = RootLoopOptions {
+        round_limit: context.shared.settings.cut_round_limit,
+        objective_limit: context.get_threshold().next_up(),
+        ..RootLoopOptions::default()
+    };
+    let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));
+    let mut finish_round = |lp: &mut Simplex| {
+        let threshold = context.get_threshold();
+        let certificate = lp.certify(threshold.next_up());
+        if !certificate.uses_tolerance {
+            context.shared.raise_root_bound(certificate.bound.get_value());
+        }
+        fixing = apply_reduced_costs(domain, lp.get_reduced_costs(), threshold);
+        domain.drain_changed_columns(|column, lower, upper| {
+            lp.set_column_bounds(column, lower, upper)
+        });
+        fixing.is_ok()
+    };
+    let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
+        .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);
+    context.add_work(
+        result.round_count as f64 * SEPARATION_ITERATION_COUNT * relaxation.get_iteration_work(),
+    );
+    fixing
+}
