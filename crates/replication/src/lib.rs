@@ -9,6 +9,8 @@
 //! - Safety depends on no clock. Time comes from `tokio::time`, and randomness from one seed.
 
 mod barrier;
+#[cfg(test)]
+mod barrier_model;
 mod blob_store;
 mod blob_transfer;
 mod disk;
@@ -36,4 +38,4 @@ pub use health::{Health, Leadership, PeerHealth, Phase};
 pub use log_format::STORAGE_FORMAT_VERSION;
 pub use offline::{OfflineState, force_recovery, read_offline_state};
 pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};
-pub use state_machine::StateMachine;
+pub use state_machine::{ApplyObserver, StateMachine};

@@ -77,6 +77,7 @@ impl Node {
         }
         let storage = Storage {
             state,
+            observer: options.observer.clone(),
             log: LogStore::default(),
             blobs: Arc::new(blobs),
             applied_index: Default::default(),

@@ -20,7 +20,7 @@ use crate::disk::Disk;
 use crate::error::ReplicaError;
 use crate::health::{Health, Leadership, derive_health};
 use crate::node::Node;
-use crate::state_machine::StateMachine;
+use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft, Types};
 use crate::{membership, monitor, peer_server};
 
@@ -46,6 +46,8 @@ pub struct ReplicaOptions {
     pub blob_retention: Duration,
     /// There is no peer to repair a damaged directory from, so it is an error at once.
     pub is_standalone: bool,
+    /// For checkers. Default: none.
+    pub observer: Option<ApplyObserver>,
 }
 
 impl ReplicaOptions {
@@ -64,6 +66,7 @@ impl ReplicaOptions {
             compaction_bytes: 64 << 20,
             blob_retention: Duration::from_secs(600),
             is_standalone: false,
+            observer: None,
         }
     }
 }

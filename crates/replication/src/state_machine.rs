@@ -32,27 +32,25 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
 
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
-
-    /// Called on every replica after the command at log `index` was applied.
-    fn observe_applied_index(&mut self, _index: u64) {}
 }
+
+/// Receives the index and the encoded command of each entry before it is applied. Raft's own
+/// entries have no command.
+pub type ApplyObserver = Arc<dyn Fn(u64, Option<&[u8]>) + Send + Sync>;
 
 type SerializeState = Box<dyn FnOnce() -> io::Result<(Vec<u8>, Vec<BlobId>)> + Send>;
 
 /// A [`StateMachine`] without its type, so that Raft is compiled once.
 pub(crate) trait ErasedState: Send + Sync {
-    fn apply_command(&self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>>;
+    fn apply_command(&self, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>>;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
 }
 
 impl<M: StateMachine> ErasedState for RwLock<M> {
-    fn apply_command(&self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
+    fn apply_command(&self, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
         let command = decode_message(command)?;
-        let mut state = self.write();
-        let reply = state.apply(command);
-        state.observe_applied_index(index);
-        Ok(Box::new(reply))
+        Ok(Box::new(self.write().apply(command)))
     }
 
     fn capture_state(&self) -> SerializeState {
@@ -72,6 +70,7 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
 #[derive(Clone)]
 pub(crate) struct Storage {
     pub state: Arc<dyn ErasedState>,
+    pub observer: Option<ApplyObserver>,
     pub log: LogStore,
     pub blobs: Arc<BlobStore>,
     pub applied_index: watch::Sender<u64>,
@@ -108,10 +107,17 @@ impl RaftStateMachine<Types> for Applier {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
+            if let Some(observer) = &self.storage.observer {
+                let command = match &entry.payload {
+                    EntryPayload::Normal(proposal) => Some(&proposal.command[..]),
+                    _ => None,
+                };
+                observer(entry.log_id.index, command);
+            }
             let reply = match entry.payload {
                 EntryPayload::Blank => None,
                 EntryPayload::Normal(proposal) => {
-                    Some(self.storage.state.apply_command(entry.log_id.index, &proposal.command)?)
+                    Some(self.storage.state.apply_command(&proposal.command)?)
                 }
                 EntryPayload::Membership(membership) => {
                     self.meta.last_membership =

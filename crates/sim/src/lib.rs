@@ -1,0 +1,35 @@
+//! Deterministic simulation of the real cluster code under faults.
+//!
+//! Each simulated process is a tokio runtime with a paused clock. One thread steps them in turn,
+//! with a simulated network and simulated disks in between.
+//!
+//! Invariants:
+//! - A run depends only on its seed, so a failure replays.
+//! - Faults stay within what the promises assume: at most a minority of the replicas has lost data.
+//! - Checks run at each applied entry and each reply, and share no state with the code under test.
+
+mod cluster;
+mod context;
+mod disk;
+mod faults;
+mod log_workload;
+mod network;
+mod pipe;
+mod process;
+mod scenario;
+mod world;
+
+pub use context::Outcome;
+
+/// What the simulated cluster runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Replication alone, with clients that append to a list.
+    Log,
+}
+
+pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
+    match scenario {
+        Scenario::Log => scenario::run_scenario::<log_workload::LogWorkload>(seed),
+    }
+}

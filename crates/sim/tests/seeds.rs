@@ -1,0 +1,27 @@
+//! A fixed subset of the seeds, and the replay of a seed.
+
+use clap::ValueEnum;
+use shunter_sim::{Scenario, run_simulation};
+
+fn assert_no_violation(scenario: Scenario, seed_count: u64) {
+    for seed in 0..seed_count {
+        assert_eq!(run_simulation(scenario, seed).violation, None, "{scenario:?} seed {seed}");
+    }
+}
+
+#[test]
+fn log_scenario_has_no_violation() {
+    assert_no_violation(Scenario::Log, 60);
+}
+
+#[test]
+fn seed_replays_exactly_on_any_thread() {
+    for &scenario in Scenario::value_variants() {
+        let outcomes: Vec<_> = (100..105).map(|seed| run_simulation(scenario, seed)).collect();
+        assert_ne!(outcomes[0].trace_hash, outcomes[1].trace_hash);
+        for (seed, expected) in (100..).zip(outcomes) {
+            let replay = std::thread::spawn(move || run_simulation(scenario, seed));
+            assert_eq!(replay.join().unwrap(), expected, "{scenario:?} seed {seed}");
+        }
+    }
+}
