@@ -1,24 +1,33 @@
-//! Times the reader: `read_model FORMAT FILE...`.
+//! Times the reader, the blob encoding and the verifier: `read_model MODEL [SOLUTION]`.
 
-use std::time::Instant;
+use std::{error::Error, time::Instant};
 
-use clap::ValueEnum;
-use shunter_model::{Format, read_model_with_warnings};
+use shunter_model::{Array, Problem, encode_solution, read_model, read_solution};
 
-fn main() -> Result<(), String> {
+fn measure_time<T>(label: &str, operation: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = operation();
+    println!("{label}: {:.4} s", start.elapsed().as_secs_f64());
+    result
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
-    let format = Format::from_str(&arguments.next().ok_or("usage: FORMAT FILE...")?, true)?;
-    for path in arguments {
-        let start = Instant::now();
-        let parsed =
-            read_model_with_warnings(&path, Some(format)).map_err(|error| error.to_string())?;
-        let (seconds, problem) = (start.elapsed().as_secs_f64(), &parsed.model.problem);
-        let (rows, columns) = (problem.row_count(), problem.column_count());
+    let path = arguments.next().ok_or("usage: read_model MODEL [SOLUTION]")?;
+    let model = measure_time("read", || read_model(path, None))?;
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+    let blob: Array<u8> = measure_time("encode blob", || model.encode_blob()).into();
+    println!("blob: {} bytes", blob.len());
+    let problem = measure_time("decode and validate problem", || Problem::decode_blob(blob))?;
+    if let Some(path) = arguments.next() {
+        let mut values = model.match_solution(&read_solution(path)?).to_dense();
+        let result = measure_time("verify", || problem.verify_solution(&mut values));
         println!(
-            "{path}: {rows} x {columns}, {} nonzeros, {seconds:.3} s",
-            problem.nonzero_count()
+            "objective or violation count: {:?}",
+            result.map_err(|violations| violations.len())
         );
-        parsed.warnings.iter().for_each(|warning| println!("  warning: {warning}"));
+        println!("encoded solution: {} bytes", encode_solution(&values).len());
     }
     Ok(())
 }

@@ -2,21 +2,15 @@
 
 use std::path::Path;
 
-use indexmap::IndexSet;
-
 use super::{
     ParsedModel,
     error::{ParseResult, bail},
-    text::{decode_text, quote_text},
+    names::NameTable,
+    text::quote_text,
 };
 use crate::{Model, Problem, Sense, SparseMatrix};
 
-/// The limit on rows and on columns; 250 times the full-size weekly model.
-pub(super) const MAX_DIMENSION: usize = 100_000_000;
 const MAX_NONZERO_COUNT: usize = 2_000_000_000;
-
-/// Names in index order. The hash seed is random, so that no file can force collisions.
-pub(super) type NameTable = IndexSet<Box<[u8]>, foldhash::fast::RandomState>;
 
 /// Which vectors of the matrix a format lists one after another.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -56,12 +50,9 @@ pub(super) struct ModelDraft {
 }
 
 fn insert_name(names: &mut NameTable, kind: &str, name: &[u8]) -> ParseResult<usize> {
-    if names.len() == MAX_DIMENSION {
-        bail!("the {kind} count exceeds the limit of {MAX_DIMENSION}");
-    }
-    match names.insert_full(name.into()) {
-        (index, true) => Ok(index),
-        (_, false) => bail!("{kind} {} is defined twice", quote_text(name)),
+    match names.insert_name(name)? {
+        Some(index) => Ok(index),
+        None => bail!("{kind} {} is defined twice", quote_text(name)),
     }
 }
 
@@ -146,8 +137,8 @@ impl ModelDraft {
             name: if self.name.is_empty() { file_stem.into_owned() } else { self.name },
             sense,
             problem,
-            column_names: self.column_names.into_iter().map(decode_text).collect(),
-            row_names: self.row_names.into_iter().map(decode_text).collect(),
+            column_names: self.column_names.into_strings(),
+            row_names: self.row_names.into_strings(),
         };
         let warnings = self.warnings.iter().map(|warning| warning.describe(file_name)).collect();
         ParsedModel { model, warnings }

@@ -24,9 +24,10 @@ impl fmt::Display for ReadError {
 
 impl std::error::Error for ReadError {}
 
-/// An error at the reader's current line.
 #[derive(Debug)]
 pub(crate) struct ParseError {
+    /// `None` is the reader's current line.
+    line_number: Option<u64>,
     message: String,
     unsupported_feature: Option<&'static str>,
 }
@@ -43,17 +44,23 @@ pub(crate) const NONLINEAR: &str = "general, conic and piecewise-linear constrai
 impl ParseError {
     #[cold]
     pub fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into(), unsupported_feature: None }
+        Self { line_number: None, message: message.into(), unsupported_feature: None }
     }
 
     #[cold]
     pub fn refuse_feature(feature: &'static str) -> Self {
         let message =
             format!("{feature} are not supported; the model must be mixed-integer linear");
-        Self { message, unsupported_feature: Some(feature) }
+        Self { line_number: None, message, unsupported_feature: Some(feature) }
     }
 
-    pub fn add_location(self, file_name: &str, line_number: u64) -> ReadError {
+    /// Sets the line, unless it is already set.
+    pub fn with_line_number(self, line_number: u64) -> Self {
+        Self { line_number: self.line_number.or(Some(line_number)), ..self }
+    }
+
+    pub fn add_location(self, file_name: &str, current_line_number: u64) -> ReadError {
+        let line_number = self.line_number.unwrap_or(current_line_number);
         ReadError {
             file_name: file_name.to_owned(),
             line_number: (line_number > 0).then_some(line_number),

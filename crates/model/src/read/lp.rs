@@ -61,35 +61,45 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
     let (lexer, draft) = (Lexer::new(lines)?, ModelDraft::default());
     let mut parser = LpParser { lexer, draft, columns: Vec::new(), terms: Vec::new() };
     parser.draft.layout = Layout::ByRow;
-    parser.parse_objective()?;
-    loop {
-        let Some(keyword) = parser.get_keyword() else {
-            return parser.lexer.reject_token("+, - or a section keyword");
-        };
-        parser.lexer.skip_keyword(keyword)?;
-        if keyword.section == Section::End {
-            return parser.finish_draft();
-        }
-        if matches!(keyword.section, Section::Minimize | Section::Maximize) {
-            return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
-        }
-        while parser.get_keyword().is_none() && parser.lexer.token != Token::EndOfFile {
-            match keyword.section {
-                Section::Constraints => parser.parse_constraint()?,
-                Section::Bounds => parser.parse_bound()?,
-                Section::Unsupported(feature) => return Err(ParseError::refuse_feature(feature)),
-                section => parser.parse_integer(section == Section::Binaries)?,
-            }
-        }
-    }
+    // The lookahead may already be on a later line when a statement turns out to be invalid.
+    parser
+        .parse_sections()
+        .map_err(|error| error.with_line_number(parser.lexer.previous_line_number))?;
+    Ok(parser.draft)
 }
 
 impl LpParser<'_, '_> {
+    fn parse_sections(&mut self) -> ParseResult {
+        self.parse_objective()?;
+        loop {
+            let Some(keyword) = self.get_keyword() else {
+                return self.lexer.reject_token("+, - or a section keyword");
+            };
+            self.lexer.skip_keyword(keyword)?;
+            if keyword.section == Section::End {
+                return self.finish_columns();
+            }
+            if matches!(keyword.section, Section::Minimize | Section::Maximize) {
+                return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
+            }
+            while self.get_keyword().is_none() && self.lexer.token != Token::EndOfFile {
+                match keyword.section {
+                    Section::Constraints => self.parse_constraint()?,
+                    Section::Bounds => self.parse_bound()?,
+                    Section::Unsupported(feature) => {
+                        return Err(ParseError::refuse_feature(feature));
+                    }
+                    section => self.parse_integer(section == Section::Binaries)?,
+                }
+            }
+        }
+    }
+
     /// Returns the current token as a section keyword, unless it is a column with that name.
     fn get_keyword(&self) -> Option<Keyword> {
         self.lexer.keyword.filter(|keyword| {
             keyword.is_alone_and_unindented
-                || !self.draft.column_names.contains(self.lexer.get_text())
+                || self.draft.column_names.find_index(self.lexer.get_text()).is_none()
         })
     }
 
@@ -105,7 +115,7 @@ impl LpParser<'_, '_> {
         if !self.is_at_column() {
             return self.lexer.reject_token("a column name");
         }
-        let column = match self.draft.column_names.get_index_of(self.lexer.get_text()) {
+        let column = match self.draft.column_names.find_index(self.lexer.get_text()) {
             Some(column) => column,
             None => {
                 self.columns.push(ColumnState::default());
@@ -186,10 +196,7 @@ impl LpParser<'_, '_> {
         let is_objective =
             |keyword: &Keyword| matches!(keyword.section, Section::Minimize | Section::Maximize);
         let Some(keyword) = self.get_keyword().filter(is_objective) else {
-            if self.lexer.token == Token::Label {
-                bail!("expected Minimize or Maximize; the LP format of lp_solve is not supported");
-            }
-            return self.lexer.reject_token("Minimize or Maximize");
+            return self.lexer.reject_token("Minimize or Maximize (CPLEX LP, not lp_solve LP)");
         };
         self.draft.is_maximization = keyword.section == Section::Maximize;
         self.lexer.skip_keyword(keyword)?;
@@ -209,7 +216,8 @@ impl LpParser<'_, '_> {
     /// Parses `[NAME:] [LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
     fn parse_constraint(&mut self) -> ParseResult {
         let row = if self.lexer.token == Token::Label {
-            let row = self.draft.add_row(self.lexer.get_text(), -INFINITY, INFINITY)?;
+            let row = self.draft.add_row(self.lexer.get_text(), -INFINITY, INFINITY);
+            let row = row.map_err(|error| self.lexer.locate_error(error))?;
             self.lexer.advance_token()?;
             row
         } else {
@@ -240,7 +248,7 @@ impl LpParser<'_, '_> {
         let constant = check_coefficient(constant)?;
         let lower = interval.lower.unwrap_or(-INFINITY) - constant;
         let upper = interval.upper.unwrap_or(INFINITY) - constant;
-        check_bounds(lower, upper, &self.draft.row_names[row])?;
+        check_bounds(lower, upper, self.draft.row_names.get_name(row))?;
         (self.draft.row_lower[row], self.draft.row_upper[row]) = (lower, upper);
         self.draft.start_vector();
         self.terms.iter().try_for_each(|&(column, value)| self.draft.add_entry(column, value))
@@ -274,7 +282,7 @@ impl LpParser<'_, '_> {
         check_bounds(
             draft.column_lower[column],
             draft.column_upper[column],
-            &draft.column_names[column],
+            draft.column_names.get_name(column),
         )
     }
 
@@ -285,7 +293,7 @@ impl LpParser<'_, '_> {
         Ok(())
     }
 
-    fn finish_draft(mut self) -> ParseResult<ModelDraft> {
+    fn finish_columns(&mut self) -> ParseResult {
         if self.lexer.token != Token::EndOfFile {
             return self.lexer.reject_token("nothing after End");
         }
@@ -295,10 +303,10 @@ impl LpParser<'_, '_> {
                 draft.column_lower[column] = draft.column_lower[column].max(0.0);
                 draft.column_upper[column] = draft.column_upper[column].min(1.0);
             } else if draft.column_upper[column] < 0.0 && !state.has_lower_bound {
-                let name = draft.column_names[column].clone();
+                let name = draft.column_names.get_name(column).to_vec();
                 draft.add_warning(NEGATIVE_UPPER_WARNING, state.upper_bound_line_number, &name);
             }
         }
-        Ok(self.draft)
+        Ok(())
     }
 }

@@ -99,6 +99,8 @@ pub(super) struct Lexer<'a, 'b> {
     /// Whether the token is the first on its line.
     pub starts_line: bool,
     pub keyword: Option<Keyword>,
+    /// The line of the last consumed token.
+    pub previous_line_number: u64,
     text_start: usize,
     text_end: usize,
     position: usize,
@@ -111,6 +113,7 @@ impl<'a, 'b> Lexer<'a, 'b> {
             token: Token::EndOfFile,
             starts_line: true,
             keyword: None,
+            previous_line_number: 0,
             text_start: 0,
             text_end: 0,
             position: usize::MAX,
@@ -129,10 +132,16 @@ impl<'a, 'b> Lexer<'a, 'b> {
 
     /// Returns an error that names the current token.
     pub fn reject_token<T>(&self, expected: &str) -> ParseResult<T> {
-        match self.token {
-            Token::EndOfFile => bail!("the file ends without End, so it is probably truncated"),
-            _ => bail!("expected {expected}, found {}", quote_text(self.get_text())),
-        }
+        let message = match self.token {
+            Token::EndOfFile => "the file ends without End, so it is probably truncated".into(),
+            _ => format!("expected {expected}, found {}", quote_text(self.get_text())),
+        };
+        Err(self.locate_error(ParseError::new(message)))
+    }
+
+    /// Attributes `error` to the current token.
+    pub fn locate_error(&self, error: ParseError) -> ParseError {
+        error.with_line_number(self.get_line_number())
     }
 
     pub fn skip_keyword(&mut self, keyword: Keyword) -> ParseResult {
@@ -141,6 +150,11 @@ impl<'a, 'b> Lexer<'a, 'b> {
     }
 
     pub fn advance_token(&mut self) -> ParseResult {
+        self.previous_line_number = self.get_line_number();
+        self.scan_next_token().map_err(|error| self.locate_error(error))
+    }
+
+    fn scan_next_token(&mut self) -> ParseResult {
         self.starts_line = false;
         self.keyword = None;
         loop {

@@ -7,6 +7,7 @@ mod lp;
 mod lp_lexer;
 mod mps;
 mod mps_fields;
+mod names;
 mod or_library;
 pub(crate) mod solution;
 mod text;

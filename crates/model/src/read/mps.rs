@@ -5,10 +5,11 @@
 //! handler changes no state before it has resolved all of its fields.
 
 use super::{
-    draft::{ModelDraft, NameTable},
+    draft::ModelDraft,
     error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SEMICONTINUOUS, SOS, bail},
     lines::LineReader,
     mps_fields::{Fields, Section},
+    names::NameTable,
     text::{
         check_bounds, check_coefficient, decode_text, is_keyword, normalize_bound, parse_number,
         quote_text,
@@ -42,8 +43,6 @@ struct RowState {
     kind: u8,
     right_hand_side: Option<f64>,
     range: Option<f64>,
-    /// The column count at the row's last entry, which detects a duplicate entry.
-    last_column_count: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,6 +66,8 @@ struct MpsParser {
     /// All N rows, the objective included.
     free_rows: NameTable,
     rows: Vec<RowState>,
+    /// The column count at each row's last entry, which detects a duplicate entry.
+    last_column_counts: Vec<u32>,
     columns: Vec<ColumnState>,
     /// The first set name of the current section.
     set_name: Option<Box<[u8]>>,
@@ -123,7 +124,9 @@ impl MpsParser {
         self.section = section;
         self.set_name = None;
         match section {
-            Section::Name => self.draft.name = decode_text(line.trim_ascii()[4..].trim_ascii()),
+            Section::Name => {
+                self.draft.name = decode_text(line.trim_ascii()[fields[0].len()..].trim_ascii())
+            }
             Section::ObjectiveSense | Section::ObjectiveName if fields.len() > 1 => {
                 self.handle_data(&fields[1..])?;
             }
@@ -181,26 +184,27 @@ impl MpsParser {
             bail!("row {} is defined twice", quote_text(name));
         }
         if kind == b'N' {
-            self.free_rows.insert(name.into());
+            self.free_rows.insert_name(name)?;
             if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
                 self.draft.add_warning(FREE_ROW_WARNING, self.line_number, name);
             }
             return Ok(());
         }
-        let state = RowState { kind, right_hand_side: None, range: None, last_column_count: 0 };
+        let state = RowState { kind, right_hand_side: None, range: None };
         let (lower, upper) = state.compute_bounds();
         self.draft.add_row(name, lower, upper)?;
         self.rows.push(state);
+        self.last_column_counts.push(0);
         Ok(())
     }
 
     #[inline]
     fn find_row(&self, name: &[u8]) -> Option<RowTarget> {
-        if let Some(row) = self.draft.row_names.get_index_of(name) {
+        if let Some(row) = self.draft.row_names.find_index(name) {
             return Some(RowTarget::Constraint(row));
         }
         let is_objective = self.objective_name.as_deref() == Some(name);
-        self.free_rows.get(name)?;
+        self.free_rows.find_index(name)?;
         Some(if is_objective { RowTarget::Objective } else { RowTarget::Dropped })
     }
 
@@ -234,7 +238,8 @@ impl MpsParser {
             return self.handle_marker(fields[fields.len() - 1]);
         }
         let row_values = self.resolve_row_values(fields)?;
-        if self.draft.column_names.last().is_none_or(|last| **last != *name) {
+        let last_column = self.columns.len().checked_sub(1);
+        if last_column.is_none_or(|column| self.draft.column_names.get_name(column) != name) {
             let column = self.draft.add_column(name)?;
             self.draft.start_vector();
             self.draft.is_integer[column] = self.is_in_integer_block;
@@ -250,7 +255,7 @@ impl MpsParser {
                 RowTarget::Constraint(row) => {
                     self.draft.add_entry(row, check_coefficient(value)?)?;
                     let count = column as u32 + 1;
-                    std::mem::replace(&mut self.rows[row].last_column_count, count) == count
+                    std::mem::replace(&mut self.last_column_counts[row], count) == count
                 }
                 RowTarget::Dropped => false,
             };
@@ -299,7 +304,7 @@ impl MpsParser {
     }
 
     fn set_row_value(&mut self, row: usize, value: f64) -> ParseResult {
-        let (state, name) = (&mut self.rows[row], &self.draft.row_names[row]);
+        let (state, name) = (&mut self.rows[row], self.draft.row_names.get_name(row));
         let field = match self.section {
             Section::Ranges => &mut state.range,
             _ => &mut state.right_hand_side,
@@ -360,14 +365,14 @@ impl MpsParser {
         draft.is_integer[column] |= matches!(&kind, b"UI" | b"LI" | b"BV");
         draft.column_lower[column] = lower.unwrap_or(draft.column_lower[column]);
         draft.column_upper[column] = upper.unwrap_or(draft.column_upper[column]);
-        let name = &draft.column_names[column];
+        let name = draft.column_names.get_name(column);
         check_bounds(draft.column_lower[column], draft.column_upper[column], name)
     }
 
     /// Resolves `COLUMN [VALUE] [COMMENT]`.
     fn resolve_bound(&self, fields: &[&[u8]], needs_value: bool) -> ParseResult<(usize, f64)> {
         let [name, rest @ ..] = fields else { bail!("the bound has no column") };
-        let Some(column) = self.draft.column_names.get_index_of(*name) else {
+        let Some(column) = self.draft.column_names.find_index(name) else {
             bail!("column {} is not defined in COLUMNS", quote_text(name));
         };
         match &rest[..rest.iter().take_while(|field| !is_comment(field)).count()] {
@@ -382,7 +387,9 @@ impl MpsParser {
         if self.section != Section::End {
             bail!("the file ends without ENDATA, so it is probably truncated");
         }
-        if let Some(name) = self.objective_name.filter(|name| !self.free_rows.contains(name)) {
+        if let Some(name) =
+            self.objective_name.filter(|name| self.free_rows.find_index(name).is_none())
+        {
             bail!("OBJNAME {} is not an N row", quote_text(&name));
         }
         if let Some(line) = self.pulp_maximize_line_number.filter(|_| !self.has_objective_sense) {
@@ -398,7 +405,7 @@ impl MpsParser {
             } else {
                 continue;
             };
-            let name = self.draft.column_names[column].clone();
+            let name = self.draft.column_names.get_name(column).to_vec();
             self.draft.add_warning(convention, state.line_number, &name);
         }
         Ok(self.draft)

@@ -3,9 +3,10 @@
 
 use super::{
     Format,
-    draft::{Layout, MAX_DIMENSION, ModelDraft},
+    draft::{Layout, ModelDraft},
     error::{ParseResult, bail},
     lines::LineReader,
+    names::MAX_DIMENSION,
     text::{check_coefficient, parse_number, quote_text, split_words},
 };
 

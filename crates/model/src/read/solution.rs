@@ -134,7 +134,7 @@ impl SolutionParser<'_, '_> {
             if let Some(objective) = strip_keyword(&line, "Objective ") {
                 self.set_objective(objective)?;
             } else if let Some(count) = strip_keyword(&line, "# Columns") {
-                break parse_number(count.as_bytes())?;
+                break parse_number(count.trim_end_matches(" sparse").as_bytes())?;
             } else if line.starts_with("# Dual") {
                 return Ok(());
             }
@@ -173,9 +173,8 @@ impl SolutionParser<'_, '_> {
         let mut reader = quick_xml::Reader::from_str(&document);
         let result = self.parse_cplex_elements(&mut reader);
         let consumed = document.bytes().take(reader.buffer_position() as usize);
-        self.lines.line_number =
-            first_line_number + consumed.filter(|&b| b == b'\n').count() as u64;
-        result
+        let line_count = consumed.filter(|&byte| byte == b'\n').count() as u64;
+        result.map_err(|error| error.with_line_number(first_line_number + line_count))
     }
 
     fn parse_cplex_elements(&mut self, reader: &mut quick_xml::Reader<&[u8]>) -> ParseResult {

@@ -5,8 +5,31 @@ use super::error::{ParseResult, bail};
 /// A bound or right-hand side of this magnitude is infinite, as in HiGHS, SCIP and CPLEX.
 const INFINITY_THRESHOLD: f64 = 1e20;
 
-pub(crate) fn split_words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
-    line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
+/// Splits at spaces and control characters.
+#[inline]
+pub(crate) fn split_words(mut line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        line = &line[line.iter().position(|&byte| byte > b' ')?..];
+        let word;
+        (word, line) = line.split_at(measure_word(line));
+        Some(word)
+    })
+}
+
+/// Returns the index of the first byte that is at most a space, testing 8 bytes at a time.
+#[inline]
+fn measure_word(text: &[u8]) -> usize {
+    const ONES: u64 = u64::from_le_bytes([1; 8]);
+    let (chunks, tail) = text.as_chunks::<8>();
+    for (index, &chunk) in chunks.iter().enumerate() {
+        // The subtraction sets the high bit of the first byte below 0x21; later bytes do not matter.
+        let chunk = u64::from_le_bytes(chunk);
+        let separators = chunk.wrapping_sub(0x21 * ONES) & !chunk & (0x80 * ONES);
+        if separators != 0 {
+            return 8 * index + separators.trailing_zeros() as usize / 8;
+        }
+    }
+    8 * chunks.len() + tail.iter().position(|&byte| byte <= b' ').unwrap_or(tail.len())
 }
 
 /// Whether `word` is one of `keywords`, in any letter case.

@@ -33,14 +33,14 @@ pub fn write_mps_file(model: &Model, path: &Path) -> io::Result<()> {
 }
 
 fn replace_whitespace(names: &[String]) -> Vec<Cow<'_, str>> {
-    let is_valid = |name: &str| !name.is_empty() && !name.bytes().any(|b| b.is_ascii_whitespace());
+    let is_valid = |name: &str| !name.is_empty() && name.bytes().all(|byte| byte > b' ');
     let mut result: Vec<Cow<str>> = names.iter().map(Cow::from).collect();
     if names.iter().all(|name| is_valid(name)) {
         return result;
     }
     let mut used_names: HashSet<String> = names.iter().cloned().collect();
     for name in result.iter_mut().filter(|name| !is_valid(name)) {
-        let mut replacement = name.replace(|character: char| character.is_ascii_whitespace(), "_");
+        let mut replacement = name.replace(|character: char| character <= ' ', "_");
         while !used_names.insert(replacement.clone()) {
             replacement.push('_');
         }
