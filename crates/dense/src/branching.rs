@@ -6,9 +6,9 @@ use shunter_tree::{Branch, Side};
 
 use crate::{
     local_model::{LocalBounds, LocalModel},
-    simd::{Block, LANE_COUNT, Simd},
-    simplex::{DUAL_TOLERANCE, get_index_mask},
-    tableau::{Tableau, UNROLL_COUNT, grow_to, split_index},
+    simd::{LANE_COUNT, Simd},
+    simplex::get_index_mask,
+    tableau::{Tableau, split_index},
 };
 
 /// A basic value closer than this to an integer is not a branching candidate.
@@ -44,90 +44,45 @@ impl LocalBranch {
     }
 }
 
-#[derive(Debug, Default)]
-pub struct BranchSelector {
-    inverse_costs: Vec<Block>,
-}
-
-impl BranchSelector {
-    pub fn reserve(&mut self, column_count: usize) {
-        grow_to(&mut self.inverse_costs, column_count.div_ceil(LANE_COUNT));
+/// Returns the fractional row in whose direction the region is thinnest, or `None` if the basic
+/// solution is integral. The weight of a row is its squared width (journal/dense-branching.md).
+#[inline(always)]
+pub fn select_branch<S: Simd>(
+    simd: S,
+    tableau: &Tableau,
+    bounds: &LocalBounds,
+    rounding_point: f32,
+) -> Option<LocalBranch> {
+    let index_mask = get_index_mask(tableau.rows.len());
+    let mut best = simd.splat(-1.0);
+    for (panel, group) in tableau.rows.iter().enumerate() {
+        let values = simd.max(simd.load(&group.values), simd.load(&group.lower));
+        let values = simd.min(values, simd.load(&group.upper));
+        let fractions = simd.sub(values, simd.floor(values));
+        let products = simd.mul(fractions, simd.sub(simd.splat(1.0), fractions));
+        let candidates =
+            group.integer_mask & simd.compare_greater(products, simd.splat(INTEGRALITY_TOLERANCE));
+        let scores = simd.mul(products, simd.estimate_reciprocal(simd.load(&group.weights)));
+        let scores =
+            simd.tag_lanes(simd.min(scores, simd.splat(1e30)), panel * LANE_COUNT, index_mask);
+        best = simd.select(candidates, simd.max(scores, best), best);
     }
-
-    /// Returns the fractional row with the largest product of one-pivot penalties, each capped at
-    /// `gap`, or `None` if the basic solution is integral.
-    #[inline(always)]
-    pub fn select_branch<S: Simd>(
-        &mut self,
-        simd: S,
-        tableau: &Tableau,
-        bounds: &LocalBounds,
-        gap: f32,
-    ) -> Option<LocalBranch> {
-        let (zero, one) = (simd.splat(0.0), simd.splat(1.0));
-        let groups = &tableau.columns[..tableau.get_group_count()];
-        for (group, inverses) in groups.iter().zip(&mut self.inverse_costs) {
-            let costs = simd.add(simd.load(&group.costs), simd.splat(DUAL_TOLERANCE));
-            let can_move = simd.compare_greater(simd.load(&group.ranges), zero);
-            *inverses = simd.store(simd.select(can_move, simd.estimate_reciprocal(costs), zero));
-        }
-        let inverses =
-            bytemuck::cast_slice::<_, f32>(&self.inverse_costs).as_chunks::<UNROLL_COUNT>().0;
-        let index_mask = get_index_mask(tableau.rows.len());
-        let (mut best, mut up_first_lanes) = (simd.splat(-1.0), 0);
-        for (panel, group) in tableau.rows.iter().enumerate() {
-            let values = simd.load(&group.values);
-            let values =
-                simd.min(simd.max(values, simd.load(&group.lower)), simd.load(&group.upper));
-            let down_distance = simd.sub(values, simd.floor(values));
-            let up_distance = simd.sub(one, down_distance);
-            let distance = simd.min(down_distance, up_distance);
-            let candidates = group.integer_mask
-                & simd.compare_greater(distance, simd.splat(INTEGRALITY_TOLERANCE));
-            if candidates == 0 {
-                continue;
-            }
-            let blocks =
-                &tableau.entries[panel * tableau.stride..][..tableau.get_padded_column_count()];
-            let (mut highest, mut lowest) = ([simd.splat(1e-9); 2], [simd.splat(-1e-9); 2]);
-            for (blocks, inverses) in blocks.as_chunks::<UNROLL_COUNT>().0.iter().zip(inverses) {
-                for index in 0..UNROLL_COUNT {
-                    let rates = simd.mul(simd.load(&blocks[index]), simd.splat(inverses[index]));
-                    highest[index % 2] = simd.max(rates, highest[index % 2]);
-                    lowest[index % 2] = simd.min(rates, lowest[index % 2]);
-                }
-            }
-            let up_rate = simd.max(highest[0], highest[1]);
-            let down_rate = simd.sub(zero, simd.min(lowest[0], lowest[1]));
-            let cap = simd.splat(gap.min(1e9));
-            let up = simd.min(simd.mul(up_distance, simd.estimate_reciprocal(up_rate)), cap);
-            let down = simd.min(simd.mul(down_distance, simd.estimate_reciprocal(down_rate)), cap);
-
-            let scores = simd.mul(up, down);
-            let scores = simd.add(scores, simd.splat(1e-30));
-            let scores = simd.tag_lanes(scores, panel * LANE_COUNT, index_mask);
-            let improved = candidates & simd.compare_greater(scores, best);
-            best = simd.select(improved, scores, best);
-            up_first_lanes = up_first_lanes & !improved | simd.compare_greater(down, up) & improved;
-        }
-        let score = simd.reduce_max(best);
-        if score < 0.0 {
-            return None;
-        }
-        let row = score.to_bits() & index_mask;
-        let (panel, lane) = split_index(row as usize);
-        let group = &tableau.rows[panel];
-        let (column, value) = (usize::from(group.variables[lane]), group.values.0[lane]);
-        let floor = f64::from(value.floor());
-        // Single precision may misplace the bounds, and a branch has to shrink both children.
-        (bounds.lower[column] <= floor && floor < bounds.upper[column]).then_some(LocalBranch {
-            column: column as u32,
-            row: Some(row),
-            value: floor,
-
-            is_up_first: up_first_lanes >> lane & 1 != 0,
-        })
+    let score = simd.reduce_max(best);
+    if score < 0.0 {
+        return None;
     }
+    let row = score.to_bits() & index_mask;
+    let (panel, lane) = split_index(row as usize);
+    let group = &tableau.rows[panel];
+    let (column, value) = (usize::from(group.variables[lane]), group.values.0[lane]);
+    let floor = f64::from(value.floor());
+    // Single precision may misplace the bounds, and a branch has to shrink both children.
+    (bounds.lower[column] <= floor && floor < bounds.upper[column]).then_some(LocalBranch {
+        column: column as u32,
+        row: Some(row),
+        value: floor,
+        is_up_first: value - value.floor() > rounding_point,
+    })
 }
 
 /// Splits the integer column that is farthest from an integer in `values`, or that has the smallest

@@ -1,7 +1,7 @@
 //! The stack of frames, and its moves under the depth-first loop.
 
 use shunter_engine::{NodeEngine, NodeResult, SearchContext};
-use shunter_model::Problem;
+use shunter_model::{Array, Problem};
 use shunter_relax::{CertifiedBound, ImpliedBounds};
 use shunter_tree::{Decision, Hint, Side};
 
@@ -9,7 +9,7 @@ use crate::{
     branching::select_enumeration_branch,
     frame::Frame,
     local_model::{BuildError, CHUNK_COLUMN_COUNT, LocalModel, Region},
-    node::{NodeOutcome, NodeSolver},
+    node::{NodeOutcome, NodeSolver, Strategy},
     scaling::compute_column_units,
     simd::{InstructionSet, LANE_COUNT, Simd, dispatch},
     tableau::{Variable, grow_to},
@@ -34,8 +34,8 @@ pub struct DenseEngine {
     instruction_set: InstructionSet,
     problem: Problem,
     column_units: Vec<f64>,
-    /// Only for a problem with an infinite bound.
-    implied_bounds: Option<ImpliedBounds>,
+    /// With the result of [`relax_huge_bounds`] that they follow from.
+    implied_bounds: Option<(ImpliedBounds, Problem)>,
     /// A last child reuses the frame of its parent, so this is shorter than the path.
     frames: Vec<Frame>,
     /// The model at an index belongs to the frame at that index, and serves its descendants.
@@ -55,14 +55,13 @@ impl DenseEngine {
     }
 
     pub fn with_instruction_set(problem: &Problem, instruction_set: InstructionSet) -> Self {
-        let mut bounds = problem.column_lower.iter().chain(problem.column_upper.iter());
-        let has_infinite_bound = bounds.any(|bound| bound.is_infinite());
+        let relaxed = relax_huge_bounds(problem);
         Self {
             instruction_set,
             problem: problem.clone(),
             column_units: compute_column_units(problem),
-            implied_bounds: has_infinite_bound
-                .then(|| ImpliedBounds::compute(problem, f64::INFINITY)),
+            implied_bounds: relaxed
+                .map(|relaxed| (ImpliedBounds::compute(&relaxed, f64::INFINITY), relaxed)),
             frames: vec![Frame::default()],
             models: vec![LocalModel::default()],
             frame_indices: vec![0],
@@ -71,6 +70,10 @@ impl DenseEngine {
             solver: NodeSolver::new(problem),
             counters: KernelCounters::default(),
         }
+    }
+
+    pub(crate) fn set_strategy(&mut self, strategy: Strategy) {
+        self.solver.strategy = strategy;
     }
 
     pub fn get_counters(&self) -> KernelCounters {
@@ -93,9 +96,9 @@ impl DenseEngine {
     fn build_frame(&mut self, threshold: f64) -> Result<(), BuildError> {
         self.needs_build = false;
         self.counters.build_count += 1;
-        if let Some(implied) = &mut self.implied_bounds {
+        if let Some((implied, relaxed)) = &mut self.implied_bounds {
             if threshold < implied.objective_limit.min(f64::MAX) {
-                *implied = ImpliedBounds::compute(&self.problem, threshold);
+                *implied = ImpliedBounds::compute(relaxed, threshold);
             }
             self.region.intersect(&implied.lower, &implied.upper);
         }
@@ -204,6 +207,21 @@ impl DenseEngine {
             self.request_build();
         }
     }
+}
+
+/// Returns `problem` with its huge column bounds made infinite, so that [`ImpliedBounds`] replaces
+/// them, or `None` if it has no such bound.
+fn relax_huge_bounds(problem: &Problem) -> Option<Problem> {
+    const HUGE_BOUND: f64 = 1e6;
+    let relax = |bounds: &[f64], infinity: f64| -> Array<f64> {
+        let is_huge = |bound: f64| bound * infinity.signum() >= HUGE_BOUND;
+        bounds.iter().map(|&bound| if is_huge(bound) { infinity } else { bound }).collect()
+    };
+    let column_lower = relax(&problem.column_lower, f64::NEG_INFINITY);
+    let column_upper = relax(&problem.column_upper, f64::INFINITY);
+    let has_huge_bound =
+        column_lower.iter().chain(column_upper.iter()).any(|bound| bound.is_infinite());
+    has_huge_bound.then(|| Problem { column_lower, column_upper, ..problem.clone() })
 }
 
 /// A build drops the fixed columns and the redundant rows, and resets the drift. It is paid for by

@@ -9,6 +9,7 @@
 
 mod branching;
 mod certificate;
+mod core_search;
 mod engine;
 mod frame;
 mod local_model;
@@ -20,6 +21,7 @@ mod simplex;
 mod suitability;
 mod tableau;
 
+pub use core_search::{CoreSearch, CoreStep};
 pub use engine::{DenseEngine, KernelCounters};
 pub use simd::InstructionSet;
 pub use suitability::is_suitable;

@@ -5,7 +5,7 @@ use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 
 use crate::{
-    branching::{BranchSelector, select_fallback_branch},
+    branching::{select_branch, select_fallback_branch},
     certificate::Certificate,
     frame::Frame,
     local_model::LocalModel,
@@ -38,12 +38,31 @@ impl NodeOutcome {
     pub const PRUNED: Self = Self::Closed { has_solution: false };
 }
 
+/// How nodes are reduced and ordered.
+#[derive(Clone, Copy, Debug)]
+pub struct Strategy {
+    /// A column is fixed if its reduced cost exceeds this part of the gap. Below 1 that is heuristic.
+    pub fixing_fraction: f64,
+    /// The up child comes first if the fraction of the branching column exceeds this.
+    pub rounding_point: f32,
+}
+
+impl Strategy {
+    pub const EXACT: Self = Self { fixing_fraction: 1.0, rounding_point: 0.5 };
+}
+
+impl Default for Strategy {
+    fn default() -> Self {
+        Self::EXACT
+    }
+}
+
 /// The scratch space of all nodes.
 #[derive(Debug, Default)]
 pub struct NodeSolver {
     simplex: DualSimplex,
     certificate: Certificate,
-    selector: BranchSelector,
+    pub strategy: Strategy,
     local_values: Vec<f64>,
     candidate: Vec<f64>,
 }
@@ -64,7 +83,7 @@ impl NodeSolver {
         let mut solver = Self::default();
         solver.simplex.reserve(problem.column_count());
         solver.certificate.reserve(problem.column_count(), problem.row_count());
-        solver.selector.reserve(problem.column_count());
+
         solver
     }
 
@@ -144,8 +163,9 @@ impl NodeSolver {
         model: &LocalModel,
         gap: f64,
     ) -> bool {
-        self.fix_by_reduced_cost(simd, frame, model, gap);
-        let branch = self.selector.select_branch(simd, &frame.tableau, &frame.bounds, gap as f32);
+        self.fix_by_reduced_cost(simd, frame, model, gap * self.strategy.fixing_fraction);
+        let branch =
+            select_branch(simd, &frame.tableau, &frame.bounds, self.strategy.rounding_point);
         branch.inspect(|&branch| frame.branch = branch).is_some()
     }
 
@@ -248,7 +268,8 @@ impl NodeSolver {
                 self.certificate.refine_duals(tableau, model, bounds, None);
             }
             bound = self.certificate.certify_bound(simd, model, bounds);
-            if step > 0 && bound != CertifiedBound::TRIVIAL {
+            let loss = tableau.objective - convert_to_local(model, bound.get_value());
+            if step > 0 && loss < REFINEMENT_DISTANCE {
                 break;
             }
         }

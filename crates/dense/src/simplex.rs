@@ -15,6 +15,12 @@ pub const DUAL_TOLERANCE: f32 = 1e-6;
 /// Smaller entries are treated as rounding noise.
 pub const PIVOT_TOLERANCE: f32 = 2e-4;
 
+/// A column counts in the row weights with the step that this part of the gap allows, at most 1.
+const REACH_PER_GAP: f32 = 0.7;
+
+/// The weight of a row without entries.
+const BASE_WEIGHT: f32 = 0.04;
+
 /// The dual direction of a leaving row. Its entries are in [`DualSimplex::pivot_row`].
 #[derive(Clone, Copy, Debug)]
 pub struct DualRay {
@@ -49,6 +55,8 @@ pub struct DualSimplex {
     /// Tagged inverse ratios, negative for a column that cannot enter.
     scores: Vec<Block>,
     flipped_columns: Vec<usize>,
+    /// The weight of each column in the row norms.
+    widths: Vec<Block>,
     pub total_pivot_count: u64,
 }
 
@@ -61,6 +69,7 @@ pub fn get_index_mask(group_count: usize) -> u32 {
 impl DualSimplex {
     pub fn reserve(&mut self, column_count: usize) {
         grow_to(&mut self.pivot_row, column_count.div_ceil(LANE_COUNT));
+        grow_to(&mut self.widths, column_count.div_ceil(LANE_COUNT));
         grow_to(&mut self.scores, column_count.div_ceil(LANE_COUNT));
     }
 
@@ -87,7 +96,7 @@ impl DualSimplex {
             let gap = (objective_limit - tableau.objective) as f32;
             match self.test_ratios(simd, tableau, row, ray, violation, gap, primal_tolerance) {
                 Ok(entering) => {
-                    self.apply_step(simd, tableau, entering);
+                    self.apply_step(simd, tableau, entering, gap);
                     self.exchange_variables(simd, tableau, model, row, ray, entering);
                 }
                 Err(termination) => return termination,
@@ -169,7 +178,13 @@ impl DualSimplex {
 
     /// Applies the flips and the dual step.
     #[inline(always)]
-    fn apply_step<S: Simd>(&mut self, simd: S, tableau: &mut Tableau, entering: Entering) {
+    fn apply_step<S: Simd>(
+        &mut self,
+        simd: S,
+        tableau: &mut Tableau,
+        entering: Entering,
+        gap: f32,
+    ) {
         for &column in &self.flipped_columns {
             tableau.flip_column(simd, column);
             let (group, lane) = split_index(column);
@@ -180,11 +195,20 @@ impl DualSimplex {
             }
         }
         let (group_count, zero) = (tableau.get_group_count(), simd.splat(0.0));
-        for (group, rates) in tableau.columns[..group_count].iter_mut().zip(&self.pivot_row) {
+        let reach = simd.splat(((gap - entering.objective_gain) * REACH_PER_GAP).clamp(1e-5, 1e3));
+        let groups =
+            tableau.columns[..group_count].iter_mut().zip(&self.pivot_row).zip(&mut self.widths);
+        for (index, ((group, rates), widths)) in groups.enumerate() {
             let step = simd.splat(-entering.dual_step);
             let costs = simd.mul_add(step, simd.load(rates), simd.load(&group.costs));
             let can_move = simd.compare_greater(simd.load(&group.ranges), zero);
-            group.costs = simd.store(simd.select(can_move, simd.max(costs, zero), costs));
+            let costs = simd.select(can_move, simd.max(costs, zero), costs);
+            let entering_mask =
+                u16::from(index == entering.column / LANE_COUNT) << (entering.column % LANE_COUNT);
+            let costs = simd.select(entering_mask, simd.splat(entering.dual_step), costs);
+            group.costs = simd.store(costs);
+            let inverses = simd.estimate_reciprocal(simd.add(costs, reach));
+            *widths = simd.store(simd.select(can_move, simd.mul(reach, inverses), zero));
         }
         tableau.objective += f64::from(entering.objective_gain);
     }
@@ -211,8 +235,10 @@ impl DualSimplex {
         let (lower, upper) = (rows.lower.0[row_lane], rows.upper.0[row_lane]);
         let is_slack = usize::from(ray.variable) >= model.column_count();
 
-        simd.set_lane(&mut columns.costs, lane, entering.dual_step);
         simd.set_lane(&mut columns.ranges, lane, upper - lower);
+        if lower == upper {
+            simd.set_lane(&mut self.widths[group_index], lane, 0.0);
+        }
         simd.set_lane(&mut columns.starts, lane, [lower, upper][usize::from(ray.is_above_upper)]);
         columns.variables[lane] = ray.variable;
         set_bit(&mut columns.slack_mask, lane, is_slack);
@@ -253,6 +279,7 @@ impl DualSimplex {
         // With a zero block and a rate of -1, the common update writes the new column.
         simd.set_lane(&mut self.pivot_row[group_index], lane, -1.0);
         let rates = bytemuck::cast_slice::<_, f32>(&self.pivot_row).as_chunks::<UNROLL_COUNT>().0;
+        let widths = bytemuck::cast_slice::<_, f32>(&self.widths).as_chunks::<UNROLL_COUNT>().0;
         let (padded_count, zero) = (tableau.get_padded_column_count(), simd.splat(0.0));
         for (panel, group) in tableau.rows.iter_mut().enumerate() {
             let blocks = &mut tableau.entries[panel * tableau.stride..][..padded_count];
@@ -262,13 +289,16 @@ impl DualSimplex {
                 simd.mul(simd.select(row_mask, simd.splat(direction), old_column), inverse);
             let step = simd.splat(-entering.violation);
             group.values = simd.store(simd.mul_add(factors, step, simd.load(&group.values)));
-            let mut norms = [simd.splat(0.25); UNROLL_COUNT];
-            for (blocks, rates) in blocks.as_chunks_mut::<UNROLL_COUNT>().0.iter_mut().zip(rates) {
+            let mut norms = [simd.splat(BASE_WEIGHT / UNROLL_COUNT as f32); UNROLL_COUNT];
+            for ((blocks, rates), widths) in
+                blocks.as_chunks_mut::<UNROLL_COUNT>().0.iter_mut().zip(rates).zip(widths)
+            {
                 for index in 0..UNROLL_COUNT {
                     let old = simd.select(row_mask, zero, simd.load(&blocks[index]));
                     let new = simd.mul_add(factors, simd.splat(rates[index]), old);
                     blocks[index] = simd.store(new);
-                    norms[index] = simd.mul_add(new, new, norms[index]);
+                    let scaled = simd.mul(new, simd.splat(widths[index]));
+                    norms[index] = simd.mul_add(scaled, scaled, norms[index]);
                 }
             }
             let [a, b, c, d] = norms;

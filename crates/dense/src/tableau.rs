@@ -43,7 +43,8 @@ pub struct RowGroup {
     pub values: Block,
     pub lower: Block,
     pub upper: Block,
-    /// Steepest-edge weights: one plus the squared norm of the row.
+    /// The squared norm of each row, with each column scaled by the step that the gap allows it.
+    /// It serves as the steepest-edge weight, and as the width of the region for branching.
     pub weights: Block,
     pub variables: [Variable; LANE_COUNT],
     pub integer_mask: Mask,

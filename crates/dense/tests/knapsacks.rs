@@ -1,0 +1,180 @@
+//! Problems with several row panels, several column groups and trees large enough for rebuilds.
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_dense::{CoreSearch, CoreStep, DenseEngine, InstructionSet};
+use shunter_engine::{Request, SearchContext, Submission, testing::search_to_completion};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_tree::{CutoffRule, Exploration, ObjectiveLattice, Statistics};
+
+const RULE: CutoffRule = CutoffRule {
+    lattice: Some(ObjectiveLattice { step: 1.0, offset: 0.0 }),
+    gap: 0.0,
+    objective_limit: None,
+    is_counting: false,
+};
+
+struct Knapsack {
+    profits: Vec<i64>,
+    /// By row.
+    weights: Vec<Vec<i64>>,
+    capacities: Vec<i64>,
+}
+
+impl Knapsack {
+    /// The profit of an item is `profit_factor` times its total weight, plus noise.
+    fn generate(
+        seed: u64,
+        (row_count, item_count): (usize, usize),
+        max_weight: i64,
+        profit_factor: i64,
+    ) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let weights: Vec<Vec<i64>> = (0..row_count)
+            .map(|_| (0..item_count).map(|_| random.random_range(1..=max_weight)).collect())
+            .collect();
+        let profits = (0..item_count)
+            .map(|item| {
+                let weight: i64 = weights.iter().map(|row| row[item]).sum();
+                profit_factor * weight + random.random_range(0..=max_weight)
+            })
+            .collect();
+        let capacities = weights.iter().map(|row| row.iter().sum::<i64>() * 2 / 5).collect();
+        Self { profits, weights, capacities }
+    }
+
+    fn build_problem(&self) -> Problem {
+        let mut builder = ProblemBuilder::default();
+        for &profit in &self.profits {
+            builder.add_column(-profit as f64, 0.0, 1.0, true);
+        }
+        for (row, &capacity) in self.weights.iter().zip(&self.capacities) {
+            let entries = row.iter().map(|&weight| weight as f64).enumerate();
+            builder.add_row(f64::NEG_INFINITY, capacity as f64, entries);
+        }
+        builder.build()
+    }
+
+    fn enumerate_profit(&self, item: usize, capacities: &[i64]) -> i64 {
+        let Some(profit) = self.profits.get(item) else { return 0 };
+        let remaining: Vec<i64> = capacities
+            .iter()
+            .zip(&self.weights)
+            .map(|(capacity, row)| capacity - row[item])
+            .collect();
+        let without_item = self.enumerate_profit(item + 1, capacities);
+        if remaining.iter().any(|&capacity| capacity < 0) {
+            return without_item;
+        }
+        without_item.max(profit + self.enumerate_profit(item + 1, &remaining))
+    }
+
+    /// Dynamic programming over the capacities of two rows.
+    fn tabulate_profit(&self) -> i64 {
+        let [height, width] = [0, 1].map(|row| self.capacities[row] as usize + 1);
+        let mut best = vec![0; height * width];
+        for (item, profit) in self.profits.iter().enumerate() {
+            let [first, second] = [0, 1].map(|row| self.weights[row][item] as usize);
+            for row in (first..height).rev() {
+                for column in second..width {
+                    let with_item = best[(row - first) * width + column - second] + profit;
+                    best[row * width + column] = best[row * width + column].max(with_item);
+                }
+            }
+        }
+        best[height * width - 1]
+    }
+}
+
+/// Returns the largest number of local models that one uninterrupted search built.
+fn assert_optimum(problem: &Problem, expected_profit: i64, seed: u64) -> u64 {
+    let mut build_count = 0;
+    for instruction_set in InstructionSet::list_supported() {
+        for interrupt_seed in [None, Some(seed)] {
+            let mut engine = DenseEngine::with_instruction_set(problem, instruction_set);
+            let outcome = search_to_completion(&mut engine, problem, RULE, interrupt_seed);
+            assert_eq!(outcome.unsolvable_leaf_count, 0, "seed {seed}, {instruction_set:?}");
+            assert_eq!(
+                outcome.objective,
+                Some(-expected_profit as f64),
+                "seed {seed}, {instruction_set:?}"
+            );
+            if interrupt_seed.is_none() {
+                build_count = build_count.max(engine.get_counters().build_count);
+            }
+        }
+    }
+    build_count
+}
+
+#[test]
+fn many_rows_match_enumeration() {
+    for seed in 0..12 {
+        let max_weight = [1000, 10_000_000_000][seed as usize % 2];
+        let knapsack = Knapsack::generate(seed, (5 + 4 * seed as usize, 20), max_weight, 1);
+        assert_optimum(
+            &knapsack.build_problem(),
+            knapsack.enumerate_profit(0, &knapsack.capacities),
+            seed,
+        );
+    }
+}
+
+#[test]
+fn many_columns_match_dynamic_programming() {
+    let mut build_count = 0;
+    for seed in 0..12 {
+        let knapsack = Knapsack::generate(seed, (2, 40 + 4 * seed as usize), 40, 2);
+        build_count = build_count.max(assert_optimum(
+            &knapsack.build_problem(),
+            knapsack.tabulate_profit(),
+            seed,
+        ));
+    }
+    assert!(build_count > 1, "no tree was large enough for a rebuild");
+}
+
+struct IncumbentContext<'a> {
+    problem: &'a Problem,
+    incumbent: Option<f64>,
+}
+
+impl SearchContext for IncumbentContext<'_> {
+    fn get_threshold(&self) -> f64 {
+        RULE.get_cutoff(self.incumbent).threshold
+    }
+
+    fn poll_request(&mut self) -> Request {
+        Request::Continue
+    }
+
+    fn submit_solution(&mut self, values: &[f64]) -> Submission {
+        let Ok(objective) = self.problem.verify_solution(&mut values.to_vec()) else {
+            return Submission::Rejected;
+        };
+        self.incumbent = Some(self.incumbent.map_or(objective, |best| best.min(objective)));
+        Submission::Feasible { objective }
+    }
+
+    fn record_statistics(&mut self, _statistics: Statistics) {
+        panic!("the core search reports no nodes of the proof");
+    }
+
+    fn share_work(&mut self, _exploration: Exploration, _retained_index: usize) {
+        panic!("the core search shares no nodes with the proof");
+    }
+}
+
+#[test]
+fn core_search_finishes_near_the_optimum() {
+    for seed in 0..8 {
+        let knapsack = Knapsack::generate(seed, (2, 80), 40, 1);
+        let problem = knapsack.build_problem();
+        let search = CoreSearch::new(&problem);
+        let mut context = IncumbentContext { problem: &problem, incumbent: None };
+        while search.run_step(&mut context) != CoreStep::Finished {}
+        assert!(search.is_finished(true));
+        let (profit, optimum) = (-context.incumbent.unwrap(), knapsack.tabulate_profit() as f64);
+        assert!(profit >= 0.995 * optimum, "seed {seed}: profit {profit}, optimum {optimum}");
+    }
+}
