@@ -294,7 +294,10 @@ impl Shared {
         };
         let values: Arc<[f64]> = values.into();
         self.update_state(|state| {
-            let is_better = state.incumbent_objective.is_none_or(|best| objective < best);
+            // A gain within the optimality tolerance is not worth a commit.
+            let is_better = state
+                .incumbent_objective
+                .is_none_or(|best| !state.cutoff_rule.proves_optimal(best, objective));
             if is_better && state.cutoff_rule.admits_objective(objective) {
                 self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
                 state.incumbent_objective = Some(objective);
