@@ -1,19 +1,20 @@
 //! Reliability branching: pseudocosts, initialized by strong branching within a budget.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use rand::Rng;
 use shunter_engine::{Request, SearchContext};
-use shunter_relax::{CertifiedBound, LpStatus, State};
+use shunter_relax::{CertifiedBound, State};
 use shunter_tree::Side;
 
+use super::{
+    history::{Forecast, History},
+    probing::{Prober, SharedProbes},
+};
 use crate::{
     domain::Infeasible,
-    pool::ThreadContext,
-    pseudocosts::{Estimate, Pseudocosts},
-    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
-    restriction::Restriction,
-    root::RootModel,
+    pool::{Shared, ThreadContext},
+    relaxation::{Fractional, Relaxation},
 };
 
 /// Strong branching ends after this many candidates without a better one.
@@ -22,238 +23,164 @@ const LOOKAHEAD: usize = 8;
 const STRONG_ITERATION_RATIO: f64 = 0.5;
 /// The strong branching iterations that a pool may spend in advance.
 const INITIAL_STRONG_ITERATION_COUNT: f64 = 100_000.0;
+/// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
+const MIN_SHARED_WORK: f64 = 1000.0;
 
-pub(super) enum Selection {
-    Branch {
-        fractional: Fractional,
-        first_side: Side,
-        child_bounds: [CertifiedBound; 2],
-    },
-    /// One child was pruned, and the domain now equals the other one.
-    Tightened,
-}
-
-/// The result of strong branching on one child.
-#[derive(Clone, Copy)]
-struct Probe {
-    gain: f64,
-    bound: CertifiedBound,
+pub(super) struct Choice {
+    pub fractional: Fractional,
+    pub first_side: Side,
+    pub child_bounds: [CertifiedBound; 2],
 }
 
 pub(super) struct Brancher {
-    pseudocosts: Arc<Pseudocosts>,
-    columns: Arc<Restriction>,
-    reliability: u32,
+    pub history: History,
+    shared: Arc<Shared>,
     /// Breaks ties differently in each thread and process.
     tie_break_seed: u64,
     strong_iteration_credit: f64,
     mean_node_iteration_count: f64,
+    /// The candidates for strong branching, by descending score.
     ranking: Vec<(f64, Fractional)>,
-    child_fractionals: Vec<Fractional>,
 }
 
 impl Brancher {
-    pub fn new(root: &RootModel, context: &mut ThreadContext) -> Self {
+    pub fn new(history: History, context: &mut ThreadContext) -> Self {
         let shared = context.shared;
         let credit =
             INITIAL_STRONG_ITERATION_COUNT / f64::from(1 + 20 * shared.settings.sub_mip_depth);
         Self {
-            pseudocosts: shared.pseudocosts.clone(),
-            columns: root.columns.clone(),
-            reliability: shared.settings.reliability,
+            history,
+            shared: shared.clone(),
             tie_break_seed: context.random.random::<u64>() | 1,
             strong_iteration_credit: credit / (shared.thread_count as f64).sqrt(),
             mean_node_iteration_count: 25.0,
             ranking: Vec::new(),
-            child_fractionals: Vec::new(),
         }
     }
 
     pub fn record_node_lp(&mut self, iteration_count: u64) {
         self.strong_iteration_credit += STRONG_ITERATION_RATIO * (iteration_count + 2) as f64;
         self.mean_node_iteration_count +=
-            0.02 * (iteration_count as f64 - self.mean_node_iteration_count);
-    }
-
-    pub fn record_gain(&self, fractional: Fractional, side: Side, gain: f64) {
-        let column = self.columns.get_full_column(fractional.column);
-        self.pseudocosts.record_gain(column, side, gain / fractional.get_distance(side).max(1e-3));
-    }
-
-    pub fn record_inferences(&self, column: usize, side: Side, inference_count: usize) {
-        self.pseudocosts.record_inferences(
-            self.columns.get_full_column(column),
-            side,
-            inference_count,
-        );
-    }
-
-    pub fn record_outcome(&self, column: usize, side: Side, is_pruned: bool) {
-        self.pseudocosts.record_outcome(self.columns.get_full_column(column), side, is_pruned);
+            0.05 * (iteration_count as f64 - self.mean_node_iteration_count);
     }
 
     /// Chooses among `fractionals`. `state` is the node's LP state, which is restored afterwards.
+    /// Returns `None` if strong branching pruned a child, and the domain now equals the other one.
     pub fn select_branch(
         &mut self,
         relaxation: &mut Relaxation,
         state: &State,
         fractionals: &[Fractional],
         context: &mut dyn SearchContext,
-    ) -> Result<Selection, Infeasible> {
-        let overall = self.pseudocosts.get_overall_estimate();
-        let (mut best_score, mut best) = (f64::NEG_INFINITY, fractionals[0]);
-        let mut best_bounds = [CertifiedBound::TRIVIAL; 2];
+    ) -> Result<Option<Choice>, Infeasible> {
+        let overall = self.history.get_overall_estimate();
+        let reliability =
+            if self.strong_iteration_credit > 0.0 { self.shared.settings.reliability } else { 0 };
+        let mut best = Best {
+            score: f64::NEG_INFINITY,
+            fractional: fractionals[0],
+            child_bounds: [CertifiedBound::TRIVIAL; 2],
+        };
         self.ranking.clear();
         for &fractional in fractionals {
-            let estimates = self.get_estimates(fractional.column);
-            let gains = estimate_gains(fractional, &estimates, &overall);
-            let score = self.compute_score(fractional, gains, &estimates, &overall);
-            let is_reliable =
-                |estimate: &Estimate| estimate.unit_gain.sample_count >= self.reliability;
-            if self.strong_iteration_credit > 0.0 && !estimates.iter().all(is_reliable) {
+            let forecast = self.history.get_forecast(fractional, overall);
+            let score = self.compute_score(fractional, &forecast);
+            if forecast.get_sample_count() < reliability {
                 self.ranking.push((score, fractional));
-            } else if score > best_score {
-                (best_score, best) = (score, fractional);
+            } else if score > best.score {
+                best = Best { score, fractional, ..best };
             }
         }
-        self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
-        let objective = relaxation.lp.get_objective_value();
-        let (mut failure_count, mut node_bound) = (0, CertifiedBound::TRIVIAL);
-        for rank in 0..self.ranking.len() {
-            let fractional = self.ranking[rank].1;
-            let mut probes = [Probe { gain: 0.0, bound: CertifiedBound::TRIVIAL }; 2];
-            for side in [Side::Up, Side::Down] {
-                let Ok(probe) =
-                    self.probe_child(relaxation, state, objective, fractional, side, context)
-                else {
-                    relaxation.domain.apply_change(fractional.get_change(side.get_opposite()))?;
-                    return Ok(Selection::Tightened);
-                };
-                probes[side as usize] = probe;
+        if !self.ranking.is_empty() {
+            self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
+            let iteration_count = relaxation.lp.get_iteration_count();
+            let is_tightened = self.branch_strongly(relaxation, state, &mut best, context);
+            self.strong_iteration_credit -=
+                (relaxation.lp.get_iteration_count() - iteration_count + 20) as f64;
+            if is_tightened? {
+                return Ok(None);
             }
-            node_bound = node_bound.max(probes[0].bound.min(probes[1].bound));
-            let estimates = self.get_estimates(fractional.column);
-            let gains = probes.map(|probe| probe.gain);
-            let score = self.compute_score(fractional, gains, &estimates, &overall);
+        }
+        let Best { fractional, child_bounds, .. } = best;
+        let first_side = self.history.get_forecast(fractional, overall).choose_first_side();
+        Ok(Some(Choice { fractional, first_side, child_bounds }))
+    }
+
+    #[inline]
+    fn compute_score(&self, fractional: Fractional, forecast: &Forecast) -> f64 {
+        let noise = (fractional.column as u64 + 1).wrapping_mul(self.tie_break_seed) >> 54;
+        forecast.compute_score() * (1.0 + 1e-7 * noise as f64)
+    }
+
+    /// Probes `ranking` and updates `best`. Returns whether it tightened the domain.
+    fn branch_strongly(
+        &self,
+        relaxation: &mut Relaxation,
+        state: &State,
+        best: &mut Best,
+        context: &mut dyn SearchContext,
+    ) -> Result<bool, Infeasible> {
+        let prober = Prober {
+            history: self.history.clone(),
+            objective: relaxation.lp.get_objective_value(),
+            iteration_limit: (2.0 * self.mean_node_iteration_count).clamp(10.0, 500.0) as u64,
+        };
+        let mut candidates = self.ranking.iter().map(|&(_, fractional)| fractional);
+        let work = (candidates.len().min(LOOKAHEAD) as u64 * prober.iteration_limit) as f64
+            * relaxation.get_iteration_work();
+        let idle_count =
+            if work > MIN_SHARED_WORK { self.shared.signals.idle_count.load(Relaxed) } else { 0 };
+        let mut shared_probes = (idle_count > 0).then(|| {
+            SharedProbes::offer(
+                &self.shared,
+                &prober,
+                relaxation,
+                state,
+                candidates.by_ref().collect(),
+            )
+        });
+        let (mut failure_count, mut node_bound, mut changes) =
+            (0, CertifiedBound::TRIVIAL, Vec::new());
+        while failure_count < LOOKAHEAD + idle_count && changes.len() <= idle_count / 2 {
+            let result = match &mut shared_probes {
+                Some(probes) => probes.take_result(relaxation, context),
+                None => (candidates.next())
+                    .map(|candidate| prober.probe_candidate(relaxation, state, candidate, context)),
+            };
+            let Some((fractional, children)) = result else { break };
             failure_count += 1;
-            if score > best_score {
-                (best_score, best, failure_count) = (score, fractional, 0);
-                best_bounds = probes.map(|probe| probe.bound);
+            match children {
+                Err(side) => changes.push(fractional.get_change(side.get_opposite())),
+                Ok(children) => {
+                    node_bound = node_bound.max(children[0].bound.min(children[1].bound));
+                    let mut forecast =
+                        self.history.get_forecast(fractional, self.history.get_overall_estimate());
+                    forecast.gains = children.map(|child| child.gain);
+                    let score = self.compute_score(fractional, &forecast);
+                    if score > best.score {
+                        *best = Best {
+                            score,
+                            fractional,
+                            child_bounds: children.map(|child| child.bound),
+                        };
+                        failure_count = 0;
+                    }
+                }
             }
-            if failure_count >= LOOKAHEAD || context.poll_request() == Request::Stop {
+            if context.poll_request() == Request::Stop {
                 break;
             }
         }
-        Ok(Selection::Branch {
-            fractional: best,
-            first_side: self.choose_first_side(best, &overall),
-            child_bounds: best_bounds.map(|bound| bound.max(node_bound)),
-        })
-    }
-
-    #[inline]
-    fn get_estimates(&self, column: usize) -> [Estimate; 2] {
-        let column = self.columns.get_full_column(column);
-        Side::BOTH.map(|side| self.pseudocosts.get_estimate(column, side))
-    }
-
-    /// The product of the gains decides. Inferences and prune rates order the columns of a
-    /// degenerate LP, whose gains are all zero.
-    #[inline]
-    fn compute_score(
-        &self,
-        fractional: Fractional,
-        gains: [f64; 2],
-        [down, up]: &[Estimate; 2],
-        overall: &Estimate,
-    ) -> f64 {
-        let combine = |down: f64, up: f64, mean: f64, floor: f64| {
-            let floor = (floor * mean).max(1e-9);
-            let product = down.max(floor) * up.max(floor);
-            product / (product + (mean * mean).max(1e-12))
-        };
-        let noise = (fractional.column as u64 + 1).wrapping_mul(self.tie_break_seed) >> 54;
-        let secondary =
-            combine(down.inference_count, up.inference_count, overall.inference_count, 0.1)
-                + combine(down.prune_rate, up.prune_rate, overall.prune_rate, 0.1);
-        (combine(gains[0], gains[1], overall.unit_gain.value.into(), 1e-3) + 1e-4 * secondary)
-            * (1.0 + 1e-7 * noise as f64)
-    }
-
-    fn choose_first_side(&self, fractional: Fractional, overall: &Estimate) -> Side {
-        let estimates = self.get_estimates(fractional.column);
-        let [down, up] = estimate_gains(fractional, &estimates, overall);
-        let [down_inferences, up_inferences] =
-            estimates.map(|estimate| estimate.inference_count + 1.0);
-        if (down + 1e-9) * up_inferences < (up + 1e-9) * down_inferences.min(up_inferences) {
-            Side::Down
-        } else {
-            Side::Up
-        }
-    }
-
-    /// Solves one child for a few iterations and undoes it. Fails if the child is pruned.
-    fn probe_child(
-        &mut self,
-        relaxation: &mut Relaxation,
-        state: &State,
-        objective: f64,
-        fractional: Fractional,
-        side: Side,
-        context: &mut dyn SearchContext,
-    ) -> Result<Probe, Infeasible> {
-        let trail_length = relaxation.domain.get_trail_length();
-        let propagation = relaxation.domain.apply_change(fractional.get_change(side));
-        let inference_count = relaxation.domain.get_trail_length() - trail_length;
-        self.record_inferences(fractional.column, side, inference_count.saturating_sub(1));
-        let probe = propagation.and_then(|()| {
-            let (status, child_objective, bound) = self.solve_child(relaxation, context);
-            relaxation.lp.restore_state(state);
-            let gain = (child_objective - objective).max(0.0);
-            if matches!(
-                status,
-                LpStatus::Optimal | LpStatus::ObjectiveLimit | LpStatus::IterationLimit
-            ) {
-                self.record_gain(fractional, side, gain);
-            }
-            let is_pruned = bound.get_value() > context.get_threshold();
-            if is_pruned { Err(Infeasible) } else { Ok(Probe { gain, bound }) }
-        });
-        relaxation.domain.backtrack(trail_length);
-        self.record_outcome(fractional.column, side, probe.is_err());
-        probe
-    }
-
-    fn solve_child(
-        &mut self,
-        relaxation: &mut Relaxation,
-        context: &mut dyn SearchContext,
-    ) -> (LpStatus, f64, CertifiedBound) {
-        let iteration_limit = (2.0 * self.mean_node_iteration_count).clamp(10.0, 500.0) as u64;
-        let iteration_count = relaxation.lp.get_iteration_count();
-        let status = relaxation.estimate_lp(context, iteration_limit);
-        self.strong_iteration_credit -=
-            (relaxation.lp.get_iteration_count() - iteration_count + 2) as f64;
-        let objective = relaxation.lp.get_objective_value();
-        if status == LpStatus::Optimal {
-            relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut self.child_fractionals);
-            if self.child_fractionals.is_empty() {
-                context.submit_solution(relaxation.lp.get_column_values());
-            }
-        }
-        (status, objective, relaxation.certify_bound(context))
+        best.child_bounds = best.child_bounds.map(|bound| bound.max(node_bound));
+        changes.iter().try_for_each(|&change| relaxation.domain.apply_change(change))?;
+        Ok(!changes.is_empty())
     }
 }
 
-#[inline]
-fn estimate_gains(
+/// The candidate with the highest score so far.
+#[derive(Clone, Copy)]
+struct Best {
+    score: f64,
     fractional: Fractional,
-    estimates: &[Estimate; 2],
-    overall: &Estimate,
-) -> [f64; 2] {
-    Side::BOTH.map(|side| {
-        let own = estimates[side as usize].unit_gain;
-        let unit_gain = if own.sample_count > 0 { own } else { overall.unit_gain };
-        f64::from(unit_gain.value) * fractional.get_distance(side)
-    })
+    child_bounds: [CertifiedBound; 2],
 }

@@ -2,7 +2,9 @@
 
 mod branching;
 mod hint;
+mod history;
 mod node;
+mod probing;
 mod stack;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -12,7 +14,7 @@ use shunter_relax::CertifiedBound;
 use shunter_tree::{Decision, Exploration, Hint, Side, Subtree};
 
 pub(crate) use self::hint::NodeHint;
-use self::{branching::Brancher, hint::BranchingPoint, stack::NodeStack};
+use self::{branching::Brancher, hint::BranchingPoint, history::History, stack::NodeStack};
 use crate::{
     domain::Infeasible,
     formulation::{Formulation, TaskEngine},
@@ -72,7 +74,10 @@ impl GeneralEngine {
         let relaxation = root.relaxation.clone();
         Self {
             signals: context.shared.signals.clone(),
-            brancher: Brancher::new(&root, context),
+            brancher: Brancher::new(
+                History::new(context.shared.pseudocosts.clone(), root.columns.clone()),
+                context,
+            ),
             stack: NodeStack::new(&relaxation),
             entry: NodeEntry::UNKNOWN,
             task_hint: None,
@@ -170,7 +175,7 @@ impl NodeEngine for GeneralEngine {
         let result = self.process_node(context).unwrap_or(NodeResult::PRUNED);
         if let Some((point, side)) = self.entry.origin {
             let is_pruned = matches!(result, NodeResult::Closed { .. });
-            self.brancher.record_outcome(point.fractional.column, side, is_pruned);
+            self.brancher.history.record_outcome(point.fractional.column, side, is_pruned);
         }
         result
     }

@@ -4,7 +4,7 @@ use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
 use shunter_relax::{CertifiedBound, Limits, LpStatus};
 use shunter_tree::{Branch, Side};
 
-use super::{GeneralEngine, branching::Selection, hint::BranchingPoint};
+use super::{GeneralEngine, branching::Choice, hint::BranchingPoint};
 use crate::{count::bisect_range, domain::Infeasible, relaxation::INTEGRALITY_TOLERANCE};
 
 /// With slower iterations, the first node of a task reports its bound before it branches.
@@ -48,7 +48,7 @@ impl GeneralEngine {
         let result = self.relaxation.domain.propagate();
         if let Some((point, side)) = self.entry.origin {
             let inference_count = self.relaxation.domain.get_trail_length() - trail_length;
-            self.brancher.record_inferences(point.fractional.column, side, inference_count);
+            self.brancher.history.record_inferences(point.fractional.column, side, inference_count);
         }
         result
     }
@@ -66,7 +66,7 @@ impl GeneralEngine {
             && matches!(status, LpStatus::Optimal | LpStatus::ObjectiveLimit)
         {
             let gain = self.relaxation.lp.get_objective_value() - point.objective;
-            self.brancher.record_gain(point.fractional, side, gain);
+            self.brancher.history.record_gain(point.fractional, side, gain);
         }
         if status == LpStatus::Interrupted {
             return Ok(status);
@@ -103,9 +103,9 @@ impl GeneralEngine {
         }
         let objective = self.relaxation.lp.get_objective_value();
         let state = self.stack.save_lp_state(&mut self.relaxation);
-        let selection =
+        let choice =
             self.brancher.select_branch(&mut self.relaxation, state, &self.fractionals, context)?;
-        let Selection::Branch { fractional, first_side, child_bounds } = selection else {
+        let Some(Choice { fractional, first_side, child_bounds }) = choice else {
             return Ok(None);
         };
         let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };

@@ -109,6 +109,11 @@ impl<'a> ThreadContext<'a> {
         self.statistics.node_count
     }
 
+    /// Returns whether a job or a node waits for a thread.
+    pub fn has_queued_work(&self) -> bool {
+        self.shared.signals.available_work_count.load(Relaxed) > 0
+    }
+
     /// Returns whether a job or heuristic has to end. Blocks while the pool is suspended.
     pub fn should_stop(&self) -> bool {
         let signals = &self.shared.signals;
@@ -119,7 +124,8 @@ impl<'a> ThreadContext<'a> {
                 .wait_while(&mut state, |state| state.is_suspended && !state.is_stopped);
         }
         signals.is_finished.load(Relaxed)
-            || (self.is_preemptible && signals.available_work_count.load(Relaxed) > 0)
+            || (self.is_preemptible
+                && (self.has_queued_work() || signals.has_shared_step.load(Relaxed)))
             || self.should_parent_stop.is_some_and(|should_stop| should_stop())
     }
 

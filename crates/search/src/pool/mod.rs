@@ -9,7 +9,7 @@ use std::{sync::Arc, thread::JoinHandle};
 
 pub(crate) use context::ThreadContext;
 pub(crate) use schedule::Heuristic;
-pub(crate) use shared::{Shared, Signals};
+pub(crate) use shared::{Shared, SharedStep, Signals};
 use shunter_model::Problem;
 use shunter_tree::{CutoffRule, Frontier, Statistics};
 pub(crate) use thread::run_thread;

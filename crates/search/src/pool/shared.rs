@@ -26,6 +26,14 @@ use crate::{
 /// Work that runs once on some thread, ahead of all tasks.
 pub(crate) type Job = Box<dyn FnOnce(&mut ThreadContext) + Send>;
 
+/// A step of one thread's task in which threads without a node can take part.
+pub(crate) trait SharedStep: Send + Sync {
+    fn has_unclaimed_work(&self) -> bool;
+
+    /// Works until nothing is left to claim, or [`ThreadContext::has_queued_work`].
+    fn run_part(&self, context: &mut ThreadContext);
+}
+
 /// What a thread's time is accounted to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Activity {
@@ -51,6 +59,7 @@ pub(crate) struct Solution {
 pub(crate) struct State {
     pub frontier: Frontier,
     pub jobs: VecDeque<Job>,
+    pub shared_steps: Vec<Arc<dyn SharedStep>>,
     /// `None` until the root is processed. No task starts before that.
     pub formulation: Option<Arc<Formulation>>,
     pub heuristics: HeuristicSchedule,
@@ -62,7 +71,7 @@ pub(crate) struct State {
     pub root_bound: f64,
     pub statistics: Statistics,
     pub max_open_node_count: usize,
-    /// The threads that wait, or run a heuristic only until a node is queued.
+    /// The threads that wait, or do something only until a node is queued.
     pub idle_count: usize,
     pub is_dry_reported: bool,
     pub is_flush_requested: bool,
@@ -125,6 +134,8 @@ pub(crate) struct Signals {
     pub queued_bound: AtomicFloat,
     /// The queued jobs, and the queued nodes once tasks can start.
     pub available_work_count: AtomicUsize,
+    pub has_shared_step: AtomicBool,
+    pub idle_count: AtomicUsize,
     /// The pool is stopped, or the root bound leaves nothing to search.
     pub is_finished: AtomicBool,
     pub is_suspended: AtomicBool,
@@ -164,6 +175,7 @@ impl Shared {
         let state = State {
             frontier: Frontier::default(),
             jobs: VecDeque::from([Box::new(root::process_root) as Job]),
+            shared_steps: Vec::new(),
             formulation: None,
             heuristics: HeuristicSchedule::new(config.settings.heuristic_share),
             threads: (0..config.thread_count).map(create_thread).collect(),
@@ -185,6 +197,8 @@ impl Shared {
             threshold: AtomicFloat::new(f64::MAX),
             queued_bound: AtomicFloat::new(f64::INFINITY),
             available_work_count: AtomicUsize::new(0),
+            has_shared_step: AtomicBool::new(false),
+            idle_count: AtomicUsize::new(0),
             is_finished: AtomicBool::new(false),
             is_suspended: AtomicBool::new(false),
             requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
@@ -241,8 +255,15 @@ impl Shared {
         let task_count = if state.formulation.is_some() { queued_count } else { 0 };
         let work_count = task_count + state.jobs.len();
         signals.available_work_count.store(work_count, Relaxed);
+        signals.idle_count.store(state.idle_count.saturating_sub(work_count), Relaxed);
+        state.shared_steps.retain(|step| step.has_unclaimed_work());
+        let has_shared_step = !state.shared_steps.is_empty();
+        let had_shared_step = signals.has_shared_step.swap(has_shared_step, Relaxed);
         self.publish_requests(state);
-        if state.is_stopped || was_suspended != state.is_suspended {
+        if state.is_stopped
+            || was_suspended != state.is_suspended
+            || (has_shared_step && !had_shared_step)
+        {
             self.wakeup.notify_all();
         } else if !state.is_suspended {
             for _ in 0..work_count.min(state.idle_count) {

@@ -7,13 +7,14 @@ use std::{
 };
 
 use parking_lot::MutexGuard;
+use rand::seq::IndexedRandom;
 use shunter_tree::{Selection, Subtree, Task};
 
 use super::{
     SearchEvent, Shared, ThreadContext,
     context::ActiveTask,
     schedule::{Attempt, Funding},
-    shared::{Activity, Job, State},
+    shared::{Activity, Job, SharedStep, State},
 };
 use crate::formulation::{Formulation, TaskEngine};
 
@@ -26,6 +27,7 @@ enum Work {
     Job(Job),
     Task(Task, Arc<Formulation>),
     Heuristic(Attempt),
+    SharedStep(Arc<dyn SharedStep>),
 }
 
 struct PoolThread<'a> {
@@ -33,6 +35,7 @@ struct PoolThread<'a> {
     engine: Option<(Arc<Formulation>, Box<dyn TaskEngine>)>,
     /// Whether this thread is included in [`State::idle_count`].
     is_idle: bool,
+    was_idle_heuristic: bool,
     /// With a limit, the thread runs a sub-MIP and returns rather than waiting for work.
     work_limit: Option<f64>,
     total_work: f64,
@@ -62,7 +65,14 @@ pub(crate) fn run_thread(
 
 impl<'a> PoolThread<'a> {
     fn new(context: ThreadContext<'a>, work_limit: Option<f64>) -> Self {
-        Self { context, engine: None, is_idle: false, work_limit, total_work: 0.0 }
+        Self {
+            context,
+            engine: None,
+            is_idle: false,
+            was_idle_heuristic: false,
+            work_limit,
+            total_work: 0.0,
+        }
     }
 
     fn run_loop(mut self) -> f64 {
@@ -72,8 +82,10 @@ impl<'a> PoolThread<'a> {
             shared.publish_state(&mut state);
             drop(state);
             self.context.columns = None;
+            self.was_idle_heuristic = self.is_idle && matches!(work, Work::Heuristic(_));
             state = match work {
                 Work::Job(job) => self.run_job(job),
+                Work::SharedStep(step) => self.run_job(move |context| step.run_part(context)),
                 Work::Task(task, formulation) => self.run_task(task, formulation),
                 Work::Heuristic(attempt) => self.run_heuristic(attempt),
             };
@@ -91,15 +103,19 @@ impl<'a> PoolThread<'a> {
             let is_over = self.total_work > work_limit || self.context.should_stop();
             return if is_over { None } else { self.take_work(state) };
         }
-        let mut has_spun = self.is_idle;
-        let mut has_waited = self.is_idle;
+        let (mut has_spun, mut has_waited) = (self.was_idle_heuristic, self.was_idle_heuristic);
         while !state.is_stopped {
             if let Some(work) = self.take_work(state) {
                 state.idle_count -= usize::from(std::mem::take(&mut self.is_idle));
                 return Some(work);
             }
             self.become_idle(state);
-            if !std::mem::replace(&mut has_spun, true) {
+            if !state.is_suspended
+                && let Some(step) = state.shared_steps.choose(&mut self.context.random).cloned()
+            {
+                state.set_activity(self.context.thread_index, Activity::Search);
+                return Some(Work::SharedStep(step));
+            } else if !std::mem::replace(&mut has_spun, true) {
                 MutexGuard::unlocked(state, || spin_for_work(shared));
             } else if state.is_suspended {
                 shared.wakeup.wait(state);
@@ -161,7 +177,7 @@ impl<'a> PoolThread<'a> {
         Some(Work::Heuristic(attempt))
     }
 
-    fn run_job(&mut self, job: Job) -> MutexGuard<'a, State> {
+    fn run_job(&mut self, job: impl FnOnce(&mut ThreadContext)) -> MutexGuard<'a, State> {
         job(&mut self.context);
         self.context.shared.lock_state()
     }
@@ -196,7 +212,10 @@ impl<'a> PoolThread<'a> {
 
 fn spin_for_work(shared: &Shared) {
     let start = Instant::now();
-    while shared.signals.available_work_count.load(Relaxed) == 0 && start.elapsed() < SPIN_DURATION
+    let signals = &shared.signals;
+    while signals.available_work_count.load(Relaxed) == 0
+        && !signals.has_shared_step.load(Relaxed)
+        && start.elapsed() < SPIN_DURATION
     {
         std::hint::spin_loop();
     }

@@ -189,8 +189,11 @@ fn solve_root_lp(
 }
 
 /// Runs heuristics for about as long as the LP took, and for as long again after each improvement.
-/// The idle threads of the pool run them at the same time.
+/// A pool with more threads leaves that to the idle ones.
 fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), RootEnd> {
+    if context.shared.thread_count > 2 {
+        return check_stop(context);
+    }
     let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
     let (mut threshold, mut end_work) = (context.get_threshold(), context.get_work() + budget);
     let mut attempt_count = 0;

@@ -1,0 +1,103 @@
+//! The pool's branching statistics in the columns of one formulation, and the scores from them.
+
+use std::sync::Arc;
+
+use shunter_tree::Side;
+
+use crate::{
+    pseudocosts::{Estimate, Pseudocosts},
+    relaxation::Fractional,
+    restriction::Restriction,
+};
+
+#[derive(Clone)]
+pub(super) struct History {
+    pseudocosts: Arc<Pseudocosts>,
+    columns: Arc<Restriction>,
+}
+
+/// What the statistics say about branching on one fractional column.
+pub(super) struct Forecast {
+    estimates: [Estimate; 2],
+    overall: Estimate,
+    /// The expected objective gain, by [`Side`].
+    pub gains: [f64; 2],
+}
+
+impl History {
+    pub fn new(pseudocosts: Arc<Pseudocosts>, columns: Arc<Restriction>) -> Self {
+        Self { pseudocosts, columns }
+    }
+
+    pub fn get_columns(&self) -> Arc<Restriction> {
+        self.columns.clone()
+    }
+
+    pub fn record_gain(&self, fractional: Fractional, side: Side, gain: f64) {
+        let column = self.columns.get_full_column(fractional.column);
+        self.pseudocosts.record_gain(column, side, gain / fractional.get_distance(side).max(1e-3));
+    }
+
+    pub fn record_inferences(&self, column: usize, side: Side, inference_count: usize) {
+        self.pseudocosts.record_inferences(
+            self.columns.get_full_column(column),
+            side,
+            inference_count,
+        );
+    }
+
+    pub fn record_outcome(&self, column: usize, side: Side, is_pruned: bool) {
+        self.pseudocosts.record_outcome(self.columns.get_full_column(column), side, is_pruned);
+    }
+
+    pub fn get_overall_estimate(&self) -> Estimate {
+        self.pseudocosts.get_overall_estimate()
+    }
+
+    #[inline]
+    pub fn get_forecast(&self, fractional: Fractional, overall: Estimate) -> Forecast {
+        let column = self.columns.get_full_column(fractional.column);
+        let estimates = Side::BOTH.map(|side| self.pseudocosts.get_estimate(column, side));
+        let gains = Side::BOTH.map(|side| {
+            let own = estimates[side as usize].unit_gain;
+            let unit_gain = if own.sample_count > 0 { own } else { overall.unit_gain };
+            f64::from(unit_gain.value) * fractional.get_distance(side)
+        });
+        Forecast { estimates, overall, gains }
+    }
+}
+
+impl Forecast {
+    #[inline]
+    pub fn get_sample_count(&self) -> u32 {
+        self.estimates[0].unit_gain.sample_count.min(self.estimates[1].unit_gain.sample_count)
+    }
+
+    /// The product of the gains decides. Inferences and prune rates order the columns of a
+    /// degenerate LP, whose gains are all zero.
+    #[inline]
+    pub fn compute_score(&self) -> f64 {
+        let combine = |down: f64, up: f64, mean: f64, floor: f64| {
+            let floor = (floor * mean).max(1e-9);
+            let product = down.max(floor) * up.max(floor);
+            product / (product + (mean * mean).max(1e-12))
+        };
+        let Self { estimates: [down, up], overall, gains } = self;
+        let secondary =
+            combine(down.inference_count, up.inference_count, overall.inference_count, 0.1)
+                + combine(down.prune_rate, up.prune_rate, overall.prune_rate, 0.1);
+        combine(gains[0], gains[1], overall.unit_gain.value.into(), 1e-3) + 1e-4 * secondary
+    }
+
+    /// Prefers the cheaper child, and the up child if it fixes more columns.
+    pub fn choose_first_side(&self) -> Side {
+        let [down, up] = self.gains.map(|gain| gain + 1e-9);
+        let [down_inferences, up_inferences] =
+            self.estimates.map(|estimate| estimate.inference_count + 1.0);
+        if down * up_inferences < up * down_inferences.min(up_inferences) {
+            Side::Down
+        } else {
+            Side::Up
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Strong branching on a list of candidates, by one thread or with the help of idle ones.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+    time::Duration,
+};
+
+use shunter_engine::{Request, SearchContext};
+use shunter_relax::{CertifiedBound, LpStatus, State};
+use shunter_tree::Side;
+
+use super::history::History;
+use crate::{
+    domain::Infeasible,
+    pool::{Shared, SharedStep, ThreadContext},
+    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
+};
+
+/// While it waits for another thread's result, the owner checks for a stop request this often.
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The result of strong branching on one child.
+#[derive(Clone, Copy)]
+pub(super) struct Child {
+    pub gain: f64,
+    pub bound: CertifiedBound,
+}
+
+/// Both children of a candidate, or the side that is pruned.
+pub(super) type ProbeResult = (Fractional, Result<[Child; 2], Side>);
+
+/// What all probes of one node have in common.
+#[derive(Clone)]
+pub(super) struct Prober {
+    pub history: History,
+    pub objective: f64,
+    pub iteration_limit: u64,
+}
+
+impl Prober {
+    /// `state` is the node's LP state. The bounds and the basis are the same afterwards.
+    pub fn probe_candidate(
+        &self,
+        relaxation: &mut Relaxation,
+        state: &State,
+        fractional: Fractional,
+        context: &mut dyn SearchContext,
+    ) -> ProbeResult {
+        let mut probe_side = |side| {
+            let trail_length = relaxation.domain.get_trail_length();
+            let propagation = relaxation.domain.apply_change(fractional.get_change(side));
+            let change_count = relaxation.domain.get_trail_length() - trail_length;
+            self.history.record_inferences(fractional.column, side, change_count.saturating_sub(1));
+            let child = propagation.and_then(|()| {
+                let child = self.solve_child(relaxation, fractional, side, context);
+                relaxation.lp.restore_state(state);
+                child
+            });
+            relaxation.domain.backtrack(trail_length);
+            self.history.record_outcome(fractional.column, side, child.is_err());
+            child.or(Err(side))
+        };
+        // The up child is the one that is more often pruned.
+        (fractional, probe_side(Side::Up).and_then(|up| Ok([probe_side(Side::Down)?, up])))
+    }
+
+    fn solve_child(
+        &self,
+        relaxation: &mut Relaxation,
+        fractional: Fractional,
+        side: Side,
+        context: &mut dyn SearchContext,
+    ) -> Result<Child, Infeasible> {
+        let status = relaxation.estimate_lp(context, self.iteration_limit);
+        let gain = (relaxation.lp.get_objective_value() - self.objective).max(0.0);
+        if matches!(status, LpStatus::Optimal | LpStatus::ObjectiveLimit | LpStatus::IterationLimit)
+        {
+            self.history.record_gain(fractional, side, gain);
+        }
+        if status == LpStatus::Optimal {
+            let mut fractionals = Vec::new();
+            relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+            if fractionals.is_empty() {
+                context.submit_solution(relaxation.lp.get_column_values());
+            }
+        }
+        let bound = relaxation.certify_bound(context);
+        if bound.get_value() > context.get_threshold() {
+            Err(Infeasible)
+        } else {
+            Ok(Child { gain, bound })
+        }
+    }
+}
+
+/// The candidates of a node, and a copy of the node for the threads that help.
+struct Batch {
+    prober: Prober,
+    relaxation: Relaxation,
+    state: State,
+    candidates: Vec<Fractional>,
+    claimed_count: AtomicUsize,
+    results: mpsc::Sender<ProbeResult>,
+}
+
+impl Batch {
+    fn claim_candidate(&self) -> Option<Fractional> {
+        self.candidates.get(self.claimed_count.fetch_add(1, Relaxed)).copied()
+    }
+}
+
+impl SharedStep for Batch {
+    fn has_unclaimed_work(&self) -> bool {
+        self.claimed_count.load(Relaxed) < self.candidates.len()
+    }
+
+    fn run_part(&self, context: &mut ThreadContext) {
+        context.columns = Some(self.prober.history.get_columns());
+        let mut relaxation = self.relaxation.clone();
+        while !context.has_queued_work()
+            && let Some(candidate) = self.claim_candidate()
+        {
+            _ = self.results.send(self.prober.probe_candidate(
+                &mut relaxation,
+                &self.state,
+                candidate,
+                context,
+            ));
+        }
+    }
+}
+
+/// The owner's end of a batch. Dropping it withdraws the candidates that nobody has started.
+pub(super) struct SharedProbes {
+    shared: Arc<Shared>,
+    batch: Arc<Batch>,
+    results: mpsc::Receiver<ProbeResult>,
+    missing_count: usize,
+}
+
+impl SharedProbes {
+    pub fn offer(
+        shared: &Arc<Shared>,
+        prober: &Prober,
+        relaxation: &Relaxation,
+        state: &State,
+        candidates: Vec<Fractional>,
+    ) -> Self {
+        let ((sender, results), missing_count) = (mpsc::channel(), candidates.len());
+        let batch = Arc::new(Batch {
+            prober: prober.clone(),
+            relaxation: relaxation.clone(),
+            state: state.clone(),
+            candidates,
+            claimed_count: AtomicUsize::new(0),
+            results: sender,
+        });
+        shared.update_state(|state| state.shared_steps.push(batch.clone()));
+        Self { shared: shared.clone(), batch, results, missing_count }
+    }
+
+    /// Returns a finished result, or else computes or awaits one. `None` ends the batch.
+    pub fn take_result(
+        &mut self,
+        relaxation: &mut Relaxation,
+        context: &mut dyn SearchContext,
+    ) -> Option<ProbeResult> {
+        self.missing_count = self.missing_count.checked_sub(1)?;
+        if let Ok(result) = self.results.try_recv() {
+            return Some(result);
+        }
+        if let Some(candidate) = self.batch.claim_candidate() {
+            return Some(self.batch.prober.probe_candidate(
+                relaxation,
+                &self.batch.state,
+                candidate,
+                context,
+            ));
+        }
+        while context.poll_request() != Request::Stop {
+            if let Ok(result) = self.results.recv_timeout(STOP_POLL_INTERVAL) {
+                return Some(result);
+            }
+        }
+        None
+    }
+}
+
+impl Drop for SharedProbes {
+    fn drop(&mut self) {
+        self.batch.claimed_count.store(self.batch.candidates.len(), Relaxed);
+        self.shared.update_state(|_| ());
+    }
+}
