@@ -17,6 +17,14 @@ impl WorkingProblem<'_> {
         self.iterate_column(column).any(|(row, value)| self.is_locked_by(row, value, direction))
     }
 
+    /// Returns the entry of `column` in the row that locks `direction`, if exactly one row does.
+    pub fn find_only_lock(&self, column: usize, direction: f64) -> Option<(usize, f64)> {
+        let mut locks = self
+            .iterate_column(column)
+            .filter(|&(row, value)| self.is_locked_by(row, value, direction));
+        locks.next().filter(|_| locks.next().is_none())
+    }
+
     pub fn get_domain(&self, column: usize) -> Domain {
         let state = &self.columns[column];
         Domain { lower: state.lower, upper: state.upper, is_integer: state.kind == Kind::Integer }

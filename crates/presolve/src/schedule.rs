@@ -7,45 +7,49 @@ use crate::{
 };
 
 const ROUND_LIMIT: usize = 12;
-/// The share of rows and columns that a round must change for another round to follow.
-const PROGRESS_THRESHOLD: f64 = 0.002;
+/// A reduction runs again once the changes since its last start exceed this share of the rows and
+/// columns: the first share if it found something then, and the second if not.
+const REPETITION_THRESHOLDS: [f64; 2] = [0.004, 0.04];
+/// Below this nonzero count a pass is so cheap that any change justifies it.
+const SMALL_NONZERO_COUNT: u64 = 10_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reduction {
+    Doubletons,
+    ParallelRows,
+    SwitchedColumns,
+    FreeColumns,
+    DominatedColumns,
+    NestedRows,
+    Probing,
+    CliqueMerging,
+}
+
+const REDUCTIONS: [Reduction; 8] = [
+    Reduction::Doubletons,
+    Reduction::ParallelRows,
+    Reduction::SwitchedColumns,
+    Reduction::FreeColumns,
+    Reduction::DominatedColumns,
+    Reduction::NestedRows,
+    Reduction::Probing,
+    Reduction::CliqueMerging,
+];
 
 impl WorkingProblem<'_> {
     /// Runs all reductions of the mode, and returns the implications that probing found.
     pub fn run_reductions(&mut self) -> Outcome<Vec<Implication>> {
-        let is_fast = self.mode == Mode::Fast;
-        let work_limit = if is_fast {
-            self.get_work_limit(40, 100_000)
-        } else {
-            self.get_work_limit(100, 100_000_000)
-        };
         let mut probing = ProbingState::default();
         self.propagate_changes()?;
-        for _ in 0..if is_fast { 3 } else { ROUND_LIMIT } {
-            let change_count = self.change_count;
-            if self.should_stop(work_limit) {
-                break;
-            }
-            self.run_structural_reductions(&mut probing)?;
-            let is_progressing = |this: &Self| {
-                let size = this
-                    .is_column_active
-                    .iter()
-                    .chain(&this.is_row_active)
-                    .filter(|&&is_active| is_active)
-                    .count();
-                (this.change_count - change_count) as f64 > PROGRESS_THRESHOLD * size as f64
-            };
-            if !is_fast && !self.is_knapsack() && !self.is_set_cover() {
-                let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000);
-                self.probe_binaries(&mut probing, budget, work_limit)?;
-                self.propagate_changes()?;
-                self.merge_cliques(&probing.implications, self.get_work_limit(10, 2_000_000));
-                self.propagate_changes()?;
-            }
-            if !is_progressing(self) {
-                break;
-            }
+        // The knapsack engines finish in less time than the other reductions would take.
+        if self.is_knapsack() {
+            self.merge_parallel_rows()?;
+            return Ok(Vec::new());
+        }
+        self.run_rounds(&mut probing)?;
+        if self.mode != Mode::Fast && !self.is_knapsack() {
+            self.replace_small_blocks();
+            self.propagate_changes()?;
         }
         // These bounds do not follow from the rows, so they would block substitutions earlier.
         if self.allows_dual_reductions() {
@@ -56,8 +60,80 @@ impl WorkingProblem<'_> {
         Ok(probing.implications)
     }
 
+    fn run_rounds(&mut self, probing: &mut ProbingState) -> Outcome {
+        let (round_limit, work_limit) = match self.mode {
+            Mode::Fast => (3, self.get_work_limit(40, 100_000)),
+            _ => (ROUND_LIMIT, self.get_work_limit(100, 100_000_000)),
+        };
+        // The change count from which each reduction runs again.
+        let mut due_counts = [0; REDUCTIONS.len()];
+        for _ in 0..round_limit {
+            for (reduction, due_count) in REDUCTIONS.into_iter().zip(&mut due_counts) {
+                let start_count = self.change_count;
+                if start_count < *due_count || self.should_stop(work_limit) {
+                    continue;
+                }
+                self.run_reduction(reduction, probing, work_limit)?;
+                self.work += self.nonzero_count / 2;
+                let is_successful = self.change_count != start_count;
+                if is_successful {
+                    self.compact_entries();
+                    self.propagate_changes()?;
+                }
+                let size = if self.nonzero_count < SMALL_NONZERO_COUNT {
+                    0
+                } else {
+                    self.rows.len() + self.columns.len()
+                };
+
+                *due_count = start_count
+                    + 1
+                    + (REPETITION_THRESHOLDS[usize::from(!is_successful)] * size as f64) as u64;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_reduction(
+        &mut self,
+        reduction: Reduction,
+        probing: &mut ProbingState,
+        work_limit: u64,
+    ) -> Outcome {
+        let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
+        match reduction {
+            Reduction::Doubletons => self.substitute_doubletons()?,
+            Reduction::ParallelRows => self.merge_parallel_rows()?,
+            Reduction::SwitchedColumns | Reduction::DominatedColumns
+                if !self.allows_dual_reductions() => {}
+            Reduction::SwitchedColumns => self.substitute_switched_columns()?,
+            Reduction::FreeColumns => {
+                self.detect_implied_integers();
+                self.substitute_free_columns();
+            }
+            Reduction::DominatedColumns => {
+                let first_step = self.steps.len();
+                self.merge_parallel_columns();
+                self.drop_merged_implications(&mut probing.implications, first_step);
+                self.fix_replaceable_columns();
+                self.fix_dominated_columns(self.get_work_limit(10, base_work));
+            }
+            Reduction::NestedRows => self.reduce_nested_rows(self.get_work_limit(5, base_work)),
+            Reduction::Probing | Reduction::CliqueMerging
+                if self.mode == Mode::Fast || self.is_knapsack() || self.is_set_cover() => {}
+            Reduction::Probing => {
+                let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000);
+                self.probe_binaries(probing, budget, work_limit)?;
+            }
+            Reduction::CliqueMerging => {
+                self.merge_cliques(&probing.implications, self.get_work_limit(5, 2_000_000))
+            }
+        }
+        Ok(())
+    }
+
     /// Reduces changed rows and columns until none is left.
-    pub fn propagate_changes(&mut self) -> Outcome {
+    fn propagate_changes(&mut self) -> Outcome {
         let work_limit = self.get_work_limit(20, 1_000_000);
         for _ in 0..200 {
             let change_count = self.change_count;
@@ -67,47 +143,11 @@ impl WorkingProblem<'_> {
             if self.change_count == change_count || self.should_stop(work_limit) {
                 break;
             }
-            self.compact_entries();
-        }
-        Ok(())
-    }
-
-    fn run_structural_reductions(&mut self, probing: &mut ProbingState) -> Outcome {
-        let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
-        let reductions: [&dyn Fn(&mut Self) -> Outcome; 5] = [
-            &Self::substitute_doubletons,
-            &Self::merge_parallel_rows,
-            &|this| {
-                this.detect_implied_integers();
-                this.substitute_free_columns();
-                Ok(())
-            },
-            &|this| {
-                if this.allows_dual_reductions() {
-                    this.merge_parallel_columns();
-                    this.fix_replaceable_columns();
-                    this.fix_dominated_columns(this.get_work_limit(10, base_work));
-                }
-                Ok(())
-            },
-            &|this| {
-                this.reduce_nested_rows(this.get_work_limit(5, base_work));
-                Ok(())
-            },
-        ];
-        let first_step = self.steps.len();
-        for reduce in reductions {
-            let change_count = self.change_count;
-            if !self.should_stop(u64::MAX) {
-                reduce(self)?;
-                self.work += self.nonzero_count;
-            }
-            if self.change_count != change_count {
+            // A pass over all rows and columns would dominate a long chain of single changes.
+            if self.change_count - change_count > self.columns.len() as u64 / 100 {
                 self.compact_entries();
-                self.propagate_changes()?;
             }
         }
-        self.drop_merged_implications(&mut probing.implications, first_step);
         Ok(())
     }
 }

@@ -174,10 +174,7 @@ impl WorkingProblem<'_> {
             for direction in
                 [-1.0, 1.0].into_iter().filter(|direction| direction * state.cost <= 0.0)
             {
-                let mut locks = self
-                    .iterate_column(column)
-                    .filter(|&(row, value)| self.is_locked_by(row, value, direction));
-                if let (Some((row, value)), None) = (locks.next(), locks.next()) {
+                if let Some((row, value)) = self.find_only_lock(column, direction) {
                     let sign = (value * direction).signum();
                     pivots.push((row, sign * self.rows[row].get_side(sign)));
                 }

@@ -231,6 +231,21 @@ impl<'a> WorkingProblem<'a> {
         }
     }
 
+    /// Appends a row that was derived from the row `source`.
+    pub fn add_row(
+        &mut self,
+        lower: f64,
+        upper: f64,
+        entries: impl Iterator<Item = (usize, f64)>,
+        source: usize,
+    ) {
+        self.rows.push(Row { lower, upper, length: 0, is_dirty: true, entries: Vec::new() });
+        self.is_row_active.push(true);
+        self.original_rows.push(self.original_rows[source]);
+        entries
+            .for_each(|(column, value)| self.set_coefficient(self.rows.len() - 1, column, value));
+    }
+
     pub fn remove_row(&mut self, row: usize) {
         self.is_row_active[row] = false;
         self.rows[row].length = 0;

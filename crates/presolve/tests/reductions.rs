@@ -111,3 +111,12 @@ fn tightened_bounds_are_applied_also_when_stopped() {
         assert_eq!(presolved.postsolve.restore_solution(&optimum.values), [1.0, 0.0, 1.0]);
     }
 }
+
+#[test]
+fn small_integer_block_is_replaced_by_its_hull() {
+    let text = "min; 60 x + 82 y + 76 z; st; 42 x + 64 y + 33 z >= 70; x + y + z <= 3;
+        bounds; x <= 2; y <= 2; z <= 2; general; x y z";
+    let reduced = run_presolve(text, Mode::ColumnPreserving).unwrap().problem;
+    let relaxation = Problem { is_integer: vec![false; 3].into(), ..reduced };
+    assert_eq!(solve_by_enumeration(&relaxation).into_optimum().unwrap().objective, 120.0);
+}

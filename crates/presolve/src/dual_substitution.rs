@@ -1,0 +1,64 @@
+//! Replaces a column by the binary that switches its only obstructing row on and off.
+
+use crate::{
+    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE},
+    postsolve::Constraint,
+    working::{Outcome, WorkingProblem},
+};
+
+impl WorkingProblem<'_> {
+    /// Suppose that one row alone keeps a column from its better bound. If one value of a binary
+    /// makes that row redundant, and the other value forces the column to its worse bound, then some
+    /// optimal solution has the column as an affine function of the binary.
+    pub fn substitute_switched_columns(&mut self) -> Outcome {
+        let work_limit = self.get_work_limit(50, 1_000_000);
+        let mut activities = ActivityCache::new(self.rows.len());
+        for column in self.list_active_columns() {
+            for direction in [-1.0, 1.0] {
+                if self.is_column_active[column]
+                    && self.columns[column].cost * direction <= 0.0
+                    && !self.should_stop(work_limit)
+                    && let Some(equality) = self.find_switch(column, direction, &mut activities)
+                    && self.can_substitute(column, &equality)
+                {
+                    activities.invalidate_column(self, column);
+                    self.substitute_doubleton(column, equality, None)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn find_switch(
+        &mut self,
+        column: usize,
+        direction: f64,
+        activities: &mut ActivityCache,
+    ) -> Option<Constraint> {
+        let (row, value) = self.find_only_lock(column, direction)?;
+        let activity = activities.get_activity(self, row);
+        let sign = (value * direction).signum();
+        let side = self.rows[row].get_side(sign);
+        let excess = activity.get_maximum_bound(sign) - side;
+        let slack = side - activity.get_minimum(sign).get_bound();
+        let state = &self.columns[column];
+        // The weight that a binary needs to make the row redundant, and to leave the column no room.
+        let room =
+            if state.is_integral() { value.abs() - 2.0 * FEASIBILITY_TOLERANCE } else { 0.0 };
+        let weight = (excess - EPSILON).max(slack - room);
+        if weight > activity.largest_term_range || weight.is_nan() {
+            return None;
+        }
+        self.work += self.rows[row].entries.len() as u64;
+        let is_switch = |&(other, value): &(usize, f64)| {
+            other != column && value.abs() >= weight && self.columns[other].is_binary()
+        };
+        let (binary, binary_value) = self.iterate_row(row).find(is_switch)?;
+        let (better, worse) =
+            if direction > 0.0 { (state.upper, state.lower) } else { (state.lower, state.upper) };
+        let (if_false, if_true) =
+            if sign * binary_value > 0.0 { (better, worse) } else { (worse, better) };
+        let entries = vec![(binary as u32, if_false - if_true)];
+        Some(Constraint { lower: if_false, upper: if_false, coefficient: 1.0, entries })
+    }
+}
