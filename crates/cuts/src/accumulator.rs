@@ -79,21 +79,27 @@ impl Accumulator {
 
     /// Returns `sign * expression <= 0`, relaxed by the error and without the residues of
     /// cancellation.
-    pub fn create_inequality(&self, point: &Point, sign: f64) -> Inequality {
-        let threshold =
-            1e-12 * self.iterate_terms().fold(0.0f64, |largest, term| largest.max(term.1.abs()));
-        let mut inequality = Inequality {
-            terms: Vec::with_capacity(self.support.len()),
-            upper: self.error - sign * self.constant,
-        };
-        for (variable, coefficient) in self.iterate_terms() {
+    pub fn create_inequality(&mut self, point: &Point, sign: f64) -> Inequality {
+        self.work += 2 * self.support.len() as u64;
+        let get_term = |&variable: &usize| (variable, sign * self.coefficients[variable]);
+        let mut terms: Vec<_> = self.support.iter().map(get_term).collect();
+        let threshold = 1e-12 * find_largest_magnitude(terms.iter().map(|term| term.1));
+        let (mut upper, mut length) = (self.error - sign * self.constant, 0);
+        // Branch-free, because zeros and residues are frequent and unpredictable.
+        for position in 0..terms.len() {
+            let (variable, coefficient) = terms[position];
             let contribution = coefficient.abs() * point.variables[variable].magnitude;
-            if coefficient.abs() <= threshold && contribution <= 1e-5 {
-                inequality.upper += contribution;
-            } else {
-                inequality.terms.push((variable, sign * coefficient));
-            }
+            let is_dropped = (coefficient.abs() <= threshold) & (contribution <= 1e-5);
+            upper += contribution * f64::from(is_dropped);
+            terms[length] = (variable, coefficient);
+            length += usize::from(!is_dropped);
         }
-        inequality
+        terms.truncate(length);
+        Inequality { terms, upper }
     }
+}
+
+pub fn find_largest_magnitude(values: impl Iterator<Item = f64>) -> f64 {
+    // Nonnegative doubles order like their bits, and the integer maximum has no NaN handling.
+    f64::from_bits(values.map(|value| value.abs().to_bits()).max().unwrap_or(0))
 }

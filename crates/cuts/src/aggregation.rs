@@ -1,8 +1,17 @@
 //! Base inequalities from single rows and from paths of rows that cancel continuous columns.
 
-use crate::{CutKind, accumulator::Accumulator, generator::Generator, point::TOLERANCE};
+use crate::{
+    CutKind,
+    accumulator::{Accumulator, find_largest_magnitude},
+    generator::Generator,
+    point::TOLERANCE,
+};
 
 const PATH_LENGTH_LIMIT: usize = 6;
+/// Only paths up to this length cancel integer columns.
+const INTEGER_PATH_LENGTH_LIMIT: usize = 3;
+const SECOND_ROW_LIMIT: usize = 3;
+const NEXT_ROW_LENGTH_LIMIT: usize = 1000;
 
 impl Generator<'_> {
     /// Starts a path at each of the first `model_row_count` rows that is tight or nearly so.
@@ -14,7 +23,11 @@ impl Generator<'_> {
                 .bounds
                 .get_slack(point, column, 1.0)
                 .min(self.bounds.get_slack(point, column, -1.0));
-            if point.problem.is_integer[column] || distance <= TOLERANCE { 0.0 } else { distance }
+            if point.variables[column].is_binary() || distance <= TOLERANCE {
+                0.0
+            } else {
+                distance
+            }
         };
         let distances: Vec<f64> = (0..point.problem.column_count()).map(get_distance).collect();
         let is_interior = |column: usize| {
@@ -28,11 +41,10 @@ impl Generator<'_> {
         let is_interior: Vec<bool> = (0..point.problem.column_count()).map(is_interior).collect();
         let mut aggregation = Accumulator::new(point);
         let work_limit = self.get_work_limit();
-        for index in 0..model_row_count {
+        for index in self.shard.select_items(0..model_row_count) {
             let row = (index + rotation * (model_row_count / 7 + 1)) % model_row_count;
             let entries = point.problem.get_row(row);
-            let largest =
-                entries.values.iter().fold(0.0f64, |largest, value| largest.max(value.abs()));
+            let largest = find_largest_magnitude(entries.values.iter().copied());
             let is_unit_row = point.get_row_variable(row).is_integral
                 && largest == 1.0
                 && entries.iter().all(|entry| point.variables[entry.0].is_binary());
@@ -44,11 +56,12 @@ impl Generator<'_> {
             } else if self.should_stop(work_limit) {
                 break;
             }
-            self.follow_path(row, &distances, model_row_count, &mut aggregation);
+            self.follow_paths(row, &distances, model_row_count, &mut aggregation);
         }
     }
 
-    fn follow_path(
+    /// Tries `start` alone, and then a greedy path through each of a few second rows.
+    fn follow_paths(
         &mut self,
         start: usize,
         distances: &[f64],
@@ -56,45 +69,76 @@ impl Generator<'_> {
         aggregation: &mut Accumulator,
     ) {
         aggregation.clear();
-        let (mut path, mut next) = (Vec::new(), Some((start, 1.0)));
-        while let Some((row, weight)) = next {
-            path.push(row);
-            aggregation.add_row_identity(self.point, row, weight);
-            if self.round_aggregation(aggregation, CutKind::MixedIntegerRounding)
-                || path.len() == PATH_LENGTH_LIMIT
-            {
-                break;
+        aggregation.add_row_identity(self.point, start, 1.0);
+        if self.round_aggregation(aggregation, CutKind::MixedIntegerRounding) {
+            return;
+        }
+        for second in
+            self.list_next_rows(aggregation, distances, model_row_count, &[start], SECOND_ROW_LIMIT)
+        {
+            aggregation.clear();
+            aggregation.add_row_identity(self.point, start, 1.0);
+            let (mut path, mut next) = (vec![start], Some(second));
+            while let Some((row, weight)) = next {
+                path.push(row);
+                aggregation.add_row_identity(self.point, row, weight);
+                if self.round_aggregation(aggregation, CutKind::MixedIntegerRounding)
+                    || path.len() == PATH_LENGTH_LIMIT
+                {
+                    break;
+                }
+                next = self.list_next_rows(aggregation, distances, model_row_count, &path, 1).pop();
             }
-            next = self.choose_next_row(aggregation, distances, model_row_count, &path);
         }
     }
 
-    /// Returns the tight row, with its weight, that cancels the column farthest from its bounds.
-    fn choose_next_row(
+    /// Returns up to `count` tight rows, each with the weight that cancels one column. Columns far
+    /// from their bounds and short rows come first.
+    fn list_next_rows(
         &mut self,
         aggregation: &Accumulator,
         distances: &[f64],
         model_row_count: usize,
         path: &[usize],
-    ) -> Option<(usize, f64)> {
+        count: usize,
+    ) -> Vec<(usize, f64)> {
         let problem = self.point.problem;
         let is_candidate = |&(variable, value): &(usize, f64)| {
-            distances.get(variable).is_some_and(|&distance| distance > 0.0) && value.abs() > 1e-9
+            distances.get(variable).is_some_and(|&distance| distance > 0.0)
+                && value.abs() > 1e-9
+                && (path.len() < INTEGER_PATH_LENGTH_LIMIT || !problem.is_integer[variable])
         };
         let mut candidates: Vec<_> = aggregation.iterate_terms().filter(is_candidate).collect();
-        candidates.sort_by(|first, second| distances[second.0].total_cmp(&distances[first.0]));
-        candidates.into_iter().find_map(|(column, coefficient)| {
+        candidates.sort_by(|first, second| {
+            problem.is_integer[first.0]
+                .cmp(&problem.is_integer[second.0])
+                .then(distances[second.0].total_cmp(&distances[first.0]))
+        });
+        let list_rows = |(column, coefficient): (usize, f64)| {
             self.work += problem.get_column(column).len() as u64;
             let rows =
                 problem.get_column(column).iter().map(|(row, value)| (row, -coefficient / value));
-            rows.filter(|&(row, weight)| {
+            let is_usable = |&(row, weight): &(usize, f64)| {
+                let state = self.point.get_row_variable(row);
+                // An integer column is cancelled to expose a large coefficient, as in `x <= 2 y`.
+                let is_informative = || {
+                    !problem.is_integer[column]
+                        || find_largest_magnitude(problem.get_row(row).values.iter().copied())
+                            * weight.abs()
+                            > coefficient.abs() * 1.001
+                };
                 row < model_row_count
                     && !path.contains(&row)
                     && (1e-5..1e5).contains(&weight.abs())
-                    && self.point.get_row_variable(row).get_bound_distance() <= TOLERANCE
-            })
-            .min_by_key(|&(row, _)| problem.get_row(row).len())
-        })
+                    && state.get_bound_distance() <= self.point.slack_tolerance
+                    && problem.get_row(row).len() <= NEXT_ROW_LENGTH_LIMIT
+                    && is_informative()
+            };
+            let mut rows: Vec<_> = rows.filter(is_usable).collect();
+            rows.sort_by_key(|&(row, _)| problem.get_row(row).len());
+            rows.into_iter().take(2)
+        };
+        candidates.into_iter().flat_map(list_rows).take(count).collect()
     }
 
     /// Rounds the aggregation of rows with the given `(row, weight)` multipliers.

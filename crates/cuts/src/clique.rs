@@ -53,8 +53,8 @@ impl Search<'_> {
 }
 
 impl Generator<'_> {
-    /// Cuts are lifted with the literals of value 0, in ascending order of `reduced_costs`.
-    pub fn separate_cliques(&mut self, table: &CliqueTable, reduced_costs: &[f64]) {
+    /// Cuts are lifted with the literals of value 0, in ascending order of their reduced costs.
+    pub fn separate_cliques(&mut self, table: &CliqueTable, row_duals: &[f64]) {
         let point = self.point;
         let get_weight = |literal: Literal| {
             let value = point.variables[literal.get_column()].value;
@@ -79,7 +79,12 @@ impl Generator<'_> {
         );
         let (mut seen, mut extension, work_limit) =
             (FxHashSet::default(), table.create_search(), self.get_work_limit());
-        for start in 0..literals.len() {
+        let get_reduced_cost = |column: usize| {
+            let get_price = |(row, value): (usize, f64)| row_duals.get(row).unwrap_or(&0.0) * value;
+            point.problem.objective[column]
+                - point.problem.get_column(column).iter().map(get_price).sum::<f64>()
+        };
+        for start in self.shard.select_items(0..literals.len()) {
             if self.should_stop(work_limit) || seen.len() >= CUT_LIMIT {
                 break;
             }
@@ -98,8 +103,9 @@ impl Generator<'_> {
             }
             let mut clique: Vec<Literal> =
                 search.best.iter().map(|&vertex| literals[vertex]).collect();
-            extension
-                .extend_clique(&mut clique, |literal| -reduced_costs[literal.get_column()].abs());
+            extension.extend_clique(&mut clique, |literal| {
+                -get_reduced_cost(literal.get_column()).abs()
+            });
             self.work += std::mem::take(&mut extension.work) / 8;
             let (upper, terms) = convert_clique_to_row(&clique);
             self.add_inequality(&Inequality { terms, upper }, CutKind::Clique);

@@ -4,7 +4,7 @@ use shunter_model::SparseVector;
 
 use crate::{
     CutKind,
-    accumulator::Inequality,
+    accumulator::{Inequality, find_largest_magnitude},
     point::{Point, TOLERANCE},
 };
 
@@ -41,7 +41,7 @@ impl Cut {
                 if value > 0.0 { state.value - state.lower } else { state.upper - state.value };
             norm += if room > TOLERANCE { value * value } else { 0.0 };
         }
-        if violation > 10.0 * TOLERANCE * largest.max(1.0) {
+        if violation > 10.0 * point.slack_tolerance * largest.max(1.0) {
             violation / norm.sqrt().max(1e-3 * largest)
         } else {
             0.0
@@ -62,7 +62,7 @@ impl Cut {
             inequality.upper *= scale;
         }
         let Inequality { mut terms, upper } = inequality;
-        terms.sort_unstable_by_key(|term| term.0);
+        terms.sort_by_key(|term| term.0);
         let (indices, values) =
             terms.into_iter().map(|(column, value)| (column as u32, value)).unzip();
         (upper.abs() < 1e10).then_some(Self { indices, values, upper, kind })
@@ -70,7 +70,7 @@ impl Cut {
 }
 
 fn get_largest_coefficient(inequality: &Inequality) -> f64 {
-    inequality.terms.iter().fold(0.0, |largest, term| term.1.abs().max(largest))
+    find_largest_magnitude(inequality.terms.iter().map(|term| term.1))
 }
 
 fn remove_small_coefficients(inequality: &mut Inequality, point: &Point) -> Option<()> {

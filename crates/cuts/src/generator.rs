@@ -13,6 +13,19 @@ use crate::{
 
 const MINIMUM_EFFICACY: f64 = 1e-4;
 
+/// The part of the work that one of `count` threads does.
+#[derive(Clone, Copy)]
+pub struct Shard {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Shard {
+    pub fn select_items<I: Iterator>(self, items: I) -> impl Iterator<Item = I::Item> {
+        items.skip(self.index).step_by(self.count)
+    }
+}
+
 pub struct Generator<'a> {
     pub point: &'a Point<'a>,
     pub bounds: TightestBounds<'a>,
@@ -20,7 +33,11 @@ pub struct Generator<'a> {
     pub cuts: Vec<Cut>,
     /// Work outside `sum`, in terms visited.
     pub work: u64,
-    length_limit: usize,
+    /// The work that each phase of a separator may do.
+    pub work_budget: u64,
+
+    pub shard: Shard,
+    pub length_limit: usize,
     sum: Accumulator,
     should_stop: &'a dyn Fn() -> bool,
 }
@@ -30,6 +47,7 @@ impl<'a> Generator<'a> {
         point: &'a Point<'a>,
         variable_bounds: &'a [VariableBound],
         kinds: CutKinds,
+        work_budget: u64,
         should_stop: &'a dyn Fn() -> bool,
     ) -> Self {
         Self {
@@ -38,6 +56,9 @@ impl<'a> Generator<'a> {
             kinds,
             cuts: Vec::new(),
             work: 0,
+            work_budget,
+            shard: Shard { index: 0, count: 1 },
+
             length_limit: (500 + point.problem.column_count() / 10).min(3000),
             sum: Accumulator::new(point),
             should_stop,
@@ -46,11 +67,15 @@ impl<'a> Generator<'a> {
 
     /// Returns the work count at which one separator that starts now has to stop.
     pub fn get_work_limit(&self) -> u64 {
-        self.work + self.sum.work + 2_000_000 + 10 * self.point.problem.nonzero_count() as u64
+        self.get_work() + self.work_budget
+    }
+
+    pub fn get_work(&self) -> u64 {
+        self.work + self.sum.work
     }
 
     pub fn should_stop(&self, work_limit: u64) -> bool {
-        self.work + self.sum.work > work_limit || (self.should_stop)()
+        self.get_work() > work_limit || (self.should_stop)()
     }
 
     /// Adds `inequality` itself if it is violated.
@@ -70,9 +95,11 @@ impl<'a> Generator<'a> {
     pub fn round_aggregation(&mut self, aggregation: &mut Accumulator, kind: CutKind) -> bool {
         self.work += std::mem::take(&mut aggregation.work);
         let mut best: Option<(f64, Cut)> = None;
-        for sign in [1.0, -1.0] {
+        // Both directions of an identity round to the same cut, apart from ties between bounds.
+        let sign_count = if kind == CutKind::MixedIntegerRounding { 2 } else { 1 };
+        for sign in [1.0, -1.0].into_iter().take(sign_count) {
             let base = aggregation.create_inequality(self.point, sign);
-            self.work += 4 * base.terms.len() as u64;
+            self.work += 100 + 8 * base.terms.len() as u64;
             for candidate in self.derive_cuts(&base, kind).into_iter().flatten() {
                 if best.as_ref().is_none_or(|best| candidate.0 > best.0 * (1.0 + 1e-6)) {
                     best = Some(candidate);
@@ -102,6 +129,7 @@ impl<'a> Generator<'a> {
             cuts[1] = self.finish_cut(kind);
         }
         if self.kinds.contains(CutKind::KnapsackCover)
+            && (is_row || base.terms.len() <= 100)
             && let Some(cut) = find_cover_cut(&mut knapsack)
         {
             knapsack.expand_cut(&cut, self.point, &mut self.sum);
@@ -131,6 +159,7 @@ impl<'a> Generator<'a> {
             }
         }
         let mut inequality = self.sum.create_inequality(point, 1.0);
+        self.work += 8 * inequality.terms.len() as u64;
         shorten_inequality(&mut inequality, point, self.length_limit)?;
         let cut = Cut::from_inequality(inequality, point, kind)?;
         let efficacy = cut.compute_efficacy(point);

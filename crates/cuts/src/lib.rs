@@ -21,11 +21,13 @@ mod mixed_knapsack;
 mod point;
 mod pool;
 mod root_loop;
+mod separator;
 mod variable_bounds;
 mod zero_half;
 
 pub use cut::Cut;
-pub use root_loop::{RootLoopOptions, RootLoopResult, Separator};
+pub use root_loop::{RootLoopOptions, RootLoopResult};
+pub use separator::{ApproximateSolution, Separator};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CutKind {

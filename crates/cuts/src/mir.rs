@@ -1,6 +1,7 @@
 //! Complemented mixed-integer rounding (Marchand and Wolsey).
 
 use crate::{
+    accumulator::find_largest_magnitude,
     mixed_knapsack::{KnapsackCut, MixedKnapsack},
     point::TOLERANCE,
 };
@@ -100,8 +101,7 @@ impl Estimator {
 /// Chooses a divisor and complements items of `knapsack` for the most efficacious cut.
 pub fn find_mir_cut(knapsack: &mut MixedKnapsack) -> Option<KnapsackCut> {
     let mut estimator = Estimator::new(knapsack);
-    let largest_weight =
-        knapsack.integers.iter().fold(0.0f64, |largest, item| largest.max(item.weight.abs()));
+    let largest_weight = find_largest_magnitude(knapsack.integers.iter().map(|item| item.weight));
     estimator.support.sort_by(|first, second| second.2.total_cmp(&first.2));
     let mut divisors = vec![1.0];
     for &(_, weight, _) in &estimator.support {

@@ -37,6 +37,8 @@ pub struct Point<'a> {
     pub problem: &'a Problem,
     /// The columns, followed by the activity of each row.
     pub variables: Vec<Variable>,
+    /// A row with at most this slack counts as tight.
+    pub slack_tolerance: f64,
 }
 
 impl<'a> Point<'a> {
@@ -75,7 +77,7 @@ impl<'a> Point<'a> {
             }
             variables.push(Variable { lower, upper, value, magnitude, is_integral });
         }
-        Self { problem, variables }
+        Self { problem, variables, slack_tolerance: TOLERANCE }
     }
 
     pub fn get_row_variable(&self, row: usize) -> &Variable {

@@ -9,7 +9,9 @@ use crate::{Cut, point::Point};
 /// A cut is dropped after this many rounds without being selected.
 const AGE_LIMIT: u32 = 8;
 /// The largest cosine between two cuts that are selected together.
-const PARALLELISM_LIMIT: f64 = 0.8;
+const PARALLELISM_LIMIT: f32 = 0.7;
+/// The score of a cut is its efficacy over this power of its length.
+const LENGTH_EXPONENT: f64 = 0.25;
 
 struct PooledCut {
     cut: Cut,
@@ -46,8 +48,9 @@ impl CutPool {
         count_limit: usize,
         nonzero_limit: usize,
     ) -> Vec<Cut> {
-        let get_score =
-            |cut: &Cut| cut.compute_efficacy(point) / (10.0 + cut.indices.len() as f64).powf(0.25);
+        let get_score = |cut: &Cut| {
+            cut.compute_efficacy(point) / (10.0 + cut.indices.len() as f64).powf(LENGTH_EXPONENT)
+        };
         let mut candidates: Vec<(f64, usize)> = self
             .cuts
             .iter()
@@ -56,8 +59,7 @@ impl CutPool {
             .filter(|entry| entry.0 > 0.0)
             .collect();
         candidates.sort_by(|first, second| second.0.total_cmp(&first.0));
-        let mut selection =
-            Selection { cuts: Vec::new(), columns: FxHashMap::default(), nonzero_count: 0 };
+        let mut selection = Selection::default();
         for &(score, position) in &candidates {
             if selection.cuts.len() >= count_limit
                 || selection.nonzero_count >= nonzero_limit
@@ -77,23 +79,29 @@ impl CutPool {
     }
 }
 
+#[derive(Default)]
 struct Selection {
     cuts: Vec<Cut>,
     /// `(cut, normalized coefficient)` by column.
     columns: FxHashMap<usize, Vec<(u32, f32)>>,
+    /// Scratch space by selected cut, all 0 between calls.
+    cosines: Vec<f32>,
     nonzero_count: usize,
 }
 
 impl Selection {
     fn try_add_cut(&mut self, cut: &Cut) -> bool {
         let norm = cut.compute_norm();
-        let mut cosines = vec![0.0f32; self.cuts.len()];
+        let mut overlapping = Vec::new();
         for (column, value) in cut.get_vector().iter() {
             for &(other, other_value) in self.columns.get(&column).into_iter().flatten() {
-                cosines[other as usize] += (value / norm) as f32 * other_value;
+                let cosine = &mut self.cosines[other as usize];
+                overlapping.extend((*cosine == 0.0).then_some(other as usize));
+                *cosine += (value / norm) as f32 * other_value;
             }
         }
-        if cosines.iter().any(|&cosine| f64::from(cosine) > PARALLELISM_LIMIT) {
+        let cosines = overlapping.into_iter().map(|other| std::mem::take(&mut self.cosines[other]));
+        if cosines.fold(0.0, f32::max) > PARALLELISM_LIMIT {
             return false;
         }
         for (column, value) in cut.get_vector().iter() {
@@ -103,6 +111,7 @@ impl Selection {
                 .push((self.cuts.len() as u32, (value / norm) as f32));
         }
         self.nonzero_count += cut.indices.len();
+        self.cosines.push(0.0);
         self.cuts.push(cut.clone());
         true
     }

@@ -1,31 +1,30 @@
 //! Alternates separation and reoptimization until the bound stalls.
 
 use shunter_model::Problem;
-use shunter_presolve::{CliqueTable, Implication};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
-use crate::{
-    Cut, CutKind, CutKinds,
-    generator::Generator,
-    gomory::list_fractional_positions,
-    point::{Point, TOLERANCE},
-    pool::CutPool,
-    variable_bounds::{VariableBound, collect_variable_bounds},
-};
+use crate::{Cut, CutKinds, Separator};
 
 /// A cut returns to the pool after this many consecutive rounds with a basic slack.
 const SLACK_ROUND_LIMIT: u32 = 2;
-/// The loop ends when the last `STALL_ROUND_COUNT` rounds gave less than `STALL_SHARE` of the gain.
-const STALL_ROUND_COUNT: usize = 4;
-const STALL_SHARE: f64 = 0.005;
+/// The loop ends when the last `STALL_ROUND_COUNT` rounds closed too small a share of the gap. The
+/// share grows by its initial value with each `STALL_WORK` microseconds spent, up to a limit.
+const STALL_ROUND_COUNT: usize = 3;
+const INITIAL_STALL_SHARE: f64 = 0.001;
+const STALL_SHARE_LIMIT: f64 = 0.03;
+const STALL_WORK: f64 = 10_000.0;
+/// An early incumbent overstates the gap, so at most this multiple of the gain so far counts.
+const GAP_MULTIPLE_LIMIT: f64 = 2.0;
+/// Changing the rows and refactorizing costs about as much as this many iterations.
+const ROUND_ITERATION_COUNT: u64 = 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RootLoopOptions {
     pub round_limit: usize,
     /// The loop ends when the LP objective reaches this value.
     pub objective_limit: f64,
-    /// The simplex iterations that all rounds together may take.
-    pub iteration_limit: u64,
+    /// No round starts after this much [`RootLoopResult::work`].
+    pub work_limit: f64,
     pub kinds: CutKinds,
 }
 
@@ -34,7 +33,7 @@ impl Default for RootLoopOptions {
         Self {
             round_limit: 100,
             objective_limit: f64::INFINITY,
-            iteration_limit: 100_000,
+            work_limit: 30e6,
             kinds: CutKinds::ALL,
         }
     }
@@ -47,42 +46,11 @@ pub struct RootLoopResult {
     pub round_count: usize,
     /// The cuts that the LP now has as its last rows.
     pub cut_count: usize,
+    /// A deterministic estimate of the time taken, in microseconds.
+    pub work: f64,
 }
 
-/// The separators, the pool, and the record of which LP rows are cuts.
-pub struct Separator<'a> {
-    model_row_count: usize,
-    cliques: &'a CliqueTable,
-    is_integral: Vec<bool>,
-    variable_bounds: Vec<VariableBound>,
-    pool: CutPool,
-    /// The LP rows after the model's, each with its count of consecutive slack rounds.
-    lp_cuts: Vec<(Cut, u32)>,
-    round_count: usize,
-}
-
-impl<'a> Separator<'a> {
-    /// The last three arguments are those of `Presolved`; each may be empty.
-    pub fn new(
-        problem: &Problem,
-        cliques: &'a CliqueTable,
-        implications: &[Implication],
-        is_implied_integer: &[bool],
-    ) -> Self {
-        let is_integral = |column: usize| {
-            problem.is_integer[column] || is_implied_integer.get(column) == Some(&true)
-        };
-        Self {
-            model_row_count: problem.row_count(),
-            cliques,
-            is_integral: (0..problem.column_count()).map(is_integral).collect(),
-            variable_bounds: collect_variable_bounds(problem, implications),
-            pool: CutPool::default(),
-            lp_cuts: Vec::new(),
-            round_count: 0,
-        }
-    }
-
+impl Separator<'_> {
     /// Strengthens `simplex`, which must be solved to optimality and have no other added rows than
     /// the cuts of earlier calls. Cuts with a basic slack are removed at the end.
     ///
@@ -96,7 +64,7 @@ impl<'a> Separator<'a> {
         on_round: &mut dyn FnMut(&mut Simplex) -> bool,
     ) -> RootLoopResult {
         assert_eq!(simplex.get_problem().row_count(), self.model_row_count + self.lp_cuts.len());
-        let iteration_end = simplex.get_iteration_count().saturating_add(options.iteration_limit);
+        let start_work = self.work;
         let limits = Limits {
             objective_limit: options.objective_limit,
             should_stop: Some(should_stop),
@@ -105,8 +73,8 @@ impl<'a> Separator<'a> {
         let mut objectives = vec![simplex.get_objective_value()];
         let mut status = LpStatus::Optimal;
         while objectives.len() <= options.round_limit
-            && !has_stalled(&objectives)
-            && simplex.get_iteration_count() < iteration_end
+            && !has_stalled(&objectives, options.objective_limit, self.work - start_work)
+            && self.work - start_work < options.work_limit
         {
             let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
             if cuts.is_empty() || should_stop() {
@@ -116,7 +84,11 @@ impl<'a> Separator<'a> {
             simplex
                 .add_rows(cuts.iter().map(|cut| (f64::NEG_INFINITY, cut.upper, cut.get_vector())));
             self.lp_cuts.extend(cuts.into_iter().map(|cut| (cut, 0)));
+            let iteration_count = simplex.get_iteration_count();
             status = simplex.solve(&limits);
+            self.work += (simplex.get_iteration_count() - iteration_count + ROUND_ITERATION_COUNT)
+                as f64
+                * estimate_iteration_work(simplex.get_problem());
             objectives.push(simplex.get_objective_value());
             if status != LpStatus::Optimal || !on_round(simplex) {
                 break;
@@ -133,67 +105,15 @@ impl<'a> Separator<'a> {
             status = simplex.solve(&limits);
         } else if status == LpStatus::Optimal {
             self.retire_slack_cuts(simplex, 1);
+
             status = simplex.solve(&limits);
         }
-        RootLoopResult { status, round_count: objectives.len() - 1, cut_count: self.lp_cuts.len() }
-    }
-
-    /// Runs the separators in `kinds` on the optimal solution of `simplex`, and returns all cuts.
-    pub fn separate_cuts(
-        &mut self,
-        simplex: &mut Simplex,
-        kinds: CutKinds,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Vec<Cut> {
-        let problem = simplex.get_problem().clone();
-        let point = self.create_point(&problem, simplex);
-        self.round_count += 1;
-        let is_fractional = |column: usize| {
-            problem.is_integer[column] && point.variables[column].get_fractionality() > TOLERANCE
-        };
-        if !(0..problem.column_count()).any(is_fractional) {
-            return Vec::new();
+        RootLoopResult {
+            status,
+            round_count: objectives.len() - 1,
+            cut_count: self.lp_cuts.len(),
+            work: self.work - start_work,
         }
-        let mut generator = Generator::new(&point, &self.variable_bounds, kinds, should_stop);
-        if kinds.contains(CutKind::ImpliedBound) {
-            for bound in
-                self.variable_bounds.iter().filter(|bound| bound.get_slack(&point) < -TOLERANCE)
-            {
-                generator.add_inequality(&bound.to_inequality(), CutKind::ImpliedBound);
-            }
-        }
-        if kinds.contains(CutKind::Clique) && self.cliques.clique_count() > 1 {
-            generator.separate_cliques(
-                self.cliques,
-                &compute_reduced_costs(&problem, simplex.get_row_duals()),
-            );
-        }
-        if [CutKind::MixedIntegerRounding, CutKind::KnapsackCover, CutKind::FlowCover]
-            .into_iter()
-            .any(|kind| kinds.contains(kind))
-        {
-            generator.separate_row_paths(self.model_row_count, self.round_count);
-        }
-        if kinds.contains(CutKind::ZeroHalf) {
-            generator.separate_zero_half(problem.row_count());
-        }
-        if kinds.contains(CutKind::Gomory) {
-            let positions = list_fractional_positions(&point, simplex.get_basic_variables());
-            generator.separate_tableau_rows(&positions, &mut |position| {
-                simplex.get_tableau_multipliers(position)
-            });
-        }
-        generator.cuts
-    }
-
-    fn create_point<'p>(&self, problem: &'p Problem, simplex: &Simplex) -> Point<'p> {
-        Point::new(
-            problem,
-            simplex.get_column_lower(),
-            simplex.get_column_upper(),
-            simplex.get_column_values(),
-            &self.is_integral,
-        )
     }
 
     fn choose_cuts(
@@ -202,17 +122,8 @@ impl<'a> Separator<'a> {
         kinds: CutKinds,
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Cut> {
-        self.separate_cuts(simplex, kinds, should_stop)
-            .into_iter()
-            .for_each(|cut| self.pool.add_cut(cut));
-        let problem = simplex.get_problem();
-        let model_nonzero_count = problem.rows.starts[self.model_row_count] as usize;
-        let point = self.create_point(problem, simplex);
-        self.pool.select_cuts(
-            &point,
-            200 + self.model_row_count / 4,
-            10_000 + model_nonzero_count / 2,
-        )
+        let cuts = self.separate_cuts(simplex, kinds, should_stop);
+        self.select_cuts(cuts, &self.create_point(simplex.get_problem(), simplex))
     }
 
     fn retire_slack_cuts(&mut self, simplex: &mut Simplex, slack_round_limit: u32) {
@@ -235,17 +146,15 @@ impl<'a> Separator<'a> {
     }
 }
 
-fn has_stalled(objectives: &[f64]) -> bool {
-    let Some(earlier) = objectives.len().checked_sub(1 + STALL_ROUND_COUNT) else { return false };
-    let last = objectives[objectives.len() - 1];
-    last - objectives[earlier] <= STALL_SHARE * (last - objectives[0]) + 1e-9 * (1.0 + last.abs())
+/// Returns the microseconds that one simplex iteration takes, roughly.
+fn estimate_iteration_work(problem: &Problem) -> f64 {
+    2.0 + 0.02 * problem.row_count() as f64 + 0.001 * problem.nonzero_count() as f64
 }
 
-fn compute_reduced_costs(problem: &Problem, row_duals: &[f64]) -> Vec<f64> {
-    let compute_price = |column: usize| {
-        problem.get_column(column).iter().map(|(row, value)| row_duals[row] * value).sum::<f64>()
-    };
-    (0..problem.column_count())
-        .map(|column| problem.objective[column] - compute_price(column))
-        .collect()
+fn has_stalled(objectives: &[f64], objective_limit: f64, work: f64) -> bool {
+    let Some(earlier) = objectives.len().checked_sub(1 + STALL_ROUND_COUNT) else { return false };
+    let last = objectives[objectives.len() - 1];
+    let gap = (objective_limit - last).min(GAP_MULTIPLE_LIMIT * (last - objectives[0]));
+    let share = STALL_SHARE_LIMIT.min(INITIAL_STALL_SHARE * (1.0 + work / STALL_WORK));
+    last - objectives[earlier] <= share * gap + 1e-9 * (1.0 + last.abs())
 }

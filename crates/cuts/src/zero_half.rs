@@ -1,12 +1,17 @@
 //! {0, 1/2}-Chvatal-Gomory cuts, by Gaussian elimination modulo 2 (Koster, Zymolka and Kutschka).
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    CutKind, accumulator::Accumulator, bit_set::BitSet, generator::Generator, point::TOLERANCE,
+    CutKind,
+    accumulator::Accumulator,
+    bit_set::BitSet,
+    generator::Generator,
+    point::{Point, TOLERANCE},
 };
 
-const ROW_LIMIT: usize = 3000;
+const BLOCK_ROW_LIMIT: usize = 500;
+const NEIGHBOR_LIMIT: usize = 12;
 const COLUMN_LIMIT: usize = 6000;
 const CANDIDATE_LIMIT: usize = 300;
 /// A combination is violated by half of what its loss leaves of 1.
@@ -24,19 +29,38 @@ struct Combination {
 }
 
 impl Generator<'_> {
-    pub fn separate_zero_half(&mut self, row_count: usize) {
+    pub fn separate_zero_half(&mut self, rotation: usize) {
         let point = self.point;
-        let get_slack = |row: usize| point.get_row_variable(row).get_bound_distance();
         let is_fractional =
             |(column, _): (usize, f64)| point.variables[column].get_fractionality() > TOLERANCE;
-        let mut rows: Vec<usize> = (0..row_count)
-            .filter(|&row| point.get_row_variable(row).is_integral && get_slack(row) < LOSS_LIMIT)
-            .filter(|&row| point.problem.get_row(row).iter().any(is_fractional))
-            .collect();
-        let get_key =
-            |row: usize| ((get_slack(row) * 1e3) as u64, point.problem.get_row(row).len());
-        rows.sort_by_key(|&row| get_key(row));
-        rows.truncate(ROW_LIMIT);
+        let is_candidate = |row: usize| {
+            let state = point.get_row_variable(row);
+            state.is_integral
+                && state.get_bound_distance() < LOSS_LIMIT
+                && point.problem.get_row(row).iter().any(is_fractional)
+        };
+        let blocks = partition_rows(
+            point,
+            (0..point.problem.row_count()).map(is_candidate).collect(),
+            rotation,
+        );
+        let blocks: Vec<_> = self.shard.select_items(blocks.into_iter()).collect();
+        let (total_budget, total_count) =
+            (self.work_budget, blocks.iter().map(Vec::len).sum::<usize>());
+        let mut aggregation = Accumulator::new(point);
+        for rows in blocks {
+            self.work_budget = total_budget * rows.len() as u64 / total_count as u64;
+            if !self.should_stop(u64::MAX) {
+                self.separate_block(rows, &mut aggregation);
+            }
+        }
+        self.work_budget = total_budget;
+    }
+
+    fn separate_block(&mut self, mut rows: Vec<usize>, aggregation: &mut Accumulator) {
+        let point = self.point;
+        let get_slack = |row: usize| point.get_row_variable(row).get_bound_distance();
+        rows.sort_by_key(|&row| ((get_slack(row) * 1e3) as u64, point.problem.get_row(row).len()));
         let get_distance = |column: usize| point.variables[column].get_bound_distance();
         let entries = rows.iter().flat_map(|&row| point.problem.get_row(row).iter());
         let mut columns: Vec<usize> = entries
@@ -54,7 +78,7 @@ impl Generator<'_> {
         let mut combinations = self.reduce_rows_modulo_two(&rows, &columns);
         let mut candidates = self.eliminate_columns(&mut combinations, columns.len(), &losses);
         candidates.sort_by(|first, second| first.0.total_cmp(&second.0));
-        let (mut aggregation, work_limit) = (Accumulator::new(point), self.get_work_limit());
+        let work_limit = self.get_work_limit();
         for (_, elements) in candidates.into_iter().take(CANDIDATE_LIMIT) {
             if self.should_stop(work_limit) {
                 break;
@@ -67,18 +91,14 @@ impl Generator<'_> {
             };
             let multipliers: Vec<_> =
                 members.map(|index| (rows[index], get_weight(rows[index]))).collect();
-            self.separate_multipliers(&multipliers, CutKind::ZeroHalf, &mut aggregation);
+            self.separate_multipliers(&multipliers, CutKind::ZeroHalf, aggregation);
         }
     }
 
     /// Measures each variable from its closest bound.
     fn reduce_rows_modulo_two(&self, rows: &[usize], columns: &[usize]) -> Vec<Combination> {
         let point = self.point;
-        let mut positions = vec![None; point.problem.column_count()];
-        columns
-            .iter()
-            .enumerate()
-            .for_each(|(position, &column)| positions[column] = Some(position));
+        let positions: FxHashMap<usize, usize> = columns.iter().copied().zip(0..).collect();
         let is_odd = |value: f64| value as i64 % 2 != 0;
         let has_odd_bound = |variable: usize| {
             let state = &point.variables[variable];
@@ -94,7 +114,11 @@ impl Generator<'_> {
             let mut has_odd_side = has_odd_bound(point.problem.column_count() + row);
             for (column, _) in point.problem.get_row(row).iter().filter(|entry| is_odd(entry.1)) {
                 has_odd_side ^= has_odd_bound(column);
-                positions[column].into_iter().for_each(|position| elements.toggle(position));
+                if point.variables[column].get_bound_distance() > TOLERANCE
+                    && let Some(&position) = positions.get(&column)
+                {
+                    elements.toggle(position);
+                }
             }
             Combination {
                 elements,
@@ -153,4 +177,36 @@ impl Generator<'_> {
         }
         candidates
     }
+}
+
+/// Splits the rows for which `is_pending` holds into blocks of rows that are close to each other in
+/// the support of the point, because the elimination is cubic in the size of a block.
+/// `rotation` moves the block boundaries.
+fn partition_rows(point: &Point, mut is_pending: Vec<bool>, rotation: usize) -> Vec<Vec<usize>> {
+    let (mut blocks, mut block, mut head) = (Vec::new(), Vec::new(), 0);
+    let row_count = is_pending.len();
+    for start in
+        (0..row_count).map(|index| (index + rotation * (row_count * 5 / 13 + 1)) % row_count)
+    {
+        block.extend(std::mem::take(&mut is_pending[start]).then_some(start));
+        while head < block.len() && block.len() < BLOCK_ROW_LIMIT {
+            let entries = point.problem.get_row(block[head]).iter();
+            let support =
+                entries.filter(|entry| point.variables[entry.0].get_fractionality() > TOLERANCE);
+            // A row with a large support, such as a fleet limit, connects distant parts.
+            for (column, _) in support.take(NEIGHBOR_LIMIT) {
+                let rows = point.problem.get_column(column).iter().map(|entry| entry.0);
+                block.extend(
+                    rows.filter(|&row| std::mem::take(&mut is_pending[row])).take(BLOCK_ROW_LIMIT),
+                );
+            }
+            head += 1;
+        }
+        if block.len() >= BLOCK_ROW_LIMIT {
+            blocks.push(std::mem::take(&mut block));
+            head = 0;
+        }
+    }
+    blocks.extend(Some(block).filter(|block| !block.is_empty()));
+    blocks
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_cuts::{Cut, CutKind, CutKinds, RootLoopOptions, Separator};
+use shunter_cuts::{ApproximateSolution, Cut, CutKind, CutKinds, RootLoopOptions, Separator};
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -122,6 +122,29 @@ fn no_cut_removes_a_feasible_point() {
         }
     }
     assert!(counts.iter().all(|&count| count >= 10), "a separator is hardly tested: {counts:?}");
+}
+
+#[test]
+fn cuts_from_a_noisy_solution_are_valid() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut cut_count = 0;
+    for (label, presolved, simplex) in generate_solved_problems() {
+        let problem = &presolved.problem;
+        let values: Vec<f64> = simplex
+            .get_column_values()
+            .iter()
+            .map(|value| value + rng.random_range(-0.02..0.02))
+            .collect();
+        let solution =
+            ApproximateSolution { problem, values: &values, row_duals: &[], tolerance: 1e-3 };
+        let mut separator =
+            Separator::new(problem, &presolved.cliques, &presolved.implications, &[]);
+        for cut in separator.separate_solution(&solution, 2, &|| false) {
+            assert_valid(problem, &cut, &label);
+            cut_count += 1;
+        }
+    }
+    assert!(cut_count > 100, "only {cut_count} cuts");
 }
 
 #[test]

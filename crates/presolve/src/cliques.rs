@@ -169,7 +169,10 @@ impl CliqueSearch<'_> {
                 self.retain_neighbors(member, &mut candidates);
             }
         }
-        candidates.sort_by(|&a, &b| get_priority(a).total_cmp(&get_priority(b)).then(b.cmp(&a)));
+        let mut ranked: Vec<_> =
+            candidates.iter().map(|&literal| (get_priority(literal), literal)).collect();
+        ranked.sort_by(|first, second| first.0.total_cmp(&second.0).then(second.1.cmp(&first.1)));
+        candidates = ranked.into_iter().map(|entry| entry.1).collect();
         let work_limit = self.work + EXTENSION_WORK_LIMIT;
         while let Some(literal) = candidates.pop().filter(|_| self.work < work_limit) {
             clique.push(literal);

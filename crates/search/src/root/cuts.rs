@@ -12,8 +12,8 @@ use crate::{
     relaxation::{Relaxation, apply_reduced_costs},
 };
 
-/// The work of separating one round of cuts, in simplex iterations.
-const SEPARATION_ITERATION_COUNT: f64 = 200.0;
+/// The work for the cuts of a sub-MIP in simplex iterations, which is a few dozen nodes.
+const SUB_MIP_ITERATION_COUNT: f64 = 500.0;
 
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
 pub(super) fn separate_cuts(
@@ -30,11 +30,14 @@ pub(super) fn separate_cuts(
     if relaxation.solve_lp(context) != LpStatus::Optimal {
         return Ok(());
     }
-    let options = RootLoopOptions {
+    let mut options = RootLoopOptions {
         round_limit: context.shared.settings.cut_round_limit,
         objective_limit: context.get_threshold().next_up(),
         ..RootLoopOptions::default()
     };
+    if context.shared.settings.sub_mip_depth > 0 {
+        options.work_limit = SUB_MIP_ITERATION_COUNT * relaxation.get_iteration_work();
+    }
     let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));
     let mut finish_round = |lp: &mut Simplex| {
         let threshold = context.get_threshold();
@@ -50,8 +53,6 @@ pub(super) fn separate_cuts(
     };
     let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
         .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);
-    context.add_work(
-        result.round_count as f64 * SEPARATION_ITERATION_COUNT * relaxation.get_iteration_work(),
-    );
+    context.add_work(result.work);
     fixing
 }

@@ -1,0 +1,207 @@
+//! One round of separation and selection, with or without a simplex basis.
+
+use std::borrow::Cow;
+
+use shunter_model::Problem;
+use shunter_presolve::{CliqueTable, Implication};
+use shunter_relax::Simplex;
+
+use crate::{
+    Cut, CutKind, CutKinds,
+    generator::{Generator, Shard},
+    gomory::list_fractional_positions,
+    point::{Point, TOLERANCE},
+    pool::CutPool,
+    variable_bounds::{VariableBound, collect_variable_bounds},
+};
+
+/// The work of one phase of one separator in one round, in terms visited.
+const BASE_WORK: u64 = 60_000;
+const WORK_PER_NONZERO: u64 = 20;
+const MICROSECONDS_PER_WORK: f64 = 0.004;
+/// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
+const APPROXIMATE_WORK_FACTOR: u64 = 5;
+/// Long rows slow the convergence of first-order methods as well as each iteration.
+const APPROXIMATE_LENGTH_LIMIT: usize = 300;
+
+/// An approximate optimum of a relaxation, such as an iterate of a first-order method.
+#[derive(Clone, Copy, Debug)]
+pub struct ApproximateSolution<'a> {
+    /// The rows given to [`Separator::new`], followed by any earlier cuts.
+    pub problem: &'a Problem,
+    pub values: &'a [f64],
+    /// Only orders the lifting of cliques, and may be empty.
+    pub row_duals: &'a [f64],
+    /// The noise in `values`, such as 1e-3. A cut must be violated by 10 times as much.
+    pub tolerance: f64,
+}
+
+/// The separators, the pool, and the record of which LP rows are cuts.
+pub struct Separator<'a> {
+    pub(crate) model_row_count: usize,
+    pub(crate) is_integral: Vec<bool>,
+    pub(crate) pool: CutPool,
+    /// The simplex rows after the model's, each with its count of consecutive slack rounds.
+    pub(crate) lp_cuts: Vec<(Cut, u32)>,
+    pub(crate) round_count: usize,
+    /// An estimate of the time spent so far, in microseconds.
+    pub(crate) work: f64,
+    model_nonzero_count: usize,
+    cliques: Cow<'a, CliqueTable>,
+    variable_bounds: Vec<VariableBound>,
+}
+
+impl<'a> Separator<'a> {
+    /// The last three arguments are those of `Presolved`; each may be empty.
+    pub fn new(
+        problem: &Problem,
+        cliques: &'a CliqueTable,
+        implications: &[Implication],
+        is_implied_integer: &[bool],
+    ) -> Self {
+        let is_integral = |column: usize| {
+            problem.is_integer[column] || is_implied_integer.get(column) == Some(&true)
+        };
+        Self {
+            model_row_count: problem.row_count(),
+            is_integral: (0..problem.column_count()).map(is_integral).collect(),
+            pool: CutPool::default(),
+            lp_cuts: Vec::new(),
+            round_count: 0,
+            work: 0.0,
+            model_nonzero_count: problem.nonzero_count(),
+            cliques: Cow::Borrowed(cliques),
+            variable_bounds: collect_variable_bounds(problem, implications),
+        }
+    }
+
+    /// Copies the clique table, so that the separator can outlive it.
+    pub fn into_owned(self) -> Separator<'static> {
+        Separator { cliques: Cow::Owned(self.cliques.into_owned()), ..self }
+    }
+
+    /// Returns a selection of cuts that `solution` violates, from all separators that need no basis.
+    /// They are valid however inaccurate `solution` is.
+    pub fn separate_solution(
+        &mut self,
+        solution: &ApproximateSolution,
+        thread_count: usize,
+        should_stop: &(dyn Fn() -> bool + Sync),
+    ) -> Vec<Cut> {
+        let &ApproximateSolution { problem, values, row_duals, tolerance } = solution;
+        let remove_noise = |(column, &value): (usize, &f64)| {
+            let is_near_integer =
+                self.is_integral[column] && (value - value.round()).abs() <= tolerance;
+            if is_near_integer { value.round() } else { value }
+        };
+        let values: Vec<f64> = values.iter().enumerate().map(remove_noise).collect();
+        let mut point = Point::new(
+            problem,
+            &problem.column_lower,
+            &problem.column_upper,
+            &values,
+            &self.is_integral,
+        );
+        point.slack_tolerance = tolerance.max(TOLERANCE);
+        self.round_count += 1;
+        let work_budget = APPROXIMATE_WORK_FACTOR * self.get_work_budget() / thread_count as u64;
+        let separate_shard = |index: usize| {
+            let mut generator = Generator::new(
+                &point,
+                &self.variable_bounds,
+                CutKinds::ALL,
+                work_budget,
+                should_stop,
+            );
+            generator.shard = Shard { index, count: thread_count };
+            generator.length_limit = APPROXIMATE_LENGTH_LIMIT;
+            self.run_row_separators(&mut generator, row_duals);
+            generator.cuts
+        };
+        let cuts = std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                (0..thread_count).map(|index| scope.spawn(move || separate_shard(index))).collect();
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("a separator panicked"))
+                .collect()
+        });
+        self.select_cuts(cuts, &point)
+    }
+
+    /// Runs the separators in `kinds` on the optimal solution of `simplex`, and returns all cuts.
+    pub fn separate_cuts(
+        &mut self,
+        simplex: &mut Simplex,
+        kinds: CutKinds,
+        should_stop: &dyn Fn() -> bool,
+    ) -> Vec<Cut> {
+        let problem = simplex.get_problem().clone();
+        let point = self.create_point(&problem, simplex);
+        self.round_count += 1;
+        let is_fractional = |column: usize| {
+            problem.is_integer[column] && point.variables[column].get_fractionality() > TOLERANCE
+        };
+        if !(0..problem.column_count()).any(is_fractional) {
+            return Vec::new();
+        }
+        let work_budget = self.get_work_budget();
+        let mut generator =
+            Generator::new(&point, &self.variable_bounds, kinds, work_budget, should_stop);
+        self.run_row_separators(&mut generator, simplex.get_row_duals());
+        if kinds.contains(CutKind::Gomory) {
+            let positions = list_fractional_positions(&point, simplex.get_basic_variables());
+            generator.separate_tableau_rows(&positions, &mut |position| {
+                simplex.get_tableau_multipliers(position)
+            });
+        }
+        self.work += MICROSECONDS_PER_WORK
+            * (generator.get_work() + 2 * problem.nonzero_count() as u64) as f64;
+        generator.cuts
+    }
+
+    fn get_work_budget(&self) -> u64 {
+        BASE_WORK + WORK_PER_NONZERO * self.model_nonzero_count as u64
+    }
+
+    pub(crate) fn create_point<'p>(&self, problem: &'p Problem, simplex: &Simplex) -> Point<'p> {
+        Point::new(
+            problem,
+            simplex.get_column_lower(),
+            simplex.get_column_upper(),
+            simplex.get_column_values(),
+            &self.is_integral,
+        )
+    }
+
+    /// Runs the separators that need no basis.
+    fn run_row_separators(&self, generator: &mut Generator, row_duals: &[f64]) {
+        let (point, kinds) = (generator.point, generator.kinds);
+        if kinds.contains(CutKind::ImpliedBound) {
+            let bounds = generator.shard.select_items(self.variable_bounds.iter());
+            for bound in bounds.filter(|bound| bound.get_slack(point) < -point.slack_tolerance) {
+                generator.add_inequality(&bound.to_inequality(), CutKind::ImpliedBound);
+            }
+        }
+        if kinds.contains(CutKind::Clique) && self.cliques.clique_count() > 1 {
+            generator.separate_cliques(&self.cliques, row_duals);
+        }
+        let row_kinds = [CutKind::MixedIntegerRounding, CutKind::KnapsackCover, CutKind::FlowCover];
+        if row_kinds.into_iter().any(|kind| kinds.contains(kind)) {
+            generator.separate_row_paths(self.model_row_count, self.round_count);
+        }
+        if kinds.contains(CutKind::ZeroHalf) {
+            generator.separate_zero_half(self.round_count);
+        }
+    }
+
+    /// Adds `cuts` to the pool, and takes the best ones for `point` out of it.
+    pub(crate) fn select_cuts(&mut self, cuts: Vec<Cut>, point: &Point) -> Vec<Cut> {
+        cuts.into_iter().for_each(|cut| self.pool.add_cut(cut));
+        self.pool.select_cuts(
+            point,
+            200 + self.model_row_count / 4,
+            2000 + self.model_nonzero_count / 4,
+        )
+    }
+}
