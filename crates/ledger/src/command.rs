@@ -1,7 +1,7 @@
 //! The entries of the replicated log, and their replies.
 
 use serde::{Deserialize, Serialize};
-use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics, ThreadSeconds};
+use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, StartOutcome, WorkerId};
 
@@ -9,9 +9,17 @@ use crate::{BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, StartOutcome
 pub struct Command {
     /// The leader's wall clock. It dates events and enforces deadlines; no proof depends on it.
     pub unix_ms: u64,
-    /// The running time of one job on the leader's monotonic clock, if a job is running.
-    pub running_seconds: Option<(JobId, f64)>,
+    pub clock: Option<JobClock>,
     pub action: Action,
+}
+
+/// The totals of the running job on the leader's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobClock {
+    pub job_id: JobId,
+    pub running_seconds: f64,
+    /// The running time of all threads that were connected.
+    pub connected_thread_seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,8 +40,6 @@ pub enum Action {
     Prepare(JobId, Preparation),
     CommitSolution(JobId, Incumbent),
     Refine(JobId, Vec<RefinementBatch>),
-    /// Time of connected threads that no worker's statistics cover.
-    AddThreadSeconds(JobId, ThreadSeconds),
     /// Marks open leaves as unsolvable. They keep limiting the bound.
     Quarantine(JobId, Vec<LeafId>),
     /// The relaxation has an improving ray, so the model is infeasible or unbounded.

@@ -9,9 +9,9 @@ use shunter_tree::{
 };
 
 use crate::{
-    BlobHash, History, HistoryPoint, Incumbent, JobChange, JobRecord, JobStatus, LedgerError,
-    OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply, Start, StartOutcome,
-    WorkerId,
+    BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobRecord, JobStatus,
+    LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply, Start,
+    StartOutcome, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -27,6 +27,7 @@ pub struct Job {
     pub quarantined_leaves: BTreeSet<LeafId>,
     /// For an audited job, each applied refinement in order, the ledger's own prunes included.
     pub audit_log: Vec<Refinement>,
+    pub connected_thread_seconds: f64,
     /// The lowest cutoff that an applied refinement has assumed.
     lowest_cutoff: f64,
     next_sequences: BTreeMap<WorkerId, u64>,
@@ -40,6 +41,7 @@ impl Job {
             tree: None,
             quarantined_leaves: BTreeSet::new(),
             audit_log: Vec::new(),
+            connected_thread_seconds: 0.0,
             lowest_cutoff: f64::INFINITY,
             next_sequences: BTreeMap::new(),
         }
@@ -60,6 +62,12 @@ impl Job {
     /// Returns the sequence number of the next batch that applies for `worker`.
     pub fn get_next_sequence(&self, worker: WorkerId) -> u64 {
         self.next_sequences.get(&worker).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn advance_clock(&mut self, clock: JobClock) {
+        self.record.running_seconds = self.record.running_seconds.max(clock.running_seconds);
+        self.connected_thread_seconds =
+            self.connected_thread_seconds.max(clock.connected_thread_seconds);
     }
 
     pub(crate) fn add_start(&mut self, blob: BlobHash) {
@@ -121,11 +129,12 @@ impl Job {
         if !(objective.is_finite() && is_admitted && is_better) {
             return Reply::Ignored;
         }
+        let is_exactly_feasible = solution.is_exactly_feasible;
         record.incumbent = Some(solution);
         record.last_improvement_unix_ms = Some(unix_ms);
         let undercut = record.bound - objective;
         if undercut > get_optimality_tolerance(objective) {
-            if solution.is_exactly_feasible {
+            if is_exactly_feasible {
                 let message = format!(
                     "internal error: an exactly feasible solution is {undercut:e} better than the proven bound"
                 );
@@ -223,6 +232,10 @@ impl Job {
             self.next_sequences.clear();
             self.quarantined_leaves.clear();
         }
+        // Idle and lost workers have not reported their last interval, which counts as waiting.
+        let thread_seconds = &mut self.record.statistics.thread_seconds;
+        thread_seconds.waiting +=
+            (self.connected_thread_seconds - thread_seconds.get_total()).max(0.0);
         (self.record.status, self.record.finished_unix_ms) = (status, Some(unix_ms));
         self.publish_progress(unix_ms);
     }

@@ -48,10 +48,10 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply, LedgerError> {
-        if let Some((id, seconds)) = command.running_seconds
-            && let Ok(job) = self.get_running_job_mut(id)
+        if let Some(clock) = command.clock
+            && let Ok(job) = self.get_running_job_mut(clock.job_id)
         {
-            job.record.running_seconds = job.record.running_seconds.max(seconds);
+            job.advance_clock(clock);
         }
         let reply = self.apply_action(command.action, command.unix_ms);
         self.advance_queue(command.unix_ms);
@@ -88,9 +88,6 @@ impl Ledger {
                 self.jobs.remove(&id);
             }
             Action::Tick => {}
-            Action::AddThreadSeconds(id, seconds) => {
-                self.get_running_job_mut(id)?.record.statistics.thread_seconds += seconds;
-            }
             Action::Quarantine(id, leaves) => {
                 self.get_running_job_mut(id)?.quarantine_leaves(leaves)
             }

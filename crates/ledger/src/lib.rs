@@ -17,7 +17,8 @@ mod open_tree;
 mod record;
 
 pub use command::{
-    Action, Command, JobChange, LedgerError, Preparation, RefinementBatch, RefinementOutcome, Reply,
+    Action, Command, JobChange, JobClock, LedgerError, Preparation, RefinementBatch,
+    RefinementOutcome, Reply,
 };
 pub use history::{History, HistoryPoint, Outage};
 pub use ids::{BlobHash, JobId, WorkerId};

@@ -53,12 +53,14 @@ impl JobStatus {
 }
 
 /// A solution that the coordinator has verified against the original model.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Incumbent {
     pub objective: f64,
-    pub blob: BlobHash,
-    /// The solution that `blob` is a difference against.
+    pub column_count: usize,
+    /// An earlier solution, or `None` for the zero vector.
     pub base_blob: Option<BlobHash>,
+    /// The values that differ from the base. It is small, so that one log entry commits a solution.
+    pub difference: Bytes,
     /// Whether it is feasible without the feasibility tolerance.
     pub is_exactly_feasible: bool,
 }
@@ -132,7 +134,7 @@ impl JobRecord {
     }
 
     pub fn get_objective(&self) -> Option<f64> {
-        self.incumbent.map(|incumbent| incumbent.objective)
+        self.incumbent.as_ref().map(|incumbent| incumbent.objective)
     }
 
     pub fn get_cutoff_rule(&self) -> CutoffRule {
@@ -160,6 +162,6 @@ impl JobRecord {
 
 impl Incumbent {
     pub fn list_blobs(&self) -> Vec<BlobHash> {
-        [self.blob].into_iter().chain(self.base_blob).collect()
+        Vec::from_iter(self.base_blob)
     }
 }

@@ -31,7 +31,7 @@ impl Fixture {
     /// Each command passes through a snapshot, so that each script also tests recovery.
     fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
         self.0 = postcard::from_bytes(&postcard::to_stdvec(&self.0).unwrap()).unwrap();
-        self.0.apply(Command { unix_ms: 0, running_seconds: None, action })
+        self.0.apply(Command { unix_ms: 0, clock: None, action })
     }
 
     fn get_record(&self) -> &JobRecord {
@@ -68,7 +68,13 @@ impl Fixture {
 
     fn commit_solution(&mut self, objective: f64) -> Reply {
         let blob = BlobHash::hash_bytes(&objective.to_le_bytes());
-        let solution = Incumbent { objective, blob, base_blob: None, is_exactly_feasible: true };
+        let solution = Incumbent {
+            objective,
+            column_count: 1,
+            base_blob: Some(blob),
+            difference: Default::default(),
+            is_exactly_feasible: true,
+        };
         self.apply(Action::CommitSolution(JOB, solution)).unwrap()
     }
 }

@@ -1,0 +1,169 @@
+//! One task for each connection from a worker. It does the TLS and the encoding, in parallel with
+//! the scheduler.
+
+use std::{io, time::Duration};
+
+use shunter_ledger::{Action, BlobHash, JobId, Preparation};
+use shunter_protocol::{
+    Admission, BlobSource, Request, ToCoordinator, ToWorker, receive_blob, send_blob,
+};
+use shunter_scheduler::Departure;
+use shunter_transport::Connection;
+use shunter_tree::ObjectiveLattice;
+use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+
+use crate::{
+    Coordinator, CoordinatorError,
+    term::{TermHandle, WorkerEvent},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a follower keeps a worker waiting for the result of an election.
+const ELECTION_WAIT: Duration = Duration::from_secs(2);
+/// A worker that falls this far behind is disconnected.
+const MAX_QUEUED_MESSAGES: usize = 4096;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_INLINE_BLOB_BYTES: usize = 64 << 10;
+
+pub(crate) async fn accept_workers(coordinator: Coordinator) {
+    let mut tasks = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = tasks.join_next() => {
+                if let Ok(Err(error)) = result {
+                    tracing::debug!(%error, "a worker connection ended");
+                }
+            }
+            connection = coordinator.get_replica().accept_worker() => {
+                tasks.spawn(serve_connection(coordinator.clone(), connection));
+            }
+        }
+    }
+}
+
+async fn serve_connection(coordinator: Coordinator, mut connection: Connection) -> io::Result<()> {
+    match timeout(REQUEST_TIMEOUT, connection.reader.receive()).await?? {
+        Request::Join { avoided_address } => {
+            let term = wait_for_leader(&coordinator, avoided_address).await;
+            let leadership = coordinator.get_replica().watch_leadership().borrow().clone();
+            let admission = Admission {
+                is_admitted: term.is_some(),
+                leader_address: leadership.leader.map(|leader| leader.address),
+                member_addresses: leadership
+                    .members
+                    .into_iter()
+                    .map(|member| member.address)
+                    .collect(),
+            };
+            connection.writer.send(&admission).await?;
+            match term {
+                Some(term) => serve_worker(&coordinator, &term, connection).await,
+                None => Ok(()),
+            }
+        }
+        Request::FetchBlob(hash) => {
+            let blob = coordinator.get_blob(hash).await.map_err(io::Error::other)?;
+            send_blob(&mut connection.writer, hash, &blob).await
+        }
+        Request::SubmitPresolve { job_id, lattice } => {
+            let (_, blob) = receive_blob(&mut connection.reader).await?;
+            commit_presolve(&coordinator, job_id, lattice, blob).await.map_err(io::Error::other)?;
+            connection.writer.send(&()).await
+        }
+    }
+}
+
+/// Returns the term if this replica leads, or `None` once it has another leader to name.
+async fn wait_for_leader(
+    coordinator: &Coordinator,
+    avoided_address: Option<String>,
+) -> Option<TermHandle> {
+    let replica = coordinator.get_replica();
+    let (mut terms, mut leadership) =
+        (coordinator.shared.term.subscribe(), replica.watch_leadership());
+    let other_leader = leadership.wait_for(|view| {
+        view.leader.as_ref().is_some_and(|leader| {
+            leader.id != replica.get_id() && Some(&leader.address) != avoided_address.as_ref()
+        })
+    });
+    tokio::select! {
+        biased;
+        term = terms.wait_for(Option::is_some) => term.ok()?.clone(),
+        _ = timeout(ELECTION_WAIT, other_leader) => None,
+    }
+}
+
+async fn commit_presolve(
+    coordinator: &Coordinator,
+    job_id: JobId,
+    lattice: Option<ObjectiveLattice>,
+    blob: bytes::Bytes,
+) -> Result<(), CoordinatorError> {
+    let blob = coordinator.put_blob(blob).await?;
+    match coordinator
+        .propose(Action::Prepare(job_id, Preparation::Presolved { blob, lattice }))
+        .await
+    {
+        // The job has ended, which the worker hears on its control connection.
+        Ok(_) | Err(CoordinatorError::Ledger(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+async fn serve_worker(
+    coordinator: &Coordinator,
+    term: &TermHandle,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let registration = timeout(REQUEST_TIMEOUT, connection.reader.receive()).await??;
+    let id = term.allocate_connection_id();
+    let (sender, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
+    term.send_event(id, WorkerEvent::Registration(Box::new(registration), sender)).await?;
+    let Connection { reader, writer, .. } = &mut connection;
+    let relay = async {
+        loop {
+            tokio::select! {
+                biased;
+                message = outgoing.recv() => {
+                    let Some(message) = message else { return Ok(()) };
+                    writer.enqueue(&message)?;
+                    while let Ok(message) = outgoing.try_recv() {
+                        writer.enqueue(&message)?;
+                    }
+                }
+                message = reader.receive() => match answer_locally(coordinator, message?).await {
+                    Ok(reply) => writer.enqueue(&reply)?,
+                    Err(message) => {
+                        term.send_event(id, WorkerEvent::Message(message)).await?;
+                        continue;
+                    }
+                },
+            }
+            timeout(WRITE_TIMEOUT, writer.flush()).await??;
+        }
+    };
+    let result: io::Result<()> = relay.await;
+    let departure = match &result {
+        Err(error) if error.kind() != io::ErrorKind::TimedOut => Departure::Crash,
+        _ => Departure::Other,
+    };
+    term.send_event(id, WorkerEvent::Departure(departure)).await?;
+    result
+}
+
+/// Returns the reply to a request for a small blob, and gives any other message back.
+async fn answer_locally(
+    coordinator: &Coordinator,
+    message: ToCoordinator,
+) -> Result<ToWorker, ToCoordinator> {
+    let get_small_blob = async |hash: BlobHash| {
+        coordinator.get_blob(hash).await.ok().filter(|blob| blob.len() <= MAX_INLINE_BLOB_BYTES)
+    };
+    if let ToCoordinator::LocateBlob(hash) = message
+        && let Some(blob) = Box::pin(get_small_blob(hash)).await
+    {
+        return Ok(ToWorker::BlobSource(hash, BlobSource::Inline(blob)));
+    }
+    Err(message)
+}

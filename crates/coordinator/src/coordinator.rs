@@ -1,0 +1,195 @@
+//! The handle through which the API uses a coordinator.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shunter_ledger::{Action, BlobHash, Command, JobClock, Ledger, LedgerError, Reply};
+use shunter_model::{DecodeError, Problem};
+use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
+use shunter_scheduler::{ClusterSummary, SchedulerConfig};
+use tokio::{
+    sync::{OnceCell, watch},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{LedgerMachine, LedgerReplica, connections, term};
+
+/// The model, the presolved model, a solution base and a starting solution.
+const CACHED_BLOB_COUNT: usize = 4;
+/// A reading that is older belongs to a leader that was paused.
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
+
+/// Returns the milliseconds since the Unix epoch.
+pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+pub struct CoordinatorConfig {
+    pub replica: ReplicaOptions,
+    pub scheduler: SchedulerConfig,
+    pub wall_clock: WallClock,
+}
+
+impl CoordinatorConfig {
+    /// Uses the default scheduler settings and the system's clock.
+    pub fn new(replica: ReplicaOptions) -> Self {
+        let read_clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { replica, scheduler: SchedulerConfig::default(), wall_clock: Arc::new(read_clock) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CoordinatorError {
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error("{0}")]
+    InvalidBlob(String),
+}
+
+impl From<DecodeError> for CoordinatorError {
+    fn from(error: DecodeError) -> Self {
+        Self::InvalidBlob(error.to_string())
+    }
+}
+
+pub(crate) struct Shared {
+    pub scheduler_config: SchedulerConfig,
+    pub wall_clock: WallClock,
+    /// The inputs of the scheduler, while this replica leads.
+    pub term: watch::Sender<Option<term::TermHandle>>,
+    pub summary: Mutex<Arc<ClusterSummary>>,
+    /// The scheduler's latest reading, and its time.
+    pub job_clock: Mutex<Option<(JobClock, Instant)>>,
+    /// The original problem that solutions were last verified against.
+    pub problem: Mutex<Option<(BlobHash, Problem)>>,
+    /// Most recently added first. Thousands of workers ask for the same blob at once.
+    blobs: Mutex<VecDeque<(BlobHash, Arc<OnceCell<Bytes>>)>>,
+    changes: watch::Sender<u64>,
+    stop: CancellationToken,
+}
+
+/// One running coordinator. Clones refer to the same one.
+#[derive(Clone)]
+pub struct Coordinator {
+    replica: LedgerReplica,
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Coordinator {
+    /// Starts the replica, and accepts workers on its listener.
+    pub async fn start(config: CoordinatorConfig) -> io::Result<Self> {
+        let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
+        let shared = Shared {
+            scheduler_config: config.scheduler,
+            wall_clock: config.wall_clock,
+            term: watch::Sender::new(None),
+            summary: Mutex::default(),
+            job_clock: Mutex::default(),
+            problem: Mutex::default(),
+            blobs: Mutex::default(),
+            changes: watch::Sender::new(0),
+            stop: CancellationToken::new(),
+        };
+        let coordinator = Self { replica, shared: Arc::new(shared) };
+        coordinator.spawn_task(connections::accept_workers(coordinator.clone()));
+        coordinator.spawn_task(term::run_terms(coordinator.clone()));
+        coordinator.spawn_task(coordinator.clone().publish_changes());
+        Ok(coordinator)
+    }
+
+    pub fn get_replica(&self) -> &LedgerReplica {
+        &self.replica
+    }
+
+    /// Appends `action` to the log, in the order of the calls. The future resolves with the commit.
+    pub fn propose(
+        &self,
+        action: Action,
+    ) -> impl Future<Output = Result<Reply, CoordinatorError>> + Send + use<> {
+        let clock = self.shared.job_clock.lock().map(|(clock, read_at)| {
+            let age_seconds = read_at.elapsed().min(MAX_CLOCK_AGE).as_secs_f64();
+            JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
+        });
+        let commit =
+            self.replica.propose(Command { unix_ms: (self.shared.wall_clock)(), clock, action });
+        async move { Ok(commit.await??) }
+    }
+
+    /// A linearizable read.
+    pub async fn read<T>(&self, read: impl FnOnce(&Ledger) -> T) -> Result<T, CoordinatorError> {
+        Ok(self.replica.read(|machine| read(&machine.0)).await?)
+    }
+
+    pub async fn put_blob(&self, blob: Bytes) -> Result<BlobHash, CoordinatorError> {
+        Ok(BlobHash(self.replica.put_blob(blob).await?))
+    }
+
+    pub async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, CoordinatorError> {
+        let cell = {
+            let mut blobs = self.shared.blobs.lock();
+            let index = blobs.iter().position(|(cached_hash, _)| *cached_hash == hash);
+            let entry = index.and_then(|index| blobs.remove(index));
+            blobs.push_front(entry.unwrap_or_else(|| (hash, Arc::default())));
+            blobs.truncate(CACHED_BLOB_COUNT);
+            blobs[0].1.clone()
+        };
+        Ok(cell.get_or_try_init(|| self.replica.get_blob(hash.0)).await?.clone())
+    }
+
+    /// Returns the leader's recent view of its workers. It is empty on a follower.
+    pub fn get_summary(&self) -> Arc<ClusterSummary> {
+        self.shared.summary.lock().clone()
+    }
+
+    /// The value changes after each applied entry and each change of leadership.
+    pub fn subscribe_changes(&self) -> watch::Receiver<u64> {
+        self.shared.changes.subscribe()
+    }
+
+    pub async fn shutdown(&self) {
+        self.shared.stop.cancel();
+        self.replica.shutdown().await;
+    }
+
+    /// Reads this replica's ledger, which is committed but possibly stale.
+    pub(crate) fn read_local<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
+        self.replica.with_state(|machine| read(&machine.0))
+    }
+
+    /// The task ends with the coordinator.
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let coordinator = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = coordinator.shared.stop.cancelled() => {}
+                _ = coordinator.replica.wait_for_failure() => {}
+                () = task => {}
+            }
+            coordinator.shared.term.send_replace(None);
+        });
+    }
+
+    async fn publish_changes(self) {
+        let mut applied_index = self.replica.watch_applied_index();
+        let mut leadership = self.replica.watch_leadership();
+        loop {
+            let result = tokio::select! {
+                biased;
+                result = leadership.changed() => result,
+                result = applied_index.changed() => result,
+            };
+            if result.is_err() {
+                return;
+            }
+            self.shared.changes.send_modify(|change_count| *change_count += 1);
+        }
+    }
+}

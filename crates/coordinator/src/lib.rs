@@ -1,0 +1,20 @@
+//! A coordinator replica: the replicated ledger, and on the leader the scheduler with its workers.
+//!
+//! Invariants:
+//! - A solution is proposed only after it passed the verifier against the original model.
+//! - A scheduler lives for one term. When leadership ends or a proposal fails, it is discarded and
+//!   every worker connection is closed, so workers hear only from a leader that has a quorum.
+//! - Every queue between a connection and the scheduler is bounded.
+
+mod connections;
+mod coordinator;
+mod machine;
+mod solutions;
+mod term;
+
+pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, WallClock};
+pub use machine::{LedgerMachine, LedgerReplica};
+pub use shunter_scheduler::{
+    ClusterSummary, LiveJob, Phase, RampUp, SchedulerConfig, SchedulerMetrics, WorkerSummary,
+};
+pub use solutions::SolutionOutcome;

@@ -1,0 +1,27 @@
+//! The ledger as a replicated state machine.
+
+use serde::{Deserialize, Serialize};
+use shunter_ledger::{Command, Ledger, LedgerError, Reply};
+use shunter_replication::{BlobId, Replica, StateMachine};
+
+pub type LedgerReplica = Replica<LedgerMachine>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LedgerMachine(pub Ledger);
+
+impl StateMachine for LedgerMachine {
+    type Command = Command;
+    type Reply = Result<Reply, LedgerError>;
+
+    fn apply(&mut self, command: Command) -> Self::Reply {
+        self.0.apply(command)
+    }
+
+    fn list_command_blobs(command: &Command) -> Vec<BlobId> {
+        command.list_blobs().into_iter().map(|hash| hash.0).collect()
+    }
+
+    fn list_blobs(&self) -> Vec<BlobId> {
+        self.0.list_blobs().into_iter().map(|hash| hash.0).collect()
+    }
+}

@@ -1,0 +1,114 @@
+//! Verifies solutions, and stores each one as a difference against an earlier one.
+
+use bytes::Bytes;
+use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Reply};
+use shunter_model::{
+    Array, Problem, Violation, decode_solution, encode_solution, encode_solution_difference,
+};
+use shunter_protocol::decode_incumbent;
+use shunter_transport::run_blocking;
+
+use crate::{Coordinator, CoordinatorError};
+
+/// A solution that differs from the base by more becomes the next base.
+const MAX_DIFFERENCE_BYTES: usize = 32 << 10;
+/// Up to this size, verifying takes less time than a switch to another thread.
+const MAX_INLINE_NONZERO_COUNT: usize = 10_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum SolutionOutcome {
+    Improved {
+        objective: f64,
+    },
+    /// It is feasible, but no better than the incumbent or the job's cutoff.
+    NotBetter,
+    Infeasible(Vec<Violation>),
+}
+
+impl Coordinator {
+    /// Verifies `values` against the job's original model, and commits them if they are better.
+    pub async fn commit_solution(
+        &self,
+        job_id: JobId,
+        mut values: Vec<f64>,
+    ) -> Result<SolutionOutcome, CoordinatorError> {
+        let problem = self.load_problem(job_id).await?;
+        let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
+        let verify = move || {
+            let objective = problem.verify_solution(&mut values)?;
+            Ok((objective, problem.is_exactly_feasible(&values), values))
+        };
+        let verdict = if is_small { verify() } else { run_blocking(verify).await };
+        let (objective, is_exactly_feasible, values) = match verdict {
+            Ok(verified) => verified,
+            Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
+        };
+        let (base_blob, difference) = self.encode_difference(job_id, &values).await?;
+        let column_count = values.len();
+        let incumbent =
+            Incumbent { objective, column_count, base_blob, difference, is_exactly_feasible };
+        Ok(match self.propose(Action::CommitSolution(job_id, incumbent)).await? {
+            Reply::Done => SolutionOutcome::Improved { objective },
+            _ => SolutionOutcome::NotBetter,
+        })
+    }
+
+    pub async fn get_solution_values(
+        &self,
+        incumbent: &Incumbent,
+    ) -> Result<Vec<f64>, CoordinatorError> {
+        let base = match incumbent.base_blob {
+            Some(hash) => Some(self.get_blob(hash).await?),
+            None => None,
+        };
+        Ok(decode_incumbent(incumbent, base.as_deref())?)
+    }
+
+    /// Commits the encoded solution of a worker, and returns whether it is feasible.
+    pub(crate) async fn commit_offer(
+        &self,
+        job_id: JobId,
+        values: Bytes,
+    ) -> Result<bool, CoordinatorError> {
+        let column_count = self.load_problem(job_id).await?.column_count();
+        let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
+        let outcome = self.commit_solution(job_id, values).await?;
+        Ok(!matches!(outcome, SolutionOutcome::Infeasible(_)))
+    }
+
+    async fn load_problem(&self, job_id: JobId) -> Result<Problem, CoordinatorError> {
+        let hash =
+            self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?;
+        if let Some((_, problem)) =
+            self.shared.problem.lock().as_ref().filter(|(cached, _)| *cached == hash)
+        {
+            return Ok(problem.clone());
+        }
+        let blob = self.get_blob(hash).await?;
+        let problem = run_blocking(move || Problem::decode_blob(Array::from_owner(blob))).await?;
+        *self.shared.problem.lock() = Some((hash, problem.clone()));
+        Ok(problem)
+    }
+
+    /// Returns a stored base, and a small difference from it to `values`.
+    async fn encode_difference(
+        &self,
+        job_id: JobId,
+        values: &[f64],
+    ) -> Result<(Option<BlobHash>, Bytes), CoordinatorError> {
+        let base_blob = self
+            .read_local(|ledger| ledger.get_job(job_id).ok()?.record.incumbent.as_ref()?.base_blob);
+        let difference = match base_blob {
+            Some(hash) => {
+                let base = decode_solution(&self.get_blob(hash).await?, values.len())?;
+                encode_solution_difference(values, &base)
+            }
+            None => encode_solution(values),
+        };
+        if difference.len() <= MAX_DIFFERENCE_BYTES {
+            return Ok((base_blob, difference.into()));
+        }
+        let new_base = self.put_blob(encode_solution(values).into()).await?;
+        Ok((Some(new_base), encode_solution_difference(values, values).into()))
+    }
+}

@@ -1,0 +1,236 @@
+//! Runs one scheduler for each term that this replica leads.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesOrdered,
+};
+use rustc_hash::FxHashMap;
+use shunter_ledger::{Action, Ledger, Reply};
+use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker};
+use shunter_scheduler::{ConnectionId, Departure, Output, Scheduler, Time};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{Coordinator, CoordinatorError};
+
+/// A connection whose event does not fit stops reading, which slows its worker through TCP.
+const MAX_QUEUED_EVENTS: usize = 8192;
+/// Bounds how long one batch holds the ledger's read lock, and so delays commits.
+const MAX_BATCH_SIZE: usize = 256;
+const RESTART_DELAY: Duration = Duration::from_millis(50);
+/// A summary lists every worker, so a large cluster gets one less often.
+const SUMMARY_INTERVAL_PER_WORKER: Duration = Duration::from_micros(50);
+
+pub(crate) enum WorkerEvent {
+    Registration(Box<Registration>, mpsc::Sender<ToWorker>),
+    Message(ToCoordinator),
+    Departure(Departure),
+}
+
+type EventSender = mpsc::Sender<(ConnectionId, WorkerEvent)>;
+type Commit = (Option<RunId>, Result<Reply, CoordinatorError>);
+
+/// The connections' end of the scheduler's queues.
+#[derive(Clone)]
+pub(crate) struct TermHandle {
+    events: EventSender,
+    /// Solution offers, which overtake all other events.
+    offers: EventSender,
+    connection_count: Arc<AtomicU32>,
+}
+
+impl TermHandle {
+    pub fn allocate_connection_id(&self) -> ConnectionId {
+        ConnectionId(self.connection_count.fetch_add(1, Relaxed))
+    }
+
+    pub async fn send_event(&self, connection: ConnectionId, event: WorkerEvent) -> io::Result<()> {
+        let is_offer = matches!(event, WorkerEvent::Message(ToCoordinator::OfferSolution { .. }));
+        let queue = if is_offer { &self.offers } else { &self.events };
+        queue.send((connection, event)).await.map_err(|_| io::Error::other("the term has ended"))
+    }
+}
+
+pub(crate) async fn run_terms(coordinator: Coordinator) {
+    let mut leadership = coordinator.get_replica().watch_leadership();
+    while let Ok(term) = leadership.wait_for(|view| view.is_leader).await.map(|view| view.term) {
+        let error = tokio::select! {
+            biased;
+            _ = leadership.wait_for(|view| !view.is_leader || view.term != term) => None,
+            Err(error) = Term::run_scheduler(&coordinator) => Some(error),
+        };
+        coordinator.shared.term.send_replace(None);
+        *coordinator.shared.job_clock.lock() = None;
+        *coordinator.shared.summary.lock() = Arc::default();
+        if let Some(error) = error {
+            tracing::warn!(term, %error, "a proposal failed; restarting the scheduler");
+            sleep(RESTART_DELAY).await;
+        }
+    }
+}
+
+struct Term<'a> {
+    coordinator: &'a Coordinator,
+    scheduler: Scheduler,
+    started_at: Instant,
+    connections: FxHashMap<ConnectionId, mpsc::Sender<ToWorker>>,
+    proposals: FuturesOrdered<BoxFuture<'static, Commit>>,
+    solution_commit: Option<BoxFuture<'a, Result<bool, CoordinatorError>>>,
+    /// The inputs of the next step.
+    events: Vec<(ConnectionId, WorkerEvent)>,
+    commits: Vec<Commit>,
+    solution_verdict: Option<bool>,
+    summarize_at: Instant,
+}
+
+impl<'a> Term<'a> {
+    /// Returns only with the error of a proposal.
+    async fn run_scheduler(coordinator: &'a Coordinator) -> Result<(), CoordinatorError> {
+        let (event_sender, mut events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let (offer_sender, mut offers) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let mut applied_index = coordinator.get_replica().watch_applied_index();
+        let mut term = Self::new(coordinator);
+        let handle = TermHandle {
+            events: event_sender,
+            offers: offer_sender,
+            connection_count: Arc::default(),
+        };
+        coordinator.shared.term.send_replace(Some(handle));
+        loop {
+            applied_index.mark_unchanged();
+            term.run_step()?;
+            let wake_at = term.started_at + term.scheduler.poll_timeout();
+            tokio::select! {
+                biased;
+                Some(result) = OptionFuture::from(term.solution_commit.as_mut()) => {
+                    term.solution_commit = None;
+                    // The ledger refuses a solution only when its job has ended.
+                    let has_job_ended = matches!(result, Err(CoordinatorError::Ledger(_)));
+                    term.solution_verdict = Some(has_job_ended || result?);
+                }
+                Some(commit) = term.proposals.next() => term.commits.push(commit),
+                Some(event) = offers.recv() => term.events.push(event),
+                Some(event) = events.recv() => term.events.push(event),
+                _ = applied_index.changed() => {}
+                () = sleep_until(wake_at) => {}
+            }
+            while let Some(Some(commit)) = term.proposals.next().now_or_never() {
+                term.commits.push(commit);
+            }
+            let queued =
+                std::iter::from_fn(|| offers.try_recv().or_else(|_| events.try_recv()).ok());
+            term.events.extend(queued.take(MAX_BATCH_SIZE));
+        }
+    }
+
+    fn new(coordinator: &'a Coordinator) -> Self {
+        let (config, now) = (coordinator.shared.scheduler_config.clone(), Instant::now());
+        let time = Time { monotonic: Duration::ZERO, unix_ms: (coordinator.shared.wall_clock)() };
+        Self {
+            coordinator,
+            scheduler: coordinator.read_local(|ledger| Scheduler::new(config, ledger, time)),
+            started_at: now,
+            connections: FxHashMap::default(),
+            proposals: FuturesOrdered::new(),
+            solution_commit: None,
+            events: Vec::new(),
+            commits: Vec::new(),
+            solution_verdict: None,
+            summarize_at: now,
+        }
+    }
+
+    /// Feeds the collected inputs to the scheduler, against one state of the ledger.
+    fn run_step(&mut self) -> Result<(), CoordinatorError> {
+        let (shared, now) = (&self.coordinator.shared, Instant::now());
+        let time = Time { monotonic: now - self.started_at, unix_ms: (shared.wall_clock)() };
+        self.coordinator.read_local(|ledger| {
+            self.scheduler.advance(time, ledger);
+            self.handle_inputs(ledger)?;
+            self.scheduler.advance(time, ledger);
+            if now >= self.summarize_at {
+                self.summarize_at =
+                    now + SUMMARY_INTERVAL_PER_WORKER * self.scheduler.worker_count() as u32;
+                *shared.summary.lock() = Arc::new(self.scheduler.build_summary(ledger));
+            }
+            Ok::<_, CoordinatorError>(())
+        })?;
+        *shared.job_clock.lock() = self.scheduler.get_job_clock().map(|clock| (clock, now));
+        while let Some(output) = self.scheduler.poll_output() {
+            self.execute_output(output);
+        }
+        Ok(())
+    }
+
+    fn handle_inputs(&mut self, ledger: &Ledger) -> Result<(), CoordinatorError> {
+        if let Some(is_feasible) = self.solution_verdict.take() {
+            self.scheduler.handle_solution_result(is_feasible);
+        }
+        for commit in self.commits.drain(..) {
+            match commit {
+                (Some(run_id), Ok(Reply::Refined(outcomes))) => {
+                    self.scheduler.handle_outcomes(run_id, outcomes, ledger);
+                }
+                // The ledger refuses the scheduler's proposals only when their job has ended.
+                (_, Ok(_) | Err(CoordinatorError::Ledger(_))) => {}
+                (_, Err(error)) => return Err(error),
+            }
+        }
+        for (connection, event) in self.events.drain(..) {
+            match event {
+                WorkerEvent::Registration(registration, sender) => {
+                    self.connections.insert(connection, sender);
+                    self.scheduler.handle_registration(connection, *registration, ledger);
+                }
+                WorkerEvent::Message(message) => {
+                    self.scheduler.handle_message(connection, message, ledger)
+                }
+                WorkerEvent::Departure(departure) => {
+                    self.connections.remove(&connection);
+                    self.scheduler.handle_departure(connection, departure, ledger);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn execute_output(&mut self, output: Output) {
+        match output {
+            Output::Send(connection, message) => {
+                // Without its sender, the connection's task ends and reports the departure.
+                if self
+                    .connections
+                    .get(&connection)
+                    .is_some_and(|sender| sender.try_send(message).is_err())
+                {
+                    self.connections.remove(&connection);
+                }
+            }
+            Output::Close(connection) => _ = self.connections.remove(&connection),
+            Output::Propose(action) => self.propose_action(None, action),
+            Output::Refine(run_id, batches) => {
+                self.propose_action(Some(run_id), Action::Refine(run_id.job_id, batches));
+            }
+            Output::CommitSolution(job_id, values) => {
+                self.solution_commit = Some(self.coordinator.commit_offer(job_id, values).boxed());
+            }
+        }
+    }
+
+    fn propose_action(&mut self, run_id: Option<RunId>, action: Action) {
+        self.proposals
+            .push_back(self.coordinator.propose(action).map(move |reply| (run_id, reply)).boxed());
+    }
+}

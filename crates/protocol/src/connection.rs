@@ -1,0 +1,59 @@
+//! The messages that open a connection.
+
+use serde::{Deserialize, Serialize};
+use shunter_ledger::{BlobHash, JobId};
+use shunter_tree::{LeafId, ObjectiveLattice};
+
+use crate::{CheckpointReport, Pacing, RunId};
+
+/// The first message of a worker on any connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a control connection. The reply is an [`Admission`], which a follower delays while it
+    /// knows no leader other than the one at `avoided_address`.
+    Join { avoided_address: Option<String> },
+    /// The reply is the blob, or the end of the stream.
+    FetchBlob(BlobHash),
+    /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
+    SubmitPresolve { job_id: JobId, lattice: Option<ObjectiveLattice> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    /// If true, the worker continues with its [`Registration`].
+    pub is_admitted: bool,
+    pub leader_address: Option<String>,
+    pub member_addresses: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerDescription {
+    /// Random for each boot.
+    pub process_id: u64,
+    pub name: String,
+    pub thread_count: u32,
+    /// Equal for the workers that share one blob cache.
+    pub cache_id: u64,
+    /// Where this worker serves blobs to other workers.
+    pub peer_address: Option<String>,
+}
+
+/// What a worker is, and what it holds from an earlier connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Registration {
+    pub description: WorkerDescription,
+    /// The pacing that the worker is following.
+    pub pacing: Pacing,
+    pub stored_blobs: Vec<BlobHash>,
+    pub presolving_job: Option<JobId>,
+    pub resumption: Option<Resumption>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resumption {
+    pub run_id: RunId,
+    /// The unacknowledged checkpoints, in order.
+    pub checkpoints: Vec<CheckpointReport>,
+    /// The leaves that the worker holds after `checkpoints`.
+    pub held_leaves: Vec<LeafId>,
+}

@@ -1,0 +1,31 @@
+//! Messages between workers and the coordinator.
+//!
+//! Every connection opens with a [`Request`]. A control connection then carries [`ToCoordinator`]
+//! and [`ToWorker`] messages. Blobs take connections of their own, so they delay no control message.
+//!
+//! Invariants:
+//! - Messages on one connection arrive in order. Only checkpoints survive a reconnection: the worker
+//!   repeats the unacknowledged ones in its [`Registration`].
+//! - A message to a worker refers to the latest [`JobDescription`] on its connection.
+
+mod connection;
+mod solution;
+mod to_coordinator;
+mod to_worker;
+mod transfer;
+
+use serde::{Deserialize, Serialize};
+use shunter_ledger::JobId;
+
+pub use connection::{Admission, Registration, Request, Resumption, WorkerDescription};
+pub use solution::decode_incumbent;
+pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
+pub use to_worker::{BlobSource, Heaviness, JobDescription, Pacing, ToWorker};
+pub use transfer::{receive_blob, send_blob};
+
+/// One uninterrupted run of a job under one cutoff rule. A worker keeps no state across runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId {
+    pub job_id: JobId,
+    pub epoch: u64,
+}

@@ -1,0 +1,80 @@
+//! What a worker sends on its control connection.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shunter_ledger::{BlobHash, JobId, RefinementBatch, StartOutcome};
+use shunter_tree::LeafId;
+
+use crate::RunId;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// Sent when no checkpoint was. The leader echoes it.
+    Heartbeat,
+    /// The first one of a run tells that the worker is ready for leaves.
+    Load(RunId, Load),
+    Checkpoint(RunId, CheckpointReport, Load),
+    /// Repeated until a solution at least as good is committed. A large vector is sent only after
+    /// [`crate::ToWorker::RequestSolution`].
+    OfferSolution {
+        job_id: JobId,
+        objective: f64,
+        values: Option<Bytes>,
+    },
+    /// Opaque to the coordinator, which relays them to the other workers.
+    Hints(RunId, Bytes),
+    StartProcessed {
+        run_id: RunId,
+        blob: BlobHash,
+        outcome: StartOutcome,
+    },
+    UnboundedRay(RunId),
+    PresolveFailed {
+        job_id: JobId,
+        message: String,
+    },
+    PresolveInfeasible {
+        job_id: JobId,
+        message: String,
+    },
+    /// The worker has lost its search state, as in a crash. The leader closes the connection.
+    SearchFailed {
+        run_id: RunId,
+        message: String,
+    },
+    /// Asks for a [`crate::BlobSource`]. Repeating it reports that the previous source failed.
+    LocateBlob(BlobHash),
+    BlobStored(BlobHash),
+    /// The worker is leaving on purpose, so its leaves are not suspected of crashing it.
+    Goodbye,
+}
+
+/// A checkpoint, and the changes in what the worker holds that come with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointReport {
+    /// The worker holds the open leaves of these refinements, except those listed below.
+    pub batch: RefinementBatch,
+    pub released_leaves: Vec<LeafId>,
+    pub unsolvable_leaves: Vec<LeafId>,
+    /// Every leaf that the worker holds, for reconciliation.
+    pub inventory: Option<Vec<LeafId>>,
+}
+
+/// The supply and demand of a worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// The assignments of this connection and run that the other fields account for.
+    pub assignment_count: u32,
+    /// The latest release request that the worker has answered or dropped.
+    pub finished_release_serial: u32,
+    /// Running and queued nodes.
+    pub open_node_count: u32,
+    /// Threads for which the worker has no node.
+    pub idle_thread_count: u32,
+    /// Leaves that the worker asks for in order to queue them.
+    pub prefetch_count: u32,
+    /// The lowest bound of an open node.
+    pub lowest_bound: f64,
+    /// The lowest depth of a queued node, or else of the latest assignment.
+    pub lowest_depth: u32,
+}

@@ -1,0 +1,125 @@
+//! What the leader sends on a control connection.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shunter_ledger::{BlobHash, Incumbent};
+use shunter_tree::{CutoffRule, Leaf, LeafId};
+
+use crate::RunId;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToWorker {
+    Heartbeat,
+    SetPacing(Pacing),
+    /// The running job. It is repeated when presolve commits.
+    SetJob(Option<Box<JobDescription>>),
+    /// With `is_minimal`, the worker skips every optional reduction.
+    Presolve {
+        is_minimal: bool,
+    },
+    /// With `is_race`, the worker commits only the bound of the leaf, unless it closes the leaf or
+    /// receives [`Self::WinRace`]. A worker without leaves switches to `settings_variant`.
+    Assign {
+        leaves: Vec<Leaf>,
+        settings_variant: Option<u32>,
+        is_race: bool,
+    },
+    /// An assignment of a leaf that crashes workers: branch without solving, and release both sides.
+    Split(Leaf),
+    WinRace,
+    /// Forget these leaves and their descendants, and report an inventory.
+    Revoke(Vec<LeafId>),
+    /// Stands until the worker has released at least one leaf, or has run out of work.
+    Release {
+        serial: u32,
+        leaf_count: u32,
+        heaviness: Heaviness,
+    },
+    /// The job is about to reach a limit.
+    RequestCheckpoint,
+    /// The checkpoints up to this sequence number are committed.
+    Acknowledge {
+        sequence: u64,
+    },
+    /// The objective of the committed incumbent.
+    SetObjective(f64),
+    /// The incumbent's vector, for heuristics. It may arrive long after its objective.
+    SetIncumbent(Incumbent),
+    RequestSolution,
+    /// The verdict on the worker's offer. If the solution is infeasible, the worker's cutoff has no
+    /// justification, and it has to discard its search.
+    SolutionProcessed {
+        objective: f64,
+        is_feasible: bool,
+    },
+    RepairStart(BlobHash),
+    RequestHints,
+    Hints(Bytes),
+    BlobSource(BlobHash, BlobSource),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobDescription {
+    pub run_id: RunId,
+    pub model_blob: BlobHash,
+    pub presolved_blob: Option<BlobHash>,
+    pub cutoff_rule: CutoffRule,
+    /// The objective of the committed incumbent.
+    pub objective: Option<f64>,
+    /// The job's seed, offset for each worker.
+    pub seed: u64,
+}
+
+/// Intervals and limits that the leader derives from the cluster size and its own load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pacing {
+    pub heartbeat_interval: Duration,
+    pub checkpoint_interval: Duration,
+    /// The shortest time between two load reports of a worker that still has work.
+    pub load_interval: Duration,
+    /// How long a worker searches a new assignment before it releases any of it. A subtree that
+    /// ends sooner is not worth its transfer.
+    pub release_delay: Duration,
+    pub open_node_limit_per_thread: u32,
+}
+
+impl Pacing {
+    /// Returns the silence after which either side closes a control connection.
+    pub fn get_connection_timeout(&self) -> Duration {
+        Duration::from_secs(3) + 3 * self.heartbeat_interval
+    }
+}
+
+impl Default for Pacing {
+    /// The pacing of a small cluster.
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(400),
+            checkpoint_interval: Duration::from_secs(1),
+            load_interval: Duration::from_millis(5),
+            release_delay: Duration::from_millis(2),
+            open_node_limit_per_thread: 4096,
+        }
+    }
+}
+
+/// Which open nodes count as heavy, and so are released first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Heaviness {
+    /// The lowest bound, and the lowest depth among equal bounds.
+    Bound,
+    /// The lowest depth, as an estimate of the subtree's size.
+    Depth,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BlobSource {
+    /// A small blob, which is not worth a connection.
+    Inline(Bytes),
+    /// Another worker has stored it in the shared cache.
+    Cache,
+    Leader,
+    Peer(String),
+}

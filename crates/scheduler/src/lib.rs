@@ -1,0 +1,30 @@
+//! The leader's assignment of leaves to workers. It has no I/O and no clock: `handle_*` methods take
+//! events, [`Scheduler::advance`] takes the time and the ledger, and [`Scheduler::poll_output`]
+//! yields what to send and propose.
+//!
+//! Invariants:
+//! - All state is soft. A new leader starts with an empty scheduler, and no answer depends on it.
+//! - Each open leaf is held by a worker, pinned by an uncommitted checkpoint, pooled or quarantined.
+//!   A periodic reconciliation against the ledger restores this if it is ever broken.
+//! - A leaf is assigned only after the ledger has committed it.
+//! - The work per event does not grow with the node rate of the workers.
+
+mod blobs;
+mod clock;
+mod config;
+mod outbox;
+mod pacing;
+mod presolve;
+mod relay;
+mod run;
+mod scheduler;
+mod solutions;
+mod summary;
+mod workers;
+
+pub use clock::Time;
+pub use config::{RampUp, SchedulerConfig};
+pub use outbox::Output;
+pub use scheduler::Scheduler;
+pub use summary::{ClusterSummary, LiveJob, Phase, SchedulerMetrics, WorkerSummary};
+pub use workers::{ConnectionId, Departure};

@@ -1,0 +1,42 @@
+//! What the scheduler asks of its shell.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use shunter_ledger::{Action, JobId, RefinementBatch};
+use shunter_protocol::{RunId, ToWorker};
+
+use crate::ConnectionId;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    Send(ConnectionId, ToWorker),
+    Close(ConnectionId),
+    /// Proposals have to commit in order. The shell discards the scheduler if one fails to.
+    Propose(Action),
+    /// A proposal whose outcomes the shell passes to `handle_outcomes`, unless the job has ended.
+    Refine(RunId, Vec<RefinementBatch>),
+    /// The shell verifies and commits the solution, then calls `handle_solution_result`.
+    CommitSolution(JobId, Bytes),
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox(VecDeque<Output>);
+
+impl Outbox {
+    pub fn send_message(&mut self, connection: ConnectionId, message: ToWorker) {
+        self.push_output(Output::Send(connection, message));
+    }
+
+    pub fn propose_action(&mut self, action: Action) {
+        self.push_output(Output::Propose(action));
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        self.0.push_back(output);
+    }
+
+    pub fn pop_output(&mut self) -> Option<Output> {
+        self.0.pop_front()
+    }
+}

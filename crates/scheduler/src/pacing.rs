@@ -1,0 +1,68 @@
+//! Overload control: intervals and frontier sizes from the cluster size and the leader's load.
+
+use std::time::Duration;
+
+use shunter_protocol::Pacing;
+
+use crate::{SchedulerConfig, SchedulerMetrics, workers::Workers};
+
+const HEARTBEATS_PER_SECOND: u32 = 8_000;
+const LOAD_REPORTS_PER_SECOND: u32 = 20_000;
+/// Bounds the transfers when every worker is splitting, as in ramp-down.
+const RELEASES_PER_SECOND: u32 = 100_000;
+/// With the flush interval of the search threads, this bounds the work that a crash loses.
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_OPEN_NODES_PER_THREAD: u64 = 8;
+const OVERLOAD_COMMIT_SECONDS: f64 = 0.25;
+/// The ledger's size, relative to the open node budget, above which all search is depth-first.
+const LEDGER_CAP_FACTOR: u64 = 5;
+const MAX_STRETCH: f64 = 64.0;
+
+pub(crate) struct PacingController {
+    pub pacing: Pacing,
+    /// At least 1. It rises while the log is over its budget or commits are slow.
+    stretch: f64,
+}
+
+impl PacingController {
+    pub fn new() -> Self {
+        Self { pacing: Pacing::default(), stretch: 1.0 }
+    }
+
+    /// Called at each maintenance interval.
+    pub fn update_pacing(
+        &mut self,
+        config: &SchedulerConfig,
+        workers: &Workers,
+        metrics: &SchedulerMetrics,
+        open_node_count: u64,
+    ) {
+        let is_overloaded = metrics.checkpoint_bytes_per_second
+            > config.log_bytes_per_second as f64
+            || metrics.commit_latency_seconds > OVERLOAD_COMMIT_SECONDS;
+        self.stretch =
+            (self.stretch * if is_overloaded { 1.1 } else { 0.98 }).clamp(1.0, MAX_STRETCH);
+
+        // Rounding keeps the pacing constant, and unsent, while the inputs only fluctuate.
+        let stretch = 1_u32 << self.stretch.log2().round() as u32;
+        let worker_count = (workers.worker_count() as u32).next_power_of_two();
+        let get_interval = |rate: u32| Duration::from_secs(1) * worker_count / rate;
+        let base = Pacing::default();
+        let heartbeat_interval = base.heartbeat_interval + get_interval(HEARTBEATS_PER_SECOND);
+        let node_share = if open_node_count > LEDGER_CAP_FACTOR * config.open_node_budget {
+            0
+        } else {
+            config.open_node_budget / workers.thread_count().next_power_of_two()
+        };
+        let node_limit =
+            node_share.min(base.open_node_limit_per_thread.into()) / u64::from(stretch);
+        self.pacing = Pacing {
+            heartbeat_interval,
+            checkpoint_interval: (base.checkpoint_interval.max(heartbeat_interval) * stretch)
+                .min(MAX_CHECKPOINT_INTERVAL),
+            load_interval: base.load_interval.max(get_interval(LOAD_REPORTS_PER_SECOND)),
+            release_delay: base.release_delay.max(get_interval(RELEASES_PER_SECOND)),
+            open_node_limit_per_thread: node_limit.max(MIN_OPEN_NODES_PER_THREAD) as u32,
+        };
+    }
+}

@@ -1,0 +1,111 @@
+//! Asks the workers with the heaviest nodes to release some, as demand requires.
+
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+
+use shunter_protocol::ToWorker;
+
+use super::{Context, Run, searchers::ReleaseRequest};
+use crate::ConnectionId;
+
+/// The pool keeps one leaf for this many workers, whatever the recent demand.
+const WORKERS_PER_RESERVE_LEAF: usize = 64;
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(5);
+/// A donor in a long node says nothing about the next donor, so it must not stretch the timeout.
+const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Collector {
+    /// When each release request becomes overdue, with its donor and serial number.
+    reply_timeouts: BinaryHeap<Reverse<(Duration, ConnectionId, u32)>>,
+    /// Moving averages.
+    reply_time: Duration,
+    leaves_per_second: f64,
+    assigned_count: usize,
+}
+
+impl Collector {
+    pub fn record_reply(&mut self, reply_time: Duration) {
+        self.reply_time = (self.reply_time * 15 + reply_time.min(MAX_REPLY_TIMEOUT)) / 16;
+    }
+
+    pub fn record_assignment(&mut self, leaf_count: usize) {
+        self.assigned_count += leaf_count;
+    }
+
+    pub fn update_rate(&mut self, interval: Duration) {
+        let rate = std::mem::take(&mut self.assigned_count) as f64 / interval.as_secs_f64();
+        self.leaves_per_second = 0.5 * (self.leaves_per_second + rate);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.reply_timeouts.peek().map(|Reverse((timeout, ..))| *timeout)
+    }
+}
+
+impl Run {
+    /// Returns the pool size that serves the demand that arises while a release is under way.
+    pub(super) fn get_reserve_count(&self) -> usize {
+        let searcher_count = self.searchers.searcher_count();
+        if searcher_count < 2 {
+            return 0;
+        }
+        let refill_seconds = (self.collector.reply_time + MIN_REPLY_TIMEOUT).as_secs_f64();
+        let refill_demand = (self.collector.leaves_per_second * refill_seconds) as usize;
+        1 + searcher_count / WORKERS_PER_RESERVE_LEAF + refill_demand.min(searcher_count / 2)
+    }
+
+    pub(super) fn request_releases(&mut self, context: &mut Context) {
+        self.expire_requests(context.now);
+        if self.searchers.searcher_count() < 2 {
+            return;
+        }
+        let supply = self.pool.leaf_count()
+            + self.commits.released_count
+            + self.searchers.expected_leaf_count();
+        let demand = self.searchers.starved_count() + self.get_reserve_count();
+        let mut deficit = demand.saturating_sub(supply);
+        let reply_timeout = context.pacing.release_delay
+            + (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
+        while deficit > 0
+            && let Some(donor) = self.searchers.find_heaviest_donor()
+        {
+            // Many donors give one leaf each, because the second leaf of a donor is much lighter.
+            let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
+            let request = self.searchers.update_searcher(donor, |searcher| {
+                let leaf_count = share.min(4 * searcher.thread_count).max(1);
+                searcher.release_serial += 1;
+                searcher.release_request = Some(ReleaseRequest {
+                    sent_at: context.now,
+                    expected_count: leaf_count,
+                    has_backup: false,
+                });
+                (searcher.release_serial, leaf_count)
+            });
+            let (serial, leaf_count) = request.expect("a donor is a searcher");
+            deficit = deficit.saturating_sub(leaf_count as usize);
+            self.collector.reply_timeouts.push(Reverse((
+                context.now + reply_timeout,
+                donor,
+                serial,
+            )));
+            let heaviness = context.config.heaviness;
+            context.outbox.send_message(donor, ToWorker::Release { serial, leaf_count, heaviness });
+        }
+    }
+
+    /// An overdue request stays with its donor, but the pool stops counting on it.
+    fn expire_requests(&mut self, now: Duration) {
+        while let Some(&Reverse((timeout, donor, serial))) = self.collector.reply_timeouts.peek()
+            && timeout <= now
+        {
+            self.collector.reply_timeouts.pop();
+            self.searchers.update_searcher(donor, |searcher| {
+                if let Some(request) = &mut searcher.release_request
+                    && searcher.release_serial == serial
+                {
+                    request.expected_count = 0;
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Hands pooled leaves to workers.
+
+use shunter_protocol::ToWorker;
+use shunter_tree::{Leaf, LeafId};
+
+use super::{Context, Run, searchers::Demand, suspects::Treatment};
+use crate::ConnectionId;
+
+impl Run {
+    pub(super) fn dispatch_leaves(&mut self, context: &mut Context) {
+        while let Some((demand, connection)) = self.searchers.find_most_urgent() {
+            if demand == Demand::NoWork && self.assign_suspect(connection, context) {
+                continue;
+            }
+            let load = self.searchers.get_searcher(connection).expect("it has a demand").load;
+            // Prefetching must not take the reserve for workers that run out of work.
+            let share = match demand {
+                Demand::Prefetch => self.pool.leaf_count().saturating_sub(self.get_reserve_count()),
+                _ => self.pool.leaf_count().div_ceil(self.searchers.starved_count()),
+            };
+            let leaf_count = share.min((load.idle_thread_count + load.prefetch_count) as usize);
+            let leaves = self.take_leaves(leaf_count, f64::INFINITY, context);
+            if leaves.is_empty() {
+                if demand == Demand::NoWork && !self.isolated_leaves.is_empty() {
+                    continue;
+                }
+                return;
+            }
+            if !self.start_race(connection, &leaves, context) {
+                self.assign_leaves(connection, leaves, context);
+            }
+        }
+    }
+
+    /// Gives a busy worker the pooled leaves that are better than all of its own. Otherwise they
+    /// would hold the global bound down until some worker runs out of work.
+    pub(super) fn assign_better_leaves(&mut self, connection: ConnectionId, context: &mut Context) {
+        let Some(searcher) = self.searchers.get_searcher(connection) else { return };
+        if !searcher.is_racing && searcher.load.lowest_bound.is_finite() {
+            let (leaf_count, bound) = (searcher.thread_count as usize, searcher.load.lowest_bound);
+            let leaves = self.take_leaves(leaf_count, bound.next_down(), context);
+            if !leaves.is_empty() {
+                self.assign_leaves(connection, leaves, context);
+            }
+        }
+    }
+
+    /// Duplicates the leaves of workers that neither finish nor split them while others are idle.
+    pub(super) fn assign_backups(&mut self, context: &mut Context) {
+        if self.searchers.find_empty_worker().is_none() {
+            return;
+        }
+        let is_overdue = |sent_at| context.now >= sent_at + context.config.backup_delay;
+        let stragglers: Vec<_> = (self.searchers.iter_searchers())
+            .filter(|(_, searcher)| {
+                (searcher.release_request)
+                    .is_some_and(|request| !request.has_backup && is_overdue(request.sent_at))
+            })
+            .map(|(connection, _)| connection)
+            .collect();
+        for straggler in stragglers {
+            let Some(backup) = self.searchers.find_empty_worker() else { return };
+            self.searchers.update_searcher(straggler, |searcher| {
+                searcher.release_request.iter_mut().for_each(|request| request.has_backup = true);
+            });
+            let leaves: Vec<_> = (self.holdings.iter_leaves(straggler))
+                .filter(|&(id, _)| self.holdings.get_holders(id).len() == 1)
+                .filter(|&(id, _)| self.suspects.get_treatment(id) == Treatment::Normal)
+                .filter_map(|(id, _)| context.tree.get_leaf(id))
+                .collect();
+            if !leaves.is_empty() {
+                context.metrics.backup_count += 1;
+                self.assign_leaves(backup, leaves, context);
+            }
+        }
+    }
+
+    pub(super) fn assign_leaves(
+        &mut self,
+        connection: ConnectionId,
+        leaves: Vec<Leaf>,
+        context: &mut Context,
+    ) {
+        self.record_assignment(connection, &leaves, context);
+        let settings_variant = (self.winning_settings)
+            .and_then(|(variant, switch_at)| (context.now >= switch_at).then_some(variant));
+        let message = ToWorker::Assign { leaves, settings_variant, is_race: false };
+        context.outbox.send_message(connection, message);
+    }
+
+    /// Assumes that the leaves meet the worker's demand, until it reports again.
+    pub(super) fn record_assignment(
+        &mut self,
+        connection: ConnectionId,
+        leaves: &[Leaf],
+        context: &mut Context,
+    ) {
+        let assignment_number = self.searchers.update_searcher(connection, |searcher| {
+            let load = &mut searcher.load;
+            if load.open_node_count == 0 {
+                (load.lowest_bound, load.lowest_depth) = (f64::INFINITY, u32::MAX);
+            }
+            for leaf in leaves {
+                load.lowest_bound = load.lowest_bound.min(leaf.bound);
+                load.lowest_depth = load.lowest_depth.min(leaf.path.len() as u32);
+                load.open_node_count += 1;
+            }
+            (load.idle_thread_count, load.prefetch_count) = (0, 0);
+            searcher.assigned_at = context.now;
+            searcher.assignment_count += 1;
+            searcher.assignment_count
+        });
+        let assignment_number = assignment_number.expect("only searchers receive leaves");
+        for leaf in leaves {
+            self.holdings.add_holder(leaf.id, connection, assignment_number);
+        }
+        self.collector.record_assignment(leaves.len());
+        context.metrics.assigned_leaf_count += leaves.len() as u64;
+        self.relay.update_worker(connection, context.now, context.outbox);
+    }
+
+    /// Takes up to `leaf_count` leaves with a bound up to `max_bound`, and sets suspects aside.
+    fn take_leaves(
+        &mut self,
+        leaf_count: usize,
+        max_bound: f64,
+        context: &mut Context,
+    ) -> Vec<Leaf> {
+        let mut leaves: Vec<Leaf> = Vec::new();
+        while leaves.len() < leaf_count
+            && self.pool.get_lowest_bound().is_some_and(|bound| bound <= max_bound)
+            && let Some(id) = self.pool.pop_leaf()
+        {
+            let Some(leaf) = self.get_available_leaf(id, context) else { continue };
+            match self.suspects.get_treatment(id) {
+                Treatment::Normal => leaves.push(leaf),
+                Treatment::Isolate | Treatment::Split => _ = self.isolated_leaves.insert(id),
+                Treatment::Quarantine => self.quarantine_leaves(vec![id], context),
+            }
+        }
+        leaves
+    }
+
+    fn assign_suspect(&mut self, connection: ConnectionId, context: &mut Context) -> bool {
+        while let Some(id) = self.isolated_leaves.pop_first() {
+            let Some(leaf) = self.get_available_leaf(id, context) else { continue };
+            if self.suspects.get_treatment(id) == Treatment::Split {
+                tracing::warn!(%id, "splitting a leaf whose holders crashed repeatedly");
+                self.record_assignment(connection, std::slice::from_ref(&leaf), context);
+                context.outbox.send_message(connection, ToWorker::Split(leaf));
+            } else {
+                self.assign_leaves(connection, vec![leaf], context);
+            }
+            return true;
+        }
+        false
+    }
+
+    fn get_available_leaf(&self, id: LeafId, context: &Context) -> Option<Leaf> {
+        self.is_available(id, context.job).then(|| context.tree.get_leaf(id)).flatten()
+    }
+}

@@ -1,0 +1,85 @@
+//! Which workers hold which leaves.
+
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+use shunter_tree::LeafId;
+use smallvec::SmallVec;
+
+use crate::ConnectionId;
+
+#[derive(Default)]
+struct Claims {
+    holders: SmallVec<[ConnectionId; 2]>,
+    /// Uncommitted checkpoints that consume or release the leaf.
+    pin_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Holdings {
+    /// Has no entry without a holder or a pin.
+    by_leaf: FxHashMap<LeafId, Claims>,
+    /// For each leaf, the number of the assignment that sent it, or 0 if the worker reported it.
+    by_worker: FxHashMap<ConnectionId, FxHashMap<LeafId, u32>>,
+}
+
+impl Holdings {
+    pub fn add_holder(&mut self, id: LeafId, connection: ConnectionId, assignment_number: u32) {
+        if self.by_worker.entry(connection).or_default().insert(id, assignment_number).is_none() {
+            self.by_leaf.entry(id).or_default().holders.push(connection);
+        }
+    }
+
+    pub fn remove_holder(&mut self, id: LeafId, connection: ConnectionId) {
+        if self.by_worker.get_mut(&connection).and_then(|leaves| leaves.remove(&id)).is_some() {
+            self.update_claims(id, |claims| claims.holders.retain(|holder| *holder != connection));
+        }
+    }
+
+    /// Returns the leaves that the worker held.
+    pub fn remove_worker(&mut self, connection: ConnectionId) -> Vec<LeafId> {
+        let leaves = self.by_worker.remove(&connection).unwrap_or_default();
+        for &id in leaves.keys() {
+            self.update_claims(id, |claims| claims.holders.retain(|holder| *holder != connection));
+        }
+        leaves.into_keys().collect()
+    }
+
+    pub fn pin_leaf(&mut self, id: LeafId) {
+        self.by_leaf.entry(id).or_default().pin_count += 1;
+    }
+
+    pub fn unpin_leaf(&mut self, id: LeafId) {
+        self.update_claims(id, |claims| claims.pin_count -= 1);
+    }
+
+    pub fn is_claimed(&self, id: LeafId) -> bool {
+        self.by_leaf.contains_key(&id)
+    }
+
+    pub fn get_holders(&self, id: LeafId) -> &[ConnectionId] {
+        self.by_leaf.get(&id).map_or(&[], |claims| &claims.holders)
+    }
+
+    /// Iterates over a worker's leaves and their assignment numbers.
+    pub fn iter_leaves(&self, connection: ConnectionId) -> impl Iterator<Item = (LeafId, u32)> {
+        self.by_worker.get(&connection).into_iter().flatten().map(|(&id, &number)| (id, number))
+    }
+
+    pub fn count_leaves(&self, connection: ConnectionId) -> usize {
+        self.by_worker.get(&connection).map_or(0, FxHashMap::len)
+    }
+
+    pub fn claimed_count(&self) -> usize {
+        self.by_leaf.len()
+    }
+
+    fn update_claims(&mut self, id: LeafId, update: impl FnOnce(&mut Claims)) {
+        if let Entry::Occupied(mut entry) = self.by_leaf.entry(id) {
+            update(entry.get_mut());
+            if entry.get().holders.is_empty() && entry.get().pin_count == 0 {
+                entry.remove();
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The tree search of one run: who holds which leaf, and how leaves move between workers.
+
+mod checkpoints;
+mod collecting;
+mod dispatch;
+mod holdings;
+mod pool;
+mod racing;
+mod searchers;
+mod suspects;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use shunter_ledger::{Job, OpenTree};
+use shunter_protocol::{Load, Pacing, RunId};
+use shunter_tree::LeafId;
+
+use crate::{
+    ConnectionId, Departure, Phase, SchedulerConfig, SchedulerMetrics, WorkerSummary,
+    outbox::Outbox, relay::Relay,
+};
+use checkpoints::CommitQueue;
+use collecting::Collector;
+use holdings::Holdings;
+use pool::Pool;
+use racing::Race;
+use searchers::Searchers;
+use suspects::Suspects;
+
+const MIN_RECONCILIATION_INTERVAL: Duration = Duration::from_secs(10);
+/// Keeps reconciliation under 1% of the leader's time.
+const RECONCILIATION_INTERVAL_PER_LEAF: Duration = Duration::from_micros(20);
+/// Each returning holder extends the reclaim period by this time.
+const RECLAIM_EXTENSION: Duration = Duration::from_millis(300);
+/// The longest reclaim period, as a multiple of the reclaim delay.
+const MAX_RECLAIM_FACTOR: u32 = 4;
+
+/// What the methods of a [`Run`] read and write besides the run.
+pub(crate) struct Context<'a> {
+    pub config: &'a SchedulerConfig,
+    pub job: &'a Job,
+    pub tree: &'a OpenTree,
+    pub pacing: Pacing,
+    pub now: Duration,
+    pub outbox: &'a mut Outbox,
+    pub metrics: &'a mut SchedulerMetrics,
+}
+
+pub(crate) struct Run {
+    id: RunId,
+    holdings: Holdings,
+    pool: Pool,
+    searchers: Searchers,
+    commits: CommitQueue,
+    collector: Collector,
+    race: Option<Race>,
+    /// The settings that won the race, and the time from which other workers switch to them.
+    winning_settings: Option<(u32, Duration)>,
+    suspects: Suspects,
+    /// Suspects that were taken from the pool, and wait for a worker without work.
+    isolated_leaves: BTreeSet<LeafId>,
+    /// Covers the time until the ledger has committed a quarantine.
+    quarantined_leaves: BTreeSet<LeafId>,
+    pub relay: Relay,
+    reconcile_at: Duration,
+    /// The latest end of the period in which holders reclaim their leaves after a failover.
+    reclaim_limit: Option<Duration>,
+}
+
+impl Run {
+    pub fn new(id: RunId, config: &SchedulerConfig, is_inherited: bool, now: Duration) -> Self {
+        let reclaim_delay = if is_inherited { config.reclaim_delay } else { Duration::ZERO };
+        Self {
+            id,
+            holdings: Holdings::default(),
+            pool: Pool::default(),
+            searchers: Searchers::new(config.heaviness),
+            commits: CommitQueue::default(),
+            collector: Collector::default(),
+            race: None,
+            winning_settings: None,
+            suspects: Suspects::default(),
+            isolated_leaves: BTreeSet::new(),
+            quarantined_leaves: BTreeSet::new(),
+            relay: Relay::default(),
+            reconcile_at: now + reclaim_delay,
+            reclaim_limit: Some(now + MAX_RECLAIM_FACTOR * reclaim_delay),
+        }
+    }
+
+    pub fn add_searcher(&mut self, connection: ConnectionId, thread_count: u32) {
+        self.searchers.insert_searcher(connection, thread_count);
+    }
+
+    pub fn handle_load(&mut self, connection: ConnectionId, load: Load, context: &mut Context) {
+        let answered_request = self.searchers.update_searcher(connection, |searcher| {
+            let is_current = load.assignment_count == searcher.assignment_count;
+            if is_current {
+                searcher.load = load;
+            }
+            // A request that is still in transit reaches a worker without work, which drops it.
+            let is_finished = load.finished_release_serial == searcher.release_serial
+                || (is_current && load.open_node_count == 0);
+            searcher.release_request.take_if(|_| is_finished)
+        });
+        if let Some(request) = answered_request.flatten() {
+            self.collector.record_reply(context.now - request.sent_at);
+        }
+        self.record_race_progress(connection, load, context.now);
+    }
+
+    pub fn remove_worker(
+        &mut self,
+        connection: ConnectionId,
+        departure: Departure,
+        context: &mut Context,
+    ) {
+        self.searchers.remove_searcher(connection);
+        self.relay.remove_worker(connection);
+        self.remove_racer(connection);
+        for id in self.holdings.remove_worker(connection) {
+            // Another holder that is still alive shows that the leaf is not the cause.
+            if departure == Departure::Crash
+                && !self.holdings.is_claimed(id)
+                && let Some(bound) = context.tree.get_leaf_bound(id)
+            {
+                self.suspects.record_crash(id, bound);
+            }
+            self.pool_leaf(id, context);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        self.propose_checkpoints(context);
+        if context.now >= self.reconcile_at || self.pool.lacks_best_leaf() {
+            self.reconcile_pool(context);
+        }
+        self.advance_race(context);
+        self.dispatch_leaves(context);
+        self.request_releases(context);
+    }
+
+    /// The work that may scan all workers, and so runs only at the maintenance interval.
+    pub fn maintain_run(&mut self, interval: Duration, context: &mut Context) {
+        self.collector.update_rate(interval);
+        self.assign_backups(context);
+    }
+
+    pub fn poll_timeout(&self) -> Duration {
+        let timeouts = [
+            self.commits.poll_timeout(),
+            self.collector.poll_timeout(),
+            self.race.as_ref().and_then(Race::poll_timeout),
+        ];
+        timeouts.into_iter().flatten().fold(self.reconcile_at, Duration::min)
+    }
+
+    /// Returns a ready worker, preferably one without work.
+    pub fn find_searcher(&self) -> Option<ConnectionId> {
+        let find_any = || self.searchers.iter_searchers().next().map(|(connection, _)| connection);
+        self.searchers.find_empty_worker().or_else(find_any)
+    }
+
+    pub fn searcher_count(&self) -> usize {
+        self.searchers.searcher_count()
+    }
+
+    pub fn pool_size(&self) -> usize {
+        self.pool.leaf_count()
+    }
+
+    pub fn get_phase(&self, tree: &OpenTree) -> Phase {
+        match &self.race {
+            Some(race) if race.racer_count() > 1 => Phase::Racing,
+            _ if tree.is_open(tree.root_id()) => Phase::Root,
+            _ => Phase::Search,
+        }
+    }
+
+    pub fn describe_worker(&self, connection: ConnectionId, summary: &mut WorkerSummary) {
+        if let Some(searcher) = self.searchers.get_searcher(connection) {
+            summary.busy_thread_count = searcher.get_busy_thread_count();
+            summary.open_node_count = searcher.load.open_node_count;
+            summary.leaf_count = self.holdings.count_leaves(connection);
+        }
+    }
+
+    fn is_available(&self, id: LeafId, job: &Job) -> bool {
+        !self.holdings.is_claimed(id)
+            && !self.quarantined_leaves.contains(&id)
+            && !job.quarantined_leaves.contains(&id)
+    }
+
+    fn pool_leaf(&mut self, id: LeafId, context: &Context) {
+        if self.is_available(id, context.job)
+            && let Some(bound) = context.tree.get_leaf_bound(id)
+        {
+            self.pool.push_leaf(id, bound);
+        }
+    }
+
+    /// Rebuilds the pool from the ledger, which finds every open leaf that nobody holds.
+    fn reconcile_pool(&mut self, context: &Context) {
+        let mut pool = std::mem::take(&mut self.pool);
+        pool.rebuild_pool(context.tree, |id| self.is_available(id, context.job));
+        self.pool = pool;
+        self.suspects.retain_leaves(|id| context.tree.is_open(id));
+        self.reclaim_limit = None;
+        let scanned_count = self.holdings.claimed_count() + self.pool.leaf_count();
+        self.reconcile_at = context.now
+            + MIN_RECONCILIATION_INTERVAL
+                .max(RECONCILIATION_INTERVAL_PER_LEAF * scanned_count as u32);
+    }
+
+    fn extend_reclaim_period(&mut self, now: Duration) {
+        if let Some(limit) = self.reclaim_limit {
+            self.reconcile_at = self.reconcile_at.max(now + RECLAIM_EXTENSION).min(limit);
+        }
+    }
+}

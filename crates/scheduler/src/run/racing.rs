@@ -1,0 +1,165 @@
+//! Racing ramp-up: several workers search the root with different settings, and one tree is kept.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use ordered_float::OrderedFloat;
+use shunter_protocol::{Load, ToWorker};
+use shunter_tree::Leaf;
+
+use super::{Context, Run};
+use crate::{ConnectionId, RampUp};
+
+const MAX_RACER_COUNT: usize = 32;
+/// A root that branches within this time is cheap, and nobody races it.
+const AUTOMATIC_ENTRY_DELAY: Duration = Duration::from_millis(200);
+const FORCED_RACE_DURATION: Duration = Duration::from_secs(1);
+/// After the first branching, the race continues for this fraction of the time until then.
+const OVERTIME_FRACTION: f64 = 0.1;
+/// A worker that switches its settings repeats the root, so it does that only after this multiple
+/// of the race's duration.
+const SWITCH_DELAY_FACTOR: u32 = 10;
+
+struct Racer {
+    settings_variant: u32,
+    bound: f64,
+    has_branched: bool,
+}
+
+pub(super) struct Race {
+    racers: BTreeMap<ConnectionId, Racer>,
+    entry_count: u32,
+    started_at: Duration,
+    /// When further racers may enter. `None` once that time has passed.
+    entry_at: Option<Duration>,
+    min_duration: Duration,
+    /// Set by the first branching.
+    end_at: Option<Duration>,
+}
+
+impl Race {
+    pub fn racer_count(&self) -> usize {
+        self.racers.len()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.end_at.or(self.entry_at)
+    }
+
+    /// Prefers the highest bound, and the default settings among equal bounds.
+    fn find_winner(&self) -> Option<ConnectionId> {
+        (self.racers.iter().filter(|(_, racer)| racer.has_branched))
+            .max_by_key(|(_, racer)| (OrderedFloat(racer.bound), Reverse(racer.settings_variant)))
+            .map(|(&connection, _)| connection)
+    }
+}
+
+impl Run {
+    /// Assigns `leaves` as the start of a race and returns true, if they are the root of one.
+    pub(super) fn start_race(
+        &mut self,
+        connection: ConnectionId,
+        leaves: &[Leaf],
+        context: &mut Context,
+    ) -> bool {
+        // A racer commits a bound for the whole root, which a counting job's closed nodes violate.
+        if leaves[0].id != context.tree.root_id() || context.job.record.spec.options.is_counting {
+            return false;
+        }
+        let (entry_delay, min_duration) = match context.config.ramp_up {
+            RampUp::Doubling => return false,
+            RampUp::Automatic => (AUTOMATIC_ENTRY_DELAY, Duration::ZERO),
+            RampUp::Racing => (Duration::ZERO, FORCED_RACE_DURATION),
+        };
+        self.end_race(None, context);
+        self.race = Some(Race {
+            racers: BTreeMap::new(),
+            entry_count: 0,
+            started_at: context.now,
+            entry_at: Some(context.now + entry_delay),
+            min_duration,
+            end_at: None,
+        });
+        self.enter_racer(connection, leaves[0].clone(), context);
+        self.advance_race(context);
+        true
+    }
+
+    pub(super) fn record_race_progress(
+        &mut self,
+        connection: ConnectionId,
+        load: Load,
+        now: Duration,
+    ) {
+        let Some(race) = &mut self.race else { return };
+        let is_contested = race.racers.len() > 1;
+        let Some(racer) = race.racers.get_mut(&connection) else { return };
+        if load.open_node_count > 1 {
+            (racer.bound, racer.has_branched) = (load.lowest_bound, true);
+            let overtime_fraction = if is_contested { OVERTIME_FRACTION } else { 0.0 };
+            let end_at = now + (now - race.started_at).mul_f64(overtime_fraction);
+            race.end_at.get_or_insert(end_at.max(race.started_at + race.min_duration));
+        }
+    }
+
+    pub(super) fn remove_racer(&mut self, connection: ConnectionId) {
+        if let Some(race) = &mut self.race {
+            race.racers.remove(&connection);
+            race.end_at = race.end_at.filter(|_| race.find_winner().is_some());
+        }
+    }
+
+    pub(super) fn advance_race(&mut self, context: &mut Context) {
+        let Some(race) = &mut self.race else { return };
+        let root_id = context.tree.root_id();
+        if self.holdings.get_holders(root_id).is_empty() || !context.tree.is_open(root_id) {
+            return self.end_race(None, context);
+        }
+        if let Some(end_at) = race.end_at {
+            if context.now >= end_at {
+                let winner = race.find_winner();
+                self.end_race(winner, context);
+            }
+            return;
+        }
+        race.entry_at.take_if(|entry_at| context.now >= *entry_at);
+        let is_open = |race: &Race| race.entry_at.is_none() && race.racers.len() < MAX_RACER_COUNT;
+        while self.race.as_ref().is_some_and(is_open)
+            && let Some(connection) = self.searchers.find_empty_worker()
+            && let Some(root) = context.tree.get_leaf(root_id)
+        {
+            self.enter_racer(connection, root, context);
+        }
+    }
+
+    fn enter_racer(&mut self, connection: ConnectionId, root: Leaf, context: &mut Context) {
+        let race = self.race.as_mut().expect("a race is in progress");
+        let settings_variant = race.entry_count;
+        race.entry_count += 1;
+        let racer = Racer { settings_variant, bound: root.bound, has_branched: false };
+        race.racers.insert(connection, racer);
+        let leaves = vec![root];
+        self.record_assignment(connection, &leaves, context);
+        self.searchers.update_searcher(connection, |searcher| searcher.is_racing = true);
+        let message =
+            ToWorker::Assign { leaves, settings_variant: Some(settings_variant), is_race: true };
+        context.outbox.send_message(connection, message);
+    }
+
+    /// Without a winner, the root is closed or has no holder left, so nothing has to be revoked.
+    fn end_race(&mut self, winner: Option<ConnectionId>, context: &mut Context) {
+        let Some(race) = self.race.take() else { return };
+        for (&connection, racer) in &race.racers {
+            self.searchers.update_searcher(connection, |searcher| searcher.is_racing = false);
+            if Some(connection) == winner {
+                let switch_at = context.now + SWITCH_DELAY_FACTOR * (context.now - race.started_at);
+                self.winning_settings = Some((racer.settings_variant, switch_at));
+                context.outbox.send_message(connection, ToWorker::WinRace);
+            } else if winner.is_some() {
+                if racer.has_branched {
+                    context.outbox.send_message(connection, ToWorker::RequestHints);
+                }
+                self.revoke_leaves(vec![(connection, context.tree.root_id())], context);
+            }
+        }
+    }
+}

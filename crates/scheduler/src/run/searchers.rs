@@ -1,0 +1,176 @@
+//! The workers that are ready for leaves, indexed by demand and by what they can donate.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ordered_float::OrderedFloat;
+use rustc_hash::FxHashMap;
+use shunter_protocol::{Heaviness, Load};
+
+use crate::ConnectionId;
+
+/// In order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Demand {
+    NoWork,
+    IdleThreads,
+    Prefetch,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ReleaseRequest {
+    pub sent_at: Duration,
+    /// The leaves that the pool still expects from it: 0 once the reply is overdue.
+    pub expected_count: u32,
+    pub has_backup: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Searcher {
+    pub thread_count: u32,
+    /// The latest report, corrected for the assignments sent since.
+    pub load: Load,
+    pub assignment_count: u32,
+    pub release_serial: u32,
+    pub release_request: Option<ReleaseRequest>,
+    pub is_racing: bool,
+    /// When the worker last received leaves.
+    pub assigned_at: Duration,
+}
+
+/// Ascending order is heaviest first.
+type DonorKey = (OrderedFloat<f64>, OrderedFloat<f64>, ConnectionId);
+
+impl Searcher {
+    pub fn get_busy_thread_count(&self) -> u32 {
+        self.thread_count.saturating_sub(self.load.idle_thread_count)
+    }
+
+    fn get_demand(&self) -> Option<Demand> {
+        match self.load {
+            _ if self.is_racing => None,
+            Load { idle_thread_count: 1.., open_node_count: 0, .. } => Some(Demand::NoWork),
+            Load { idle_thread_count: 1.., .. } => Some(Demand::IdleThreads),
+            Load { prefetch_count: 1.., .. } => Some(Demand::Prefetch),
+            _ => None,
+        }
+    }
+
+    fn get_donor_key(&self, connection: ConnectionId, heaviness: Heaviness) -> Option<DonorKey> {
+        let is_donor =
+            self.load.open_node_count > 0 && self.release_request.is_none() && !self.is_racing;
+        let (bound, depth) =
+            (self.load.lowest_bound.into(), f64::from(self.load.lowest_depth).into());
+        is_donor.then_some(match heaviness {
+            Heaviness::Bound => (bound, depth, connection),
+            Heaviness::Depth => (depth, bound, connection),
+        })
+    }
+}
+
+pub(super) struct Searchers {
+    heaviness: Heaviness,
+    by_connection: FxHashMap<ConnectionId, Searcher>,
+    /// The worker that has gone longest without an assignment comes first within a demand.
+    by_demand: BTreeSet<(Demand, Duration, ConnectionId)>,
+    donors: BTreeSet<DonorKey>,
+    /// Workers with idle threads.
+    starved_count: usize,
+    expected_leaf_count: u64,
+}
+
+impl Searchers {
+    pub fn new(heaviness: Heaviness) -> Self {
+        Self {
+            heaviness,
+            by_connection: FxHashMap::default(),
+            by_demand: BTreeSet::new(),
+            donors: BTreeSet::new(),
+            starved_count: 0,
+            expected_leaf_count: 0,
+        }
+    }
+
+    /// Adds a worker without demand or supply, unless it is present.
+    pub fn insert_searcher(&mut self, connection: ConnectionId, thread_count: u32) {
+        (self.by_connection.entry(connection))
+            .or_insert_with(|| Searcher { thread_count, ..Searcher::default() });
+    }
+
+    pub fn remove_searcher(&mut self, connection: ConnectionId) {
+        self.update_searcher(connection, |searcher| *searcher = Searcher::default());
+        self.by_connection.remove(&connection);
+    }
+
+    /// The only way to change a searcher, which keeps the indexes consistent.
+    pub fn update_searcher<T>(
+        &mut self,
+        connection: ConnectionId,
+        update: impl FnOnce(&mut Searcher) -> T,
+    ) -> Option<T> {
+        let searcher = self.by_connection.get_mut(&connection)?;
+        let get_keys = |searcher: &Searcher| {
+            (
+                searcher.get_demand().map(|demand| (demand, searcher.assigned_at, connection)),
+                searcher.get_donor_key(connection, self.heaviness),
+                searcher.release_request.map_or(0, |request| u64::from(request.expected_count)),
+            )
+        };
+        let (old_demand, old_donor, old_expected_count) = get_keys(searcher);
+        let result = update(searcher);
+        let (new_demand, new_donor, new_expected_count) = get_keys(searcher);
+        let count_starved = |key: Option<(Demand, _, _)>| {
+            usize::from(key.is_some_and(|key| key.0 < Demand::Prefetch))
+        };
+        self.starved_count =
+            self.starved_count + count_starved(new_demand) - count_starved(old_demand);
+        self.expected_leaf_count =
+            self.expected_leaf_count + new_expected_count - old_expected_count;
+        replace_key(&mut self.by_demand, old_demand, new_demand);
+        replace_key(&mut self.donors, old_donor, new_donor);
+        Some(result)
+    }
+
+    pub fn get_searcher(&self, connection: ConnectionId) -> Option<&Searcher> {
+        self.by_connection.get(&connection)
+    }
+
+    pub fn iter_searchers(&self) -> impl ExactSizeIterator<Item = (ConnectionId, &Searcher)> {
+        self.by_connection.iter().map(|(&connection, searcher)| (connection, searcher))
+    }
+
+    pub fn find_most_urgent(&self) -> Option<(Demand, ConnectionId)> {
+        self.by_demand.first().map(|&(demand, _, connection)| (demand, connection))
+    }
+
+    pub fn find_empty_worker(&self) -> Option<ConnectionId> {
+        let (demand, connection) = self.find_most_urgent()?;
+        (demand == Demand::NoWork).then_some(connection)
+    }
+
+    pub fn find_heaviest_donor(&self) -> Option<ConnectionId> {
+        self.donors.first().map(|&(.., connection)| connection)
+    }
+
+    pub fn searcher_count(&self) -> usize {
+        self.by_connection.len()
+    }
+
+    pub fn donor_count(&self) -> usize {
+        self.donors.len()
+    }
+
+    pub fn starved_count(&self) -> usize {
+        self.starved_count
+    }
+
+    pub fn expected_leaf_count(&self) -> usize {
+        self.expected_leaf_count as usize
+    }
+}
+
+fn replace_key<Key: Ord>(index: &mut BTreeSet<Key>, old_key: Option<Key>, new_key: Option<Key>) {
+    if old_key != new_key {
+        old_key.map(|key| index.remove(&key));
+        index.extend(new_key);
+    }
+}

@@ -1,0 +1,477 @@
+//! The scheduler's interface: it follows the ledger's running job, and routes events to its parts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use shunter_ledger::{
+    Action, BlobHash, Job, JobClock, Ledger, Outage, Preparation, RefinementOutcome, StartOutcome,
+};
+use shunter_protocol::{JobDescription, Registration, RunId, ToCoordinator, ToWorker};
+
+use crate::{
+    ClusterSummary, ConnectionId, Departure, LiveJob, Output, Phase, SchedulerConfig,
+    SchedulerMetrics, Time, WorkerSummary,
+    blobs::BlobTracker,
+    clock::RunClock,
+    outbox::Outbox,
+    pacing::PacingController,
+    presolve::PresolveTask,
+    run::{Context, Run},
+    solutions::SolutionIntake,
+    workers::{Worker, Workers},
+};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+const FAILURE_LIMIT: u32 = 30;
+
+/// The soft state of the running job.
+struct ActiveJob {
+    description: JobDescription,
+    clock: RunClock,
+    presolve: PresolveTask,
+    /// `None` until presolve is committed.
+    run: Option<Run>,
+    /// The worker that repairs each starting solution.
+    start_assignees: BTreeMap<BlobHash, ConnectionId>,
+    /// Failed searches since the node count last rose.
+    failure_count: u32,
+    sampled_node_count: u64,
+    nodes_per_second: f64,
+}
+
+/// See the crate documentation. Every method that takes a ledger requires that [`Self::advance`]
+/// has seen the same state of it.
+pub struct Scheduler {
+    config: SchedulerConfig,
+    workers: Workers,
+    job: Option<ActiveJob>,
+    solutions: SolutionIntake,
+    blobs: BlobTracker,
+    pacing: PacingController,
+    outbox: Outbox,
+    metrics: SchedulerMetrics,
+    sampled_checkpoint_bytes: u64,
+    now: Duration,
+    maintained_at: Duration,
+}
+
+impl Scheduler {
+    /// Creates the scheduler of a new leader. `ledger` has to reflect all earlier commits.
+    pub fn new(config: SchedulerConfig, ledger: &Ledger, time: Time) -> Self {
+        let mut scheduler = Self {
+            config,
+            workers: Workers::default(),
+            job: None,
+            solutions: SolutionIntake::default(),
+            blobs: BlobTracker::default(),
+            pacing: PacingController::new(),
+            outbox: Outbox::default(),
+            metrics: SchedulerMetrics::default(),
+            sampled_checkpoint_bytes: 0,
+            now: time.monotonic,
+            maintained_at: time.monotonic,
+        };
+        if let Some(job) = ledger.get_running_job() {
+            let start_unix_ms =
+                job.history.points.last().map_or(time.unix_ms, |point| point.unix_ms);
+            let outage = Outage { start_unix_ms, end_unix_ms: time.unix_ms.max(start_unix_ms) };
+            scheduler.outbox.propose_action(Action::ReportOutage(job.record.id, outage));
+            scheduler.follow_job(Some(job), true);
+        }
+        scheduler
+    }
+
+    pub fn handle_registration(
+        &mut self,
+        connection: ConnectionId,
+        registration: Registration,
+        ledger: &Ledger,
+    ) {
+        let Registration { description, pacing, stored_blobs, presolving_job, resumption } =
+            registration;
+        if let Some(previous) = self.workers.find_connection(description.process_id) {
+            self.close_connection(previous, ledger);
+        }
+        for hash in stored_blobs {
+            self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
+        }
+        let thread_count = description.thread_count;
+        let worker = Worker { description, last_message_at: self.now, pacing };
+        self.workers.insert_worker(connection, worker);
+        if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
+            active.description.objective = job.record.get_objective();
+            if presolving_job == Some(job.record.id) {
+                active.presolve.assignee.get_or_insert(connection);
+            }
+        }
+        self.send_job(connection);
+        if let Some(resumption) = resumption {
+            self.update_run(Some(resumption.run_id), ledger, |run, context| {
+                run.add_searcher(connection, thread_count);
+                run.handle_resumption(connection, resumption, context);
+            });
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        message: ToCoordinator,
+        ledger: &Ledger,
+    ) {
+        let Some(worker) = self.workers.get_worker_mut(connection) else { return };
+        self.metrics.message_count += 1;
+        worker.last_message_at = self.now;
+        if std::mem::replace(&mut worker.pacing, self.pacing.pacing) != self.pacing.pacing {
+            self.outbox.send_message(connection, ToWorker::SetPacing(self.pacing.pacing));
+        }
+        let description = &worker.description;
+        let thread_count = description.thread_count;
+        let run_id = self.job.as_ref().map(|active| active.description.run_id);
+        let job_id = run_id.map(|run_id| run_id.job_id);
+        match message {
+            ToCoordinator::Heartbeat => self.outbox.send_message(connection, ToWorker::Heartbeat),
+            ToCoordinator::Load(id, load) => self.update_run(Some(id), ledger, |run, context| {
+                run.add_searcher(connection, thread_count);
+                run.handle_load(connection, load, context);
+            }),
+            ToCoordinator::Checkpoint(id, report, load) => {
+                self.update_run(Some(id), ledger, |run, context| {
+                    run.add_searcher(connection, thread_count);
+                    run.handle_checkpoint(connection, report, load, context);
+                    run.relay.update_worker(connection, context.now, context.outbox);
+                });
+            }
+            ToCoordinator::Hints(id, hints) => {
+                self.update_run(Some(id), ledger, |run, _| run.relay.set_hints(connection, hints));
+            }
+            ToCoordinator::OfferSolution { job_id: id, objective, values }
+                if Some(id) == job_id =>
+            {
+                let offer = (connection, id, objective);
+                self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
+            }
+            ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {
+                let message = String::new();
+                self.outbox.propose_action(Action::ReportStart { job, blob, outcome, message });
+            }
+            ToCoordinator::UnboundedRay(id) if Some(id) == run_id => {
+                if ledger.get_running_job().is_some_and(|job| !job.record.has_unbounded_ray) {
+                    self.outbox.propose_action(Action::ReportUnboundedRay(id.job_id));
+                }
+            }
+            ToCoordinator::PresolveFailed { job_id: id, message } if Some(id) == job_id => {
+                let active = self.job.as_mut().expect("a job is running");
+                active.presolve.handle_error(connection, message);
+            }
+            ToCoordinator::PresolveInfeasible { job_id, message } => {
+                let preparation = Preparation::Infeasible { message };
+                self.outbox.propose_action(Action::Prepare(job_id, preparation));
+            }
+            ToCoordinator::SearchFailed { run_id: id, message } => {
+                tracing::warn!(name = description.name, message, "the search of a worker failed");
+                if Some(id) == run_id {
+                    self.record_search_failure(message);
+                }
+                self.handle_departure(connection, Departure::Crash, ledger);
+                self.outbox.push_output(Output::Close(connection));
+            }
+            ToCoordinator::LocateBlob(hash) => {
+                self.blobs.handle_request(hash, connection, description.cache_id);
+            }
+            ToCoordinator::BlobStored(hash) => {
+                self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
+            }
+            ToCoordinator::Goodbye => self.close_connection(connection, ledger),
+            ToCoordinator::OfferSolution { .. }
+            | ToCoordinator::UnboundedRay(_)
+            | ToCoordinator::PresolveFailed { .. } => {}
+        }
+    }
+
+    pub fn handle_departure(
+        &mut self,
+        connection: ConnectionId,
+        departure: Departure,
+        ledger: &Ledger,
+    ) {
+        let Some(Worker { description, .. }) = self.workers.remove_worker(connection) else {
+            return;
+        };
+        tracing::debug!(name = description.name, ?departure, "a worker left");
+        self.metrics.lost_worker_count += 1;
+        self.blobs.remove_worker(connection, description.cache_id);
+        if let Some(active) = &mut self.job {
+            active.presolve.handle_departure(connection, departure);
+            active.start_assignees.retain(|_, assignee| *assignee != connection);
+        }
+        self.update_run(None, ledger, |run, context| {
+            run.remove_worker(connection, departure, context)
+        });
+    }
+
+    /// Handles the outcomes of the oldest [`Output::Refine`] of `run_id`.
+    pub fn handle_outcomes(
+        &mut self,
+        run_id: RunId,
+        outcomes: Vec<RefinementOutcome>,
+        ledger: &Ledger,
+    ) {
+        self.update_run(Some(run_id), ledger, |run, context| {
+            run.handle_outcomes(outcomes, context)
+        });
+    }
+
+    /// Handles the end of an [`Output::CommitSolution`].
+    pub fn handle_solution_result(&mut self, is_feasible: bool) {
+        let job_id = self.job.as_ref().map(|active| active.description.run_id.job_id);
+        self.solutions.handle_result(is_feasible, job_id, &mut self.outbox);
+    }
+
+    /// Sets the time, follows the ledger, and starts whatever is possible now. Call it before and
+    /// after a batch of events, and at [`Self::poll_timeout`].
+    pub fn advance(&mut self, time: Time, ledger: &Ledger) {
+        self.now = time.monotonic;
+        self.follow_job(ledger.get_running_job(), false);
+        if self.now >= self.maintained_at + MAINTENANCE_INTERVAL {
+            self.run_maintenance(ledger);
+        }
+        if let Some(job) = ledger.get_running_job() {
+            self.advance_job(job, time);
+        }
+        self.solutions.advance(&self.workers, self.now, &mut self.outbox);
+        self.update_run(None, ledger, |run, context| run.advance(context));
+        self.blobs.start_transfers(&mut self.outbox);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.pop_output()
+    }
+
+    /// Returns the monotonic time at which [`Self::advance`] has to be called at the latest.
+    pub fn poll_timeout(&self) -> Duration {
+        let timeouts = [
+            self.solutions.poll_timeout(),
+            self.job.as_ref().map(|active| active.clock.poll_timeout()),
+            self.get_run().map(Run::poll_timeout),
+        ];
+        timeouts
+            .into_iter()
+            .flatten()
+            .fold(self.maintained_at + MAINTENANCE_INTERVAL, Duration::min)
+    }
+
+    /// Returns the clock of the running job, which the shell attaches to each proposal.
+    pub fn get_job_clock(&self) -> Option<JobClock> {
+        self.job.as_ref().map(|active| active.clock.reading)
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.workers.worker_count()
+    }
+
+    pub fn build_summary(&self, ledger: &Ledger) -> ClusterSummary {
+        let describe_worker = |(connection, worker): (ConnectionId, &Worker)| {
+            let mut summary = WorkerSummary {
+                id: worker.description.process_id,
+                name: worker.description.name.clone(),
+                thread_count: worker.description.thread_count,
+                busy_thread_count: 0,
+                leaf_count: 0,
+                open_node_count: 0,
+            };
+            self.get_run().inspect(|run| run.describe_worker(connection, &mut summary));
+            summary
+        };
+        let workers: Vec<_> = self.workers.iter_workers().map(describe_worker).collect();
+        let job = self.job.as_ref().zip(ledger.get_running_job()).map(|(active, job)| {
+            let run = active.run.as_ref();
+            let waiting_reason = match run.map(Run::searcher_count) {
+                _ if workers.is_empty() => Some("no workers"),
+                Some(0) => Some("workers are loading the model"),
+                _ => None,
+            };
+            LiveJob {
+                job_id: job.record.id,
+                phase: (run.zip(job.tree.as_ref()))
+                    .map_or(Phase::Presolve, |(run, tree)| run.get_phase(tree)),
+                waiting_reason: waiting_reason.map(String::from),
+                elapsed_seconds: active.clock.reading.running_seconds,
+                pool_size: run.map_or(0, Run::pool_size),
+                nodes_per_second: active.nodes_per_second,
+            }
+        });
+        ClusterSummary {
+            worker_count: workers.len(),
+            thread_count: self.workers.thread_count(),
+            busy_thread_count: workers
+                .iter()
+                .map(|worker| u64::from(worker.busy_thread_count))
+                .sum(),
+            workers,
+            job,
+            metrics: self.metrics,
+        }
+    }
+
+    fn get_run(&self) -> Option<&Run> {
+        self.job.as_ref()?.run.as_ref()
+    }
+
+    /// Calls `update` if a tree is being searched, and `run_id` is that run or `None`.
+    fn update_run(
+        &mut self,
+        run_id: Option<RunId>,
+        ledger: &Ledger,
+        update: impl FnOnce(&mut Run, &mut Context),
+    ) {
+        if let Some(ActiveJob { description, run: Some(run), .. }) = &mut self.job
+            && run_id.is_none_or(|run_id| run_id == description.run_id)
+            && let Some(job @ Job { tree: Some(tree), .. }) = ledger.get_running_job()
+        {
+            let mut context = Context {
+                config: &self.config,
+                job,
+                tree,
+                pacing: self.pacing.pacing,
+                now: self.now,
+                outbox: &mut self.outbox,
+                metrics: &mut self.metrics,
+            };
+            update(run, &mut context);
+        }
+    }
+
+    /// Starts, updates or ends the soft state of the running job.
+    fn follow_job(&mut self, job: Option<&Job>, is_inherited: bool) {
+        let description = job.map(describe_job);
+        let get_key =
+            |description: &JobDescription| (description.run_id, description.presolved_blob);
+        let previous_key = self.job.as_ref().map(|active| get_key(&active.description));
+        if description.as_ref().map(get_key) == previous_key {
+            return;
+        }
+        let previous_job = self.job.take();
+        self.job = job.zip(description).map(|(job @ Job { record, .. }, description)| ActiveJob {
+            clock: (previous_job.map(|previous| previous.clock))
+                .filter(|clock| clock.reading.job_id == record.id)
+                .unwrap_or_else(|| RunClock::new(job, self.now)),
+            presolve: PresolveTask::default(),
+            run: (record.presolved_blob)
+                .map(|_| Run::new(description.run_id, &self.config, is_inherited, self.now)),
+            description,
+            start_assignees: BTreeMap::new(),
+            failure_count: 0,
+            sampled_node_count: record.statistics.node_count,
+            nodes_per_second: 0.0,
+        });
+        self.metrics.checkpoint_queue_depth = 0;
+        self.solutions.reset_offers(job.and_then(|job| job.record.get_objective()));
+        self.blobs.retain_blobs(&job.map(|job| job.record.list_blobs()).unwrap_or_default());
+        for connection in Vec::from_iter(self.workers.iter_connections()) {
+            self.send_job(connection);
+        }
+    }
+
+    fn send_job(&mut self, connection: ConnectionId) {
+        let description = self.job.as_ref().map(|ActiveJob { description, .. }| {
+            let seed = description.seed.wrapping_add(u64::from(connection.0) << 32);
+            Box::new(JobDescription { seed, ..description.clone() })
+        });
+        self.outbox.send_message(connection, ToWorker::SetJob(description));
+    }
+
+    fn advance_job(&mut self, job: &Job, time: Time) {
+        let (Some(active), record) = (&mut self.job, &job.record) else { return };
+        self.solutions.set_objective(record.get_objective());
+        active.clock.advance_clock(record, self.workers.thread_count(), time);
+        if active.clock.take_limit_announcement(self.now) {
+            for connection in self.workers.iter_connections() {
+                self.outbox.send_message(connection, ToWorker::RequestCheckpoint);
+            }
+        }
+        if active.clock.take_tick(self.now) {
+            self.outbox.propose_action(Action::Tick);
+        }
+        let Some(run) = &mut active.run else {
+            return active.presolve.assign_task(record.id, &self.workers, &mut self.outbox);
+        };
+        run.relay.set_incumbent(record.incumbent.as_ref());
+        for start in record.starts.iter().filter(|start| start.outcome == StartOutcome::Pending) {
+            if !active.start_assignees.contains_key(&start.blob)
+                && let Some(connection) = run.find_searcher()
+            {
+                active.start_assignees.insert(start.blob, connection);
+                self.outbox.send_message(connection, ToWorker::RepairStart(start.blob));
+            }
+        }
+    }
+
+    fn run_maintenance(&mut self, ledger: &Ledger) {
+        let interval = self.now - std::mem::replace(&mut self.maintained_at, self.now);
+        let update_rate = |rate: &mut f64, sampled_count: &mut u64, count: u64| {
+            let increase = count - std::mem::replace(sampled_count, count);
+            *rate += 0.1 * (increase as f64 / interval.as_secs_f64() - *rate);
+        };
+        let (metrics, sampled_bytes) = (&mut self.metrics, &mut self.sampled_checkpoint_bytes);
+        update_rate(
+            &mut metrics.checkpoint_bytes_per_second,
+            sampled_bytes,
+            metrics.checkpoint_bytes,
+        );
+        if metrics.checkpoint_queue_depth == 0 && self.job.is_none() {
+            metrics.commit_latency_seconds = 0.0;
+        }
+        let mut open_node_count = 0;
+        if let Some((active, Job { record, .. })) = self.job.as_mut().zip(ledger.get_running_job())
+        {
+            let node_count = record.statistics.node_count;
+            if node_count > active.sampled_node_count {
+                active.failure_count = 0;
+            }
+            update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
+            open_node_count = record.open_node_count;
+            self.blobs.retain_blobs(&record.list_blobs());
+        }
+        self.pacing.update_pacing(&self.config, &self.workers, &self.metrics, open_node_count);
+        self.update_run(None, ledger, |run, context| run.maintain_run(interval, context));
+
+        // After a stall of the leader, the workers' messages are still in its queues.
+        if interval < 5 * MAINTENANCE_INTERVAL {
+            let is_silent = |worker: &Worker| {
+                let timeout = self.pacing.pacing.get_connection_timeout();
+                self.now
+                    > worker.last_message_at + timeout.max(worker.pacing.get_connection_timeout())
+            };
+            let silent = self.workers.iter_workers().filter(|(_, worker)| is_silent(worker));
+            for connection in Vec::from_iter(silent.map(|(connection, _)| connection)) {
+                self.close_connection(connection, ledger);
+            }
+        }
+    }
+
+    /// Quarantine ends a job whose leaves fail. This ends one that fails without any leaf.
+    fn record_search_failure(&mut self, message: String) {
+        let Some(active) = &mut self.job else { return };
+        active.failure_count += 1;
+        if active.failure_count == FAILURE_LIMIT {
+            let message = format!("the search failed {FAILURE_LIMIT} times in a row: {message}");
+            self.outbox.propose_action(Action::Fail(active.description.run_id.job_id, message));
+        }
+    }
+
+    fn close_connection(&mut self, connection: ConnectionId, ledger: &Ledger) {
+        self.handle_departure(connection, Departure::Other, ledger);
+        self.outbox.push_output(Output::Close(connection));
+    }
+}
+
+fn describe_job(Job { record, .. }: &Job) -> JobDescription {
+    JobDescription {
+        run_id: RunId { job_id: record.id, epoch: record.epoch },
+        model_blob: record.spec.model,
+        presolved_blob: record.presolved_blob,
+        cutoff_rule: record.get_cutoff_rule(),
+        objective: record.get_objective(),
+        seed: record.spec.options.seed,
+    }
+}

@@ -1,0 +1,106 @@
+//! Chooses which offered solutions to fetch and commit, and broadcasts the committed objective.
+//!
+//! An offer may be dropped at any point, because its worker repeats it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shunter_ledger::JobId;
+use shunter_protocol::ToWorker;
+
+use crate::{ConnectionId, Output, outbox::Outbox, workers::Workers};
+
+/// After this time, a worker that has not sent its vector no longer blocks worse offers.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// A burst of improvements is coalesced, so that broadcasts take a bounded share of the leader.
+const BROADCAST_INTERVAL_PER_WORKER: Duration = Duration::from_micros(25);
+
+#[derive(Clone, Copy)]
+struct Offer {
+    connection: ConnectionId,
+    job_id: JobId,
+    objective: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct SolutionIntake {
+    committing: Option<Offer>,
+    waiting: Option<(Offer, Bytes)>,
+    /// The objective whose vector was requested last, and the expiry of that request.
+    requested: Option<(f64, Duration)>,
+    committed_objective: Option<f64>,
+    is_broadcast_pending: bool,
+    next_broadcast_at: Duration,
+}
+
+impl SolutionIntake {
+    /// Forgets the offers of the previous job. A commit in progress still reports its result.
+    pub fn reset_offers(&mut self, committed_objective: Option<f64>) {
+        *self = Self { committing: self.committing, committed_objective, ..Self::default() };
+    }
+
+    pub fn handle_offer(
+        &mut self,
+        (connection, job_id, objective): (ConnectionId, JobId, f64),
+        values: Option<Bytes>,
+        now: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let offers = self.committing.iter().chain(self.waiting.iter().map(|(offer, _)| offer));
+        let mut known = (offers.filter(|offer| offer.job_id == job_id))
+            .map(|offer| offer.objective)
+            .chain(self.committed_objective);
+        if known.any(|known_objective| known_objective <= objective) {
+            return;
+        }
+        let is_covered =
+            |(requested, expiry): (f64, Duration)| requested <= objective && now < expiry;
+        match values {
+            Some(values) => self.waiting = Some((Offer { connection, job_id, objective }, values)),
+            None if self.requested.is_some_and(is_covered) => {}
+            None => {
+                self.requested = Some((objective, now + FETCH_TIMEOUT));
+                outbox.send_message(connection, ToWorker::RequestSolution);
+            }
+        }
+    }
+
+    /// The finder hears first, because its checkpoints wait for this commit.
+    pub fn handle_result(&mut self, is_feasible: bool, job_id: Option<JobId>, outbox: &mut Outbox) {
+        let offer = self.committing.take().filter(|offer| Some(offer.job_id) == job_id);
+        if let Some(Offer { connection, objective, .. }) = offer {
+            if let Some(committed_objective) = self.committed_objective {
+                outbox.send_message(connection, ToWorker::SetObjective(committed_objective));
+            }
+            outbox.send_message(connection, ToWorker::SolutionProcessed { objective, is_feasible });
+        }
+    }
+
+    pub fn set_objective(&mut self, committed_objective: Option<f64>) {
+        self.is_broadcast_pending |= committed_objective != self.committed_objective;
+        self.committed_objective = committed_objective;
+    }
+
+    pub fn advance(&mut self, workers: &Workers, now: Duration, outbox: &mut Outbox) {
+        if self.committing.is_none()
+            && let Some((offer, values)) = self.waiting.take()
+        {
+            self.committing = Some(offer);
+            outbox.push_output(Output::CommitSolution(offer.job_id, values));
+        }
+        if let Some(objective) = self.committed_objective
+            && self.poll_timeout().is_some_and(|timeout| now >= timeout)
+        {
+            self.is_broadcast_pending = false;
+            self.next_broadcast_at =
+                now + BROADCAST_INTERVAL_PER_WORKER * workers.worker_count() as u32;
+            for connection in workers.iter_connections() {
+                outbox.send_message(connection, ToWorker::SetObjective(objective));
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.is_broadcast_pending.then_some(self.next_broadcast_at)
+    }
+}

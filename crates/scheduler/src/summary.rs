@@ -1,0 +1,67 @@
+//! The leader's view of the cluster, for status output and metrics.
+
+use serde::{Deserialize, Serialize};
+use shunter_ledger::JobId;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterSummary {
+    pub worker_count: usize,
+    pub thread_count: u64,
+    /// Threads that have a node, according to the workers' latest reports.
+    pub busy_thread_count: u64,
+    pub workers: Vec<WorkerSummary>,
+    pub job: Option<LiveJob>,
+    pub metrics: SchedulerMetrics,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerSummary {
+    /// Random for each boot of the worker.
+    pub id: u64,
+    pub name: String,
+    pub thread_count: u32,
+    pub busy_thread_count: u32,
+    /// The ledger leaves that the worker holds.
+    pub leaf_count: usize,
+    pub open_node_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveJob {
+    pub job_id: JobId,
+    pub phase: Phase,
+    pub waiting_reason: Option<String>,
+    pub elapsed_seconds: f64,
+    /// Leaves that wait for a worker.
+    pub pool_size: usize,
+    pub nodes_per_second: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Presolve,
+    Root,
+    Racing,
+    Search,
+}
+
+/// Counters since this replica became the leader, and moving averages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SchedulerMetrics {
+    pub message_count: u64,
+    pub checkpoint_count: u64,
+    /// Estimated from the node counts of the refinements.
+    pub checkpoint_bytes: u64,
+    pub checkpoint_bytes_per_second: f64,
+    /// From the arrival of a checkpoint to its commit.
+    pub commit_latency_seconds: f64,
+    pub max_commit_latency_seconds: f64,
+    /// Checkpoints that have arrived and are not committed.
+    pub checkpoint_queue_depth: usize,
+    pub assigned_leaf_count: u64,
+    pub released_leaf_count: u64,
+    pub revoked_leaf_count: u64,
+    pub backup_count: u64,
+    pub lost_worker_count: u64,
+}

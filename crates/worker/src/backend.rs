@@ -1,0 +1,97 @@
+//! What a worker needs from a solver. Real and emulated searches both implement it.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use bytes::Bytes;
+use shunter_ledger::StartOutcome;
+use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
+
+pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
+
+#[derive(Clone, Debug)]
+pub enum SearchEvent {
+    /// A verified solution in the original columns. It precedes every cutoff that depends on it.
+    Solution {
+        objective: f64,
+        values: Arc<[f64]>,
+    },
+    /// The frontier has no node left, or has the surplus or the flush that was requested.
+    FrontierChanged,
+    /// A thread found no node. It is sent at most once between two accesses to the frontier.
+    RunningDry,
+    RootBoundRaised,
+    UnboundedRay,
+    StartProcessed(StartOutcome),
+    /// The search has stopped, and its frontier is not to be trusted.
+    Failed(String),
+}
+
+#[derive(Clone, Debug)]
+pub enum PreparedJob {
+    Presolved { blob: Bytes, lattice: Option<ObjectiveLattice> },
+    Infeasible { message: String },
+}
+
+#[derive(Clone, Debug)]
+pub struct SearchSetup {
+    pub model: Bytes,
+    pub presolved: Bytes,
+    pub cutoff_rule: CutoffRule,
+    pub thread_count: usize,
+    pub seed: u64,
+    pub events: EventSender,
+}
+
+/// Errors are messages for the user.
+pub trait SearchBackend: Clone + Send + Sync + 'static {
+    type Search: Search;
+
+    /// Presolves `model`. Once `stop` is set, it returns a valid, less reduced result soon.
+    fn prepare_job(
+        &self,
+        model: Bytes,
+        is_counting: bool,
+        stop: Arc<AtomicBool>,
+    ) -> impl Future<Output = Result<PreparedJob, String>> + Send;
+
+    fn start_search(
+        &self,
+        setup: SearchSetup,
+    ) -> impl Future<Output = Result<Self::Search, String>> + Send;
+}
+
+/// Threads around one [`Frontier`]. No method waits for a thread, and dropping it stops them.
+pub trait Search: Send + 'static {
+    /// Afterwards, threads take up added leaves and abandon revoked ones.
+    fn with_frontier<R>(&self, access: impl FnOnce(&mut Frontier) -> R) -> R;
+
+    /// Prunes with a committed solution. Its `values` may follow in a later call.
+    fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>);
+
+    /// Called only while the frontier holds no leaf, so the search may start afresh.
+    fn set_settings_variant(&mut self, variant: u32);
+
+    fn set_open_node_limit(&self, open_node_limit: usize);
+
+    /// Makes the threads return their depth-first stacks to the frontier.
+    fn request_flush(&self);
+
+    /// Makes the threads share open nodes until one is queued.
+    fn request_surplus(&self);
+
+    /// A thread returns its stack to the frontier before it is suspended.
+    fn set_suspended(&self, is_suspended: bool);
+
+    /// Returns the work done since the previous call.
+    fn take_statistics(&self) -> Statistics;
+
+    fn export_hints(&self) -> Option<Vec<u8>>;
+
+    fn import_hints(&self, hints: &[u8]);
+
+    /// Tries an encoded solution, in which NaN is undecided. [`SearchEvent::StartProcessed`] follows.
+    fn repair_start(&self, start: &[u8]);
+
+    /// Returns a branch that divides the region of `path`, without solving anything.
+    fn choose_split(&self, path: &[Decision]) -> Option<Branch>;
+}

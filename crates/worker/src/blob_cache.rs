@@ -1,0 +1,127 @@
+//! A directory of blobs that the workers of one machine share, and map into memory.
+//!
+//! Nothing is synced: a damaged file fails its hash check, and is fetched again.
+
+use std::{
+    cmp::Reverse,
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use shunter_ledger::BlobHash;
+use shunter_model::Array;
+use tempfile::NamedTempFile;
+
+const RETAINED_BLOB_COUNT: usize = 16;
+const BLOB_EXTENSION: &str = "blob";
+
+struct MappedBlob(Array<u8>);
+
+impl AsRef<[u8]> for MappedBlob {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct BlobCache {
+    directory: PathBuf,
+    /// Random, and stored in the directory.
+    pub id: u64,
+}
+
+impl BlobCache {
+    /// Uses `new_id` unless the directory has an id already.
+    pub fn open(directory: &Path, new_id: u64) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let id_path = directory.join("cache-id");
+        match write_temporary_file(directory, &new_id.to_le_bytes())?.persist_noclobber(&id_path) {
+            Err(error) if error.error.kind() != io::ErrorKind::AlreadyExists => Err(error.error),
+            _ => {
+                let id = fs::read(id_path)?.try_into().map_or(new_id, u64::from_le_bytes);
+                Ok(Self { directory: directory.to_owned(), id })
+            }
+        }
+    }
+
+    pub fn load_blob(&self, hash: BlobHash) -> Option<Bytes> {
+        self.map_blob(hash).ok().filter(|blob| BlobHash::hash_bytes(blob) == hash)
+    }
+
+    /// Returns the mapping of the stored file.
+    pub fn store_blob(&self, hash: BlobHash, blob: &[u8]) -> io::Result<Bytes> {
+        write_temporary_file(&self.directory, blob)?.persist(self.get_path(hash))?;
+        let mapping = self.map_blob(hash)?;
+        self.evict_blobs()?;
+        Ok(mapping)
+    }
+
+    fn map_blob(&self, hash: BlobHash) -> io::Result<Bytes> {
+        Ok(Bytes::from_owner(MappedBlob(Array::map_file(&self.get_path(hash))?)))
+    }
+
+    /// A mapping stays valid after its file is removed.
+    fn evict_blobs(&self) -> io::Result<()> {
+        let mut blobs: Vec<_> = fs::read_dir(&self.directory)?
+            .filter_map(|entry| Some(entry.ok()?.path()))
+            .filter(|path| path.extension().is_some_and(|extension| extension == BLOB_EXTENSION))
+            .filter(|path| path.file_stem().is_some_and(|stem| stem.len() == 64))
+            .filter_map(|path| Some((Reverse(path.metadata().ok()?.modified().ok()?), path)))
+            .collect();
+        blobs.sort();
+        // Another worker may remove the same file first.
+        blobs.iter().skip(RETAINED_BLOB_COUNT).for_each(|(_, path)| _ = fs::remove_file(path));
+        Ok(())
+    }
+
+    fn get_path(&self, hash: BlobHash) -> PathBuf {
+        self.directory.join(format!("{hash}.{BLOB_EXTENSION}"))
+    }
+}
+
+fn write_temporary_file(directory: &Path, contents: &[u8]) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(contents)?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_share_the_id_and_the_blobs_of_a_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second] = [1, 2].map(|id| BlobCache::open(directory.path(), id).unwrap());
+        assert_eq!((first.id, second.id), (1, 1));
+        let hash = BlobHash::hash_bytes(b"model");
+        assert_eq!(second.load_blob(hash), None);
+        first.store_blob(hash, b"model").unwrap();
+        assert_eq!(second.load_blob(hash).unwrap(), &b"model"[..]);
+    }
+
+    #[test]
+    fn damaged_file_is_not_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = BlobCache::open(directory.path(), 1).unwrap();
+        let hash = BlobHash::hash_bytes(b"model");
+        fs::write(cache.get_path(hash), b"mod").unwrap();
+        assert_eq!(cache.load_blob(hash), None);
+    }
+
+    #[test]
+    fn eviction_bounds_the_blobs_and_keeps_other_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = BlobCache::open(directory.path(), 1).unwrap();
+        fs::write(directory.path().join("notes.blob"), b"not a cached blob").unwrap();
+        for byte in 0..2 * RETAINED_BLOB_COUNT as u8 {
+            assert_eq!(
+                cache.store_blob(BlobHash::hash_bytes(&[byte]), &[byte]).unwrap(),
+                &[byte][..]
+            );
+        }
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), RETAINED_BLOB_COUNT + 2);
+    }
+}

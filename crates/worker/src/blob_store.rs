@@ -1,0 +1,216 @@
+//! The blobs of the running job: fetches each one once, and serves it to other workers.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shunter_ledger::BlobHash;
+use shunter_protocol::{BlobSource, Request, ToCoordinator, receive_blob, send_blob};
+use shunter_transport::{Acceptor, Connection, Endpoint, Role, run_blocking};
+use tokio::{
+    sync::{Notify, SetOnce, mpsc, oneshot},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::blob_cache::BlobCache;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A source that is paused or unreachable has to be replaced quickly.
+const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SERVED_TRANSFERS: usize = 16;
+/// Sharing a smaller blob saves less than its file costs.
+const MIN_CACHED_BYTES: usize = 64 << 10;
+
+struct Entry {
+    blob: Arc<SetOnce<Bytes>>,
+    /// Present while the fetch waits for the leader to name a source.
+    source_sender: Option<oneshot::Sender<BlobSource>>,
+    _fetch_task: Option<AbortOnDropHandle<()>>,
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<BlobHash, Entry>,
+    leader_address: String,
+}
+
+/// Clones share their contents.
+#[derive(Clone)]
+pub(crate) struct BlobStore {
+    state: Arc<Mutex<State>>,
+    new_leader: Arc<Notify>,
+    cache: Option<BlobCache>,
+    endpoint: Endpoint,
+    /// Messages for the leader. They are dropped while there is none.
+    messages: mpsc::UnboundedSender<ToCoordinator>,
+}
+
+impl BlobStore {
+    pub fn new(
+        endpoint: Endpoint,
+        cache: Option<BlobCache>,
+        messages: mpsc::UnboundedSender<ToCoordinator>,
+    ) -> Self {
+        Self { state: Arc::default(), new_leader: Arc::default(), cache, endpoint, messages }
+    }
+
+    /// Starts to fetch the blob now. The future never resolves if the blob is released first.
+    pub fn get_blob(&self, hash: BlobHash) -> impl Future<Output = Bytes> + use<> {
+        let create_entry = || {
+            let (store, blob) = (self.clone(), Arc::new(SetOnce::new()));
+            let target = blob.clone();
+            let task = tokio::spawn(async move {
+                _ = target.set(store.fetch_blob(hash).await);
+                store.send_message(ToCoordinator::BlobStored(hash));
+            });
+            Entry { blob, source_sender: None, _fetch_task: Some(AbortOnDropHandle::new(task)) }
+        };
+        let blob = self.state.lock().entries.entry(hash).or_insert_with(create_entry).blob.clone();
+        async move { blob.wait().await.clone() }
+    }
+
+    /// Adds a blob that this worker has computed.
+    pub async fn insert_blob(&self, hash: BlobHash, blob: Bytes) {
+        let blob = Arc::new(SetOnce::new_with(Some(self.cache_blob(hash, blob).await)));
+        let entry = Entry { blob, source_sender: None, _fetch_task: None };
+        self.state.lock().entries.entry(hash).or_insert(entry);
+    }
+
+    pub fn retain_blobs(&self, is_retained: impl Fn(BlobHash) -> bool) {
+        self.state.lock().entries.retain(|&hash, _| is_retained(hash));
+    }
+
+    pub fn list_stored_blobs(&self) -> Vec<BlobHash> {
+        let state = self.state.lock();
+        state
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.blob.initialized())
+            .map(|(&hash, _)| hash)
+            .collect()
+    }
+
+    /// Repeats the requests that the previous leader has not answered.
+    pub fn set_leader(&self, leader_address: String) {
+        let mut state = self.state.lock();
+        state.leader_address = leader_address;
+        self.new_leader.notify_waiters();
+        for (&hash, _) in state.entries.iter().filter(|(_, entry)| entry.source_sender.is_some()) {
+            self.send_message(ToCoordinator::LocateBlob(hash));
+        }
+    }
+
+    pub fn handle_source(&self, hash: BlobHash, source: BlobSource) {
+        let mut state = self.state.lock();
+        if let Some(sender) =
+            state.entries.get_mut(&hash).and_then(|entry| entry.source_sender.take())
+        {
+            _ = sender.send(source);
+        }
+    }
+
+    pub async fn connect_to_leader(&self) -> io::Result<Connection> {
+        let address = self.state.lock().leader_address.clone();
+        self.endpoint.connect(&address, Role::Coordinator).await
+    }
+
+    pub async fn wait_for_new_leader(&self) {
+        self.new_leader.notified().await;
+    }
+
+    pub async fn serve_peers(self, mut acceptor: Acceptor) {
+        let mut transfers = JoinSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = transfers.join_next() => {}
+                connection = acceptor.accept(), if transfers.len() < MAX_SERVED_TRANSFERS => {
+                    transfers.spawn(self.clone().serve_peer(connection));
+                }
+            }
+        }
+    }
+
+    async fn serve_peer(self, mut connection: Connection) -> io::Result<()> {
+        let request = timeout(REQUEST_TIMEOUT, connection.reader.receive()).await??;
+        let Request::FetchBlob(hash) = request else { return Ok(()) };
+        let blob = self.state.lock().entries.get(&hash).and_then(|entry| entry.blob.get().cloned());
+        send_blob(&mut connection.writer, hash, &blob.ok_or(io::ErrorKind::NotFound)?).await
+    }
+
+    async fn fetch_blob(&self, hash: BlobHash) -> Bytes {
+        let mut source = BlobSource::Cache;
+        loop {
+            if let Some(cache) = self.cache.clone()
+                && let Some(blob) = run_blocking(move || cache.load_blob(hash)).await
+            {
+                return blob;
+            }
+            match self.download_blob(hash, &source).await {
+                Ok(Some(blob)) => return self.cache_blob(hash, blob).await,
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::info!(%hash, %error, "cannot fetch a blob; asking for another source");
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+            source = self.locate_blob(hash).await;
+        }
+    }
+
+    async fn locate_blob(&self, hash: BlobHash) -> BlobSource {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(entry) = self.state.lock().entries.get_mut(&hash) {
+            entry.source_sender = Some(sender);
+        }
+        self.send_message(ToCoordinator::LocateBlob(hash));
+        match receiver.await {
+            Ok(source) => source,
+            // The entry was released, which also aborts this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    async fn download_blob(
+        &self,
+        hash: BlobHash,
+        source: &BlobSource,
+    ) -> io::Result<Option<Bytes>> {
+        let mut connection = match source {
+            BlobSource::Cache => return Ok(None),
+            BlobSource::Inline(blob) => {
+                return Ok((BlobHash::hash_bytes(blob) == hash).then(|| blob.clone()));
+            }
+            BlobSource::Leader => self.connect_to_leader().await?,
+            BlobSource::Peer(address) => {
+                timeout(PEER_CONNECT_TIMEOUT, self.endpoint.connect(address, Role::Worker))
+                    .await??
+            }
+        };
+        connection.writer.send(&Request::FetchBlob(hash)).await?;
+        let (received_hash, blob) = receive_blob(&mut connection.reader).await?;
+        Ok((received_hash == hash).then_some(blob))
+    }
+
+    /// Returns the shared mapping, or `blob` itself if the cache cannot take it.
+    async fn cache_blob(&self, hash: BlobHash, blob: Bytes) -> Bytes {
+        let Some(cache) = self.cache.clone().filter(|_| blob.len() >= MIN_CACHED_BYTES) else {
+            return blob;
+        };
+        run_blocking(move || {
+            cache.store_blob(hash, &blob).unwrap_or_else(|error| {
+                tracing::warn!(%hash, %error, "cannot cache a blob; keeping it in memory");
+                blob
+            })
+        })
+        .await
+    }
+
+    pub fn send_message(&self, message: ToCoordinator) {
+        // The receiver is gone only when the worker is exiting.
+        _ = self.messages.send(message);
+    }
+}

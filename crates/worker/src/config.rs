@@ -1,0 +1,52 @@
+//! The settings of a worker.
+
+use std::{io, path::PathBuf, time::Duration};
+
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    /// The node addresses of the replicas. The worker learns later members by itself.
+    pub coordinators: Vec<String>,
+    pub name: String,
+    pub thread_count: usize,
+    /// Workers that share this directory fetch and map each blob once. `None` keeps blobs in memory.
+    pub cache_directory: Option<PathBuf>,
+    /// The address on which the worker serves blobs to other workers.
+    pub peer_listen: Option<String>,
+    /// The address that other workers dial, if it is not the bound one. Port 0 is the bound port.
+    pub peer_advertise: Option<String>,
+    /// Limits the open nodes that the worker keeps. It searches depth-first beyond that.
+    pub memory_limit_bytes: Option<u64>,
+    /// The worker exits after this long without a running job.
+    pub exit_when_idle: Option<Duration>,
+    /// Has to differ between boots, because the worker's ids derive from it.
+    pub seed: u64,
+    /// How long the search continues without a leader.
+    pub grace_period: Duration,
+}
+
+impl WorkerConfig {
+    pub fn new(coordinators: Vec<String>, thread_count: usize, seed: u64) -> Self {
+        Self {
+            coordinators,
+            name: format!("worker-{:08x}", seed as u32),
+            thread_count,
+            cache_directory: None,
+            peer_listen: None,
+            peer_advertise: None,
+            memory_limit_bytes: None,
+            exit_when_idle: None,
+            seed,
+            grace_period: Duration::from_secs(10),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error("cannot use the cache directory {}: {cause}", path.display())]
+    CacheDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot serve blobs: {0}")]
+    PeerListener(io::Error),
+    #[error("a worker needs at least one thread and one coordinator address")]
+    EmptyConfig,
+}

@@ -1,0 +1,106 @@
+//! The background work of a job: whatever waits for a blob, or takes long.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use shunter_ledger::{BlobHash, Incumbent, JobId};
+use shunter_protocol::{JobDescription, Request, ToCoordinator, decode_incumbent, send_blob};
+use shunter_transport::run_blocking;
+use shunter_tree::ObjectiveLattice;
+use tokio::time::{sleep, timeout};
+
+use crate::{EventSender, PreparedJob, SearchBackend, SearchSetup, blob_store::BlobStore};
+
+const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Covers copying a large blob to the replicas.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) enum TaskResult<S> {
+    SearchStarted(Result<S, String>),
+    StartFetched(BlobHash, Bytes),
+    IncumbentDecoded { objective: f64, values: Option<Vec<f64>> },
+}
+
+/// Stops presolve when its task is aborted.
+struct StopOnDrop(Arc<AtomicBool>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// Presolves the job and commits the result. Returns the message for the leader, if there is one.
+pub(crate) async fn presolve_job(
+    backend: impl SearchBackend,
+    blobs: BlobStore,
+    job: JobDescription,
+    is_minimal: bool,
+) -> Option<ToCoordinator> {
+    let job_id = job.run_id.job_id;
+    let model = blobs.get_blob(job.model_blob).await;
+    let stop = StopOnDrop(Arc::new(AtomicBool::new(is_minimal)));
+    match backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await {
+        Err(message) => Some(ToCoordinator::PresolveFailed { job_id, message }),
+        Ok(PreparedJob::Infeasible { message }) => {
+            Some(ToCoordinator::PresolveInfeasible { job_id, message })
+        }
+        Ok(PreparedJob::Presolved { blob, lattice }) => {
+            let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
+            blobs.insert_blob(hash, blob.clone()).await;
+            while let Err(error) = submit_presolve(&blobs, job_id, lattice, hash, &blob).await {
+                tracing::info!(%error, "cannot submit the presolved model; retrying");
+                sleep(SUBMIT_RETRY_DELAY).await;
+            }
+            None
+        }
+    }
+}
+
+async fn submit_presolve(
+    blobs: &BlobStore,
+    job_id: JobId,
+    lattice: Option<ObjectiveLattice>,
+    hash: BlobHash,
+    blob: &[u8],
+) -> io::Result<()> {
+    let mut connection = blobs.connect_to_leader().await?;
+    connection.writer.enqueue(&Request::SubmitPresolve { job_id, lattice })?;
+    send_blob(&mut connection.writer, hash, blob).await?;
+    tokio::select! {
+        biased;
+        reply = timeout(SUBMIT_TIMEOUT, connection.reader.receive()) => reply?,
+        () = blobs.wait_for_new_leader() => Err(io::Error::other("the leader changed")),
+    }
+}
+
+pub(crate) async fn start_search<B: SearchBackend>(
+    backend: B,
+    blobs: BlobStore,
+    (job, presolved_blob): (JobDescription, BlobHash),
+    thread_count: usize,
+    events: EventSender,
+) -> TaskResult<B::Search> {
+    let (model, presolved) = (blobs.get_blob(job.model_blob), blobs.get_blob(presolved_blob));
+    let (model, presolved) = (model.await, presolved.await);
+    blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
+    let JobDescription { cutoff_rule, seed, .. } = job;
+    let setup = SearchSetup { model, presolved, cutoff_rule, thread_count, seed, events };
+    TaskResult::SearchStarted(backend.start_search(setup).await)
+}
+
+pub(crate) async fn load_incumbent<S>(blobs: BlobStore, incumbent: Incumbent) -> TaskResult<S> {
+    let base = match incumbent.base_blob {
+        Some(hash) => Some(blobs.get_blob(hash).await),
+        None => None,
+    };
+    let values = decode_incumbent(&incumbent, base.as_deref()).ok();
+    TaskResult::IncumbentDecoded { objective: incumbent.objective, values }
+}

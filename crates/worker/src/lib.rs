@@ -1,0 +1,23 @@
+//! A worker process. A [`Search`] explores the leaves; a session without I/O speaks the protocol for
+//! it; and [`run_worker`] owns the sockets, the timers and the blob cache.
+//!
+//! Invariants:
+//! - A checkpoint is taken only when a committed solution justifies its cutoff.
+//! - A checkpoint is kept until it is acknowledged, and is repeated in order after a reconnection.
+//! - No search thread waits for this crate: it only holds the frontier's lock, briefly.
+//! - Without a leader, the search continues for the grace period and is then suspended intact.
+
+mod backend;
+mod blob_cache;
+mod blob_store;
+mod config;
+mod job_tasks;
+mod link;
+mod session;
+mod shell;
+mod solver;
+
+pub use backend::{EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
+pub use config::{WorkerConfig, WorkerError};
+pub use shell::run_worker;
+pub use solver::SolverBackend;

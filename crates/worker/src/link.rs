@@ -1,0 +1,191 @@
+//! Finds the leader, and keeps the control connection to it alive.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_protocol::{Admission, Pacing, Request, ToCoordinator, ToWorker};
+use shunter_transport::{Connection, Endpoint, Role};
+use tokio::time::{Instant, sleep_until, timeout};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An admitted control connection.
+pub(crate) struct Link {
+    connection: Connection,
+    pub leader_address: String,
+    pub member_addresses: Vec<String>,
+    pub received_at: Instant,
+    sent_at: Instant,
+    heartbeat_sent_at: Instant,
+    has_unflushed_messages: bool,
+}
+
+impl Link {
+    pub fn enqueue_message(
+        &mut self,
+        message: &impl serde::Serialize,
+        now: Instant,
+    ) -> io::Result<()> {
+        (self.sent_at, self.has_unflushed_messages) = (now, true);
+        self.connection.writer.enqueue(message)
+    }
+
+    /// Flushes the queued messages while it waits for the next one. Cancel safe.
+    pub async fn receive_message(&mut self) -> io::Result<ToWorker> {
+        loop {
+            tokio::select! {
+                biased;
+                result = self.connection.writer.flush(), if self.has_unflushed_messages => {
+                    result?;
+                    self.has_unflushed_messages = false;
+                }
+                message = self.connection.reader.receive() => {
+                    self.received_at = Instant::now();
+                    return message;
+                }
+            }
+        }
+    }
+
+    pub async fn send_goodbye(mut self) -> io::Result<()> {
+        self.connection.writer.send(&ToCoordinator::Goodbye).await?;
+        // Closing with unread input resets the connection, which could discard the goodbye.
+        loop {
+            self.connection.reader.receive_payload().await?;
+        }
+    }
+
+    /// Checkpoints and their acknowledgements make heartbeats unnecessary while they flow.
+    pub fn get_heartbeat_time(&self, pacing: &Pacing) -> Instant {
+        let quiet_since = self.sent_at.min(self.received_at).max(self.heartbeat_sent_at);
+        quiet_since + pacing.heartbeat_interval * 9 / 8
+    }
+
+    pub fn send_due_heartbeat(&mut self, pacing: &Pacing, now: Instant) -> io::Result<()> {
+        if now < self.get_heartbeat_time(pacing) {
+            return Ok(());
+        }
+        self.heartbeat_sent_at = now;
+        self.enqueue_message(&ToCoordinator::Heartbeat, now)
+    }
+
+    /// Returns when to start looking for another leader, without giving this one up.
+    pub fn get_probe_time(&self, pacing: &Pacing) -> Instant {
+        self.received_at + 2 * pacing.heartbeat_interval
+    }
+}
+
+/// One search for the leader.
+pub(crate) struct LeaderSearch {
+    pub endpoint: Endpoint,
+    pub addresses: Vec<String>,
+    pub previous_leader: Option<String>,
+    /// Whether the connection to `previous_leader` is still open, but silent.
+    pub is_probe: bool,
+    pub pacing: Pacing,
+    pub seed: u64,
+}
+
+impl LeaderSearch {
+    /// Dials one replica at a time, and adds another whenever one is slow to answer.
+    pub async fn find_leader(mut self) -> Link {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
+        self.addresses.shuffle(&mut random);
+        let mut candidates = self.addresses.iter().cycle();
+        let (mut avoided, mut preferred) = (None, self.previous_leader.clone());
+        let mut dialed = BTreeSet::new();
+        if self.is_probe {
+            dialed.extend(preferred.clone());
+            avoided = preferred.take();
+        }
+        let mut attempts = FuturesUnordered::new();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        // The jitter spreads the handshakes of a large cluster.
+        let spread = self.pacing.load_interval
+            - Pacing::default().load_interval.min(self.pacing.load_interval);
+        let mut dial_at = Instant::now() + spread.mul_f64(random.random_range(0.0..0.5));
+        loop {
+            tokio::select! {
+                biased;
+                Some((address, result)) = attempts.next() => {
+                    dialed.remove(&address);
+                    match result {
+                        Ok((connection, Admission { is_admitted: true, member_addresses, .. })) => {
+                            return create_link(connection, address, member_addresses);
+                        }
+                        Ok((_, admission)) => preferred = admission.leader_address,
+                        Err(error) => {
+                            report_failure(&address, &error, retry_delay);
+                            avoided = Some(address);
+                        }
+                    }
+                    let is_redirected = preferred.is_some() && preferred != avoided;
+                    let delay = if is_redirected { retry_delay / 8 } else { retry_delay };
+                    dial_at = Instant::now() + delay.mul_f64(random.random_range(0.5..1.0));
+                    retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+                }
+                () = sleep_until_due(dial_at) => {
+                    let others = candidates.by_ref().take(self.addresses.len()).cloned();
+                    let address = preferred.take().into_iter().chain(others).find(|address| !dialed.contains(address));
+                    if let Some(address) = address {
+                        dialed.insert(address.clone());
+                        let (endpoint, avoided) = (&self.endpoint, avoided.clone());
+                        attempts.push(async move {
+                            let result = request_admission(endpoint, &address, avoided).await;
+                            (address, result)
+                        });
+                    }
+                    dial_at = Instant::now() + self.pacing.heartbeat_interval;
+                }
+            }
+        }
+    }
+}
+
+/// Unlike a timer, it does not round a time that has passed up to the next millisecond.
+pub(crate) async fn sleep_until_due(time: Instant) {
+    if Instant::now() < time {
+        sleep_until(time).await;
+    }
+}
+
+async fn request_admission(
+    endpoint: &Endpoint,
+    address: &str,
+    avoided_address: Option<String>,
+) -> io::Result<(Connection, Admission)> {
+    let mut connection = endpoint.connect(address, Role::Coordinator).await?;
+    connection.writer.send(&Request::Join { avoided_address }).await?;
+    let admission = timeout(ADMISSION_TIMEOUT, connection.reader.receive()).await??;
+    Ok((connection, admission))
+}
+
+fn create_link(
+    connection: Connection,
+    leader_address: String,
+    member_addresses: Vec<String>,
+) -> Link {
+    let now = Instant::now();
+    Link {
+        connection,
+        leader_address,
+        member_addresses,
+        received_at: now,
+        sent_at: now,
+        heartbeat_sent_at: now,
+        has_unflushed_messages: false,
+    }
+}
+
+/// Warns in the first round of attempts that shows more than a short outage, and is quiet otherwise.
+fn report_failure(address: &str, error: &io::Error, retry_delay: Duration) {
+    if (MAX_RETRY_DELAY / 8..MAX_RETRY_DELAY).contains(&retry_delay) {
+        tracing::warn!(address, %error, "cannot join a coordinator; retrying");
+    } else {
+        tracing::debug!(address, %error, "cannot join a coordinator");
+    }
+}

@@ -1,0 +1,225 @@
+//! Looks at the frontier, and sends the checkpoint or the load report that is due.
+
+use std::time::Duration;
+
+use rand::Rng;
+use shunter_defects::{Defect, is_enabled};
+use shunter_ledger::RefinementBatch;
+use shunter_protocol::{CheckpointReport, Heaviness, Load, ToCoordinator};
+use shunter_tree::{
+    Checkpoint, Frontier, Leaf, LeafId, QueuedNode, Refinement, Subtree, SubtreeNode,
+};
+use tokio::time::Instant;
+
+use super::Session;
+use crate::Search;
+
+pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_secs(60);
+/// Bounds what one worker can queue at the leader.
+const MAX_UNACKNOWLEDGED_COUNT: usize = 4;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What one access to the frontier returns.
+struct Inspection {
+    /// With the inventory, if that is due.
+    checkpoint: Option<(Checkpoint, Option<Vec<LeafId>>)>,
+    load: Load,
+    /// A checkpoint has to wait for an acknowledgement or for the commit of a solution.
+    is_blocked: bool,
+    /// The queue is empty, and the running tasks may have nodes to share.
+    has_only_running_nodes: bool,
+}
+
+impl<S: Search> Session<S> {
+    pub(super) fn inspect_frontier(&mut self, now: Instant) {
+        let inspection = self.search.with_frontier(|frontier| self.take_inspection(frontier, now));
+        let Inspection { checkpoint, mut load, is_blocked, has_only_running_nodes } = inspection;
+        let has_released =
+            checkpoint.as_ref().is_some_and(|(taken, _)| !taken.released_leaves.is_empty());
+        let is_drained = load.open_node_count == 0;
+        self.release_request.take_if(|_| has_released || is_drained);
+        load.finished_release_serial =
+            self.release_serial - u32::from(self.release_request.is_some());
+        if self.shutdown_flush_limit.is_some() {
+            (load.idle_thread_count, load.prefetch_count) = (0, 0);
+        }
+        let is_racing = self.raced_leaf.is_some();
+        let mut report_at = self.demand.get_report_time(load, is_racing, &self.pacing);
+        if let Some((checkpoint, inventory)) = checkpoint {
+            self.raced_leaf.take_if(|_| is_drained);
+            self.send_checkpoint(checkpoint, inventory, load, now);
+            report_at = None;
+        } else if report_at.take_if(|report_at| now >= *report_at).is_some() {
+            self.demand.record_report(load, now);
+            self.messages.push_back(ToCoordinator::Load(self.job.run_id, load));
+        }
+
+        let release_at = self.get_release_time();
+        let needs_surplus =
+            release_at.is_some_and(|time| now >= time) || (is_racing && load.open_node_count == 1);
+        if needs_surplus && has_only_running_nodes {
+            self.search.request_surplus();
+        }
+        // The surplus request wakes the session, so it polls only where no event would.
+        let needs_polling = (needs_surplus && !has_only_running_nodes && !is_blocked)
+            || (is_racing && load.open_node_count > 1)
+            || self.demand.needs_polling(load, now);
+        let poll_at = needs_polling.then(|| {
+            let received_at = self.release_request.as_ref().map(|request| request.received_at);
+            let age = now - received_at.unwrap_or(self.demand.started_at);
+            let shortest =
+                if needs_surplus { MIN_POLL_INTERVAL } else { self.pacing.load_interval };
+            now + (age / 8).min(MAX_POLL_INTERVAL).max(shortest)
+        });
+        // Whatever ends a blockage triggers an inspection, so times that have passed need no timer.
+        let times =
+            [Some(self.checkpoint_at), report_at, release_at, poll_at, self.shutdown_flush_limit];
+        let future_times = times.into_iter().flatten().filter(|&time| time > now);
+        self.inspect_at = future_times.fold(now + self.pacing.checkpoint_interval, Instant::min);
+        self.inspected_at = now;
+    }
+
+    fn take_inspection(&self, frontier: &mut Frontier, now: Instant) -> Inspection {
+        let justified_cutoff = self.job.cutoff_rule.get_cutoff(self.job.objective);
+        let is_drained = frontier.queued_count() + frontier.running_count() == 0;
+        // A counting job can end with any checkpoint, and its best solution has to commit first.
+        let awaits_solution = frontier.get_cutoff().value < justified_cutoff.value
+            || (is_drained && self.findings.has_candidate());
+        let is_blocked = awaits_solution || self.unacknowledged.len() >= MAX_UNACKNOWLEDGED_COUNT;
+        let release_count = self.count_releasable_leaves(frontier, now);
+        let is_due = release_count > 0
+            || now >= self.checkpoint_at
+            || (is_drained && frontier.has_changes())
+            || !self.leaves_to_split.is_empty()
+            || self.is_final_checkpoint_due(frontier, now);
+        let checkpoint = (is_due && !is_blocked).then(|| {
+            let checkpoint = match (self.raced_leaf, &self.release_request) {
+                (Some(root), _) if !is_drained => summarize_race(frontier, root),
+                (_, Some(request)) if release_count > 0 => frontier
+                    .release_leaves(release_count, |node| get_weight(node, request.heaviness)),
+                _ => frontier.take_checkpoint(),
+            };
+            let is_inventory_due =
+                now >= self.inventory_at || frontier.iter_held_leaves().len() == 0;
+            (checkpoint, is_inventory_due.then(|| frontier.iter_held_leaves().collect()))
+        });
+        let mut load = self.demand.measure_load(frontier, self.thread_count, now);
+        if checkpoint.is_some() {
+            let depths = frontier.iter_queued_nodes().map(|node| node.depth as u32);
+            load.lowest_depth = depths.min().unwrap_or(load.lowest_depth);
+        }
+        let has_only_running_nodes = frontier.queued_count() == 0 && !is_drained;
+        Inspection { checkpoint, load, is_blocked, has_only_running_nodes }
+    }
+
+    fn is_final_checkpoint_due(&self, frontier: &Frontier, now: Instant) -> bool {
+        !self.has_final_checkpoint
+            && (self.shutdown_flush_limit)
+                .is_some_and(|limit| frontier.running_count() == 0 || now >= limit)
+    }
+
+    fn get_release_time(&self) -> Option<Instant> {
+        let is_requested = self.release_request.is_some() && self.raced_leaf.is_none();
+        is_requested.then(|| self.demand.started_at + self.pacing.release_delay)
+    }
+
+    /// The worker keeps a node for each thread, and half of the rest.
+    fn count_releasable_leaves(&self, frontier: &Frontier, now: Instant) -> usize {
+        let is_due = self.get_release_time().is_some_and(|time| now >= time);
+        let Some(request) = self.release_request.as_ref().filter(|_| is_due) else { return 0 };
+        let open_node_count = frontier.queued_count() + frontier.running_count();
+        let surplus_count = open_node_count.saturating_sub(self.thread_count as usize);
+        surplus_count.div_ceil(2).min(request.leaf_count as usize)
+    }
+
+    fn send_checkpoint(
+        &mut self,
+        mut checkpoint: Checkpoint,
+        inventory: Option<Vec<LeafId>>,
+        load: Load,
+        now: Instant,
+    ) {
+        for leaf in std::mem::take(&mut self.leaves_to_split) {
+            self.split_leaf(leaf, &mut checkpoint);
+        }
+        let Checkpoint { mut refinements, released_leaves, unsolvable_leaves } = checkpoint;
+        let released_leaves: Vec<_> = released_leaves.into_iter().map(|(id, _)| id).collect();
+        if is_enabled(Defect::DropReleasedLeaf)
+            && let Some(&leaf_id) = released_leaves.first()
+        {
+            refinements.push(Refinement {
+                leaf_id,
+                subtree: Subtree::closed(0),
+                cutoff: f64::INFINITY,
+            });
+        }
+        self.statistics += self.search.take_statistics();
+        // A racer keeps its statistics until it knows whether its work counts.
+        let statistics = if self.raced_leaf.is_some() {
+            Default::default()
+        } else {
+            std::mem::take(&mut self.statistics)
+        };
+        if inventory.is_some() {
+            self.inventory_at = now + INVENTORY_INTERVAL;
+        }
+        let batch = RefinementBatch {
+            worker: self.worker_id,
+            sequence: self.next_sequence,
+            refinements,
+            statistics,
+        };
+        let report = CheckpointReport { batch, released_leaves, unsolvable_leaves, inventory };
+        self.next_sequence += 1;
+        self.unacknowledged.push_back(report.clone());
+        self.messages.push_back(ToCoordinator::Checkpoint(self.job.run_id, report, load));
+        self.demand.record_report(load, now);
+        self.has_final_checkpoint |= self.shutdown_flush_limit.is_some_and(|limit| {
+            now >= limit
+                || self.search.with_frontier(|frontier| {
+                    frontier.running_count() == 0 && !frontier.has_changes()
+                })
+        });
+
+        self.checkpoint_interval =
+            (2 * self.checkpoint_interval).min(self.pacing.checkpoint_interval);
+        // The jitter spreads the checkpoints of workers that started together.
+        self.checkpoint_at =
+            now + self.checkpoint_interval.mul_f64(self.random.random_range(0.75..1.0));
+    }
+
+    fn split_leaf(&self, leaf: Leaf, checkpoint: &mut Checkpoint) {
+        let Some(branch) = self.search.choose_split(&leaf.path) else {
+            return checkpoint.unsolvable_leaves.push(leaf.id);
+        };
+        let child = SubtreeNode::Open { bound: leaf.bound };
+        let subtree = Subtree::try_from(vec![SubtreeNode::Branch(branch), child, child])
+            .expect("a branch with two leaves is a full tree");
+        let children = subtree.list_open_leaves(leaf.id);
+        checkpoint.released_leaves.extend(children.into_iter().map(|(id, _)| (id, None)));
+        checkpoint.refinements.push(Refinement {
+            leaf_id: leaf.id,
+            subtree,
+            cutoff: f64::INFINITY,
+        });
+    }
+}
+
+/// Returns a checkpoint that raises the bound of `root` to that of the racer's private tree.
+fn summarize_race(frontier: &Frontier, root: LeafId) -> Checkpoint {
+    let subtree = Subtree::open(frontier.get_lowest_bound());
+    let refinement = Refinement { leaf_id: root, subtree, cutoff: frontier.get_cutoff().value };
+    Checkpoint { refinements: vec![refinement], ..Checkpoint::default() }
+}
+
+fn get_weight(node: QueuedNode, heaviness: Heaviness) -> f64 {
+    let depth = node.depth as f64;
+    match heaviness {
+        // The depth term is below the optimality tolerance, so it only breaks ties.
+        Heaviness::Bound if node.bound.is_finite() => {
+            -node.bound - depth * 1e-13 * node.bound.abs().max(1.0)
+        }
+        Heaviness::Bound | Heaviness::Depth => -depth,
+    }
+}

@@ -1,0 +1,336 @@
+//! The protocol state of one run. It has no I/O and no clock: `handle_*` methods take events,
+//! [`Session::advance`] takes the time, and [`Session::poll_message`] yields what to send.
+
+mod checkpoints;
+mod demand;
+mod findings;
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_ledger::{BlobHash, WorkerId};
+use shunter_protocol::{
+    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, ToCoordinator, ToWorker,
+};
+use shunter_tree::{Leaf, LeafId, Statistics};
+use tokio::time::Instant;
+
+use crate::{Search, SearchEvent, WorkerConfig};
+use demand::DemandTracker;
+use findings::Findings;
+
+/// Short solves get an early bound. The interval then doubles up to the leader's.
+const FIRST_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a requested checkpoint waits for threads that are inside a node.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(30);
+const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A frontier node with its share of paths and engine hints. The estimate is generous.
+const OPEN_NODE_BYTES: u64 = 16 << 10;
+
+struct ReleaseRequest {
+    leaf_count: u32,
+    heaviness: Heaviness,
+    received_at: Instant,
+}
+
+pub(crate) struct Session<S> {
+    search: S,
+    /// Its objective follows the committed incumbent.
+    job: JobDescription,
+    worker_id: WorkerId,
+    thread_count: u32,
+    memory_limit_bytes: Option<u64>,
+    pacing: Pacing,
+    random: Xoshiro256PlusPlus,
+    messages: VecDeque<ToCoordinator>,
+    is_connected: bool,
+    findings: Findings,
+    demand: DemandTracker,
+    release_request: Option<ReleaseRequest>,
+    release_serial: u32,
+    /// The root, while the worker races it.
+    raced_leaf: Option<LeafId>,
+    leaves_to_split: Vec<Leaf>,
+    next_sequence: u64,
+    unacknowledged: VecDeque<CheckpointReport>,
+    /// Work that no checkpoint has reported yet.
+    statistics: Statistics,
+    checkpoint_interval: Duration,
+    checkpoint_at: Instant,
+    /// Whether the next change of the frontier is a flush that a checkpoint waits for.
+    is_awaiting_flush: bool,
+    inventory_at: Instant,
+    inspect_at: Instant,
+    inspected_at: Instant,
+    /// Set once the worker is leaving: the time at which it stops waiting for its threads.
+    shutdown_flush_limit: Option<Instant>,
+    has_final_checkpoint: bool,
+}
+
+impl<S: Search> Session<S> {
+    /// `loading_time` is how long the worker has known the job, and counts as waiting.
+    pub fn new(
+        search: S,
+        job: JobDescription,
+        config: &WorkerConfig,
+        pacing: Pacing,
+        seed: u64,
+        loading_time: Duration,
+        now: Instant,
+    ) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut statistics = Statistics::default();
+        statistics.thread_seconds.waiting = loading_time.as_secs_f64() * config.thread_count as f64;
+        // A large cluster starts at longer intervals.
+        let checkpoint_interval =
+            FIRST_CHECKPOINT_INTERVAL.max(4 * pacing.load_interval).min(pacing.checkpoint_interval);
+        let checkpoint_at = now + checkpoint_interval.mul_f64(random.random_range(0.5..1.0));
+        let session = Self {
+            search,
+            job,
+            worker_id: WorkerId(random.random()),
+            thread_count: config.thread_count as u32,
+            memory_limit_bytes: config.memory_limit_bytes,
+            pacing,
+            random,
+            messages: VecDeque::new(),
+            is_connected: false,
+            findings: Findings::default(),
+            demand: DemandTracker::new(now),
+            release_request: None,
+            release_serial: 0,
+            raced_leaf: None,
+            leaves_to_split: Vec::new(),
+            next_sequence: 0,
+            unacknowledged: VecDeque::new(),
+            statistics,
+            checkpoint_interval,
+            checkpoint_at,
+            is_awaiting_flush: false,
+            inventory_at: now + checkpoints::INVENTORY_INTERVAL,
+            inspect_at: now,
+            inspected_at: now,
+            shutdown_flush_limit: None,
+            has_final_checkpoint: false,
+        };
+        session.configure_search();
+        session
+    }
+
+    /// Starts afresh with a new leader, and returns what it has to know.
+    pub fn handle_connection(&mut self, now: Instant) -> Resumption {
+        self.messages.clear();
+        self.is_connected = true;
+        self.findings.repeat_reports();
+        self.demand.reset_connection();
+        (self.release_request, self.release_serial, self.raced_leaf) = (None, 0, None);
+        self.leaves_to_split.clear();
+        self.inspect_at = now;
+        self.search.set_suspended(self.shutdown_flush_limit.is_some());
+        Resumption {
+            run_id: self.job.run_id,
+            checkpoints: self.unacknowledged.iter().cloned().collect(),
+            held_leaves: self
+                .search
+                .with_frontier(|frontier| frontier.iter_held_leaves().collect()),
+        }
+    }
+
+    pub fn handle_disconnection(&mut self) {
+        self.is_connected = false;
+    }
+
+    /// The next connection resumes the search.
+    pub fn suspend_search(&self) {
+        self.search.set_suspended(true);
+    }
+
+    /// Starts to commit the whole frontier.
+    pub fn start_shutdown(&mut self, now: Instant) {
+        self.shutdown_flush_limit = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
+        self.raced_leaf = None;
+        self.search.set_suspended(true);
+        self.search.request_flush();
+        self.inspect_at = now;
+    }
+
+    pub fn is_shutdown_complete(&self) -> bool {
+        self.has_final_checkpoint
+            && self.unacknowledged.is_empty()
+            && !self.findings.has_candidate()
+    }
+
+    /// Returns an error if the search has to be discarded.
+    pub fn handle_message(&mut self, message: ToWorker, now: Instant) -> Result<(), String> {
+        match message {
+            ToWorker::SetPacing(pacing) => {
+                self.pacing = pacing;
+                self.configure_search();
+            }
+            ToWorker::Assign { leaves, settings_variant, is_race } => {
+                self.accept_leaves(leaves, settings_variant, is_race, now);
+            }
+            ToWorker::Split(leaf) => {
+                self.demand.record_assignment(std::slice::from_ref(&leaf), true, now);
+                self.leaves_to_split.push(leaf);
+            }
+            ToWorker::WinRace => (self.raced_leaf, self.checkpoint_at) = (None, now),
+            ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
+            ToWorker::Release { serial, leaf_count, heaviness } => {
+                self.release_serial = serial;
+                self.release_request =
+                    Some(ReleaseRequest { leaf_count, heaviness, received_at: now });
+            }
+            ToWorker::RequestCheckpoint => {
+                self.search.request_flush();
+                (self.is_awaiting_flush, self.checkpoint_at) = (true, now + FLUSH_TIMEOUT);
+            }
+            ToWorker::Acknowledge { sequence } => {
+                self.unacknowledged.retain(|report| report.batch.sequence > sequence);
+            }
+            ToWorker::SetObjective(objective) => self.set_incumbent(objective, None),
+            ToWorker::RequestSolution => self.findings.request_values(),
+            ToWorker::SolutionProcessed { objective, is_feasible: true } => {
+                self.findings.drop_candidate(objective);
+            }
+            ToWorker::SolutionProcessed { objective, is_feasible: false } => {
+                return Err(format!(
+                    "the coordinator refused a solution with objective {objective}"
+                ));
+            }
+            ToWorker::RequestHints => {
+                let hints = self.search.export_hints();
+                self.messages
+                    .extend(hints.map(|hints| ToCoordinator::Hints(self.job.run_id, hints.into())));
+            }
+            ToWorker::Hints(hints) => self.search.import_hints(&hints),
+            _ => return Ok(()),
+        }
+        self.inspect_at = now;
+        Ok(())
+    }
+
+    /// Returns an error if the search has to be discarded.
+    pub fn handle_search_event(&mut self, event: SearchEvent, now: Instant) -> Result<(), String> {
+        match event {
+            SearchEvent::Solution { objective, values } => {
+                if self.job.objective.is_none_or(|committed| objective < committed) {
+                    self.findings.set_candidate(objective, values);
+                }
+            }
+            SearchEvent::FrontierChanged => {
+                self.inspect_at = now;
+                if std::mem::take(&mut self.is_awaiting_flush) {
+                    self.checkpoint_at = now;
+                }
+            }
+            SearchEvent::RunningDry => {
+                self.inspect_at =
+                    self.inspect_at.min(self.inspected_at + self.pacing.load_interval);
+            }
+            // Each assigned leaf can raise this event, but only the root's bound is worth a commit.
+            SearchEvent::RootBoundRaised if self.demand.assignment_count <= 1 => {
+                self.checkpoint_at = self.checkpoint_at.min(now + FLUSH_TIMEOUT);
+                self.inspect_at = self.inspect_at.min(self.checkpoint_at);
+            }
+            SearchEvent::RootBoundRaised => {}
+            SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
+            SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
+            SearchEvent::Failed(message) => return Err(message),
+        }
+        Ok(())
+    }
+
+    pub fn set_incumbent(&mut self, objective: f64, values: Option<Vec<f64>>) {
+        self.job.objective =
+            Some(self.job.objective.map_or(objective, |known| known.min(objective)));
+        self.findings.drop_candidate(objective);
+        self.search.set_incumbent(objective, values.map(Into::into));
+    }
+
+    /// The search gets one start at a time, so that each outcome belongs to a known one.
+    pub fn add_start(&mut self, hash: BlobHash, start: bytes::Bytes) {
+        self.findings.add_start(hash, start);
+    }
+
+    pub fn advance(&mut self, now: Instant) {
+        if let Some(start) = self.findings.take_next_start() {
+            self.search.repair_start(&start);
+        }
+        if self.is_connected {
+            self.findings.send_reports(self.job.run_id, now, &mut self.messages);
+            if now >= self.inspect_at {
+                self.inspect_frontier(now);
+            }
+        }
+    }
+
+    pub fn poll_message(&mut self) -> Option<ToCoordinator> {
+        self.messages.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let timeout = self.findings.poll_timeout().unwrap_or(self.inspect_at).min(self.inspect_at);
+        self.is_connected.then_some(timeout)
+    }
+
+    fn configure_search(&self) {
+        let limit =
+            u64::from(self.pacing.open_node_limit_per_thread) * u64::from(self.thread_count);
+        let memory_limit =
+            self.memory_limit_bytes.map_or(u64::MAX, |bytes| bytes / OPEN_NODE_BYTES);
+        self.search.set_open_node_limit(limit.min(memory_limit) as usize);
+        self.job.objective.inspect(|&objective| self.search.set_incumbent(objective, None));
+    }
+
+    fn accept_leaves(
+        &mut self,
+        leaves: Vec<Leaf>,
+        variant: Option<u32>,
+        is_race: bool,
+        now: Instant,
+    ) {
+        let (held_count, open_count) = self.search.with_frontier(|frontier| {
+            (frontier.iter_held_leaves().len(), frontier.queued_count() + frontier.running_count())
+        });
+        if let Some(variant) = variant.filter(|_| held_count == 0 && !self.findings.is_repairing())
+        {
+            self.statistics += self.search.take_statistics();
+            self.search.set_settings_variant(variant);
+            self.configure_search();
+        }
+        self.demand.record_assignment(&leaves, open_count == 0, now);
+        if is_race {
+            self.raced_leaf = leaves.first().map(|leaf| leaf.id);
+        }
+        self.search.with_frontier(|frontier| {
+            leaves.into_iter().for_each(|leaf| frontier.add_leaf(leaf, None));
+        });
+    }
+
+    /// Moves the revoked leaves' share of the unreported search time to where it belongs.
+    fn revoke_leaves(&mut self, ids: &[LeafId], now: Instant) {
+        let (previous_count, remaining_count) = self.search.with_frontier(|frontier| {
+            let previous_count = frontier.iter_held_leaves().len();
+            frontier.revoke_leaves(ids);
+            (previous_count, frontier.iter_held_leaves().len())
+        });
+        self.leaves_to_split.retain(|leaf| !ids.contains(&leaf.id));
+        if remaining_count < previous_count {
+            self.statistics += self.search.take_statistics();
+            let revoked_fraction = 1.0 - remaining_count as f64 / previous_count as f64;
+            let seconds = &mut self.statistics.thread_seconds;
+            let revoked_seconds = seconds.search * revoked_fraction;
+            seconds.search -= revoked_seconds;
+            if self.raced_leaf.take_if(|root| ids.contains(root)).is_some() {
+                seconds.racing += revoked_seconds;
+                self.statistics.node_count = 0;
+            } else {
+                seconds.discarded += revoked_seconds;
+            }
+            (self.inventory_at, self.checkpoint_at) = (now, now);
+        }
+        self.raced_leaf.take_if(|root| ids.contains(root));
+    }
+}

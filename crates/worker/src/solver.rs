@@ -1,0 +1,184 @@
+//! The real solver as a [`SearchBackend`].
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use bytes::Bytes;
+use shunter_ledger::StartOutcome;
+use shunter_model::{Array, DecodeError, Model, Problem, decode_solution};
+use shunter_search::{PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, prepare};
+use shunter_transport::run_blocking;
+use shunter_tree::{Branch, Decision, Frontier, Statistics};
+
+use crate::{EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
+
+const MAX_NAMED_ROWS: usize = 20;
+
+#[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
+pub struct SolverBackend;
+
+pub struct SolverSearch {
+    pool: SearchPool,
+    config: PoolConfig,
+    settings_variant: u32,
+    events: EventSender,
+}
+
+impl SearchBackend for SolverBackend {
+    type Search = SolverSearch;
+
+    async fn prepare_job(
+        &self,
+        model: Bytes,
+        is_counting: bool,
+        stop: Arc<AtomicBool>,
+    ) -> Result<PreparedJob, String> {
+        run_catching_panic(move || {
+            let model = Array::from_owner(model);
+            let original = Problem::decode_blob(model.clone())?;
+            let prepared = prepare(&original, &PrepareOptions { is_counting }, &stop);
+            Ok(match prepared.get_conflicting_rows() {
+                Some(rows) => PreparedJob::Infeasible { message: describe_conflict(model, rows) },
+                None => PreparedJob::Presolved {
+                    blob: prepared.encode().into(),
+                    lattice: prepared.get_lattice(),
+                },
+            })
+        })
+        .await
+    }
+
+    async fn start_search(&self, setup: SearchSetup) -> Result<SolverSearch, String> {
+        run_catching_panic(move || {
+            let config = PoolConfig {
+                original: Problem::decode_blob(Array::from_owner(setup.model))?,
+                prepared: Arc::new(Prepared::decode(Array::from_owner(setup.presolved))?),
+                cutoff_rule: setup.cutoff_rule,
+                thread_count: setup.thread_count,
+                seed: setup.seed,
+                settings: Settings::default(),
+                max_open_node_count: usize::MAX,
+            };
+            let pool = start_pool(config.clone(), setup.events.clone());
+            Ok(SolverSearch { pool, config, settings_variant: 0, events: setup.events })
+        })
+        .await
+    }
+}
+
+impl Search for SolverSearch {
+    fn with_frontier<R>(&self, access: impl FnOnce(&mut Frontier) -> R) -> R {
+        self.pool.with_frontier(access)
+    }
+
+    fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
+        self.pool.set_incumbent(objective, values);
+    }
+
+    fn set_settings_variant(&mut self, variant: u32) {
+        if std::mem::replace(&mut self.settings_variant, variant) != variant {
+            self.config.settings = Settings::for_racing_variant(variant);
+            self.pool = start_pool(self.config.clone(), self.events.clone());
+        }
+    }
+
+    fn set_open_node_limit(&self, open_node_limit: usize) {
+        self.pool.set_max_open_node_count(open_node_limit);
+    }
+
+    fn request_flush(&self) {
+        self.pool.request_flush();
+    }
+
+    fn request_surplus(&self) {
+        self.pool.request_surplus();
+    }
+
+    fn set_suspended(&self, is_suspended: bool) {
+        self.pool.set_suspended(is_suspended);
+    }
+
+    fn take_statistics(&self) -> Statistics {
+        self.pool.take_statistics()
+    }
+
+    fn export_hints(&self) -> Option<Vec<u8>> {
+        self.pool.export_hints()
+    }
+
+    fn import_hints(&self, hints: &[u8]) {
+        self.pool.import_hints(hints);
+    }
+
+    fn repair_start(&self, start: &[u8]) {
+        // The pool ignores a vector of the wrong length, and reports that.
+        let values =
+            decode_solution(start, self.config.original.column_count()).unwrap_or_default();
+        let convert_value = |value: f64| (!value.is_nan()).then_some(value);
+        self.pool.repair_start_solution(values.into_iter().map(convert_value).collect());
+    }
+
+    fn choose_split(&self, path: &[Decision]) -> Option<Branch> {
+        let problem = self.config.prepared.get_problem();
+        let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+        for decision in path {
+            let column = decision.branch.column as usize;
+            decision.tighten_bounds(&mut lower[column], &mut upper[column]);
+        }
+        let column = (0..problem.column_count())
+            .find(|&column| problem.is_integer[column] && upper[column] - lower[column] >= 1.0)?;
+        let value = 0.0_f64.clamp(lower[column], upper[column] - 1.0).floor() as i64;
+        Some(Branch { column: column as u32, value })
+    }
+}
+
+fn start_pool(config: PoolConfig, events: EventSender) -> SearchPool {
+    // A closed channel means that the session has ended, and the pool is about to stop.
+    SearchPool::start(config, move |event| _ = events.send(convert_event(event)))
+}
+
+fn convert_event(event: shunter_search::SearchEvent) -> SearchEvent {
+    use shunter_search::{SearchEvent as Event, StartOutcome as Outcome};
+    match event {
+        Event::Solution { objective, values } => SearchEvent::Solution { objective, values },
+        Event::RunningDry => SearchEvent::RunningDry,
+        Event::Drained | Event::Flushed | Event::SurplusAvailable => SearchEvent::FrontierChanged,
+        Event::RootBoundRaised => SearchEvent::RootBoundRaised,
+        Event::Unbounded { .. } => SearchEvent::UnboundedRay,
+        Event::StartSolutionProcessed { outcome } => SearchEvent::StartProcessed(match outcome {
+            Outcome::Accepted => StartOutcome::Accepted,
+            Outcome::Repaired => StartOutcome::Repaired,
+            Outcome::Ignored => StartOutcome::Ignored,
+        }),
+        Event::Failed { message } => SearchEvent::Failed(message),
+    }
+}
+
+fn describe_conflict(model: Array<u8>, rows: &[usize]) -> String {
+    let row_names = Model::decode_blob(model).map(|model| model.row_names).unwrap_or_default();
+    let names: Vec<_> =
+        rows.iter().filter_map(|&row| row_names.get(row).cloned()).take(MAX_NAMED_ROWS).collect();
+    match (names.join(", "), rows.len() - names.len()) {
+        (names, _) if names.is_empty() => "presolve proved infeasibility".to_owned(),
+        (names, 0) => format!("presolve proved infeasibility from the rows {names}"),
+        (names, rest) => {
+            format!("presolve proved infeasibility from the rows {names} and {rest} more")
+        }
+    }
+}
+
+/// A defect in the solver fails one job, and must not take the worker with it.
+async fn run_catching_panic<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, DecodeError> + Send + 'static,
+) -> Result<T, String> {
+    match run_blocking(move || catch_unwind(AssertUnwindSafe(work))).await {
+        Ok(result) => result.map_err(|error| error.to_string()),
+        Err(payload) => Err((payload.downcast_ref::<String>().map(String::as_str))
+            .or_else(|| payload.downcast_ref::<&str>().copied())
+            .unwrap_or("the solver panicked")
+            .to_owned()),
+    }
+}
