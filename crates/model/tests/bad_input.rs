@@ -59,6 +59,7 @@ fn lp_errors_name_the_line_and_the_value() {
             &format!("model:4: {expected}"),
         );
     }
+    assert_error("min x + bin\nGenerals\nx\nbin\nEnd", None, "model:4: expected a word that");
     assert_error(
         "max: 3 x;",
         None,

@@ -290,6 +290,15 @@ impl LpParser<'_, '_> {
         let column = self.parse_column()?;
         self.draft.is_integer[column] = true;
         self.columns[column].is_binary |= is_binary;
+        // PuLP lists names without indentation, so a column named `bin` would open a section.
+        let opens_list = self.get_keyword().is_some_and(|keyword| {
+            matches!(keyword.section, Section::Integers | Section::Binaries)
+        });
+        if opens_list && self.draft.column_names.find_index(self.lexer.get_text()).is_some() {
+            return self
+                .lexer
+                .reject_token("a word that is not both a column and a section keyword");
+        }
         Ok(())
     }
 

@@ -69,6 +69,8 @@ struct MpsParser {
     /// The column count at each row's last entry, which detects a duplicate entry.
     last_column_counts: Vec<u32>,
     columns: Vec<ColumnState>,
+    /// Writers list bounds in column order.
+    next_bound_column: usize,
     /// The first set name of the current section.
     set_name: Option<Box<[u8]>>,
 }
@@ -115,7 +117,7 @@ impl MpsParser {
                 fixed.as_slice().len() < fields.len() && self.handle_data(fixed.as_slice()).is_ok()
             });
             self.is_fixed |= fixed_fields.is_some();
-            let is_comment_line = fields[0].starts_with(b"*");
+            let is_comment_line = fields[0] == b"*";
             if fixed_fields.is_some() || is_comment_line { Ok(()) } else { Err(error) }
         })
     }
@@ -358,6 +360,7 @@ impl MpsParser {
             b"PL" => (None, Some(INFINITY)),
             _ => (Some(0.0), Some(1.0)),
         };
+        self.next_bound_column = column + 1;
         let (draft, state) = (&mut self.draft, &mut self.columns[column]);
         state.line_number = self.line_number;
         state.has_bound = true;
@@ -372,7 +375,9 @@ impl MpsParser {
     /// Resolves `COLUMN [VALUE] [COMMENT]`.
     fn resolve_bound(&self, fields: &[&[u8]], needs_value: bool) -> ParseResult<(usize, f64)> {
         let [name, rest @ ..] = fields else { bail!("the bound has no column") };
-        let Some(column) = self.draft.column_names.find_index(name) else {
+        let Some(column) =
+            self.draft.column_names.find_index_with_hint(name, self.next_bound_column)
+        else {
             bail!("column {} is not defined in COLUMNS", quote_text(name));
         };
         match &rest[..rest.iter().take_while(|field| !is_comment(field)).count()] {
