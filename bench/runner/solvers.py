@@ -61,7 +61,8 @@ def run_command(command: list[str], directory: Path, timeout_seconds: float | No
     with start_process(command, log_path) as process:
         output, _ = process.communicate(timeout=timeout_seconds)
     if process.returncode != 0:
-        message = (log_path.read_bytes()[-300:] + output[-500:]).decode(errors="replace")
+        # With --json, the cause is near the start of the output; otherwise it ends the log.
+        message = (output[:500] or log_path.read_bytes()[-500:]).decode(errors="replace")
         raise RunError(f"exit_code={process.returncode}: {message.strip()}")
     return output
 

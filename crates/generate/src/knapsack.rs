@@ -53,10 +53,10 @@ pub struct KnapsackOptions {
 impl KnapsackOptions {
     pub fn generate_model(&self) -> Result<Model, GenerateError> {
         let (row_count, item_count) = match self.preset {
-            Preset::Second => (10, 100),
-            Preset::Minute => (10, 170),
-            Preset::Hour => (10, 280),
-            Preset::Cluster => (10, 600),
+            Preset::Second => (10, 160),
+            Preset::Minute => (10, 250),
+            Preset::Hour => (10, 400),
+            Preset::Cluster => (10, 1000),
         };
         let item_count =
             check_range("--items", self.item_count.unwrap_or(item_count), 1..=10_000_000)?;

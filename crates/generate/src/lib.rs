@@ -53,7 +53,7 @@ impl Generator {
     }
 }
 
-/// A size, named after the rough time to a proven optimum. The time varies tenfold between seeds.
+/// A size, named after the rough time to a proven optimum. The time varies widely between seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Preset {
     /// About a second on one core

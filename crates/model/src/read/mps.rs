@@ -69,8 +69,6 @@ struct MpsParser {
     /// The column count at each row's last entry, which detects a duplicate entry.
     last_column_counts: Vec<u32>,
     columns: Vec<ColumnState>,
-    /// Writers list bounds in column order.
-    next_bound_column: usize,
     /// The first set name of the current section.
     set_name: Option<Box<[u8]>>,
 }
@@ -360,7 +358,6 @@ impl MpsParser {
             b"PL" => (None, Some(INFINITY)),
             _ => (Some(0.0), Some(1.0)),
         };
-        self.next_bound_column = column + 1;
         let (draft, state) = (&mut self.draft, &mut self.columns[column]);
         state.line_number = self.line_number;
         state.has_bound = true;
@@ -375,9 +372,7 @@ impl MpsParser {
     /// Resolves `COLUMN [VALUE] [COMMENT]`.
     fn resolve_bound(&self, fields: &[&[u8]], needs_value: bool) -> ParseResult<(usize, f64)> {
         let [name, rest @ ..] = fields else { bail!("the bound has no column") };
-        let Some(column) =
-            self.draft.column_names.find_index_with_hint(name, self.next_bound_column)
-        else {
+        let Some(column) = self.draft.column_names.find_index(name) else {
             bail!("column {} is not defined in COLUMNS", quote_text(name));
         };
         match &rest[..rest.iter().take_while(|field| !is_comment(field)).count()] {

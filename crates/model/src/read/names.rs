@@ -44,14 +44,6 @@ impl NameTable {
         self.slots.find(self.hasher.hash_one(name), is_match).map(|slot| slot.index as usize)
     }
 
-    /// As `find_index`, without a cache miss if the name is at `expected_index`.
-    pub fn find_index_with_hint(&self, name: &[u8], expected_index: usize) -> Option<usize> {
-        if expected_index < self.ends.len() && self.get_name(expected_index) == name {
-            return Some(expected_index);
-        }
-        self.find_index(name)
-    }
-
     #[inline]
     pub fn get_name(&self, index: usize) -> &[u8] {
         let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
