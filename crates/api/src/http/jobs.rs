@@ -1,0 +1,151 @@
+//! The handlers under `/v1/jobs`. Their comments are the OpenAPI descriptions.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::{Path, Request, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use shunter_client::{ApiError, JobHistory, JobList, JobSolution, JobStatus, JobUpdate};
+use utoipa::IntoParams;
+
+use super::{
+    ErrorResponse, JsonResult,
+    upload::{JsonBody, QueryString, SubmitForm, receive_submission},
+};
+use crate::Service;
+
+const MAX_POLL_TIMEOUT_SECONDS: f64 = 60.0;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PollQuery {
+    /// Wait while the job has this `revision`.
+    revision: Option<String>,
+    /// The longest wait in seconds: at most 60, which is the default.
+    timeout: Option<f64>,
+}
+
+/// Create a job. The reply comes when the job is durable.
+#[utoipa::path(post, path = "/v1/jobs",
+    request_body(content = SubmitForm, content_type = "multipart/form-data"),
+    responses((status = OK, body = JobStatus)))]
+pub async fn submit_job(State(service): State<Service>, request: Request) -> JsonResult<JobStatus> {
+    Ok(Json(service.submit_job(receive_submission(request).await?).await?))
+}
+
+/// List all jobs.
+#[utoipa::path(get, path = "/v1/jobs", responses((status = OK, body = JobList)))]
+pub async fn list_jobs(State(service): State<Service>) -> JsonResult<JobList> {
+    Ok(Json(service.list_jobs().await?))
+}
+
+/// Get the status of a job, or wait for it to change.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}", params(PollQuery),
+    responses((status = OK, body = JobStatus)))]
+pub async fn get_job(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+    QueryString(query): QueryString<PollQuery>,
+) -> JsonResult<JobStatus> {
+    let seconds = query.timeout.unwrap_or(MAX_POLL_TIMEOUT_SECONDS);
+    if !(0.0..=MAX_POLL_TIMEOUT_SECONDS).contains(&seconds) {
+        let message = format!("timeout is {seconds}; expected 0 to {MAX_POLL_TIMEOUT_SECONDS}");
+        return Err(ApiError::bad_input(message).into());
+    }
+    let revision = query.revision.unwrap_or_default();
+    Ok(Json(service.poll_job(&job_id, &revision, Duration::from_secs_f64(seconds)).await?))
+}
+
+/// Change the gap or the limits of a queued or running job, or add a solution.
+#[utoipa::path(patch, path = "/v1/jobs/{job_id}", request_body = JobUpdate,
+    responses((status = OK, body = JobStatus)))]
+pub async fn update_job(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+    JsonBody(update): JsonBody<JobUpdate>,
+) -> JsonResult<JobStatus> {
+    Ok(Json(service.update_job(&job_id, update).await?))
+}
+
+/// Remove a job that is not queued or running, with its solution.
+#[utoipa::path(delete, path = "/v1/jobs/{job_id}", responses((status = NO_CONTENT)))]
+pub async fn delete_job(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> Result<StatusCode, ErrorResponse> {
+    service.delete_job(&job_id).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Stop a job. It keeps its solution and stays resumable.
+#[utoipa::path(post, path = "/v1/jobs/{job_id}/cancel", responses((status = OK, body = JobStatus)))]
+pub async fn cancel_job(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobStatus> {
+    Ok(Json(service.cancel_job(&job_id).await?))
+}
+
+/// Continue a stopped job. A limit that has expired and is not replaced is removed.
+#[utoipa::path(post, path = "/v1/jobs/{job_id}/resume", request_body = JobUpdate,
+    responses((status = OK, body = JobStatus)))]
+pub async fn resume_job(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+    JsonBody(update): JsonBody<JobUpdate>,
+) -> JsonResult<JobStatus> {
+    Ok(Json(service.resume_job(&job_id, update).await?))
+}
+
+/// Get the best solution so far, with the status at the same instant.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/solution", responses((status = OK, body = JobSolution)))]
+pub async fn get_solution(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobSolution> {
+    Ok(Json(service.get_solution(&job_id).await?))
+}
+
+/// Get the best solution so far as a MIPLIB solution file.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/solution.sol", responses((status = OK, body = String)))]
+pub async fn get_solution_file(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> Result<String, ErrorResponse> {
+    Ok(service.get_solution(&job_id).await?.text)
+}
+
+/// Get the objective, the bound and the utilization over time.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/history", responses((status = OK, body = JobHistory)))]
+pub async fn get_history(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobHistory> {
+    Ok(Json(service.get_history(&job_id).await?.1))
+}
+
+/// Download a self-contained HTML record of the job.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/report",
+    responses((status = OK, body = String, content_type = "text/html")))]
+pub async fn get_report(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> Result<Response, ErrorResponse> {
+    let html = crate::pages::render_report(&service, &job_id).await?;
+    Ok(([(header::CONTENT_DISPOSITION, "attachment")], axum::response::Html(html)).into_response())
+}
+
+/// Export the committed refinements of a job that has the `audit` option, in JSON Lines.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/audit",
+    responses((status = OK, body = String, content_type = "application/jsonl")))]
+pub async fn get_audit(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> Result<Response, ErrorResponse> {
+    let export = service.export_audit(&job_id).await?;
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], export).into_response())
+}

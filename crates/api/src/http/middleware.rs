@@ -1,0 +1,114 @@
+//! Authentication, forwarding to the leader, and the response headers.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Request, State},
+    http::{HeaderValue, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use shunter_client::{
+    ApiError, ErrorCode, HttpTransport, NO_FORWARD_HEADER, build_base_url, convert_transport_error,
+};
+use subtle::ConstantTimeEq;
+
+use crate::Service;
+
+/// Covers an election, so that a plain HTTP client does not see a failover.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// An [`ApiError`] as an HTTP response.
+pub struct ErrorResponse(pub ApiError);
+
+impl From<ApiError> for ErrorResponse {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for ErrorResponse {
+    fn into_response(self) -> Response {
+        let status = match self.0.code {
+            ErrorCode::BadInput | ErrorCode::BadFile => StatusCode::BAD_REQUEST,
+            ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::UnknownJob | ErrorCode::NoSolution | ErrorCode::VersionMismatch => {
+                StatusCode::NOT_FOUND
+            }
+            ErrorCode::Conflict => StatusCode::CONFLICT,
+            ErrorCode::NotLeader | ErrorCode::NoQuorum => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+            ErrorCode::Failed => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, Json(self.0)).into_response()
+    }
+}
+
+pub async fn require_token(
+    State(token): State<Arc<str>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_authorized = (request.headers().get(header::AUTHORIZATION))
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .is_some_and(|(_, given)| given.trim().as_bytes().ct_eq(token.as_bytes()).into());
+    if is_authorized {
+        return next.run(request).await;
+    }
+    let message = "the API token is missing or wrong; use credentials/api.token from the directory \
+                   that `shunter init` or `shunter up` wrote for this cluster";
+    let error = ErrorResponse(ApiError::new(ErrorCode::Unauthorized, message));
+    ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
+}
+
+/// Lets any replica answer, so that browsers and scripts need no leader discovery. The hint that
+/// selects the leader is not trusted: each handler confirms leadership with a quorum.
+pub async fn forward_to_leader(
+    State((service, transport)): State<(Service, HttpTransport)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorResponse> {
+    if request.headers().contains_key(NO_FORWARD_HEADER) {
+        return Ok(next.run(request).await);
+    }
+    let Some(leader) = service.wait_for_other_leader(LEADER_TIMEOUT).await? else {
+        return Ok(next.run(request).await);
+    };
+    let (head, body) = request.into_parts();
+    let leader_url = build_base_url(&leader);
+    let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
+    let mut forwarded = transport.build_request(head.method.clone(), &leader_url, path);
+    if !head.method.is_safe() {
+        forwarded = forwarded.body(reqwest::Body::wrap_stream(body.into_data_stream()));
+    }
+    if let Some(content_type) = head.headers.get(header::CONTENT_TYPE) {
+        forwarded = forwarded.header(header::CONTENT_TYPE, content_type);
+    }
+    let result = tokio::select! {
+        result = forwarded.send() => result.map_err(convert_transport_error),
+        () = transport.wait_for_leader_loss(&leader_url, || ()) => {
+            Err(ApiError::new(ErrorCode::OutcomeUnknown, "it has no quorum or does not respond"))
+        }
+    };
+    let response = result.map_err(|error| {
+        let code = if head.method.is_safe() { ErrorCode::NoQuorum } else { error.code };
+        ApiError::new(code, format!("lost the leader at {leader_url}, try again: {error}"))
+    })?;
+    Ok(axum::http::Response::from(response).map(Body::new))
+}
+
+pub async fn add_security_headers(mut response: Response) -> Response {
+    for (name, value) in [
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

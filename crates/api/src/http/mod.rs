@@ -1,0 +1,131 @@
+//! The routes of the HTTP API, and its OpenAPI document.
+
+mod cluster;
+mod jobs;
+mod middleware;
+mod server;
+mod upload;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::DefaultBodyLimit,
+    http::{Method, StatusCode, Uri, header},
+    middleware::{from_fn_with_state, map_response},
+    response::{Html, IntoResponse, Response},
+    routing::get,
+};
+pub use server::ApiServer;
+use shunter_client::{ApiError, ErrorCode, HttpTransport};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, Content, Ref, RefOr, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::middleware::ErrorResponse;
+use crate::{Service, pages};
+
+/// Ten times the MPS file of the largest model that Shunter is designed for.
+pub const MAX_UPLOAD_BYTES: usize = 2 << 30;
+/// The limit for a JSON body, which may hold a solution file.
+const MAX_JSON_BYTES: usize = 256 << 20;
+
+type JsonResult<T> = Result<Json<T>, ErrorResponse>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Shunter", description = "The API of a Shunter cluster. Any replica answers."),
+    security(("token" = [])),
+    components(schemas(ApiError)),
+)]
+struct ApiDocument;
+
+fn build_router(service: Service, transport: HttpTransport, token: String) -> Router {
+    let forwarding =
+        from_fn_with_state((service.clone(), transport), middleware::forward_to_leader);
+    let authentication = from_fn_with_state(Arc::<str>::from(token), middleware::require_token);
+    // A route layer applies to the routes above it.
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(jobs::submit_job, jobs::list_jobs))
+        .route_layer(DefaultBodyLimit::max(MAX_UPLOAD_BYTES))
+        .routes(routes!(jobs::get_job, jobs::update_job, jobs::delete_job))
+        .routes(routes!(jobs::cancel_job))
+        .routes(routes!(jobs::resume_job))
+        .routes(routes!(jobs::get_solution))
+        .routes(routes!(jobs::get_solution_file))
+        .routes(routes!(jobs::get_history))
+        .routes(routes!(jobs::get_report))
+        .routes(routes!(jobs::get_audit))
+        .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::add_replica))
+        .routes(routes!(cluster::remove_replica))
+        .routes(routes!(cluster::get_dashboard))
+        .route_layer(forwarding)
+        .routes(routes!(cluster::confirm_leader))
+        .routes(routes!(cluster::bootstrap_cluster))
+        .routes(routes!(cluster::get_metrics))
+        .route_layer(authentication)
+        .routes(routes!(cluster::check_liveness))
+        .routes(routes!(cluster::check_readiness))
+        .split_for_parts();
+    complete_document(&mut document);
+    let serve_asset = |content_type: &'static str, content: &'static str| {
+        get(async move || ([(header::CONTENT_TYPE, content_type)], content))
+    };
+    router
+        .route("/openapi.json", get(Json(document)))
+        .route("/", get(Html(pages::DASHBOARD_PAGE)))
+        .route("/style.css", serve_asset("text/css", pages::STYLE_SHEET))
+        .route("/dashboard.js", serve_asset("text/javascript", pages::DASHBOARD_SCRIPT))
+        .fallback(reject_unknown_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .layer(map_response(middleware::add_security_headers))
+        .with_state(service)
+}
+
+/// Adds what all operations share: the token, the error response and the status descriptions.
+fn complete_document(document: &mut openapi::OpenApi) {
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let error_response = ResponseBuilder::new()
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
+        .build();
+    let operations = (document.paths.paths.values_mut())
+        .flat_map(|item| [&mut item.get, &mut item.post, &mut item.patch, &mut item.delete]);
+    for operation in operations.flatten() {
+        let responses = &mut operation.responses.responses;
+        responses.insert("default".to_owned(), error_response.clone().into());
+        for (status, response) in responses {
+            if let RefOr::T(response) = response {
+                let reason =
+                    status.parse().ok().and_then(|code: StatusCode| code.canonical_reason());
+                response.description = reason.unwrap_or("An error").to_owned();
+            }
+        }
+    }
+}
+
+async fn reject_unknown_path(uri: Uri) -> Response {
+    let path = uri.path();
+    let is_versioned =
+        path.strip_prefix("/v").is_some_and(|rest| rest.starts_with(char::is_numeric));
+    let error = if is_versioned && !path.starts_with("/v1/") {
+        let version = env!("CARGO_PKG_VERSION");
+        let message = format!("shunter {version} serves /v1, not {path}; use a matching client");
+        ApiError::new(ErrorCode::VersionMismatch, message)
+    } else {
+        ApiError::bad_input(format!("there is no path {path}; /openapi.json lists the paths"))
+    };
+    (StatusCode::NOT_FOUND, Json(error)).into_response()
+}
+
+async fn reject_method(method: Method, uri: Uri) -> Response {
+    let message = format!("{} does not accept {method}; see /openapi.json", uri.path());
+    (StatusCode::METHOD_NOT_ALLOWED, Json(ApiError::bad_input(message))).into_response()
+}

@@ -1,0 +1,154 @@
+//! Request bodies and query strings. Every rejection is a JSON error that names the cause.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use axum::{
+    extract::{FromRequest, FromRequestParts, Multipart, Query, Request},
+    http::{StatusCode, header, request::Parts},
+};
+use bytes::Bytes;
+use clap::ValueEnum;
+use serde::de::DeserializeOwned;
+use shunter_client::{ApiError, ErrorCode, JobOptions, Upload};
+use shunter_model::{Format, parse_model};
+use shunter_transport::run_blocking;
+use tokio::{sync::Semaphore, time::timeout};
+use utoipa::ToSchema;
+
+use super::{MAX_JSON_BYTES, MAX_UPLOAD_BYTES, middleware::ErrorResponse};
+use crate::Submission;
+
+/// Bounds the memory that uploads occupy. Further submits wait.
+static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
+/// An upload that sends nothing for this long gives up its permit.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const FIELD_NAMES: [&str; 4] = ["model", "options", "start", "fix"];
+
+/// The fields of a submit.
+#[derive(ToSchema)]
+pub struct SubmitForm {
+    /// A model file in any supported format, plain or gzip.
+    #[schema(value_type = String, format = Binary)]
+    model: Upload,
+    #[schema(required = false)]
+    options: JobOptions,
+    /// A starting solution, which may be partial, stale or infeasible.
+    #[schema(value_type = Option<String>, format = Binary)]
+    start: Option<Upload>,
+    /// A solution file whose listed variables are fixed.
+    #[schema(value_type = Option<String>, format = Binary)]
+    fix: Option<Upload>,
+}
+
+/// Receives and parses the files of a submit.
+pub async fn receive_submission(request: Request) -> Result<Submission, ApiError> {
+    reject_declared_length(&request, MAX_UPLOAD_BYTES)?;
+    let multipart = Multipart::from_request(request, &()).await.map_err(|rejection| {
+        ApiError::bad_input(format!("{rejection}; send multipart/form-data with a `model` field"))
+    })?;
+    let permit = UPLOAD_PERMITS.acquire().await;
+    let SubmitForm { model, options, start, fix } = receive_form(multipart).await?;
+    let format = options.format.as_deref().map(parse_format).transpose()?;
+    let model = run_blocking(move || {
+        let _permit = permit;
+        parse_model(&model.content[..], &model.file_name, format)
+    });
+    Ok(Submission { model: model.await.map_err(ApiError::bad_file)?, options, start, fix })
+}
+
+async fn receive_form(mut multipart: Multipart) -> Result<SubmitForm, ApiError> {
+    let mut uploads = BTreeMap::new();
+    while let Some(mut field) = await_progress(multipart.next_field()).await? {
+        let name = field.name().unwrap_or_default().to_owned();
+        if !FIELD_NAMES.contains(&name.as_str()) || uploads.contains_key(&name) {
+            let message =
+                format!("field {name:?} is unknown or repeated; expected {FIELD_NAMES:?}");
+            return Err(ApiError::bad_input(message));
+        }
+        let file_name = field.file_name().unwrap_or(&name).to_owned();
+        let mut content = Vec::new();
+        while let Some(chunk) = await_progress(field.chunk()).await? {
+            content.extend_from_slice(&chunk);
+        }
+        uploads.insert(name, Upload { file_name, content: content.into() });
+    }
+    let options = uploads.remove("options").map(|upload| upload.content).unwrap_or_default();
+    Ok(SubmitForm {
+        model: (uploads.remove("model"))
+            .ok_or_else(|| ApiError::bad_input("the form has no `model` field"))?,
+        options: parse_json(&options)?,
+        start: uploads.remove("start"),
+        fix: uploads.remove("fix"),
+    })
+}
+
+async fn await_progress<T>(
+    step: impl Future<Output = Result<T, axum::extract::multipart::MultipartError>>,
+) -> Result<T, ApiError> {
+    let result = timeout(STALL_TIMEOUT, step).await.map_err(|_| {
+        ApiError::bad_input(format!("the upload sent nothing for {STALL_TIMEOUT:?}; submit again"))
+    })?;
+    result.map_err(|error| convert_body_error(error.status(), error.body_text(), MAX_UPLOAD_BYTES))
+}
+
+fn parse_format(name: &str) -> Result<Format, ApiError> {
+    Format::from_str(name, true).map_err(|_| {
+        let names: Vec<_> = (Format::value_variants().iter())
+            .filter_map(|format| Some(format.to_possible_value()?.get_name().to_owned()))
+            .collect();
+        ApiError::bad_input(format!("format is {name:?}; expected one of {}", names.join(", ")))
+    })
+}
+
+/// Refuses an oversized body before it is transferred.
+fn reject_declared_length(request: &Request, limit_bytes: usize) -> Result<(), ApiError> {
+    let length = request.headers().get(header::CONTENT_LENGTH);
+    match length.and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) {
+        Some(length) if length > limit_bytes as u64 => Err(describe_excess(limit_bytes)),
+        _ => Ok(()),
+    }
+}
+
+fn convert_body_error(status: StatusCode, cause: String, limit_bytes: usize) -> ApiError {
+    match status {
+        StatusCode::PAYLOAD_TOO_LARGE => describe_excess(limit_bytes),
+        _ => ApiError::bad_input(format!("cannot read the request body: {cause}")),
+    }
+}
+
+fn describe_excess(limit_bytes: usize) -> ApiError {
+    let limit_mib = limit_bytes >> 20;
+    let message = format!("the request body exceeds {limit_mib} MiB; compress a model with gzip");
+    ApiError::new(ErrorCode::TooLarge, message)
+}
+
+/// An empty body counts as `{}`.
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| ApiError::bad_input(format!("invalid JSON: {error}")))
+}
+
+/// A JSON body of any content type, so that `curl -d` works.
+pub struct JsonBody<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
+    type Rejection = ErrorResponse;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorResponse> {
+        reject_declared_length(&request, MAX_JSON_BYTES)?;
+        let body = Bytes::from_request(request, state).await.map_err(|rejection| {
+            convert_body_error(rejection.status(), rejection.body_text(), MAX_JSON_BYTES)
+        })?;
+        Ok(Self(parse_json(&body)?))
+    }
+}
+
+pub struct QueryString<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for QueryString<T> {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorResponse> {
+        Ok(Self(Query::try_from_uri(&parts.uri).map_err(ApiError::bad_input)?.0))
+    }
+}

@@ -1,0 +1,15 @@
+//! The user-facing side of a coordinator: [`Service`], and the HTTPS API and dashboard around it.
+//!
+//! Invariants:
+//! - Every answer about a job comes from a linearizable read of the ledger.
+//! - `no_quorum` and `not_leader` mean that nothing was proposed. Once a change may be in the log,
+//!   the only transient error is `outcome_unknown`.
+//! - This crate converts objective values between the user's sense and minimization.
+//! - Only the static dashboard files, the OpenAPI document and the health checks need no token.
+
+mod http;
+mod pages;
+mod service;
+
+pub use http::ApiServer;
+pub use service::{Service, Submission, describe_job, format_solution};

@@ -1,0 +1,166 @@
+//! The audit export: JSON Lines that a checker can replay without the cluster. See `docs/audit.md`.
+
+use serde::Serialize;
+use serde_json::{Value, json};
+use shunter_client::{ApiError, JobStatus};
+use shunter_ledger::{Job, JobRecord};
+use shunter_model::{Array, Model, Problem, Sense, write_mps};
+use shunter_search::Prepared;
+use shunter_transport::run_blocking;
+use shunter_tree::{LeafId, Refinement, SubtreeNode};
+
+use super::{Service, format_solution, parse_job_id};
+
+const AUDIT_FORMAT_VERSION: u32 = 1;
+
+/// The state of a job at one instant.
+struct AuditSnapshot {
+    record: JobRecord,
+    root_id: Option<LeafId>,
+    refinements: Vec<Refinement>,
+    open_leaves: Vec<(LeafId, f64)>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum AuditNode {
+    Branch { column: u32, value: i64 },
+    Closed { solution_count: u128 },
+    Open { leaf_id: String, bound: Value },
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum AuditLine {
+    Header {
+        format_version: u32,
+        job: Box<JobStatus>,
+        objective: Option<f64>,
+        bound: Value,
+        objective_limit: Option<f64>,
+        objective_lattice: Option<shunter_tree::ObjectiveLattice>,
+        root_leaf_id: Option<String>,
+        original_mps: String,
+        presolved_mps: Option<String>,
+        solution: Option<String>,
+    },
+    Refinement {
+        leaf_id: String,
+        cutoff: Value,
+        nodes: Vec<AuditNode>,
+    },
+    OpenLeaf {
+        leaf_id: String,
+        bound: Value,
+    },
+    End {
+        refinement_count: usize,
+        open_leaf_count: usize,
+    },
+}
+
+impl Service {
+    pub async fn export_audit(&self, job_id: &str) -> Result<Vec<u8>, ApiError> {
+        let snapshot = self.read_job(parse_job_id(job_id)?, take_snapshot).await?;
+        let record = &snapshot.record;
+        if !record.spec.options.is_audited {
+            let message = format!("job {job_id} kept no refinements; submit it with --audit");
+            return Err(ApiError::bad_input(message));
+        }
+        let job = self.complete_status(record)?;
+        let model = self.load_model(record).await?;
+        let values = self.load_values(record).await?;
+        let mut presolved = None;
+        if let Some(hash) = record.presolved_blob {
+            let blob = Array::from_owner(self.get_blob(hash).await?);
+            presolved =
+                Some(Prepared::decode(blob).map_err(ApiError::failed)?.get_problem().clone());
+        }
+        run_blocking(move || {
+            let header = AuditLine::Header {
+                format_version: AUDIT_FORMAT_VERSION,
+                job: job.into(),
+                objective: snapshot.record.get_objective(),
+                bound: encode_number(snapshot.record.bound),
+                objective_limit: snapshot.record.spec.options.objective_limit,
+                objective_lattice: snapshot.record.lattice,
+                root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
+                original_mps: format_mps(&model)?,
+                presolved_mps: presolved
+                    .map(|problem| format_mps(&name_problem(problem)))
+                    .transpose()?,
+                solution: values.map(|values| format_solution(&model, &values)).transpose()?,
+            };
+            encode_lines(header, &snapshot).map_err(ApiError::failed)
+        })
+        .await
+    }
+}
+
+fn take_snapshot(job: &Job) -> AuditSnapshot {
+    let tree = job.tree.as_ref().filter(|_| job.record.spec.options.is_audited);
+    AuditSnapshot {
+        record: job.record.clone(),
+        root_id: job.get_root_id(),
+        refinements: job.audit_log.clone(),
+        open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
+    }
+}
+
+fn encode_lines(header: AuditLine, snapshot: &AuditSnapshot) -> serde_json::Result<Vec<u8>> {
+    let open_leaves = snapshot.open_leaves.iter().map(|&(id, bound)| AuditLine::OpenLeaf {
+        leaf_id: id.to_string(),
+        bound: encode_number(bound),
+    });
+    let end = AuditLine::End {
+        refinement_count: snapshot.refinements.len(),
+        open_leaf_count: snapshot.open_leaves.len(),
+    };
+    let refinements = snapshot.refinements.iter().map(convert_refinement);
+    let mut export = Vec::new();
+    for line in [header].into_iter().chain(refinements).chain(open_leaves).chain([end]) {
+        serde_json::to_writer(&mut export, &line)?;
+        export.push(b'\n');
+    }
+    Ok(export)
+}
+
+fn convert_refinement(refinement: &Refinement) -> AuditLine {
+    let mut open_leaves = refinement.subtree.list_open_leaves(refinement.leaf_id).into_iter();
+    let nodes = refinement.subtree.nodes().iter().map(|node| match *node {
+        SubtreeNode::Branch(branch) => {
+            AuditNode::Branch { column: branch.column, value: branch.value }
+        }
+        SubtreeNode::Closed { solution_count } => AuditNode::Closed { solution_count },
+        SubtreeNode::Open { .. } => {
+            let (id, bound) = open_leaves.next().expect("both lists are in preorder");
+            AuditNode::Open { leaf_id: id.to_string(), bound: encode_number(bound) }
+        }
+    });
+    AuditLine::Refinement {
+        leaf_id: refinement.leaf_id.to_string(),
+        cutoff: encode_number(refinement.cutoff),
+        nodes: nodes.collect(),
+    }
+}
+
+/// JSON has no infinity, so it becomes the string `inf` or `-inf`.
+fn encode_number(value: f64) -> Value {
+    if value.is_finite() { json!(value) } else { json!(value.to_string()) }
+}
+
+fn name_problem(problem: Problem) -> Model {
+    Model {
+        name: "presolved".to_owned(),
+        sense: Sense::Minimize,
+        column_names: (0..problem.column_count()).map(|column| format!("c{column}")).collect(),
+        row_names: (0..problem.row_count()).map(|row| format!("r{row}")).collect(),
+        problem,
+    }
+}
+
+fn format_mps(model: &Model) -> Result<String, ApiError> {
+    let mut bytes = Vec::new();
+    write_mps(model, &mut bytes).map_err(ApiError::failed)?;
+    String::from_utf8(bytes).map_err(ApiError::failed)
+}

@@ -1,0 +1,118 @@
+//! The replicas and the workers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use shunter_client::{
+    ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus,
+};
+use shunter_replication::{Health, Leadership, PeerHealth, Phase};
+use shunter_transport::{Member, split_address};
+
+use super::{Service, error::convert_error};
+
+impl Service {
+    /// Succeeds if this replica is the leader, and a quorum confirms it.
+    pub async fn confirm_leader(&self) -> Result<(), ApiError> {
+        let result = self.coordinator.read(|_| ()).await.map_err(convert_error);
+        result.map_err(|error| self.explain_missing_quorum(error))
+    }
+
+    /// Returns `None` if this replica leads, and else the leader, as soon as there is one.
+    pub async fn wait_for_other_leader(
+        &self,
+        timeout: Duration,
+    ) -> Result<Option<Member>, ApiError> {
+        let mut leadership = self.coordinator.get_replica().watch_leadership();
+        let has_leader = |view: &Leadership| view.is_leader || view.leader.is_some();
+        match tokio::time::timeout(timeout, leadership.wait_for(has_leader)).await {
+            Ok(Ok(view)) => Ok(view.leader.clone().filter(|_| !view.is_leader)),
+            _ => {
+                let message = "no quorum; start or reconnect a majority of the coordinators";
+                Err(self.explain_missing_quorum(ApiError::new(ErrorCode::NoQuorum, message)))
+            }
+        }
+    }
+
+    /// Adds what this replica waits for, if it is recovering.
+    fn explain_missing_quorum(&self, mut error: ApiError) -> ApiError {
+        if let Some(reason) = self.coordinator.get_replica().get_health().reason {
+            error.message = format!("{} ({reason})", error.message);
+        }
+        error
+    }
+
+    pub fn is_ready(&self) -> bool {
+        let health = self.coordinator.get_replica().get_health();
+        matches!(health.phase, Phase::Leader | Phase::Follower) && health.leader_id.is_some()
+    }
+
+    pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
+        let read_queue = self.coordinator.read(|ledger| {
+            let running_job_id = ledger.get_running_job().map(|job| job.record.id.to_string());
+            (running_job_id, ledger.iter_queue().len().saturating_sub(1))
+        });
+        let (running_job_id, queued_job_count) = read_queue.await.map_err(convert_error)?;
+        let (health, summary) =
+            (self.coordinator.get_replica().get_health(), self.coordinator.get_summary());
+        let mut machines = BTreeMap::<&str, MachineStatus>::new();
+        for worker in &summary.workers {
+            let create = || MachineStatus { name: worker.name.clone(), ..MachineStatus::default() };
+            let machine = machines.entry(&worker.name).or_insert_with(create);
+            machine.worker_count += 1;
+            machine.thread_count += worker.thread_count as usize;
+            machine.busy_thread_count += worker.busy_thread_count as usize;
+        }
+        Ok(ClusterStatus {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            leader_id: health.id,
+            term: health.term,
+            replicas: health.peers.iter().map(|peer| describe_replica(peer, &health)).collect(),
+            worker_count: summary.worker_count,
+            thread_count: summary.thread_count as usize,
+            busy_thread_count: summary.busy_thread_count as usize,
+            pool_leaf_count: summary.job.as_ref().map_or(0, |job| job.pool_size),
+            running_job_id,
+            queued_job_count,
+            machines: machines.into_values().collect(),
+        })
+    }
+
+    pub async fn bootstrap_cluster(&self) -> Result<(), ApiError> {
+        let members = self.initial_members.to_vec();
+        self.coordinator.get_replica().bootstrap(members).await.map_err(convert_error)
+    }
+
+    pub async fn add_replica(
+        &self,
+        NewReplica { id, address }: NewReplica,
+    ) -> Result<(), ApiError> {
+        if split_address(&address).is_none() {
+            return Err(ApiError::bad_input(format!("address is {address:?}; expected HOST:PORT")));
+        }
+        self.coordinator
+            .get_replica()
+            .add_member(Member { id, address })
+            .await
+            .map_err(convert_error)
+    }
+
+    pub async fn remove_replica(&self, id: u64) -> Result<(), ApiError> {
+        self.coordinator.get_replica().remove_member(id).await.map_err(convert_error)
+    }
+}
+
+fn describe_replica(peer: &PeerHealth, leader: &Health) -> ReplicaStatus {
+    let role = match peer.is_voter {
+        _ if peer.member.id == leader.id => "leader",
+        true => "follower",
+        false => "learner",
+    };
+    let indices = leader.last_log_index.zip(peer.matched_index);
+    ReplicaStatus {
+        id: peer.member.id,
+        address: peer.member.address.clone(),
+        role: role.to_owned(),
+        is_healthy: peer.is_reachable,
+        lag_entry_count: indices.map(|(last, matched)| last.saturating_sub(matched)),
+    }
+}

@@ -1,0 +1,118 @@
+//! The Prometheus metrics of one replica. They are local readings, not linearizable answers.
+
+use prometheus_client::{
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+use shunter_client::{ApiError, JobStatus};
+use shunter_coordinator::{ClusterSummary, LedgerMachine};
+use shunter_replication::{Health, Phase};
+
+use super::Service;
+
+impl Service {
+    /// Returns the OpenMetrics text. Only the leader reports the workers and the running job.
+    pub fn encode_metrics(&self) -> Result<String, ApiError> {
+        let replica = self.coordinator.get_replica();
+        let mut registry = Registry::with_prefix("shunter");
+        register_replica(&mut registry, &replica.get_health());
+        if replica.watch_leadership().borrow().is_leader {
+            register_scheduler(&mut registry, &self.coordinator.get_summary());
+            let (record, job_count) = replica.with_state(|LedgerMachine(ledger)| {
+                (ledger.get_running_job().map(|job| job.record.clone()), ledger.iter_queue().len())
+            });
+            register_gauges(
+                &mut registry,
+                [("active_jobs", "Running and queued jobs", job_count as f64)],
+            );
+            if let Some(record) = record {
+                register_job(&mut registry, &self.complete_status(&record)?);
+            }
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .map_err(ApiError::failed)?;
+        Ok(text)
+    }
+}
+
+fn register_gauges<'a>(
+    registry: &mut Registry,
+    gauges: impl IntoIterator<Item = (&'a str, &'a str, f64)>,
+) {
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_replica(registry: &mut Registry, health: &Health) {
+    let gauges = [
+        ("is_leader", "1 on the leader", f64::from(health.leader_id == Some(health.id))),
+        (
+            "has_leader",
+            "1 if this replica has heard from a leader recently",
+            f64::from(health.leader_id.is_some()),
+        ),
+        (
+            "is_recovering",
+            "1 before the recovery barrier",
+            f64::from(health.phase == Phase::Recovering),
+        ),
+        ("raft_term", "The current term", health.term as f64),
+        ("raft_applied_index", "The last applied log entry", health.applied_index as f64),
+        ("raft_log_bytes", "Log bytes since the last snapshot", health.log_bytes as f64),
+    ];
+    register_gauges(registry, gauges);
+}
+
+fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
+    let metrics = &summary.metrics;
+    let pool_size = summary.job.as_ref().map_or(0, |job| job.pool_size);
+    let gauges = [
+        ("workers", "Connected worker processes", summary.worker_count as f64),
+        ("threads", "Connected search threads", summary.thread_count as f64),
+        ("busy_threads", "Threads that have work", summary.busy_thread_count as f64),
+        ("pool_leaves", "Open leaves that no worker holds", pool_size as f64),
+        (
+            "commit_latency_seconds",
+            "Moving average for checkpoints",
+            metrics.commit_latency_seconds,
+        ),
+        (
+            "checkpoint_queue_depth",
+            "Uncommitted checkpoints",
+            metrics.checkpoint_queue_depth as f64,
+        ),
+    ];
+    register_gauges(registry, gauges);
+    for (name, help, count) in [
+        ("worker_messages", "Messages from workers", metrics.message_count),
+        ("checkpoints", "Checkpoints from workers", metrics.checkpoint_count),
+        ("checkpoint_bytes", "Estimated size of the checkpoints", metrics.checkpoint_bytes),
+        ("lost_workers", "Workers that disconnected or timed out", metrics.lost_worker_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+}
+
+fn register_job(registry: &mut Registry, job: &JobStatus) {
+    // The id is a decimal number, so the label needs no escaping.
+    let registry = registry.sub_registry_with_label(("job_id".into(), job.job_id.clone().into()));
+    let gauges = [
+        ("job_objective", "Objective of the best solution", job.objective),
+        ("job_bound", "Proven bound", job.bound),
+        ("job_gap", "Relative gap", job.gap),
+        ("job_open_nodes", "Committed open nodes", Some(job.open_node_count as f64)),
+        ("job_quarantined_leaves", "Unsolvable leaves", Some(job.quarantined_leaf_count as f64)),
+        ("job_elapsed_seconds", "Running time", Some(job.elapsed_seconds)),
+    ];
+    register_gauges(
+        registry,
+        gauges.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))),
+    );
+    registry.register("job_nodes", "Committed nodes", ConstCounter::new(job.node_count));
+    for (state, seconds) in job.thread_seconds.list_states() {
+        let (name, help) = (format!("job_{state}_thread_seconds"), "Thread time in this state");
+        registry.register(name, help, ConstCounter::new(seconds));
+    }
+}

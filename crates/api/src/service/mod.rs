@@ -1,0 +1,166 @@
+//! The operations of the API, without HTTP. An embedded solve calls them directly.
+
+mod audit;
+mod cluster;
+mod error;
+mod metrics;
+mod solution;
+mod start;
+mod status;
+mod submit;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
+use shunter_coordinator::Coordinator;
+use shunter_ledger::{Action, BlobHash, Job, JobId, JobRecord, Ledger, Reply};
+use shunter_model::Model;
+use shunter_transport::Member;
+pub use solution::{PlanChanges, format_solution};
+pub use status::describe_job;
+pub use submit::Submission;
+
+use self::error::convert_error;
+
+type CachedModel = (BlobHash, Arc<Model>);
+
+/// The user-facing operations of one coordinator. Clones are cheap.
+#[derive(Clone)]
+pub struct Service {
+    coordinator: Coordinator,
+    /// The replicas that a bootstrap starts the cluster with.
+    initial_members: Arc<[Member]>,
+    /// The model that was used last. Waiting clients need its names at each improvement.
+    cached_model: Arc<Mutex<Option<CachedModel>>>,
+}
+
+fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
+    job_id.parse().map_err(|_| ApiError::unknown_job(job_id))
+}
+
+impl Service {
+    pub fn new(coordinator: Coordinator, initial_members: Vec<Member>) -> Self {
+        Self { coordinator, initial_members: initial_members.into(), cached_model: Arc::default() }
+    }
+
+    pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
+        self.read_status(parse_job_id(job_id)?).await
+    }
+
+    /// Returns the status as soon as its revision differs from `revision`, or after `timeout`.
+    pub async fn poll_job(
+        &self,
+        job_id: &str,
+        revision: &str,
+        timeout: Duration,
+    ) -> Result<JobStatus, ApiError> {
+        let id = parse_job_id(job_id)?;
+        let replica = self.coordinator.get_replica();
+        let mut changes = self.coordinator.subscribe_changes();
+        // The local state only decides when to answer. The answer is a linearizable read.
+        let is_unchanged = |ledger: &Ledger| {
+            ledger.get_job(id).is_ok_and(|job| status::get_revision(&job.record) == revision)
+        };
+        let is_leader = || replica.watch_leadership().borrow().is_leader;
+        let wait_for_change = async {
+            while is_leader()
+                && replica.with_state(|state| is_unchanged(&state.0))
+                && changes.changed().await.is_ok()
+            {}
+        };
+        let _ = tokio::time::timeout(timeout, wait_for_change).await;
+        self.read_status(id).await
+    }
+
+    pub async fn list_jobs(&self) -> Result<JobList, ApiError> {
+        let jobs = self.read_statuses(|ledger| ledger.iter_jobs().collect()).await?;
+        Ok(JobList { jobs })
+    }
+
+    /// Returns the start of the queue, and then the latest finished jobs: `limit` of each.
+    pub async fn list_recent_jobs(&self, limit: usize) -> Result<Vec<JobStatus>, ApiError> {
+        self.read_statuses(|ledger| {
+            let finished = ledger.iter_jobs().rev().filter(|job| !job.record.status.is_active());
+            ledger.iter_queue().take(limit).chain(finished.take(limit)).collect()
+        })
+        .await
+    }
+
+    pub async fn get_history(&self, job_id: &str) -> Result<(JobStatus, JobHistory), ApiError> {
+        let select = |job: &Job| (job.record.clone(), job.history.clone());
+        let (record, history) = self.read_job(parse_job_id(job_id)?, select).await?;
+        let job = self.complete_status(&record)?;
+        let history = status::describe_history(&job, &history);
+        Ok((job, history))
+    }
+
+    async fn read_statuses(
+        &self,
+        select: impl FnOnce(&Ledger) -> Vec<&Job>,
+    ) -> Result<Vec<JobStatus>, ApiError> {
+        let clone_records = |ledger: &Ledger| {
+            Vec::from_iter(select(ledger).into_iter().map(|job| job.record.clone()))
+        };
+        let records = self.coordinator.read(clone_records).await.map_err(convert_error)?;
+        records.iter().map(|record| self.complete_status(record)).collect()
+    }
+
+    async fn read_status(&self, id: JobId) -> Result<JobStatus, ApiError> {
+        self.complete_status(&self.read_record(id).await?)
+    }
+
+    async fn read_record(&self, id: JobId) -> Result<JobRecord, ApiError> {
+        self.read_job(id, |job| job.record.clone()).await
+    }
+
+    async fn read_job<T>(&self, id: JobId, select: impl FnOnce(&Job) -> T) -> Result<T, ApiError> {
+        let result = self.coordinator.read(|ledger| ledger.get_job(id).map(select)).await;
+        result.map_err(convert_error)?.map_err(convert_error)
+    }
+
+    /// Adds the leader's soft state to the committed status.
+    fn complete_status(&self, record: &JobRecord) -> Result<JobStatus, ApiError> {
+        let (mut job, summary) = (describe_job(record)?, self.coordinator.get_summary());
+        (job.worker_count, job.thread_count) =
+            (summary.worker_count, summary.thread_count as usize);
+        let live_job = summary.job.as_ref();
+        match (job.status, live_job) {
+            (JobState::Running, Some(live)) if live.job_id == record.id => {
+                job.phase = serde_plain::to_string(&live.phase).map_err(ApiError::failed)?;
+                job.waiting_reason = live.waiting_reason.clone();
+                job.elapsed_seconds = job.elapsed_seconds.max(live.elapsed_seconds);
+            }
+            (JobState::Queued, _) => {
+                let running_id = (self.coordinator.get_replica())
+                    .with_state(|state| state.0.get_running_job().map(|job| job.record.id));
+                let predecessor = running_id.filter(|&id| id != record.id);
+                job.waiting_reason = Some(match predecessor {
+                    Some(id) => format!("queued behind job {id}"),
+                    None => "queued".to_owned(),
+                });
+            }
+            _ => {}
+        }
+        if job.status == JobState::Running && job.worker_count == 0 {
+            let reason = "no workers are connected; start one with `shunter worker`";
+            job.waiting_reason = Some(reason.to_owned());
+        }
+        Ok(job)
+    }
+
+    /// Confirms the quorum first, so that a leader that is already cut off proposes nothing.
+    async fn propose_action(&self, action: Action) -> Result<Reply, ApiError> {
+        self.confirm_leader().await?;
+        self.coordinator.propose(action).await.map_err(convert_error)
+    }
+
+    async fn put_blob(&self, content: Bytes) -> Result<BlobHash, ApiError> {
+        self.coordinator.put_blob(content).await.map_err(convert_error)
+    }
+
+    async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, ApiError> {
+        self.coordinator.get_blob(hash).await.map_err(convert_error)
+    }
+}

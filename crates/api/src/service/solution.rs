@@ -1,0 +1,109 @@
+//! A job's best solution, with the names of its model.
+
+use std::sync::Arc;
+
+use shunter_client::{ApiError, ErrorCode, JobSolution};
+use shunter_ledger::{Action, BlobHash, JobId, JobRecord, StartOutcome};
+use shunter_model::{Array, FEASIBILITY_TOLERANCE, Model, decode_solution, write_solution};
+use shunter_transport::run_blocking;
+
+use super::{Service, error::convert_error, parse_job_id, status::convert_state};
+
+/// The report lists this many changed variables.
+const MAX_CHANGE_COUNT: usize = 1000;
+
+/// How the best solution differs from the first starting solution.
+pub struct PlanChanges {
+    /// The variables that the start decides.
+    pub compared_count: usize,
+    pub changed_count: usize,
+    /// The name, the value in the start and the value in the solution.
+    pub examples: Vec<(String, f64, f64)>,
+}
+
+/// Returns the text of a solution file.
+pub fn format_solution(model: &Model, values: &[f64]) -> Result<String, ApiError> {
+    let mut bytes = Vec::new();
+    write_solution(model, values, &mut bytes).map_err(ApiError::failed)?;
+    String::from_utf8(bytes).map_err(ApiError::failed)
+}
+
+impl Service {
+    pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
+        let (record, model, values) = self.load_solution(parse_job_id(job_id)?).await?;
+        let job = self.complete_status(&record)?;
+        Ok(JobSolution { job, text: run_blocking(move || format_solution(&model, &values)).await? })
+    }
+
+    /// Returns `None` for a job without a start or without a solution.
+    pub async fn compare_with_start(&self, job_id: &str) -> Result<Option<PlanChanges>, ApiError> {
+        let record = &self.read_record(parse_job_id(job_id)?).await?;
+        let Some(start) = record.starts.first() else { return Ok(None) };
+        let Some(values) = self.load_values(record).await? else { return Ok(None) };
+        let model = self.load_model(record).await?;
+        let start_blob = self.get_blob(start.blob).await?;
+        let start_values = decode_solution(&start_blob, values.len()).map_err(ApiError::failed)?;
+        let decided = (0..values.len()).filter(|&column| !start_values[column].is_nan());
+        let changed = (decided.clone()).filter(|&column| {
+            (start_values[column] - values[column]).abs() > FEASIBILITY_TOLERANCE
+        });
+        let describe_change = |column: usize| {
+            (model.column_names[column].clone(), start_values[column], values[column])
+        };
+        Ok(Some(PlanChanges {
+            compared_count: decided.count(),
+            changed_count: changed.clone().count(),
+            examples: changed.take(MAX_CHANGE_COUNT).map(describe_change).collect(),
+        }))
+    }
+
+    /// Commits a start that is feasible as given.
+    pub(super) async fn accept_start(
+        &self,
+        job: JobId,
+        blob: BlobHash,
+        values: Vec<f64>,
+    ) -> Result<(), ApiError> {
+        self.coordinator.commit_solution(job, values).await.map_err(convert_error)?;
+        let (outcome, message) = (StartOutcome::Accepted, "feasible as given".to_owned());
+        self.propose_action(Action::ReportStart { job, blob, outcome, message }).await.map(drop)
+    }
+
+    pub(super) async fn load_solution(
+        &self,
+        id: JobId,
+    ) -> Result<(JobRecord, Arc<Model>, Vec<f64>), ApiError> {
+        let record = self.read_record(id).await?;
+        let values = self.load_values(&record).await?.ok_or_else(|| {
+            let state = convert_state(record.status);
+            let remedy = if state.is_finished() { "" } else { " yet; try again later" };
+            ApiError::new(
+                ErrorCode::NoSolution,
+                format!("job {id} ({state}) has no solution{remedy}"),
+            )
+        })?;
+        let model = self.load_model(&record).await?;
+        Ok((record, model, values))
+    }
+
+    pub(super) async fn load_values(
+        &self,
+        record: &JobRecord,
+    ) -> Result<Option<Vec<f64>>, ApiError> {
+        let Some(incumbent) = &record.incumbent else { return Ok(None) };
+        self.coordinator.get_solution_values(incumbent).await.map(Some).map_err(convert_error)
+    }
+
+    pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<Model>, ApiError> {
+        let hash = record.spec.model;
+        let cached = self.cached_model.lock().clone();
+        if let Some((_, model)) = cached.filter(|(cached_hash, _)| *cached_hash == hash) {
+            return Ok(model);
+        }
+        let blob = Array::from_owner(self.get_blob(hash).await?);
+        let model =
+            Arc::new(run_blocking(|| Model::decode_blob(blob)).await.map_err(ApiError::failed)?);
+        *self.cached_model.lock() = Some((hash, model.clone()));
+        Ok(model)
+    }
+}

@@ -1,0 +1,143 @@
+//! Starting solutions and fixings: matching by name, and the report on what does not fit.
+
+use bytes::Bytes;
+use shunter_client::{ApiError, StartMatch, Upload};
+use shunter_model::{
+    FEASIBILITY_TOLERANCE, MatchedSolution, Model, NamedSolution, Problem, encode_solution,
+};
+
+/// A report lists this many names of each kind.
+const MAX_EXAMPLE_COUNT: usize = 10;
+/// As in `shunter check`: the loosest integrality tolerance of other solvers.
+const INTEGRALITY_TOLERANCE: f64 = 1e-5;
+
+/// A starting solution in the column order of a job's model.
+pub struct PreparedStart {
+    /// The encoded values, with NaN for an undecided column.
+    pub blob: Bytes,
+    /// The whole point, if the start is complete and feasible.
+    pub feasible_values: Option<Vec<f64>>,
+    pub name_match: StartMatch,
+    pub warnings: Vec<String>,
+}
+
+pub fn parse_upload(upload: &Upload) -> Result<NamedSolution, ApiError> {
+    shunter_model::parse_solution(&upload.content[..], &upload.file_name)
+        .map_err(ApiError::bad_file)
+}
+
+pub fn prepare_start(model: &Model, solution: &NamedSolution) -> PreparedStart {
+    let problem = &model.problem;
+    let matched = model.match_solution(solution);
+    let mut values: Vec<_> = matched.values.iter().map(|value| value.unwrap_or(f64::NAN)).collect();
+    let blob = encode_solution(&values).into();
+    let violated_rows = find_violated_rows(problem, &matched.values);
+    let is_violated = |&(column, &value): &(usize, &f64)| {
+        !value.is_nan() && fit_value(problem, column, value).is_none()
+    };
+    let name_match = StartMatch {
+        matched_count: matched.listed_values.len(),
+        unknown_name_count: matched.unknown_names.len(),
+        unknown_names: matched.unknown_names.iter().take(MAX_EXAMPLE_COUNT).cloned().collect(),
+        undecided_count: matched.missing_columns.len(),
+        violated_row_count: violated_rows.len(),
+        violated_rows: (violated_rows.iter().take(MAX_EXAMPLE_COUNT))
+            .map(|&row| model.row_names[row].clone())
+            .collect(),
+        violated_column_count: values.iter().enumerate().filter(is_violated).count(),
+    };
+    let is_feasible = matched.missing_columns.is_empty()
+        && name_match.violated_column_count == 0
+        && problem.verify_solution(&mut values).is_ok();
+    let mut warnings = warn_about_names("start", &matched);
+    let StartMatch { undecided_count, violated_row_count, violated_column_count, .. } = name_match;
+    if undecided_count + violated_row_count + violated_column_count > 0 {
+        warnings.push(format!(
+            "start: {undecided_count} undecided variables, {violated_column_count} values outside \
+             their domain, {violated_row_count} violated rows{}",
+            list_examples(&name_match.violated_rows, violated_row_count)
+        ));
+    }
+    PreparedStart { blob, feasible_values: is_feasible.then_some(values), name_match, warnings }
+}
+
+/// Sets both bounds of each variable that `fix` lists. Returns their count, and warnings.
+pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<String>), ApiError> {
+    let matched = model.match_solution(&parse_upload(fix)?);
+    let (file_name, problem) = (&fix.file_name, &mut model.problem);
+    if let ([], [name, ..]) = (&matched.listed_values[..], &matched.unknown_names[..]) {
+        let message =
+            format!("{file_name}: the model has none of the listed names, such as {name}");
+        return Err(ApiError::bad_file(message));
+    }
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for &(column, value) in &matched.listed_values {
+        let fixed_value = fit_value(problem, column, value).ok_or_else(|| {
+            let kind = if problem.is_integer[column] { "an integer" } else { "a value" };
+            ApiError::bad_file(format!(
+                "{file_name}: cannot fix {} at {value}; expected {kind} from {} to {}",
+                model.column_names[column], lower[column], upper[column]
+            ))
+        })?;
+        (lower[column], upper[column]) = (fixed_value, fixed_value);
+    }
+    (problem.column_lower, problem.column_upper) = (lower.into(), upper.into());
+    Ok((matched.listed_values.len(), warn_about_names("fix", &matched)))
+}
+
+/// Returns the point of the column's domain that `value` denotes within the tolerances.
+fn fit_value(problem: &Problem, column: usize, value: f64) -> Option<f64> {
+    let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+    if problem.is_integer[column] {
+        let rounded = value.round();
+        let is_inside =
+            lower - FEASIBILITY_TOLERANCE <= rounded && rounded <= upper + FEASIBILITY_TOLERANCE;
+        (is_inside && (rounded - value).abs() <= INTEGRALITY_TOLERANCE).then_some(rounded)
+    } else {
+        let clamped = value.max(lower).min(upper);
+        (lower <= upper && (clamped - value).abs() <= FEASIBILITY_TOLERANCE).then_some(clamped)
+    }
+}
+
+/// Returns the rows that no values of the undecided columns, within their bounds, satisfy.
+fn find_violated_rows(problem: &Problem, values: &[Option<f64>]) -> Vec<usize> {
+    let is_violated = |&row: &usize| {
+        let (mut minimum, mut maximum) = (0.0, 0.0);
+        for (column, coefficient) in problem.get_row(row).iter() {
+            let at_lower = coefficient * values[column].unwrap_or(problem.column_lower[column]);
+            let at_upper = coefficient * values[column].unwrap_or(problem.column_upper[column]);
+            minimum += at_lower.min(at_upper);
+            maximum += at_lower.max(at_upper);
+        }
+        minimum > problem.row_upper[row] + FEASIBILITY_TOLERANCE
+            || maximum < problem.row_lower[row] - FEASIBILITY_TOLERANCE
+    };
+    (0..problem.row_count()).filter(is_violated).collect()
+}
+
+fn warn_about_names(option: &str, matched: &MatchedSolution) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let unknown_count = matched.unknown_names.len();
+    if unknown_count > 0 {
+        let examples = list_examples(&matched.unknown_names, unknown_count);
+        warnings.push(format!(
+            "{option}: ignored {unknown_count} names that the model lacks{examples}"
+        ));
+    }
+    if matched.has_positional_names {
+        warnings.push(format!(
+            "{option}: the names look positional (x1, x2, ...), so they may denote other variables \
+             in this model; export models with stable, meaningful names"
+        ));
+    }
+    warnings
+}
+
+fn list_examples(names: &[String], total_count: usize) -> String {
+    let shown = &names[..names.len().min(MAX_EXAMPLE_COUNT)];
+    match total_count {
+        0 => String::new(),
+        count if count > shown.len() => format!(" ({}, ...)", shown.join(", ")),
+        _ => format!(" ({})", shown.join(", ")),
+    }
+}

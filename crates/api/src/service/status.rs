@@ -1,0 +1,209 @@
+//! Conversion of ledger records, which are minimizations, to what the user sees.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use shunter_client::{
+    ApiError, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage, ProgressPoint,
+    StartMatch, StartOutcome, StartReport, ThreadSeconds, UtilizationPoint,
+};
+use shunter_ledger::{self as ledger, History, JobRecord};
+use shunter_model::Sense;
+
+/// Workers report thread time in batches, so shorter means would be noisy.
+const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
+
+/// What the API stores with a job, as JSON, and the ledger does not interpret.
+#[derive(Serialize, Deserialize)]
+pub struct JobMetadata {
+    pub model: ModelSummary,
+    /// The options as submitted. The ledger has the current limits.
+    pub options: JobOptions,
+    pub start_match: Option<StartMatch>,
+    pub warnings: Vec<String>,
+}
+
+impl JobMetadata {
+    pub fn decode(record: &JobRecord) -> Result<Self, ApiError> {
+        serde_json::from_slice(&record.spec.metadata).map_err(|error| {
+            ApiError::failed(format!("cannot decode the metadata of job {}: {error}", record.id))
+        })
+    }
+}
+
+pub fn get_sense(model: &ModelSummary) -> Sense {
+    if model.is_maximization { Sense::Maximize } else { Sense::Minimize }
+}
+
+fn convert_finite(sense: Sense, value: f64) -> Option<f64> {
+    value.is_finite().then(|| sense.convert_objective(value))
+}
+
+fn convert_time(unix_ms: u64) -> Timestamp {
+    let timestamp = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    timestamp.unwrap_or(Timestamp::MAX)
+}
+
+fn compute_gap(objective: Option<f64>, bound: Option<f64>) -> Option<f64> {
+    Some((objective? - bound?).abs() / objective?.abs().max(1e-10))
+}
+
+pub fn get_revision(record: &JobRecord) -> String {
+    let objective_bits = record.get_objective().map_or(u64::MAX, f64::to_bits);
+    format!("{}-{objective_bits:x}", convert_state(record.status))
+}
+
+/// Returns the committed part of a job's status. The leader adds its soft state.
+pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
+    let metadata = JobMetadata::decode(record)?;
+    let sense = get_sense(&metadata.model);
+    let objective = record.get_objective().and_then(|value| convert_finite(sense, value));
+    let bound = convert_finite(sense, record.bound);
+    let shunter_tree::ThreadSeconds { search, heuristics, racing, waiting, discarded } =
+        record.statistics.thread_seconds;
+    let total_seconds = record.statistics.thread_seconds.get_total();
+    let status = convert_state(record.status);
+    let options = JobOptions {
+        gap: record.spec.options.gap,
+        time_limit: record.spec.options.time_limit_seconds,
+        deadline: record.spec.options.deadline_unix_ms.map(convert_time),
+        ..metadata.options
+    };
+    Ok(JobStatus {
+        job_id: record.id.to_string(),
+        name: options.name.clone(),
+        status,
+        objective,
+        bound,
+        gap: compute_gap(objective, bound),
+        node_count: record.statistics.node_count,
+        open_node_count: record.open_node_count,
+        solution_count: options.count.then_some(record.solution_count),
+        phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
+        waiting_reason: None,
+        detail: record.message.clone(),
+        last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
+        uncertified_bound_count: record.statistics.uncertified_bound_count,
+        quarantined_leaf_count: record.quarantined_leaf_count,
+        elapsed_seconds: record.running_seconds,
+        worker_count: 0,
+        thread_count: 0,
+        busy_fraction: if total_seconds > 0.0 { search / total_seconds } else { 0.0 },
+        thread_seconds: ThreadSeconds { search, heuristics, racing, waiting, discarded },
+        submitted_at: convert_time(record.submitted_unix_ms),
+        finished_at: record.finished_unix_ms.map(convert_time),
+        is_resumable: record.is_resumable(),
+        options,
+        model: metadata.model,
+        start: describe_start(record, metadata.start_match),
+        warnings: metadata.warnings,
+        revision: get_revision(record),
+    })
+}
+
+fn describe_start(record: &JobRecord, submitted_match: Option<StartMatch>) -> Option<StartReport> {
+    let start = record.starts.last()?;
+    let (outcome, message) = match start.outcome {
+        ledger::StartOutcome::Pending if record.status.is_active() => (StartOutcome::Pending, ""),
+        ledger::StartOutcome::Pending => (StartOutcome::Ignored, "the job ended before its repair"),
+        ledger::StartOutcome::Accepted => (StartOutcome::Accepted, &*start.message),
+        ledger::StartOutcome::Repaired => (StartOutcome::Repaired, &*start.message),
+        ledger::StartOutcome::Ignored => (StartOutcome::Ignored, &*start.message),
+    };
+    let name_match = submitted_match.filter(|_| record.starts.len() == 1);
+    Some(StartReport { outcome, message: message.to_owned(), name_match })
+}
+
+pub fn convert_state(status: ledger::JobStatus) -> JobState {
+    match status {
+        ledger::JobStatus::Queued => JobState::Queued,
+        ledger::JobStatus::Running => JobState::Running,
+        ledger::JobStatus::Optimal => JobState::Optimal,
+        ledger::JobStatus::GapLimit => JobState::GapLimit,
+        ledger::JobStatus::TimeLimit => JobState::TimeLimit,
+        ledger::JobStatus::Cancelled => JobState::Cancelled,
+        ledger::JobStatus::Infeasible => JobState::Infeasible,
+        ledger::JobStatus::Cutoff => JobState::Cutoff,
+        ledger::JobStatus::Unbounded => JobState::Unbounded,
+        ledger::JobStatus::InfeasibleOrUnbounded => JobState::InfeasibleOrUnbounded,
+        ledger::JobStatus::Counted => JobState::Counted,
+        ledger::JobStatus::Failed => JobState::Failed,
+    }
+}
+
+pub fn describe_history(job: &JobStatus, history: &History) -> JobHistory {
+    let sense = get_sense(&job.model);
+    let progress: Vec<_> = (history.points.iter())
+        .map(|point| ProgressPoint {
+            elapsed_seconds: point.running_seconds,
+            objective: point.objective.and_then(|value| convert_finite(sense, value)),
+            bound: convert_finite(sense, point.bound),
+            node_count: point.node_count,
+        })
+        .collect();
+    let outages = history.outages.iter().map(|outage| Outage {
+        from: convert_time(outage.start_unix_ms),
+        to: convert_time(outage.end_unix_ms),
+    });
+    JobHistory {
+        estimated_remaining_seconds: estimate_remaining_seconds(&progress, job.options.gap)
+            .filter(|_| job.status == JobState::Running),
+        progress,
+        utilization: compute_utilization(history, job.elapsed_seconds),
+        outages: outages.collect(),
+    }
+}
+
+/// Differentiates the cumulative thread time.
+fn compute_utilization(history: &History, elapsed_seconds: f64) -> Vec<UtilizationPoint> {
+    let interval_seconds = (elapsed_seconds / 100.0).max(MIN_UTILIZATION_INTERVAL_SECONDS);
+    let mut samples = Vec::new();
+    let (mut start_seconds, mut start_total, mut start_waiting) = (0.0, 0.0, 0.0);
+    for (index, point) in history.points.iter().enumerate() {
+        let seconds = point.running_seconds - start_seconds;
+        let is_only_sample = samples.is_empty() && index + 1 == history.points.len();
+        if seconds >= interval_seconds || (is_only_sample && seconds > 0.0) {
+            let (total, waiting) = (point.thread_seconds.get_total(), point.thread_seconds.waiting);
+            samples.push(UtilizationPoint {
+                elapsed_seconds: start_seconds,
+                thread_count: (total - start_total) / seconds,
+                busy_thread_count: (total - start_total - (waiting - start_waiting)) / seconds,
+                open_node_count: point.open_node_count,
+            });
+            (start_seconds, start_total, start_waiting) = (point.running_seconds, total, waiting);
+        }
+    }
+    samples
+}
+
+/// Extrapolates the fall of the gap in the second half of the run linearly.
+fn estimate_remaining_seconds(progress: &[ProgressPoint], target_gap: f64) -> Option<f64> {
+    let last = progress.last()?;
+    let middle =
+        progress.iter().find(|point| 2.0 * point.elapsed_seconds >= last.elapsed_seconds)?;
+    let last_gap = compute_gap(last.objective, last.bound)?;
+    let decrease = compute_gap(middle.objective, middle.bound)? - last_gap;
+    let seconds = last.elapsed_seconds - middle.elapsed_seconds;
+    (decrease > 0.0 && seconds > 0.0).then(|| (last_gap - target_gap).max(0.0) * seconds / decrease)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn make_point(elapsed_seconds: f64, bound: f64) -> ProgressPoint {
+        ProgressPoint { elapsed_seconds, objective: Some(100.0), bound: Some(bound), node_count: 0 }
+    }
+
+    #[test]
+    fn estimate_uses_the_second_half_of_the_run() {
+        let progress = [make_point(0.0, 0.0), make_point(50.0, 90.0), make_point(100.0, 95.0)];
+        let estimate = estimate_remaining_seconds(&progress, 0.01).unwrap();
+        assert!((estimate - 40.0).abs() < 1e-9, "{estimate}");
+    }
+
+    #[test]
+    fn stalled_gap_gives_no_estimate() {
+        let progress = [make_point(0.0, 0.0), make_point(50.0, 90.0), make_point(100.0, 90.0)];
+        assert_eq!(estimate_remaining_seconds(&progress, 0.0), None);
+    }
+}

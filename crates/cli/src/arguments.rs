@@ -1,0 +1,375 @@
+//! The command-line syntax. The comments are the help texts.
+
+use std::{num::NonZeroUsize, path::PathBuf};
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use jiff::Timestamp;
+use shunter_model::Format;
+
+/// A fault-tolerant distributed solver for mixed-integer linear programs
+#[derive(Parser)]
+#[command(name = "shunter", version, after_help = EXIT_CODE_HELP)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    /// Print one JSON object on stdout
+    #[arg(long, global = true, help_heading = "Output")]
+    pub json: bool,
+    /// Print no progress on stderr
+    #[arg(long, short, global = true, help_heading = "Output")]
+    pub quiet: bool,
+    /// The format of the log on stderr. SHUNTER_LOG sets the levels, for example "debug"
+    #[arg(long, global = true, env = "SHUNTER_LOG_FORMAT", default_value = "text")]
+    #[arg(help_heading = "Output")]
+    pub log_format: LogFormat,
+}
+
+const EXIT_CODE_HELP: &str =
+    "Exit codes: 0 for any answer, 1 for a failure, 2 for bad input, 3 for no quorum.";
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Solve a model on this machine, or on a cluster with --cluster
+    Solve(SolveArguments),
+    #[command(flatten)]
+    Cluster(ClusterCommand),
+    #[command(flatten)]
+    File(FileCommand),
+    /// Run a cluster of separate processes on this machine, until Ctrl-C
+    Up(UpArguments),
+    /// Write cluster.toml and the credentials of a new cluster
+    Init {
+        /// The addresses of the replicas, which get the ids 1, 2, ...
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+        coordinators: Vec<String>,
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+    },
+    /// Run one coordinator replica
+    Coordinator(CoordinatorArguments),
+    /// Run one worker
+    Worker(WorkerArguments),
+    /// Start a new cluster, once, when its coordinators are running
+    Bootstrap(ClusterFile),
+    /// Change the membership
+    #[command(subcommand)]
+    Replica(ReplicaCommand),
+    /// Read or unblock the data directory of a stopped coordinator
+    Recover(RecoverArguments),
+}
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Create a job, and print its id once it is durable
+    Submit {
+        #[command(flatten)]
+        job: JobArguments,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// Describe a job, or the cluster
+    Status {
+        job: Option<String>,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// Follow a job until it ends, through failovers and quorum loss
+    Wait {
+        #[command(flatten)]
+        target: JobTarget,
+        #[command(flatten)]
+        result: ResultArguments,
+    },
+    /// Stop a job. It keeps its solution and stays resumable
+    Cancel(JobTarget),
+    /// List the jobs
+    Jobs(ClusterFile),
+    /// Write the best solution so far
+    Solution {
+        #[command(flatten)]
+        target: JobTarget,
+        #[arg(long, value_name = "FILE")]
+        solution: PathBuf,
+    },
+    /// Change the limits or the gap of a job, or add a solution
+    Update(UpdateArguments),
+    /// Continue a stopped job with new limits
+    Resume(UpdateArguments),
+    /// Remove a job that is not queued or running
+    Delete(JobTarget),
+    /// Write a self-contained HTML record of a job
+    Report {
+        #[command(flatten)]
+        target: JobTarget,
+        /// [default: job-JOB.html]
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Export the committed refinements of a job that was submitted with --audit
+    Audit {
+        #[command(flatten)]
+        target: JobTarget,
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum FileCommand {
+    /// Show the sizes, coefficient ranges and unsupported features of a model
+    Inspect(ModelFile),
+    /// Verify a solution, and name the violated rows and columns
+    Check {
+        #[command(flatten)]
+        model: ModelFile,
+        solution: PathBuf,
+    },
+    /// Write a model as MPS
+    Convert {
+        #[command(flatten)]
+        model: ModelFile,
+        output: PathBuf,
+    },
+    /// Write a random model as MPS
+    Generate {
+        #[command(subcommand)]
+        generator: shunter_generate::Generator,
+        /// The file to write (required)
+        #[arg(long, value_name = "FILE", global = true)]
+        output: Option<PathBuf>,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ReplicaCommand {
+    /// Add a running coordinator as a voter, and record it in cluster.toml
+    Add {
+        #[arg(long)]
+        id: u64,
+        /// [default: its address in cluster.toml]
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Option<String>,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// Remove a replica from the membership and from cluster.toml
+    Remove {
+        #[arg(long)]
+        id: u64,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+}
+
+#[derive(Args)]
+pub struct ClusterFile {
+    /// The cluster.toml of the cluster
+    #[arg(long = "cluster", value_name = "FILE", env = CLUSTER_VARIABLE)]
+    pub path: PathBuf,
+}
+
+pub const CLUSTER_VARIABLE: &str = "SHUNTER_CLUSTER";
+
+#[derive(Args)]
+pub struct JobTarget {
+    /// The job id
+    pub job: String,
+    #[command(flatten)]
+    pub cluster: ClusterFile,
+}
+
+#[derive(Args, Clone)]
+pub struct ModelFile {
+    /// MPS or CPLEX LP, plain or gzip; other formats need --format
+    pub model: PathBuf,
+    /// The format of the model file
+    #[arg(long, ignore_case = true)]
+    pub format: Option<Format>,
+}
+
+/// The options that `update` and `resume` can change.
+#[derive(Args)]
+pub struct LimitArguments {
+    /// Stop at this relative gap (0.01 is 1%). For a new job, the default is 0
+    #[arg(long, value_name = "G", value_parser = parse_nonnegative, allow_negative_numbers = true)]
+    pub gap: Option<f64>,
+    /// Running time, presolve included. Queueing and pauses do not count
+    #[arg(long, value_name = "SECONDS", value_parser = parse_nonnegative)]
+    #[arg(allow_negative_numbers = true)]
+    pub time_limit: Option<f64>,
+    /// Stop at this RFC 3339 time, such as 2030-01-31T18:00:00+01:00
+    #[arg(long, value_name = "TIME")]
+    pub deadline: Option<Timestamp>,
+    /// A starting solution. It may be partial, stale or infeasible
+    #[arg(long, value_name = "FILE")]
+    pub start: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct JobArguments {
+    #[command(flatten)]
+    pub model: ModelFile,
+    #[command(flatten)]
+    pub limits: LimitArguments,
+    /// Start from the best solution of this job
+    #[arg(long, value_name = "JOB", conflicts_with = "start")]
+    pub start_job: Option<String>,
+    /// Stop the job of --start-job (it stays resumable), and run this one at once
+    #[arg(long, requires = "start_job")]
+    pub replace: bool,
+    /// Fix the variables that this solution file lists
+    #[arg(long, value_name = "FILE")]
+    pub fix: Option<PathBuf>,
+    /// A label
+    #[arg(long, value_name = "TEXT")]
+    pub name: Option<String>,
+    /// Only solutions with objective V or better are of interest
+    #[arg(long, value_name = "V", value_parser = parse_finite, allow_hyphen_values = true)]
+    pub cutoff: Option<f64>,
+    /// Count the feasible points of a pure integer model, exactly
+    #[arg(long)]
+    pub count: bool,
+    /// Retain the refinements for `shunter audit`
+    #[arg(long)]
+    pub audit: bool,
+    /// Random seed. Only a one-thread solve is reproducible
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    pub seed: u64,
+    /// Submits with one request id create one job [default: random]
+    #[arg(long, value_name = "ID")]
+    pub request_id: Option<String>,
+}
+
+#[derive(Args)]
+pub struct ResultArguments {
+    /// Rewrite this file at each committed improvement
+    #[arg(long, value_name = "FILE")]
+    pub solution: Option<PathBuf>,
+    /// Exit with 1 if there is no solution
+    #[arg(long)]
+    pub require_solution: bool,
+}
+
+#[derive(Args)]
+pub struct SolveArguments {
+    #[command(flatten)]
+    pub job: JobArguments,
+    #[command(flatten)]
+    pub result: ResultArguments,
+    /// Search threads [default: all cores that the process may use]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Keep the state here. The same directory resumes the solve
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// Solve on this cluster [default without --threads and --data-dir: SHUNTER_CLUSTER]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["threads", "data_dir"])]
+    pub cluster: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct UpdateArguments {
+    #[command(flatten)]
+    pub target: JobTarget,
+    #[command(flatten)]
+    pub limits: LimitArguments,
+    /// Remove the time limit
+    #[arg(long, conflicts_with = "time_limit")]
+    pub no_time_limit: bool,
+    /// Remove the deadline
+    #[arg(long, conflicts_with = "deadline")]
+    pub no_deadline: bool,
+}
+
+#[derive(Args)]
+pub struct UpArguments {
+    /// Holds cluster.toml, processes.json, and each node's data and log. Reuse restarts the cluster
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Coordinator replicas [default: 3, or those of the existing cluster]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=9))]
+    pub replicas: Option<u8>,
+    /// Worker processes
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub workers: usize,
+    /// Threads per worker [default: the cores, divided among the workers]
+    #[arg(long, value_name = "T")]
+    pub threads: Option<NonZeroUsize>,
+}
+
+#[derive(Args)]
+pub struct CoordinatorArguments {
+    /// The id of this replica
+    #[arg(long, value_name = "N")]
+    pub id: u64,
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    #[command(flatten)]
+    pub cluster: ClusterFile,
+    /// The address to bind [default: the advertised address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// The address at which others reach this replica [default: its address in cluster.toml]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+}
+
+#[derive(Args)]
+pub struct WorkerArguments {
+    #[command(flatten)]
+    pub cluster: ClusterFile,
+    /// Search threads [default: all cores that the process may use]
+    #[arg(long, value_name = "T")]
+    pub threads: Option<NonZeroUsize>,
+    /// The machine's name in the dashboard [default: the host name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Workers with one cache directory share one copy of the model
+    /// [default: ~/.cache/shunter]
+    #[arg(long, value_name = "DIR", visible_alias = "data-dir", env = "SHUNTER_CACHE_DIR")]
+    pub cache_dir: Option<PathBuf>,
+    /// Serve cached models to other workers on this address; port 0 picks a free port
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// The address at which other workers reach --listen
+    #[arg(long, value_name = "HOST[:PORT]", requires = "listen")]
+    pub advertise: Option<String>,
+    /// Such as 512MiB or 16G [default: the cgroup's limit, else the machine's memory]
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Option<bytesize::ByteSize>,
+    /// Exit after this many seconds without a job
+    #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "10")]
+    pub exit_when_idle: Option<u32>,
+}
+
+#[derive(Args)]
+pub struct RecoverArguments {
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Write this replica's best solution, which may not be the cluster's latest
+    #[arg(long, value_name = "FILE")]
+    pub solution: Option<PathBuf>,
+    /// The job of --solution [default: the latest job with a solution]
+    #[arg(long, requires = "solution")]
+    pub job: Option<String>,
+    /// Let this replica vote at its next start without passing the recovery barrier. If its disk is
+    /// older than the cluster's state, acknowledged jobs and solutions can be lost
+    #[arg(long)]
+    pub force: bool,
+}
+
+fn parse_finite(text: &str) -> Result<f64, String> {
+    let value = text.parse::<f64>().ok().filter(|value| value.is_finite());
+    value.ok_or_else(|| "expected a finite number".to_owned())
+}
+
+fn parse_nonnegative(text: &str) -> Result<f64, String> {
+    let value = parse_finite(text).ok().filter(|&value| value >= 0.0);
+    value.ok_or_else(|| "expected a number that is 0 or more".to_owned())
+}

@@ -1,0 +1,179 @@
+//! The commands that call the HTTP API of a cluster.
+
+use std::{path::Path, process::ExitCode};
+
+use clap::ValueEnum;
+use serde_json::json;
+use shunter_client::{ApiError, Client, JobOptions, JobStatus, JobUpdate, Upload};
+use shunter_transport::ClusterConfig;
+
+use crate::{
+    CommandResult,
+    arguments::{ClusterCommand, JobArguments, ResultArguments, SolveArguments, UpdateArguments},
+    file_commands::{check_output_path, read_upload, write_file},
+    output::{Output, describe_cluster, describe_jobs, print_notice, print_warnings, quote_path},
+    watch::JobWatcher,
+};
+
+pub fn create_client(cluster_file: &Path) -> Result<Client, ApiError> {
+    Client::new(&ClusterConfig::load(cluster_file)?)
+}
+
+pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResult {
+    match command {
+        ClusterCommand::Submit { job, cluster } => {
+            let job = submit_job(&create_client(&cluster.path)?, &job).await?;
+            output.print_result(&job, &job.job_id)
+        }
+        ClusterCommand::Status { job: Some(job_id), cluster } => {
+            output.print_job(&create_client(&cluster.path)?.get_job(&job_id).await?)
+        }
+        ClusterCommand::Status { job: None, cluster } => {
+            let status = create_client(&cluster.path)?.get_cluster().await?;
+            output.print_result(&status, &describe_cluster(&status))
+        }
+        ClusterCommand::Wait { target, result } => {
+            result.solution.as_deref().map(check_output_path).transpose()?;
+            let client = create_client(&target.cluster.path)?;
+            wait_for_job(&client, &target.cluster.path, &target.job, &result, output).await
+        }
+        ClusterCommand::Cancel(target) => {
+            output.print_job(&create_client(&target.cluster.path)?.cancel_job(&target.job).await?)
+        }
+        ClusterCommand::Jobs(cluster) => {
+            let list = create_client(&cluster.path)?.list_jobs().await?;
+            output.print_result(&list, &describe_jobs(&list.jobs))
+        }
+        ClusterCommand::Solution { target, solution: path } => {
+            let solution = create_client(&target.cluster.path)?.get_solution(&target.job).await?;
+            write_file(&path, solution.text.as_bytes())?;
+            output.print_job(&solution.job)
+        }
+        ClusterCommand::Update(arguments) => {
+            let (target, update) = (&arguments.target, build_update(&arguments)?);
+            let job = create_client(&target.cluster.path)?.update_job(&target.job, &update).await?;
+            print_warnings(&job.warnings);
+            output.print_job(&job)
+        }
+        ClusterCommand::Resume(arguments) => {
+            let (target, update) = (&arguments.target, build_update(&arguments)?);
+            let job = create_client(&target.cluster.path)?.resume_job(&target.job, &update).await?;
+            print_warnings(&job.warnings);
+            output.print_job(&job)
+        }
+        ClusterCommand::Delete(target) => {
+            create_client(&target.cluster.path)?.delete_job(&target.job).await?;
+            let result = json!({ "job_id": target.job, "deleted": true });
+            output.print_result(&result, &format!("Deleted job {}.", target.job))
+        }
+        ClusterCommand::Report { target, output: path } => {
+            let html = create_client(&target.cluster.path)?.get_report(&target.job).await?;
+            let path = path.unwrap_or_else(|| format!("job-{}.html", target.job).into());
+            save_export(&target.job, &path, &html, output)
+        }
+        ClusterCommand::Audit { target, output: path } => {
+            let export = create_client(&target.cluster.path)?.get_audit(&target.job).await?;
+            save_export(&target.job, &path, &export, output)
+        }
+    }
+}
+
+pub async fn solve_on_cluster(
+    cluster_file: &Path,
+    solve: SolveArguments,
+    output: Output,
+) -> CommandResult {
+    solve.result.solution.as_deref().map(check_output_path).transpose()?;
+    let client = create_client(cluster_file)?;
+    let job = submit_job(&client, &solve.job).await?;
+    output.print_progress(&format!("Submitted job {} to {}", job.job_id, cluster_file.display()));
+    wait_for_job(&client, cluster_file, &job.job_id, &solve.result, output).await
+}
+
+async fn submit_job(client: &Client, arguments: &JobArguments) -> Result<JobStatus, ApiError> {
+    let model = read_upload(&arguments.model.model)?;
+    let (start, fix) = read_start_and_fix(arguments)?;
+    let job =
+        client.submit_job(&model, &build_options(arguments), start.as_ref(), fix.as_ref()).await?;
+    print_warnings(&job.warnings);
+    Ok(job)
+}
+
+async fn wait_for_job(
+    client: &Client,
+    cluster_file: &Path,
+    job_id: &str,
+    result: &ResultArguments,
+    output: Output,
+) -> CommandResult {
+    let stop = crate::watch_stop_signals()?;
+    let mut watcher = JobWatcher::new(job_id, result.solution.as_deref(), output);
+    if let Some(job) = stop.run_until_cancelled(watcher.wait_for_end(client)).await {
+        return output.print_outcome(&job?, result.require_solution);
+    }
+    let last_status = watcher.last_status.take();
+    drop(watcher);
+    let cluster_file = quote_path(cluster_file);
+    print_notice(&format!(
+        "Detached. The job continues; follow it with: shunter wait {job_id} --cluster {cluster_file}"
+    ));
+    let job = last_status.ok_or_else(|| ApiError::failed("interrupted before the first status"))?;
+    output.print_outcome(&job, result.require_solution)
+}
+
+pub fn read_start_and_fix(
+    job: &JobArguments,
+) -> Result<(Option<Upload>, Option<Upload>), ApiError> {
+    let start = job.limits.start.as_deref().map(read_upload).transpose()?;
+    Ok((start, job.fix.as_deref().map(read_upload).transpose()?))
+}
+
+pub fn build_options(job: &JobArguments) -> JobOptions {
+    let generate_request_id = || format!("{:032x}", rand::random::<u128>());
+    let format = job.model.format.and_then(|format| format.to_possible_value());
+    JobOptions {
+        request_id: Some(job.request_id.clone().unwrap_or_else(generate_request_id)),
+        name: job.name.clone(),
+        format: format.map(|format| format.get_name().to_owned()),
+        gap: job.limits.gap.unwrap_or(0.0),
+        time_limit: job.limits.time_limit,
+        deadline: job.limits.deadline,
+        start_job: job.start_job.clone(),
+        replace: job.replace,
+        cutoff: job.cutoff,
+        count: job.count,
+        audit: job.audit,
+        seed: job.seed,
+    }
+}
+
+fn build_update(arguments: &UpdateArguments) -> Result<JobUpdate, ApiError> {
+    let limits = &arguments.limits;
+    let start = limits.start.as_deref().map(read_upload).transpose()?;
+    Ok(JobUpdate {
+        gap: limits.gap,
+        time_limit: limits.time_limit,
+        deadline: limits.deadline,
+        remove_time_limit: arguments.no_time_limit,
+        remove_deadline: arguments.no_deadline,
+        start: start.as_ref().map(decode_start).transpose()?,
+    })
+}
+
+pub fn decode_start(start: &Upload) -> Result<String, ApiError> {
+    String::from_utf8(start.content.to_vec()).map_err(|error| {
+        let file_name = &start.file_name;
+        ApiError::bad_file(format!("{file_name}: {error}; an added solution must be plain UTF-8"))
+    })
+}
+
+fn save_export(
+    job_id: &str,
+    path: &Path,
+    content: &[u8],
+    output: Output,
+) -> Result<ExitCode, ApiError> {
+    write_file(path, content)?;
+    let result = json!({ "job_id": job_id, "output": path.to_string_lossy() });
+    output.print_result(&result, &format!("Wrote {}", path.display()))
+}

@@ -1,0 +1,199 @@
+//! `shunter solve` on this machine: one replica and one worker in this process.
+//!
+//! They are the same code as in a cluster, joined by an in-memory network, so no port is open.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use shunter_api::{Service, Submission};
+use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
+use shunter_coordinator::{Coordinator, CoordinatorConfig};
+use shunter_replication::{FileDisk, ReplicaOptions};
+use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
+use shunter_worker::{SolverBackend, WorkerConfig, run_worker};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    CommandResult,
+    arguments::SolveArguments,
+    client_commands::{build_options, decode_start, read_start_and_fix},
+    file_commands::{check_output_path, parse_model_file},
+    node::count_cores,
+    output::{Output, print_notice, print_warnings, quote_path},
+    watch::JobWatcher,
+};
+
+/// A real cluster has a random id, so its data directories are refused here.
+const CLUSTER_ID: ClusterId = ClusterId(0);
+const REPLICA_ID: u64 = 1;
+const ADDRESS: &str = "embedded:1";
+/// Only a stalled disk delays the only replica from becoming the leader.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
+    arguments.result.solution.as_deref().map(check_output_path).transpose()?;
+    let (start, fix) = read_start_and_fix(&arguments.job)?;
+    let mut directory = DataDirectory::create(arguments.data_dir.clone())?;
+    let model_file = arguments.job.model.clone();
+    let stop = crate::watch_stop_signals()?;
+    let network = Arc::new(MemoryNetwork::default());
+    let startup = async {
+        let model = run_blocking(move || parse_model_file(&model_file));
+        tokio::try_join!(model, start_coordinator(&directory.path, network.clone()))
+    };
+    let (model, (coordinator, service)) = (stop.run_until_cancelled(startup).await)
+        .ok_or_else(|| ApiError::failed("interrupted before the solve started"))??;
+    let submission = Submission { model, options: build_options(&arguments.job), start, fix };
+    let job = submit_or_resume(&service, submission, &directory.path, output).await?;
+    print_warnings(&job.warnings);
+    directory.is_removable = false;
+    let resume_hint =
+        format!("To resume, repeat the command with --data-dir {}", quote_path(&directory.path));
+    if directory.is_temporary {
+        output.print_progress(&resume_hint);
+    }
+    let job = tokio::select! {
+        job = run_job(&service, &job.job_id, network, &arguments, stop, output) => job?,
+        error = coordinator.get_replica().wait_for_failure() => {
+            return Err(ApiError::failed(format!("{error}. {resume_hint}")));
+        }
+    };
+    directory.is_removable = directory.is_temporary && !job.is_resumable;
+    if job.is_resumable {
+        print_notice(&format!("Stopped with the status {}. {resume_hint}", job.status));
+    }
+    let exit_code = output.print_outcome(&job, arguments.result.require_solution);
+    coordinator.shutdown().await;
+    exit_code
+}
+
+/// The state of a solve. Dropping it removes the directory if `is_removable`.
+struct DataDirectory {
+    path: PathBuf,
+    is_temporary: bool,
+    is_removable: bool,
+}
+
+impl DataDirectory {
+    fn create(given_path: Option<PathBuf>) -> Result<Self, ApiError> {
+        let is_temporary = given_path.is_none();
+        let path = match given_path {
+            Some(path) => path,
+            None => (tempfile::Builder::new().prefix("shunter-").tempdir())
+                .map_err(|error| {
+                    ApiError::failed(format!("{error}; pass --data-dir, or set TMPDIR"))
+                })?
+                .keep(),
+        };
+        Ok(Self { path, is_temporary, is_removable: is_temporary })
+    }
+}
+
+impl Drop for DataDirectory {
+    fn drop(&mut self) {
+        if self.is_removable {
+            let _ = std::fs::remove_dir_all(&self.path);
+        }
+    }
+}
+
+async fn start_coordinator(
+    directory: &Path,
+    network: Arc<MemoryNetwork>,
+) -> Result<(Coordinator, Service), ApiError> {
+    let disk = Arc::new(FileDisk::open(directory).map_err(ApiError::bad_input)?);
+    let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Coordinator);
+    let mut replica = ReplicaOptions::new(REPLICA_ID, ADDRESS, endpoint, disk);
+    replica.is_standalone = true;
+    let mut config = CoordinatorConfig::new(replica);
+    config.scheduler.reclaim_delay = Duration::ZERO;
+    let coordinator = Coordinator::start(config).await.map_err(|error| {
+        let directory = directory.display();
+        ApiError::bad_input(format!("cannot use {directory}: {error}; pass another --data-dir"))
+    })?;
+    let members = vec![Member { id: REPLICA_ID, address: ADDRESS.to_owned() }];
+    let service = Service::new(coordinator.clone(), members);
+    match service.bootstrap_cluster().await {
+        Err(error) if error.code != ErrorCode::Conflict => return Err(ApiError::failed(error)),
+        _ => service.wait_for_other_leader(LEADER_TIMEOUT).await.map_err(ApiError::failed)?,
+    };
+    Ok((coordinator, service))
+}
+
+/// Creates the directory's job, or continues it under the options of this run.
+async fn submit_or_resume(
+    service: &Service,
+    mut submission: Submission,
+    directory: &Path,
+    output: Output,
+) -> Result<JobStatus, ApiError> {
+    let Some(previous) = service.list_jobs().await?.jobs.pop() else {
+        return service.submit_job(submission).await;
+    };
+    // The ledger compares a submission with the job that has the same request id.
+    submission.options.request_id = previous.options.request_id;
+    let job = service.submit_job(submission.clone()).await.map_err(|error| match error.code {
+        ErrorCode::Conflict => ApiError::bad_input(format!(
+            "{} holds the solve of a different model ({}), or of this model with another --fix, \
+             --cutoff or --count; pass another --data-dir",
+            directory.display(),
+            previous.model.name,
+        )),
+        _ => error,
+    })?;
+    let options = &submission.options;
+    if job.is_resumable || !job.status.is_finished() {
+        let update = JobUpdate {
+            gap: Some(options.gap),
+            time_limit: options.time_limit.map(|limit| job.elapsed_seconds + limit),
+            deadline: options.deadline,
+            remove_time_limit: options.time_limit.is_none(),
+            remove_deadline: options.deadline.is_none(),
+            start: submission.start.as_ref().map(decode_start).transpose()?,
+        };
+        match service.restart_job(&job.job_id, update).await {
+            Err(error) if error.code == ErrorCode::Conflict => {}
+            result => {
+                output.print_progress(&format!("Resuming after {:.1} s", job.elapsed_seconds));
+                return result;
+            }
+        }
+    } else if job.status != JobState::GapLimit || job.gap <= Some(options.gap) {
+        return Ok(job);
+    }
+    output
+        .print_progress("The earlier run pruned with a larger gap. Restarting from its solution.");
+    let options = &mut submission.options;
+    (options.request_id, options.start_job, options.replace) = (None, Some(job.job_id), true);
+    submission.start = None;
+    service.submit_job(submission).await
+}
+
+/// Runs the worker until the job ends. After `stop`, it commits the frontier and cancels the job.
+async fn run_job(
+    service: &Service,
+    job_id: &str,
+    network: Arc<MemoryNetwork>,
+    arguments: &SolveArguments,
+    stop: CancellationToken,
+    output: Output,
+) -> Result<JobStatus, ApiError> {
+    let thread_count = arguments.threads.map_or_else(count_cores, Into::into);
+    let config = WorkerConfig::new(vec![ADDRESS.to_owned()], thread_count, rand::random());
+    let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Worker);
+    let work_until_stopped = async {
+        run_worker(config, endpoint, SolverBackend::default(), stop)
+            .await
+            .map_err(ApiError::failed)?;
+        service.cancel_job(job_id).await?;
+        std::future::pending().await
+    };
+    let mut watcher = JobWatcher::new(job_id, arguments.result.solution.as_deref(), output);
+    tokio::select! {
+        result = watcher.wait_for_end(service) => result,
+        result = work_until_stopped => result,
+    }
+}

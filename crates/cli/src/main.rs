@@ -1,0 +1,131 @@
+//! The `shunter` command.
+//!
+//! Invariants:
+//! - With `--json`, stdout holds exactly one JSON object: the result or the error.
+//! - Progress and logs go to stderr, and a closed stdout or stderr does not abort a command.
+//! - A file that a command writes is replaced atomically.
+
+mod arguments;
+mod client_commands;
+mod embedded;
+mod file_commands;
+mod membership;
+mod node;
+mod output;
+mod progress;
+mod recover;
+mod up;
+mod watch;
+
+use std::{io::IsTerminal, process::ExitCode};
+
+use clap::Parser;
+use shunter_client::ApiError;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::{filter::Targets, prelude::*};
+
+use crate::{
+    arguments::{CLUSTER_VARIABLE, Cli, Command, LogFormat},
+    output::Output,
+};
+
+type CommandResult = Result<ExitCode, ApiError>;
+
+/// Search threads do the work of every process but a coordinator, so one I/O thread is enough.
+const COORDINATOR_IO_THREAD_LIMIT: usize = 8;
+
+fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            let error = ApiError::bad_input(error.to_string().trim_start_matches("error: ").trim());
+            return Output { is_json: true, is_quiet: false }.report_error(&error);
+        }
+        Err(error) => error.exit(),
+    };
+    let output = Output { is_json: cli.json, is_quiet: cli.quiet };
+    run_process(cli, output).unwrap_or_else(|error| output.report_error(&error))
+}
+
+fn run_process(cli: Cli, output: Output) -> CommandResult {
+    let is_node = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
+    install_logger(
+        cli.log_format,
+        if is_node { "info,openraft=off" } else { "warn,openraft=off" },
+    )?;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if matches!(cli.command, Command::Coordinator(_)) {
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(node::count_cores().clamp(2, COORDINATOR_IO_THREAD_LIMIT));
+    }
+    let runtime = builder.enable_all().build().map_err(ApiError::failed)?;
+    let result = runtime.block_on(run_command(cli.command, output));
+    // Everything durable is already on disk, so abandoned blocking work need not finish.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_command(command: Command, output: Output) -> CommandResult {
+    match command {
+        Command::Solve(solve) => {
+            let is_local = solve.threads.is_some() || solve.data_dir.is_some();
+            let default_cluster = std::env::var_os(CLUSTER_VARIABLE)
+                .filter(|path| !is_local && !path.is_empty())
+                .map(Into::into);
+            match solve.cluster.clone().or(default_cluster) {
+                Some(cluster) => client_commands::solve_on_cluster(&cluster, solve, output).await,
+                None => embedded::solve_locally(solve, output).await,
+            }
+        }
+        Command::Cluster(command) => client_commands::run_command(command, output).await,
+        Command::File(command) => file_commands::run_command(command, output),
+        Command::Up(arguments) => up::run_cluster(arguments, output).await,
+        Command::Init { coordinators, output: directory } => {
+            membership::initialize_cluster(coordinators, &directory, output)
+        }
+        Command::Coordinator(arguments) => node::run_coordinator(arguments, output).await,
+        Command::Worker(arguments) => node::run_worker(arguments, output).await,
+        Command::Bootstrap(cluster) => membership::bootstrap_cluster(&cluster.path, output).await,
+        Command::Replica(command) => membership::change_membership(command, output).await,
+        Command::Recover(arguments) => recover::recover_replica(arguments, output).await,
+    }
+}
+
+fn install_logger(format: LogFormat, default_levels: &str) -> Result<(), ApiError> {
+    let levels = std::env::var("SHUNTER_LOG").unwrap_or_else(|_| default_levels.to_owned());
+    let filter: Targets = levels.parse().map_err(|error| {
+        ApiError::bad_input(format!("SHUNTER_LOG is {levels:?}: {error}; try \"debug\""))
+    })?;
+    let layer = (tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false);
+    let layer = match format {
+        LogFormat::Text => layer.boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(layer).with(filter).init();
+    Ok(())
+}
+
+/// Returns a token that the first SIGINT or SIGTERM cancels. A second one exits at once.
+fn watch_stop_signals() -> Result<CancellationToken, ApiError> {
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(ApiError::failed)?;
+    let mut terminate = signal(SignalKind::terminate()).map_err(ApiError::failed)?;
+    let token = CancellationToken::new();
+    let trigger = token.clone();
+    tokio::spawn(async move {
+        let mut receive_signal = async || {
+            tokio::select! { _ = interrupt.recv() => (), _ = terminate.recv() => () }
+        };
+        receive_signal().await;
+        trigger.cancel();
+        // `timeout` and terminals can deliver one request twice: to the process and to its group.
+        let start = std::time::Instant::now();
+        while start.elapsed() < std::time::Duration::from_millis(500) {
+            receive_signal().await;
+        }
+        std::process::exit(1);
+    });
+    Ok(token)
+}

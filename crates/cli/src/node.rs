@@ -1,0 +1,159 @@
+//! `shunter coordinator` and `shunter worker`: one node of a cluster.
+
+use std::{io, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+
+use rustix::process::{Resource, getrlimit, setrlimit};
+use serde_json::json;
+use shunter_api::{ApiServer, Service};
+use shunter_client::ApiError;
+use shunter_coordinator::{Coordinator, CoordinatorConfig};
+use shunter_replication::{FileDisk, ReplicaOptions};
+use shunter_transport::{ClusterConfig, Endpoint, Role, split_address};
+use shunter_worker::{SolverBackend, WorkerConfig, WorkerError};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::{
+    CommandResult,
+    arguments::{CoordinatorArguments, WorkerArguments},
+    output::Output,
+};
+
+/// Returns the cores that the affinity mask and the cgroup's CPU quota allow.
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, Into::into)
+}
+
+pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) -> CommandResult {
+    let stop = crate::watch_stop_signals()?;
+    let CoordinatorArguments { id, data_dir, cluster, listen, advertise } = arguments;
+    let config = ClusterConfig::load(&cluster.path)?;
+    let listed_address = config.find_member(id).map(|member| member.address.clone());
+    let address = advertise.or(listed_address).or(listen.clone()).ok_or_else(|| {
+        let ids: Vec<_> = config.replicas.iter().map(|member| member.id).collect();
+        ApiError::bad_input(format!(
+            "{} lists the replicas {ids:?}, not {id}; for a new replica, pass --advertise HOST:PORT",
+            cluster.path.display()
+        ))
+    })?;
+    let listen_address = listen.unwrap_or_else(|| address.clone());
+    let (host_name, _) = (parse_address(&address)?, parse_address(&listen_address)?);
+    let open_file_limit = raise_open_file_limit();
+
+    let mut endpoint = Endpoint::new(&config, Role::Coordinator)?;
+    let server = ApiServer::attach(&mut endpoint, host_name, &config.get_credentials())?;
+    let disk = Arc::new(FileDisk::open(&data_dir).map_err(ApiError::failed)?);
+    let replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
+    let coordinator = Coordinator::start(CoordinatorConfig::new(replica));
+    let coordinator = coordinator.await.map_err(explain_startup_error)?;
+    let mut members = config.replicas;
+    members
+        .iter_mut()
+        .filter(|member| member.id == id)
+        .for_each(|member| member.address = address.clone());
+    tokio::spawn(server.serve_requests(Service::new(coordinator.clone(), members)));
+    tracing::info!(
+        id,
+        listen_address,
+        open_file_limit,
+        dashboard = format!("https://{address}/"),
+        "coordinator started"
+    );
+
+    if let Some(error) =
+        stop.run_until_cancelled(coordinator.get_replica().wait_for_failure()).await
+    {
+        let data_dir = data_dir.display();
+        return Err(ApiError::failed(format!(
+            "{error}; repair or empty {data_dir}, then start the replica again"
+        )));
+    }
+    coordinator.shutdown().await;
+    report_stop("coordinator", output)
+}
+
+pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandResult {
+    let stop = crate::watch_stop_signals()?;
+    let cluster = ClusterConfig::load(&arguments.cluster.path)?;
+    let endpoint = Endpoint::new(&cluster, Role::Worker)?;
+    let coordinators = cluster.replicas.into_iter().map(|member| member.address).collect();
+    let thread_count = arguments.threads.map_or_else(count_cores, Into::into);
+    let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let cache_directory = arguments.cache_dir.map_or_else(find_default_cache_directory, Ok)?;
+    let config = WorkerConfig {
+        name: arguments.name.unwrap_or_else(host_name),
+        cache_directory: Some(cache_directory),
+        peer_listen: arguments.listen,
+        peer_advertise: arguments.advertise,
+        memory_limit_bytes: arguments
+            .memory_limit
+            .map(|limit| limit.as_u64())
+            .or_else(find_memory_limit),
+        exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
+        ..WorkerConfig::new(coordinators, thread_count, rand::random())
+    };
+    raise_open_file_limit();
+    tracing::info!(name = config.name, thread_count, config.memory_limit_bytes, "worker started");
+    let worker = shunter_worker::run_worker(config, endpoint, SolverBackend::default(), stop);
+    worker.await.map_err(|error| match error {
+        WorkerError::PeerListener(error) => explain_startup_error(error),
+        WorkerError::CacheDirectory { .. } => {
+            ApiError::failed(format!("{error}; pass another --cache-dir"))
+        }
+        error => ApiError::failed(error),
+    })?;
+    report_stop("worker", output)
+}
+
+/// Returns the host of `address`.
+fn parse_address(address: &str) -> Result<&str, ApiError> {
+    let describe =
+        || ApiError::bad_input(format!("the address is {address:?}; expected HOST:PORT"));
+    split_address(address).map(|(host, _)| host).ok_or_else(describe)
+}
+
+fn explain_startup_error(error: io::Error) -> ApiError {
+    let remedy = match error.kind() {
+        io::ErrorKind::AddrInUse => {
+            "; stop the process that uses the port, or choose another with --listen"
+        }
+        io::ErrorKind::AddrNotAvailable => {
+            "; pass an address of this machine with --listen, such as 0.0.0.0:PORT"
+        }
+        _ => "",
+    };
+    ApiError::failed(format!("{error}{remedy}"))
+}
+
+fn report_stop(role: &str, output: Output) -> CommandResult {
+    tracing::info!("{role} stopped");
+    match output.is_json {
+        true => output.print_result(&json!({ "role": role, "stopped": true }), ""),
+        false => Ok(ExitCode::SUCCESS),
+    }
+}
+
+/// A node needs one descriptor per connection, and the usual soft limit is 1024.
+fn raise_open_file_limit() -> Option<u64> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the open file limit");
+    }
+    getrlimit(Resource::Nofile).current
+}
+
+fn find_default_cache_directory() -> Result<PathBuf, ApiError> {
+    let directory = dirs::cache_dir().map(|directory| directory.join("shunter"));
+    directory
+        .ok_or_else(|| ApiError::bad_input("this user has no home directory; pass --cache-dir"))
+}
+
+/// Returns the memory limit of this process's cgroup, or else the memory of the machine.
+pub fn find_memory_limit() -> Option<u64> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    system.refresh_memory();
+    let (processes, details) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());
+    system.refresh_processes_specifics(processes, false, details);
+    let cgroup = system.process(pid)?.cgroup_limits();
+    Some(cgroup.map_or(system.total_memory(), |limits| limits.total_memory))
+}

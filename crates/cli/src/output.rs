@@ -1,0 +1,191 @@
+//! Results on stdout, as JSON or as text, and their exit codes.
+
+use std::{io::Write, path::Path, process::ExitCode};
+
+use serde::Serialize;
+use shunter_client::{
+    ApiError, ClusterStatus, ErrorCode, JobState, JobStatus, format_count, format_duration,
+    format_gap, format_objective,
+};
+
+/// `shunter status` shows this many machines without `--json`.
+const MAX_MACHINE_ROWS: usize = 20;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub is_json: bool,
+    pub is_quiet: bool,
+}
+
+impl Output {
+    /// Prints the result of a command: `value` with `--json`, and `text` otherwise.
+    pub fn print_result(self, value: &impl Serialize, text: &str) -> Result<ExitCode, ApiError> {
+        let line = match self.is_json {
+            true => serde_json::to_string(value).map_err(ApiError::failed)?,
+            false => escape_controls(text.trim_end()),
+        };
+        match writeln!(std::io::stdout(), "{line}") {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+                Err(ApiError::failed(format!("cannot write to stdout: {error}")))
+            }
+            _ => Ok(ExitCode::SUCCESS),
+        }
+    }
+
+    pub fn print_job(self, job: &JobStatus) -> Result<ExitCode, ApiError> {
+        self.print_result(job, &describe_job(job))
+    }
+
+    /// Prints the result of `solve` or `wait`.
+    pub fn print_outcome(
+        self,
+        job: &JobStatus,
+        require_solution: bool,
+    ) -> Result<ExitCode, ApiError> {
+        self.print_job(job)?;
+        let lacks_solution = require_solution && job.objective.is_none();
+        if lacks_solution {
+            print_notice(&format!("error: job {} has no solution ({})", job.job_id, job.status));
+        }
+        Ok(ExitCode::from(u8::from(lacks_solution || job.status == JobState::Failed)))
+    }
+
+    /// Prints progress on stderr, unless `--quiet` is given.
+    pub fn print_progress(self, text: &str) {
+        if !self.is_quiet {
+            print_notice(text);
+        }
+    }
+
+    pub fn report_error(self, error: &ApiError) -> ExitCode {
+        if !self.is_json || self.print_result(error, "").is_err() {
+            print_notice(&format!("error: {error}"));
+        }
+        ExitCode::from(match error.code {
+            ErrorCode::Failed | ErrorCode::NoSolution | ErrorCode::OutcomeUnknown => 1,
+            ErrorCode::BadInput
+            | ErrorCode::BadFile
+            | ErrorCode::TooLarge
+            | ErrorCode::Unauthorized
+            | ErrorCode::VersionMismatch
+            | ErrorCode::UnknownJob
+            | ErrorCode::Conflict => 2,
+            ErrorCode::NoQuorum | ErrorCode::NotLeader => 3,
+        })
+    }
+}
+
+/// Prints on stderr. A closed stderr must not stop a solve.
+pub fn print_notice(text: &str) {
+    let _ = writeln!(std::io::stderr(), "{}", escape_controls(text));
+}
+
+pub fn print_warnings(warnings: &[String]) {
+    warnings.iter().for_each(|warning| print_notice(&format!("warning: {warning}")));
+}
+
+/// Keeps names from models and jobs from acting as terminal commands.
+fn escape_controls(text: &str) -> String {
+    let is_escaped = |character: char| character.is_control() && character != '\n';
+    text.chars().fold(String::new(), |mut escaped, character| {
+        match is_escaped(character) {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+        escaped
+    })
+}
+
+/// Quotes `path` for a shell command that the user may copy.
+pub fn quote_path(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    shlex::try_quote(&text).map_or_else(|_| text.to_string(), Into::into)
+}
+
+/// Aligns `rows` in columns.
+pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let widths: [usize; N] = std::array::from_fn(|index| {
+        rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        format!("{}\n", cells.collect::<String>().trim_end())
+    };
+    rows.iter().map(format_row).collect()
+}
+
+fn describe_job(job: &JobStatus) -> String {
+    let status = match job.status {
+        JobState::Running => format!("running ({})", job.phase),
+        status => status.to_string(),
+    };
+    let label = job.name.as_ref().map(|name| format!(" ({name})")).unwrap_or_default();
+    let nodes =
+        format!("{} ({} open)", format_count(job.node_count), format_count(job.open_node_count));
+    let threads = format!(
+        "{} in {} worker processes, {:.0}% in tree search",
+        format_count(job.thread_count),
+        format_count(job.worker_count),
+        100.0 * job.busy_fraction
+    );
+    let format_positive = |count: u64| (count > 0).then(|| format_count(count));
+    let rows = [
+        ("Job", Some(format!("{}{label}", job.job_id))),
+        ("Status", Some(status)),
+        ("Waiting", job.waiting_reason.clone()),
+        ("Detail", job.detail.clone()),
+        ("Objective", Some(format_objective(job.objective))),
+        ("Bound", Some(format_objective(job.bound))),
+        ("Gap", Some(format_gap(job.gap))),
+        ("Feasible points", job.solution_count.map(|count| count.to_string())),
+        ("Nodes", Some(nodes)),
+        ("Time", Some(format_duration(job.elapsed_seconds))),
+        ("Threads", Some(threads)),
+        ("Start", job.start.as_ref().map(ToString::to_string)),
+        ("Uncertified bounds", format_positive(job.uncertified_bound_count)),
+        ("Quarantined leaves", format_positive(job.quarantined_leaf_count)),
+    ];
+    format_table(rows.into_iter().filter_map(|(label, value)| Some([label.to_owned(), value?])))
+}
+
+pub fn describe_jobs(jobs: &[JobStatus]) -> String {
+    let header = ["JOB", "STATUS", "OBJECTIVE", "BOUND", "GAP", "TIME", "NAME"].map(String::from);
+    let rows = jobs.iter().map(|job| {
+        [
+            job.job_id.clone(),
+            job.status.to_string(),
+            format_objective(job.objective),
+            format_objective(job.bound),
+            format_gap(job.gap),
+            format_duration(job.elapsed_seconds),
+            job.name.as_ref().unwrap_or(&job.model.name).clone(),
+        ]
+    });
+    format_table([header].into_iter().chain(rows))
+}
+
+pub fn describe_cluster(cluster: &ClusterStatus) -> String {
+    let replicas = cluster.replicas.iter().map(|replica| {
+        let health = if replica.is_healthy { "healthy" } else { "unavailable" };
+        [replica.id.to_string(), replica.address.clone(), replica.role.clone(), health.to_owned()]
+    });
+    let header = ["REPLICA", "ADDRESS", "ROLE", "HEALTH"].map(String::from);
+    let replicas = format_table([header].into_iter().chain(replicas));
+    let machines = cluster.machines.iter().take(MAX_MACHINE_ROWS).map(|machine| {
+        let [workers, threads, busy] =
+            [machine.worker_count, machine.thread_count, machine.busy_thread_count]
+                .map(format_count);
+        [machine.name.clone(), workers, threads, busy]
+    });
+    let header = ["MACHINE", "WORKERS", "THREADS", "BUSY"].map(String::from);
+    let total = [
+        format!("total ({} machines)", format_count(cluster.machines.len())),
+        format_count(cluster.worker_count),
+        format_count(cluster.thread_count),
+        format_count(cluster.busy_thread_count),
+    ];
+    let machines = format_table([header].into_iter().chain(machines).chain([total]));
+    let running = cluster.running_job_id.as_deref().unwrap_or("none");
+    format!("{replicas}\n{machines}\nRunning job: {running}. Queued: {}.", cluster.queued_job_count)
+}

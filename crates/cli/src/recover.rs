@@ -1,0 +1,94 @@
+//! `shunter recover`: offline access to the data directory of a stopped coordinator.
+
+use std::{path::Path, sync::Arc};
+
+use serde_json::{Value, json};
+use shunter_api::{describe_job, format_solution};
+use shunter_client::{ApiError, ErrorCode, format_objective};
+use shunter_coordinator::LedgerMachine;
+use shunter_ledger::{BlobHash, JobRecord};
+use shunter_model::{Array, Model};
+use shunter_protocol::decode_incumbent;
+use shunter_replication::{FileDisk, OfflineState, force_recovery, read_offline_state};
+
+use crate::{
+    CommandResult,
+    arguments::RecoverArguments,
+    file_commands::write_file,
+    output::{Output, describe_jobs, print_warnings},
+};
+
+const STALENESS_WARNING: &str = "this is one replica's disk, read without a quorum: \
+                                 its jobs and solutions are possibly not the latest";
+const DAMAGE_WARNING: &str = "part of the data directory is damaged; the state stops before it";
+const FORCE_WARNING: &str = "at its next start this replica overrides the recovery barrier, and \
+    continues from the most recent log of any majority that answers. Whatever only the unreachable \
+    replicas hold is lost for good, acknowledged jobs and solutions included. Empty their data \
+    directories before you start them again";
+
+pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> CommandResult {
+    let directory = &arguments.data_dir;
+    let describe = |error| {
+        let directory = directory.display();
+        ApiError::bad_input(format!(
+            "{directory}: {error}; give the --data-dir of a stopped coordinator"
+        ))
+    };
+    // Opening the disk would create a missing directory.
+    std::fs::metadata(directory).map_err(describe)?;
+    let disk = Arc::new(FileDisk::open(directory).map_err(describe)?);
+    let offline =
+        read_offline_state(disk.clone(), LedgerMachine::default()).await.map_err(describe)?;
+    let mut warnings = vec![STALENESS_WARNING.to_owned()];
+    warnings.extend(offline.is_damaged.then(|| DAMAGE_WARNING.to_owned()));
+    let (mut result, text) = match &arguments.solution {
+        Some(path) => extract_solution(&offline, arguments.job.as_deref(), path).await?,
+        None => {
+            let jobs = offline.state.0.iter_jobs().map(|job| describe_job(&job.record));
+            let jobs = jobs.collect::<Result<Vec<_>, _>>()?;
+            (json!({ "jobs": jobs }), describe_jobs(&jobs))
+        }
+    };
+    if arguments.force {
+        force_recovery(disk).await.map_err(ApiError::failed)?;
+        warnings.push(FORCE_WARNING.to_owned());
+    }
+    print_warnings(&warnings);
+    result["possibly_not_latest"] = json!(true);
+    result["forced"] = json!(arguments.force);
+    result["warnings"] = json!(warnings);
+    output.print_result(&result, &text)
+}
+
+async fn extract_solution(
+    offline: &OfflineState<LedgerMachine>,
+    job_id: Option<&str>,
+    path: &Path,
+) -> Result<(Value, String), ApiError> {
+    let is_selected = |record: &&JobRecord| job_id.is_none_or(|id| id == record.id.to_string());
+    let (record, incumbent) = (offline.state.0.iter_jobs().rev().map(|job| &job.record))
+        .filter(is_selected)
+        .find_map(|record| Some((record, record.incumbent.as_ref()?)))
+        .ok_or_else(|| {
+            let subject = job_id.map_or("any job".to_owned(), |id| format!("job {id}"));
+            let message = format!("this replica has no solution of {subject}; try another replica");
+            ApiError::new(ErrorCode::NoSolution, message)
+        })?;
+    let load_blob = async |hash: BlobHash| offline.get_blob(hash.0).await.map_err(ApiError::failed);
+    let model_blob = Array::from_owner(load_blob(record.spec.model).await?);
+    let model = Model::decode_blob(model_blob).map_err(ApiError::failed)?;
+    let base = match incumbent.base_blob {
+        Some(hash) => Some(load_blob(hash).await?),
+        None => None,
+    };
+    let values = decode_incumbent(incumbent, base.as_deref()).map_err(ApiError::failed)?;
+    write_file(path, format_solution(&model, &values)?.as_bytes())?;
+    let job = describe_job(record)?;
+    let text = format!(
+        "Wrote {}: job {}, objective {} (possibly not the latest)",
+        path.display(),
+        job.job_id,
+        format_objective(job.objective)
+    );
+    Ok((json!(job), text))
+}

@@ -1,0 +1,103 @@
+//! Follows a job to its end, and keeps the solution file current.
+
+use std::{path::Path, time::Duration};
+
+use shunter_api::Service;
+use shunter_client::{ApiError, Client, JobSolution, JobStatus};
+
+use crate::{file_commands::write_file, output::Output, progress::SolverLog};
+
+/// The refresh interval of the live line. An improvement or the end of the job ends a poll at once.
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A cluster, or the service that is embedded in this process.
+pub trait JobSource {
+    async fn poll_status(&self, job_id: &str, revision: &str) -> Result<JobStatus, ApiError>;
+    async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError>;
+}
+
+impl JobSource for Client {
+    async fn poll_status(&self, job_id: &str, revision: &str) -> Result<JobStatus, ApiError> {
+        self.poll_job(job_id, revision, POLL_TIMEOUT).await
+    }
+
+    async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
+        self.get_solution(job_id).await
+    }
+}
+
+impl JobSource for Service {
+    async fn poll_status(&self, job_id: &str, revision: &str) -> Result<JobStatus, ApiError> {
+        self.poll_job(job_id, revision, POLL_TIMEOUT).await
+    }
+
+    async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
+        self.get_solution(job_id).await
+    }
+}
+
+pub struct JobWatcher<'a> {
+    job_id: String,
+    solution_file: Option<&'a Path>,
+    output: Output,
+    log: Option<SolverLog>,
+    /// The latest status. The solution file holds the solution with its objective.
+    pub last_status: Option<JobStatus>,
+    has_reported_outage: bool,
+}
+
+impl<'a> JobWatcher<'a> {
+    pub fn new(job_id: &str, solution_file: Option<&'a Path>, output: Output) -> Self {
+        let job_id = job_id.to_owned();
+        Self {
+            job_id,
+            solution_file,
+            output,
+            log: None,
+            last_status: None,
+            has_reported_outage: false,
+        }
+    }
+
+    /// Returns the final status. Cancel safe.
+    pub async fn wait_for_end(&mut self, source: &impl JobSource) -> Result<JobStatus, ApiError> {
+        loop {
+            match self.refresh_status(source).await {
+                Ok(job) if job.status.is_finished() => {
+                    self.log = None;
+                    return Ok(job);
+                }
+                Ok(_) => {}
+                Err(error) if error.is_transient() => {
+                    match &mut self.log {
+                        Some(log) => log.record_quorum_loss(),
+                        None if self.has_reported_outage => {}
+                        None => self.output.print_progress(&format!("Waiting: {error}")),
+                    }
+                    self.has_reported_outage = true;
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn refresh_status(&mut self, source: &impl JobSource) -> Result<JobStatus, ApiError> {
+        let last_status = self.last_status.as_ref();
+        let revision = last_status.map_or("", |job| &job.revision);
+        let mut job = source.poll_status(&self.job_id, revision).await?;
+        if let Some(path) = self.solution_file
+            && job.objective != last_status.and_then(|job| job.objective)
+        {
+            let solution = source.fetch_solution(&self.job_id).await?;
+            // The embedded coordinator shares this thread, and must not wait for the disk.
+            let path = path.to_owned();
+            shunter_transport::run_blocking(move || write_file(&path, solution.text.as_bytes()))
+                .await?;
+            job = solution.job;
+        }
+        self.log.get_or_insert_with(|| SolverLog::start(&job, self.output)).record_status(&job);
+        self.last_status = Some(job.clone());
+        Ok(job)
+    }
+}

@@ -1,0 +1,95 @@
+//! Starting solutions, fixings, replacements and the report.
+
+use serde_json::json;
+
+use crate::{
+    cluster::Cluster,
+    models::{SMALL_MODEL, format_endless_model},
+    process::{Sandbox, assert_contains},
+};
+
+#[test]
+fn fix_sets_only_the_listed_variables() {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("small.lp", SMALL_MODEL);
+    sandbox.write_file("fix.sol", "=obj= 0\nlocal 1\nwithdrawn 1\n");
+    let job = sandbox.run_json("solve small.lp --fix fix.sol");
+    assert_eq!((&job["objective"], &job["model"]["fixed_count"]), (&json!(17.0), &json!(1)));
+    assert_contains(job["warnings"][0].as_str().unwrap(), "withdrawn");
+
+    for (text, expected) in [
+        ("local 2\n", "cannot fix local at 2"),
+        ("local 0.5\n", "expected an integer"),
+        ("withdrawn 1\n", "none of the listed names"),
+    ] {
+        sandbox.write_file("fix.sol", text);
+        let message = sandbox.expect_error("solve small.lp --fix fix.sol", 2, "bad_file");
+        assert_contains(&message, expected);
+    }
+}
+
+#[test]
+fn stale_start_is_reported_and_does_not_change_the_optimum() {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("small.lp", SMALL_MODEL);
+    sandbox.write_file("stale.sol", "express 1\nfreight 1\nlocal 1\nwithdrawn 1\n");
+    let job = sandbox.run_json("solve small.lp --start stale.sol");
+    assert_eq!(job["objective"], 18.0);
+    let expected = json!({
+        "matched_count": 3, "unknown_name_count": 1, "unknown_names": ["withdrawn"],
+        "undecided_count": 1, "violated_row_count": 1, "violated_rows": ["hours"],
+        "violated_column_count": 0,
+    });
+    assert_eq!(job["start"]["match"], expected);
+    assert!(["repaired", "ignored"].contains(&job["start"]["outcome"].as_str().unwrap()), "{job}");
+
+    sandbox.write_file("positional.sol", "x1 1\nx2 0\n");
+    assert_contains(
+        &sandbox.run_command("solve small.lp --start positional.sol").stderr,
+        "positional (x1",
+    );
+}
+
+#[test]
+fn partial_start_is_repaired() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write_file("endless.lp", &format_endless_model());
+    cluster.write_file("partial.sol", "item_0 1\nitem_1 0\n");
+    cluster.run_json("submit endless.lp --start partial.sol");
+    let job = cluster.wait_for_status("1", |job| job["start"]["outcome"] != "pending");
+    assert_eq!(job["start"]["outcome"], "repaired");
+}
+
+#[test]
+fn feasible_start_is_committed_without_workers_and_passed_to_a_replacement() {
+    let cluster = Cluster::start(1, 0);
+    cluster.write_file("small.lp", SMALL_MODEL);
+    cluster.write_file("changed.lp", &SMALL_MODEL.replace("4 local", "5 local"));
+    cluster.write_file("poor.sol", "=obj= 7\nlocal 1\n");
+    cluster.write_file("better.sol", "=obj= 14\nlocal 1\nfreight 1\n");
+    let job = cluster.run_json("submit small.lp --start poor.sol");
+    assert_eq!((&job["objective"], &job["start"]["outcome"]), (&json!(7.0), &json!("accepted")));
+    assert_eq!(cluster.run_json("update 1 --start better.sol")["objective"], 14.0);
+    assert_eq!(cluster.run_json("update 1 --start poor.sol")["objective"], 14.0);
+
+    cluster.run_json("submit small.lp");
+    let name = "<script>alert(1)</script>";
+    let job =
+        cluster.run_json(&format!("submit changed.lp --start-job 1 --replace --name '{name}'"));
+    assert_eq!((&job["status"], &job["objective"]), (&json!("running"), &json!(15.0)));
+    assert_eq!(cluster.run_json("status 2")["status"], "queued");
+    let replaced = cluster.run_json("status 1");
+    assert_eq!(
+        (&replaced["status"], &replaced["is_resumable"]),
+        (&json!("cancelled"), &json!(true))
+    );
+
+    let _worker = cluster.spawn_node("worker --threads 1");
+    cluster.run_json("wait 3");
+    cluster.run_json("report 3");
+    let report = cluster.read_file("job-3.html");
+    assert_contains(&report, job["model"]["hash"].as_str().unwrap());
+    assert_contains(&report, "<td>express</td><td>0</td><td>1</td>");
+    assert_contains(&report, "alert(1)");
+    assert!(!report.contains("<script") && !report.contains("://"));
+}

@@ -1,0 +1,250 @@
+//! One method per API operation.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use reqwest::{
+    Method, RequestBuilder,
+    multipart::{Form, Part},
+};
+use serde::de::DeserializeOwned;
+use shunter_transport::{ClusterConfig, Member};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobHistory, JobList, JobOptions,
+    JobSolution, JobStatus, JobUpdate, NewReplica,
+    failover::{LeaderRouter, build_base_url, send_request},
+};
+
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A coordinator that was started just before the call may not listen yet.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A named file in a submit.
+#[derive(Clone, Debug)]
+pub struct Upload {
+    /// Selects the format, and appears in error messages.
+    pub file_name: String,
+    pub content: Bytes,
+}
+
+impl Upload {
+    fn build_part(&self) -> Part {
+        Part::stream_with_length(self.content.clone(), self.content.len() as u64)
+            .file_name(self.file_name.clone())
+    }
+}
+
+/// A client of one cluster. Every call follows failovers, and fails with `no_quorum` or
+/// `outcome_unknown` after less than 10 s without a leader.
+#[derive(Clone)]
+pub struct Client {
+    router: Arc<LeaderRouter>,
+}
+
+impl Client {
+    pub fn new(config: &ClusterConfig) -> Result<Self, ApiError> {
+        let transport = HttpTransport::new(&config.get_credentials())?;
+        let base_urls = config.replicas.iter().map(build_base_url).collect();
+        Ok(Self { router: Arc::new(LeaderRouter::new(transport, base_urls)) })
+    }
+
+    /// Creates a job, and returns when it is durable. `options.request_id` makes the retries safe,
+    /// so it is required.
+    pub async fn submit_job(
+        &self,
+        model: &Upload,
+        options: &JobOptions,
+        start: Option<&Upload>,
+        fix: Option<&Upload>,
+    ) -> Result<JobStatus, ApiError> {
+        let request_id = (options.request_id.as_deref())
+            .ok_or_else(|| ApiError::bad_input("options.request_id is missing"))?;
+        let options_json = serde_json::to_string(options).map_err(ApiError::bad_input)?;
+        let attach_form = |request: RequestBuilder| {
+            let mut form = Form::new().text("options", options_json.clone());
+            for (field, upload) in [("model", Some(model)), ("start", start), ("fix", fix)] {
+                if let Some(upload) = upload {
+                    form = form.part(field, upload.build_part());
+                }
+            }
+            request.multipart(form)
+        };
+        let result = self.request_json(Method::POST, "/v1/jobs", attach_form).await;
+        result.map_err(|error| error.with_request_id(request_id))
+    }
+
+    pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
+        self.get_json(&build_job_path(job_id, "")?).await
+    }
+
+    /// Returns the status as soon as its `revision` differs from the given one, or after `timeout`.
+    pub async fn poll_job(
+        &self,
+        job_id: &str,
+        revision: &str,
+        timeout: Duration,
+    ) -> Result<JobStatus, ApiError> {
+        self.request_json(Method::GET, &build_job_path(job_id, "")?, |request| {
+            request.query(&[("revision", revision)]).query(&[("timeout", timeout.as_secs_f64())])
+        })
+        .await
+    }
+
+    pub async fn list_jobs(&self) -> Result<JobList, ApiError> {
+        self.get_json("/v1/jobs").await
+    }
+
+    pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
+        self.get_json(&build_job_path(job_id, "/solution")?).await
+    }
+
+    pub async fn get_history(&self, job_id: &str) -> Result<JobHistory, ApiError> {
+        self.get_json(&build_job_path(job_id, "/history")?).await
+    }
+
+    /// Returns the HTML report.
+    pub async fn get_report(&self, job_id: &str) -> Result<Bytes, ApiError> {
+        self.get_bytes(&build_job_path(job_id, "/report")?).await
+    }
+
+    /// Returns the audit export, in JSON Lines.
+    pub async fn get_audit(&self, job_id: &str) -> Result<Bytes, ApiError> {
+        self.get_bytes(&build_job_path(job_id, "/audit")?).await
+    }
+
+    pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
+        self.request_json(Method::POST, &build_job_path(job_id, "/cancel")?, |request| request)
+            .await
+    }
+
+    pub async fn update_job(
+        &self,
+        job_id: &str,
+        update: &JobUpdate,
+    ) -> Result<JobStatus, ApiError> {
+        let path = build_job_path(job_id, "")?;
+        let attach_body = |request: RequestBuilder| request.json(update);
+        let delivery = self.router.deliver_request(Method::PATCH, &path, attach_body).await;
+        match delivery.result {
+            // The attempt whose reply was lost may have set a limit that ended the job.
+            Err(error) if error.code == ErrorCode::Conflict && delivery.has_unknown_attempt => {
+                let job = self.get_job(job_id).await?;
+                if job.status.is_finished() { Ok(job) } else { Err(error) }
+            }
+            result => decode_reply(&result?, &path),
+        }
+    }
+
+    pub async fn resume_job(
+        &self,
+        job_id: &str,
+        update: &JobUpdate,
+    ) -> Result<JobStatus, ApiError> {
+        let path = build_job_path(job_id, "/resume")?;
+        self.request_json(Method::POST, &path, |request| request.json(update)).await
+    }
+
+    pub async fn delete_job(&self, job_id: &str) -> Result<(), ApiError> {
+        let path = build_job_path(job_id, "")?;
+        let delivery = self.router.deliver_request(Method::DELETE, &path, |request| request).await;
+        match delivery.result {
+            // The attempt whose reply was lost has deleted the job.
+            Err(error) if error.code == ErrorCode::UnknownJob && delivery.has_unknown_attempt => {
+                Ok(())
+            }
+            result => result.map(drop),
+        }
+    }
+
+    pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
+        self.get_json("/v1/cluster").await
+    }
+
+    /// Adds a voter, and returns when it has caught up.
+    pub async fn add_replica(&self, replica: &NewReplica) -> Result<(), ApiError> {
+        let member = Member { id: replica.id, address: replica.address.clone() };
+        self.wait_for_replica(&member, Instant::now() + STARTUP_TIMEOUT).await?;
+        let attach_body = |request: RequestBuilder| request.json(replica);
+        self.router
+            .deliver_request(Method::POST, "/v1/replicas", attach_body)
+            .await
+            .result
+            .map(drop)
+    }
+
+    pub async fn remove_replica(&self, id: u64) -> Result<(), ApiError> {
+        let path = format!("/v1/replicas/{id}");
+        self.router.deliver_request(Method::DELETE, &path, |request| request).await.result.map(drop)
+    }
+
+    /// Starts a new cluster of `members`, as soon as all of them respond.
+    pub async fn bootstrap_cluster(&self, members: &[Member]) -> Result<(), ApiError> {
+        let first = members.first().ok_or_else(|| ApiError::bad_input("members is empty"))?;
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
+        for member in members {
+            self.wait_for_replica(member, deadline).await?;
+        }
+        let url = build_base_url(first);
+        let request = self.router.transport.build_request(Method::POST, &url, "/v1/bootstrap");
+        send_request(request.timeout(BOOTSTRAP_TIMEOUT)).await.map(drop)
+    }
+
+    /// Returns when the process of `member` responds.
+    async fn wait_for_replica(&self, member: &Member, deadline: Instant) -> Result<(), ApiError> {
+        let (Member { id, address }, url) = (member, build_base_url(member));
+        loop {
+            let request = self.router.transport.build_request(Method::GET, &url, "/healthz");
+            match send_request(request.timeout(STARTUP_TIMEOUT)).await {
+                Ok(_) => return Ok(()),
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    sleep(STARTUP_POLL_INTERVAL).await;
+                }
+                Err(error) => {
+                    return Err(ApiError::failed(format!(
+                        "cannot reach replica {id} at {address} ({error}); start `shunter coordinator --id {id}` first"
+                    )));
+                }
+            }
+        }
+    }
+
+    async fn get_bytes(&self, path: &str) -> Result<Bytes, ApiError> {
+        self.router.deliver_request(Method::GET, path, |request| request).await.result
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
+        self.request_json(Method::GET, path, |request| request).await
+    }
+
+    async fn request_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ApiError> {
+        let body = self.router.deliver_request(method, path, complete_request).await.result?;
+        decode_reply(&body, path)
+    }
+}
+
+fn decode_reply<T: DeserializeOwned>(body: &[u8], path: &str) -> Result<T, ApiError> {
+    serde_json::from_slice(body).map_err(|error| {
+        let message = format!(
+            "cannot decode the reply to {path} ({error}); \
+             use the same shunter version on the client and the coordinators"
+        );
+        ApiError::new(ErrorCode::VersionMismatch, message)
+    })
+}
+
+/// Builds the path of a job's resource. An id with other characters would change the URL.
+fn build_job_path(job_id: &str, suffix: &str) -> Result<String, ApiError> {
+    if job_id.is_empty() || !job_id.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    {
+        return Err(ApiError::unknown_job(job_id));
+    }
+    Ok(format!("/v1/jobs/{job_id}{suffix}"))
+}

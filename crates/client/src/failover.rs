@@ -1,0 +1,235 @@
+//! Leader discovery and retries.
+//!
+//! A request has no timeout of its own, because uploads and long polls take any amount of time.
+//! Instead, the client probes the leader while the request is in flight.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use reqwest::{Method, RequestBuilder};
+use shunter_transport::{Credentials, Member};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{ApiError, ErrorCode, NO_FORWARD_HEADER, format_error_chain};
+
+/// Time without a confirmed leader after which a call fails. Users are promised 10 s.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Interval of the probes that accompany a slow request.
+const LIVENESS_INTERVAL: Duration = Duration::from_millis(750);
+/// Later attempts do not extend the deadline, so that every call ends.
+const MAX_EXTENDING_ATTEMPT_COUNT: usize = 5;
+
+/// Sends requests to single replicas, over TLS and with the token.
+#[derive(Clone)]
+pub struct HttpTransport {
+    http: reqwest::Client,
+    token: String,
+}
+
+impl HttpTransport {
+    pub fn new(credentials: &Credentials) -> Result<Self, ApiError> {
+        let token = credentials.read_api_token()?;
+        let tls = credentials.create_api_client_config()?;
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(PROBE_TIMEOUT)
+            .build()
+            .map_err(|error| ApiError::failed(format_error_chain(&error)))?;
+        Ok(Self { http, token })
+    }
+
+    /// Starts a request that the replica at `base_url` must answer itself.
+    pub fn build_request(&self, method: Method, base_url: &str, path: &str) -> RequestBuilder {
+        self.http
+            .request(method, format!("{base_url}{path}"))
+            .bearer_auth(&self.token)
+            .header(NO_FORWARD_HEADER, "1")
+    }
+
+    /// Succeeds if the replica at `base_url` is the leader and a quorum confirms it.
+    pub async fn probe_leader(&self, base_url: &str) -> Result<(), ApiError> {
+        let request = self.build_request(Method::GET, base_url, "/v1/leader");
+        send_request(request.timeout(PROBE_TIMEOUT)).await.map(drop)
+    }
+
+    /// Returns when the replica at `base_url` fails a probe. Calls `on_confirmed` after the others.
+    pub async fn wait_for_leader_loss(&self, base_url: &str, mut on_confirmed: impl FnMut()) {
+        loop {
+            sleep(LIVENESS_INTERVAL).await;
+            if self.probe_leader(base_url).await.is_err() {
+                return;
+            }
+            on_confirmed();
+        }
+    }
+}
+
+pub fn build_base_url(member: &Member) -> String {
+    format!("https://{}", member.address)
+}
+
+/// Classifies a transport failure by whether the server may have received the request.
+pub fn convert_transport_error(error: reqwest::Error) -> ApiError {
+    let code = match () {
+        () if error.is_builder() => ErrorCode::BadInput,
+        () if error.is_connect() => ErrorCode::NoQuorum,
+        () => ErrorCode::OutcomeUnknown,
+    };
+    ApiError::new(code, format_error_chain(&error.without_url()))
+}
+
+/// Sends `request` once, and returns the body of a successful response.
+pub(crate) async fn send_request(request: RequestBuilder) -> Result<Bytes, ApiError> {
+    let response = request.send().await.map_err(convert_transport_error)?;
+    let status = response.status();
+    let body = response.bytes().await.map_err(convert_transport_error)?;
+    if status.is_success() {
+        return Ok(body);
+    }
+    Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
+        ApiError::failed(format!("HTTP status {status}: {}", String::from_utf8_lossy(&body)))
+    }))
+}
+
+/// The reply to a request, which may have taken several attempts.
+pub(crate) struct Delivery {
+    pub result: Result<Bytes, ApiError>,
+    /// An earlier attempt of this write may have committed.
+    pub has_unknown_attempt: bool,
+}
+
+/// Routes requests to the current leader of a cluster.
+pub(crate) struct LeaderRouter {
+    pub transport: HttpTransport,
+    /// The configured replicas, and the leaders that those have named since.
+    base_urls: Mutex<Vec<String>>,
+    last_leader_url: Mutex<Option<String>>,
+}
+
+impl LeaderRouter {
+    pub fn new(transport: HttpTransport, base_urls: Vec<String>) -> Self {
+        Self { transport, base_urls: Mutex::new(base_urls), last_leader_url: Mutex::new(None) }
+    }
+
+    /// Sends a request until a leader answers it. The request must be safe to repeat.
+    pub async fn deliver_request(
+        &self,
+        method: Method,
+        path: &str,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Delivery {
+        let is_write = method != Method::GET;
+        let mut deadline = Instant::now() + QUORUM_TIMEOUT;
+        let mut has_unknown_attempt = false;
+        // A write goes only to a leader that was just confirmed. Sent to a paused or cut-off one,
+        // it would turn a certain `no_quorum` into `outcome_unknown`.
+        let mut known_url = self.last_leader_url.lock().take().filter(|_| !is_write);
+        let mut attempt_count = 0;
+        let error = loop {
+            let leader_url = match known_url.take() {
+                Some(url) => url,
+                None => match self.find_leader(deadline).await {
+                    Ok(url) => url,
+                    Err(error) => break error,
+                },
+            };
+            attempt_count += 1;
+            let request = self.transport.build_request(method.clone(), &leader_url, path);
+            let may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT;
+            let attempt = complete_request(request);
+            match self.send_while_leader(attempt, &leader_url, &mut deadline, may_extend).await {
+                Err(error) if error.is_transient() => {
+                    has_unknown_attempt |= is_write && error.code == ErrorCode::OutcomeUnknown;
+                    sleep(PROBE_RETRY_INTERVAL).await;
+                }
+                result => {
+                    *self.last_leader_url.lock() = Some(leader_url);
+                    return Delivery { result, has_unknown_attempt };
+                }
+            }
+        };
+        let error = if has_unknown_attempt {
+            let message = "quorum was lost after the change was proposed, so it may still commit; \
+                           repeat the command when the cluster is available";
+            ApiError::new(ErrorCode::OutcomeUnknown, message)
+        } else {
+            error
+        };
+        Delivery { result: Err(error), has_unknown_attempt }
+    }
+
+    /// Sends `request`, and abandons it if its server stops being the leader or `deadline` passes.
+    async fn send_while_leader(
+        &self,
+        request: RequestBuilder,
+        leader_url: &str,
+        deadline: &mut Instant,
+        may_extend_deadline: bool,
+    ) -> Result<Bytes, ApiError> {
+        let shared_deadline = Mutex::new(*deadline);
+        let leader_loss = self.transport.wait_for_leader_loss(leader_url, || {
+            if may_extend_deadline {
+                *shared_deadline.lock() = Instant::now() + QUORUM_TIMEOUT;
+            }
+        });
+        let expiry = async {
+            while Instant::now() < *shared_deadline.lock() {
+                sleep(PROBE_RETRY_INTERVAL).await;
+            }
+        };
+        let abandoned = || Err(ApiError::new(ErrorCode::OutcomeUnknown, "the leader was lost"));
+        let result = tokio::select! {
+            result = send_request(request) => result,
+            () = leader_loss => abandoned(),
+            () = expiry => abandoned(),
+        };
+        *deadline = *shared_deadline.lock();
+        result
+    }
+
+    /// Probes all replicas concurrently, so that an unresponsive one delays nothing.
+    async fn find_leader(&self, deadline: Instant) -> Result<String, ApiError> {
+        let probe_after = async |url: String, delay: Duration| {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let result = self.transport.probe_leader(&url).await;
+            (url, result)
+        };
+        let base_urls = self.base_urls.lock().clone();
+        let mut causes: BTreeMap<_, _> =
+            base_urls.iter().map(|url| (url.clone(), "no response".to_owned())).collect();
+        let mut probes: FuturesUnordered<_> =
+            base_urls.into_iter().map(|url| probe_after(url, Duration::ZERO)).collect();
+        while Instant::now() < deadline
+            && let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await
+        {
+            let error = match result {
+                Ok(()) => return Ok(url),
+                Err(error) if error.is_transient() => error,
+                Err(error) => return Err(error),
+            };
+            if let Some(leader_url) = error.leader_url.filter(|url| !causes.contains_key(url)) {
+                causes.insert(leader_url.clone(), "no response".to_owned());
+                self.base_urls.lock().push(leader_url.clone());
+                probes.push(probe_after(leader_url, Duration::ZERO));
+            }
+            causes.insert(url.clone(), error.message);
+            probes.push(probe_after(url, PROBE_RETRY_INTERVAL));
+        }
+        let causes: String =
+            causes.iter().map(|(url, cause)| format!("\n  {url}: {cause}")).collect();
+        let message = format!(
+            "no quorum: no coordinator with a majority answered within {} s; start or reconnect \
+             the missing coordinators (a new cluster needs `shunter bootstrap` once){causes}",
+            QUORUM_TIMEOUT.as_secs()
+        );
+        Err(ApiError::new(ErrorCode::NoQuorum, message))
+    }
+}

@@ -1,0 +1,276 @@
+//! The JSON types that describe jobs. Objective values are in the model's own sense.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The options of a new job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct JobOptions {
+    /// Submits with one request id create one job.
+    pub request_id: Option<String>,
+    pub name: Option<String>,
+    /// The format of the uploaded model file. Default: from its file name.
+    pub format: Option<String>,
+    /// Stop at this relative gap (0.01 is 1%).
+    pub gap: f64,
+    /// Running time in seconds. Queueing and pauses do not count.
+    pub time_limit: Option<f64>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub deadline: Option<Timestamp>,
+    /// Start from the best solution of this job.
+    pub start_job: Option<String>,
+    /// Stop `start_job`, which stays resumable, and run this job at once.
+    pub replace: bool,
+    /// Only solutions with this objective or better are of interest.
+    pub cutoff: Option<f64>,
+    /// Count the feasible points of a pure integer model.
+    pub count: bool,
+    /// Retain the refinements for the audit export.
+    pub audit: bool,
+    pub seed: u64,
+}
+
+/// A change to a job. An omitted field keeps its value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct JobUpdate {
+    pub gap: Option<f64>,
+    /// Total running time in seconds, including the time already used.
+    pub time_limit: Option<f64>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub deadline: Option<Timestamp>,
+    pub remove_time_limit: bool,
+    pub remove_deadline: bool,
+    /// The text of a solution file to add.
+    pub start: Option<String>,
+}
+
+/// The state of a job. Every state but `queued` and `running` is a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Queued,
+    Running,
+    Optimal,
+    GapLimit,
+    TimeLimit,
+    Cancelled,
+    Infeasible,
+    Cutoff,
+    Unbounded,
+    InfeasibleOrUnbounded,
+    Counted,
+    Failed,
+}
+
+impl JobState {
+    pub fn is_finished(self) -> bool {
+        !matches!(self, Self::Queued | Self::Running)
+    }
+}
+
+impl std::fmt::Display for JobState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Thread time by state, summed over all workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ThreadSeconds {
+    pub search: f64,
+    pub heuristics: f64,
+    pub racing: f64,
+    pub waiting: f64,
+    pub discarded: f64,
+}
+
+impl ThreadSeconds {
+    pub fn list_states(&self) -> [(&'static str, f64); 5] {
+        [
+            ("search", self.search),
+            ("heuristics", self.heuristics),
+            ("racing", self.racing),
+            ("waiting", self.waiting),
+            ("discarded", self.discarded),
+        ]
+    }
+
+    pub fn get_total(&self) -> f64 {
+        self.list_states().iter().map(|(_, seconds)| seconds).sum()
+    }
+}
+
+/// The identity and size of a job's model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ModelSummary {
+    pub name: String,
+    /// BLAKE3 hash of the stored model, with the fixings applied.
+    pub hash: String,
+    pub is_maximization: bool,
+    pub row_count: usize,
+    pub column_count: usize,
+    pub integer_count: usize,
+    pub nonzero_count: usize,
+    /// Variables that the `fix` file fixed.
+    pub fixed_count: usize,
+}
+
+/// What became of a starting solution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StartOutcome {
+    /// No worker has finished its repair yet.
+    Pending,
+    /// It was feasible as given.
+    Accepted,
+    /// It was completed or changed into a feasible solution.
+    Repaired,
+    Ignored,
+}
+
+impl std::fmt::Display for StartOutcome {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// How the names of a starting solution matched the model.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StartMatch {
+    pub matched_count: usize,
+    /// Names that the model does not have.
+    pub unknown_name_count: usize,
+    /// The first few of them.
+    pub unknown_names: Vec<String>,
+    /// Variables of the model that the start leaves undecided.
+    pub undecided_count: usize,
+    /// Rows that no completion of the start satisfies.
+    pub violated_row_count: usize,
+    /// The first few of them.
+    pub violated_rows: Vec<String>,
+    /// Values that are out of bounds, or fractional for an integer variable.
+    pub violated_column_count: usize,
+}
+
+/// The report on a job's latest starting solution.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StartReport {
+    pub outcome: StartOutcome,
+    /// What the repair did, or why the start was ignored.
+    pub message: String,
+    /// For a start that an update added, only the reply to that update has this field.
+    #[serde(rename = "match")]
+    pub name_match: Option<StartMatch>,
+}
+
+impl std::fmt::Display for StartReport {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.message.as_str() {
+            "" => write!(formatter, "{}", self.outcome),
+            message => write!(formatter, "{}: {message}", self.outcome),
+        }
+    }
+}
+
+/// The committed state of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobStatus {
+    pub job_id: String,
+    pub name: Option<String>,
+    pub status: JobState,
+    /// The objective of the best solution, constant included.
+    pub objective: Option<f64>,
+    /// No solution is better than this value.
+    pub bound: Option<f64>,
+    /// `abs(objective - bound) / max(abs(objective), 1e-10)`.
+    pub gap: Option<f64>,
+    pub node_count: u64,
+    pub open_node_count: u64,
+    /// With the `count` option: the feasible points counted so far.
+    #[schema(value_type = Option<u64>)]
+    pub solution_count: Option<u128>,
+    pub phase: String,
+    /// Why the job makes no progress.
+    pub waiting_reason: Option<String>,
+    /// Why the job failed, or which rows make it infeasible.
+    pub detail: Option<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub last_improvement_at: Option<Timestamp>,
+    pub uncertified_bound_count: u64,
+    pub quarantined_leaf_count: u64,
+    /// Running time, which the time limit applies to.
+    pub elapsed_seconds: f64,
+    /// Connected worker processes.
+    pub worker_count: usize,
+    pub thread_count: usize,
+    /// Thread time in tree search over all connected thread time.
+    pub busy_fraction: f64,
+    pub thread_seconds: ThreadSeconds,
+    #[schema(value_type = String, format = DateTime)]
+    pub submitted_at: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub finished_at: Option<Timestamp>,
+    /// The job stopped with an open tree, which `resume` continues.
+    pub is_resumable: bool,
+    /// The current options, after updates.
+    pub options: JobOptions,
+    pub model: ModelSummary,
+    pub start: Option<StartReport>,
+    pub warnings: Vec<String>,
+    /// Changes when `status` or `objective` changes. A long poll passes it back.
+    pub revision: String,
+}
+
+/// All jobs, oldest first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobList {
+    pub jobs: Vec<JobStatus>,
+}
+
+/// The best solution of a job, and the status at the same instant.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobSolution {
+    pub job: JobStatus,
+    /// The solution file, in the MIPLIB format.
+    pub text: String,
+}
+
+/// The committed objective and bound at one time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProgressPoint {
+    pub elapsed_seconds: f64,
+    pub objective: Option<f64>,
+    pub bound: Option<f64>,
+    pub node_count: u64,
+}
+
+/// The mean use of the workers' threads from one time until the next point.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UtilizationPoint {
+    pub elapsed_seconds: f64,
+    pub thread_count: f64,
+    pub busy_thread_count: f64,
+    pub open_node_count: u64,
+}
+
+/// An interval in which a running job had no leader or no quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Outage {
+    #[schema(value_type = String, format = DateTime)]
+    pub from: Timestamp,
+    #[schema(value_type = String, format = DateTime)]
+    pub to: Timestamp,
+}
+
+/// The course of a job. Long runs are thinned to a bounded number of points.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobHistory {
+    pub progress: Vec<ProgressPoint>,
+    pub utilization: Vec<UtilizationPoint>,
+    pub outages: Vec<Outage>,
+    /// Running time until the target gap if the recent rate continues. A guess, not a promise.
+    pub estimated_remaining_seconds: Option<f64>,
+}

@@ -1,0 +1,26 @@
+//! The JSON types of the HTTP API, and a client that follows failovers.
+//!
+//! Invariants:
+//! - `no_quorum` means that no attempt of the call has changed, or will change, anything. If an
+//!   attempt of a write may have reached a leader, the error is `outcome_unknown`.
+//! - A call ends less than 10 s after the last confirmation of a leader.
+
+mod client;
+mod cluster;
+mod error;
+mod failover;
+mod format;
+mod job;
+
+pub use client::{Client, Upload};
+pub use cluster::{ClusterStatus, MachineStatus, NewReplica, ReplicaStatus};
+pub use error::{ApiError, ErrorCode, format_error_chain};
+pub use failover::{HttpTransport, build_base_url, convert_transport_error};
+pub use format::{format_count, format_duration, format_gap, format_objective};
+pub use job::{
+    JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate, ModelSummary,
+    Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, ThreadSeconds, UtilizationPoint,
+};
+
+/// With this request header, a follower answers `not_leader` instead of forwarding the request.
+pub const NO_FORWARD_HEADER: &str = "shunter-no-forward";
