@@ -1,0 +1,167 @@
+"""The client of a cluster."""
+
+import json
+import os
+import uuid
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any, Unpack
+from urllib.parse import quote, urlencode
+
+from .errors import NoQuorumError, OutcomeUnknownError, ShunterError
+from .failover import LeaderRouter, Request
+from .types import (
+    JobOptions,
+    JobStatus,
+    JobUpdate,
+    Result,
+    StrPath,
+    encode_assignment,
+    format_deadline,
+    parse_solution,
+    read_file,
+    validate_option_names,
+)
+
+POLL_TIMEOUT_SECONDS = 1.0
+
+
+class Client:
+    """A client of the cluster that `cluster`, a `cluster.toml`, describes.
+
+    The default is the environment variable `SHUNTER_CLUSTER`. Every method follows failovers.
+    `watch_job`, `wait_for_job` and `stream_incumbents` also continue through a loss of quorum;
+    the other methods raise `NoQuorumError` or `OutcomeUnknownError` within 10 s.
+    """
+
+    def __init__(self, cluster: StrPath | None = None) -> None:
+        cluster = cluster or os.environ.get("SHUNTER_CLUSTER")
+        if not cluster:
+            raise ShunterError("bad_input", "pass the path of cluster.toml, or set SHUNTER_CLUSTER")
+        self._router = LeaderRouter(Path(cluster))
+
+    def submit_job(self, model: StrPath, **options: Unpack[JobOptions]) -> JobStatus:
+        """Create a job for the model file `model`, and return when the job is durable."""
+        validate_option_names(options, JobOptions)
+        request_id = options.setdefault("request_id", uuid.uuid4().hex)
+        fields: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
+        parts = {"model": (Path(model).name, read_file(model))}
+        for key in ("start", "fix"):
+            if key in fields:
+                assignment = fields.pop(key)
+                file_name = key if isinstance(assignment, Mapping) else Path(assignment).name
+                parts[key] = (file_name, encode_assignment(assignment))
+        if "deadline" in fields:
+            fields["deadline"] = format_deadline(fields["deadline"])
+        parts["options"] = ("options.json", json.dumps(fields).encode())
+        try:
+            return self._request_status(build_multipart_request("/v1/jobs", parts))
+        except OutcomeUnknownError as error:
+            error.request_id = request_id
+            error.message += f"; submit again with request_id={request_id!r} to get exactly one job"
+            raise
+
+    def get_status(self, job_id: str) -> JobStatus:
+        return self._request_status(Request("GET", build_job_path(job_id)))
+
+    def list_jobs(self) -> list[JobStatus]:
+        body = self._request_json(Request("GET", "/v1/jobs"))
+        return [JobStatus.parse_json(job) for job in body["jobs"]]
+
+    def get_solution(self, job_id: str) -> Result:
+        """Return the best solution so far, or raise `NoSolutionError`."""
+        body = self._request_json(Request("GET", build_job_path(job_id) + "/solution"))
+        return Result(JobStatus.parse_json(body["job"]), parse_solution(body["text"]))
+
+    def cancel_job(self, job_id: str) -> JobStatus:
+        return self._request_status(Request("POST", build_job_path(job_id) + "/cancel"))
+
+    def update_job(self, job_id: str, **update: Unpack[JobUpdate]) -> JobStatus:
+        """Change the gap or the limits, or add a solution. A limit of None is removed."""
+        request = Request("PATCH", build_job_path(job_id), [encode_update(update)])
+        return self._request_status(request)
+
+    def resume_job(self, job_id: str, **update: Unpack[JobUpdate]) -> JobStatus:
+        """Continue a stopped job, with the changes of `update_job`."""
+        request = Request("POST", build_job_path(job_id) + "/resume", [encode_update(update)])
+        return self._request_status(request)
+
+    def delete_job(self, job_id: str) -> None:
+        request = Request("DELETE", build_job_path(job_id))
+        self._router.deliver_request(request, accepted_retry_code="unknown_job")
+
+    def get_cluster(self) -> dict[str, Any]:
+        """Return the replicas, the workers by machine and the running job."""
+        return self._request_json(Request("GET", "/v1/cluster"))
+
+    def watch_job(self, job_id: str) -> Iterator[JobStatus]:
+        """Yield the status after each improvement, at least once a second, and at the end."""
+        revision = ""
+        while True:
+            query = urlencode({"revision": revision, "timeout": POLL_TIMEOUT_SECONDS})
+            try:
+                job = self._request_status(Request("GET", f"{build_job_path(job_id)}?{query}"))
+            except NoQuorumError:
+                continue
+            yield job
+            if job.is_finished:
+                return
+            revision = job.fields["revision"]
+
+    def stream_incumbents(self, job_id: str) -> Iterator[Result]:
+        """Yield ever better committed solutions until the job ends. The last one is the best."""
+        last_objective = None
+        for job in self.watch_job(job_id):
+            if job.objective is not None and job.objective != last_objective:
+                result = self._wait_for_solution(job_id)
+                last_objective = result.job.objective
+                yield result
+
+    def wait_for_job(self, job_id: str) -> Result:
+        """Return the final status and the best solution when the job ends."""
+        job = next(job for job in self.watch_job(job_id) if job.is_finished)
+        return Result(job, None) if job.objective is None else self._wait_for_solution(job_id)
+
+    def _wait_for_solution(self, job_id: str) -> Result:
+        while True:
+            try:
+                return self.get_solution(job_id)
+            except NoQuorumError:
+                continue
+
+    def _request_json(self, request: Request) -> dict[str, Any]:
+        body: dict[str, Any] = json.loads(self._router.deliver_request(request))
+        return body
+
+    def _request_status(self, request: Request) -> JobStatus:
+        return JobStatus.parse_json(self._request_json(request))
+
+
+def build_job_path(job_id: str) -> str:
+    return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def encode_update(update: JobUpdate) -> bytes:
+    validate_option_names(update, JobUpdate)
+    deadline = update.get("deadline")
+    body = {
+        "gap": update.get("gap"),
+        "time_limit": update.get("time_limit"),
+        "deadline": deadline and format_deadline(deadline),
+        "remove_time_limit": "time_limit" in update and update["time_limit"] is None,
+        "remove_deadline": "deadline" in update and deadline is None,
+        "start": encode_assignment(update["start"]).decode() if "start" in update else None,
+    }
+    return json.dumps(body).encode()
+
+
+def build_multipart_request(path: str, parts: Mapping[str, tuple[str, bytes]]) -> Request:
+    """Build a POST of `parts`, which maps a field name to a file name and its content."""
+    boundary = uuid.uuid4().hex
+    chunks = []
+    for field, (file_name, content) in parts.items():
+        disposition = f'form-data; name="{field}"; filename="{quote(file_name, safe=" ")}"'
+        chunks += [f"--{boundary}\r\nContent-Disposition: {disposition}\r\n\r\n".encode(), content]
+        chunks.append(b"\r\n")
+    chunks.append(f"--{boundary}--\r\n".encode())
+    return Request("POST", path, chunks, f"multipart/form-data; boundary={boundary}")

@@ -1,0 +1,41 @@
+"""Exceptions, one per kind of error that callers handle differently."""
+
+from collections.abc import Mapping
+from typing import Any
+
+
+class ShunterError(Exception):
+    """A failed operation. `code` is the `error` field of the HTTP API, such as `bad_file`."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class NoQuorumError(ShunterError):
+    """No leader with a quorum answered. The call changed nothing."""
+
+
+class OutcomeUnknownError(ShunterError):
+    """Quorum was lost after a change was proposed. Retry a submit with `request_id`."""
+
+    request_id: str | None = None
+
+
+class NoSolutionError(ShunterError):
+    """The job has no solution."""
+
+
+def create_error(body: Mapping[str, Any]) -> ShunterError:
+    """Create the exception for the JSON error object `body`."""
+    error_classes = {
+        "no_quorum": NoQuorumError,
+        "not_leader": NoQuorumError,
+        "outcome_unknown": OutcomeUnknownError,
+        "no_solution": NoSolutionError,
+    }
+    return error_classes.get(body["error"], ShunterError)(body["error"], body["message"])

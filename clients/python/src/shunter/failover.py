@@ -1,0 +1,192 @@
+"""Leader discovery and retries, with the same rules as the command line.
+
+A request has no timeout of its own, because uploads and long polls take any amount of time.
+Instead, the leader is probed while the request is in flight.
+"""
+
+import contextlib
+import dataclasses
+import http.client
+import json
+import queue
+import socket
+import ssl
+import threading
+import time
+import tomllib
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
+from pathlib import Path
+
+from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
+from .types import read_file
+
+QUORUM_TIMEOUT_SECONDS = 8.0
+PROBE_TIMEOUT_SECONDS = 3.0
+PROBE_RETRY_SECONDS = 0.1
+LIVENESS_INTERVAL_SECONDS = 0.75
+# Later attempts do not extend the deadline, so that every call ends.
+MAX_EXTENDING_ATTEMPT_COUNT = 5
+CONFIG_FORMAT_VERSION = 1
+
+
+@dataclasses.dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    body_chunks: Sequence[bytes] = ()
+    content_type: str = "application/json"
+
+
+def run_in_background(function: Callable[[], bytes]) -> Future[bytes]:
+    """Run `function` on a daemon thread, which cannot delay the exit of the interpreter."""
+    future: Future[bytes] = Future()
+
+    def complete_future() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=complete_future, daemon=True).start()
+    return future
+
+
+class LeaderRouter:
+    """Routes requests to the current leader of the cluster that `cluster_file` describes."""
+
+    def __init__(self, cluster_file: Path) -> None:
+        try:
+            config = tomllib.loads(read_file(cluster_file).decode())
+            if (version := config["format_version"]) != CONFIG_FORMAT_VERSION:
+                raise ValueError(f"format_version is {version}, expected {CONFIG_FORMAT_VERSION}")
+            self._addresses: list[str] = [replica["address"] for replica in config["replicas"]]
+        except (KeyError, ValueError) as error:
+            message = f"{cluster_file} is not a cluster.toml of this version: {error}"
+            raise ShunterError("bad_input", message) from error
+        credentials = cluster_file.parent / "credentials"
+        self._token = read_file(credentials / "api.token").decode().strip()
+        self._tls = ssl.create_default_context(cadata=read_file(credentials / "ca.pem").decode())
+
+    def deliver_request(self, request: Request, accepted_retry_code: str | None = None) -> bytes:
+        """Send `request`, which must be safe to repeat, until a leader answers it.
+
+        The error `accepted_retry_code` counts as success if an earlier attempt may have committed.
+        """
+        deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+        has_unknown_attempt = False
+        attempt_count = 0
+        while True:
+            try:
+                address = self._find_leader(deadline)
+            except NoQuorumError as error:
+                if not has_unknown_attempt:
+                    raise
+                message = "quorum was lost after the change was proposed, so it may still commit"
+                raise OutcomeUnknownError("outcome_unknown", message) from error
+            attempt_count += 1
+            may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT
+            reply, deadline = self._send_while_leader(address, request, deadline, may_extend)
+            try:
+                return reply.result(timeout=0)
+            except (OutcomeUnknownError, TimeoutError):
+                has_unknown_attempt |= request.method != "GET"
+            except NoQuorumError:
+                pass
+            except ShunterError as error:
+                if has_unknown_attempt and error.code == accepted_retry_code:
+                    return b""
+                raise
+            time.sleep(PROBE_RETRY_SECONDS)
+
+    def _send_while_leader(
+        self, address: str, request: Request, deadline: float, may_extend_deadline: bool
+    ) -> tuple[Future[bytes], float]:
+        """Return the reply, which is pending if the request was abandoned, and the new deadline."""
+        connection = self._create_connection(address)
+        reply = run_in_background(lambda: self._send_request(connection, request, timeout=None))
+        while not wait([reply], LIVENESS_INTERVAL_SECONDS).done:
+            probe = run_in_background(lambda: self._probe_leader(address))
+            wait([reply, probe], deadline - time.monotonic(), return_when="FIRST_COMPLETED")
+            if reply.done():
+                break
+            if not probe.done() or probe.exception():
+                if open_socket := connection.sock:
+                    with contextlib.suppress(OSError):
+                        open_socket.shutdown(socket.SHUT_RDWR)
+                break
+            if may_extend_deadline:
+                deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+        return reply, deadline
+
+    def _find_leader(self, deadline: float) -> str:
+        """Probe all replicas concurrently, so that an unresponsive one delays nothing."""
+        completed: queue.SimpleQueue[tuple[str, Future[bytes]]] = queue.SimpleQueue()
+        causes: dict[str, str] = {}
+
+        def start_probe(address: str, delay_seconds: float) -> None:
+            def probe_after_delay() -> bytes:
+                time.sleep(delay_seconds)
+                return self._probe_leader(address)
+
+            probe = run_in_background(probe_after_delay)
+            probe.add_done_callback(lambda probe: completed.put((address, probe)))
+
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            for address in set(self._addresses) - causes.keys():
+                causes[address] = "no response"
+                start_probe(address, 0)
+            try:
+                address, probe = completed.get(timeout=remaining_seconds)
+                probe.result()
+                return address
+            except queue.Empty:
+                break
+            except (NoQuorumError, OutcomeUnknownError) as error:
+                causes[address] = error.message
+                start_probe(address, PROBE_RETRY_SECONDS)
+        details = "".join(f"\n  {address}: {cause}" for address, cause in sorted(causes.items()))
+        raise NoQuorumError(
+            "no_quorum",
+            f"no quorum: no coordinator with a majority answered within {QUORUM_TIMEOUT_SECONDS:g}"
+            f" s; start or reconnect the missing coordinators{details}",
+        )
+
+    def _probe_leader(self, address: str) -> bytes:
+        request = Request("GET", "/v1/leader")
+        return self._send_request(self._create_connection(address), request, PROBE_TIMEOUT_SECONDS)
+
+    def _create_connection(self, address: str) -> http.client.HTTPSConnection:
+        return http.client.HTTPSConnection(
+            address, timeout=PROBE_TIMEOUT_SECONDS, context=self._tls
+        )
+
+    def _send_request(
+        self, connection: http.client.HTTPSConnection, request: Request, timeout: float | None
+    ) -> bytes:
+        """Send `request` once, and return the body of a successful response."""
+        headers = {
+            "Authorization": f"Bearer {self._token}",
+            "Shunter-No-Forward": "1",
+            "Content-Type": request.content_type,
+            "Content-Length": str(sum(map(len, request.body_chunks))),
+        }
+        with contextlib.closing(connection):
+            try:
+                connection.connect()
+            except OSError as error:
+                raise NoQuorumError("no_quorum", str(error)) from error
+            try:
+                connection.sock.settimeout(timeout)
+                connection.request(request.method, request.path, request.body_chunks, headers)
+                response = connection.getresponse()
+                body = response.read()
+            except (OSError, http.client.HTTPException) as error:
+                raise OutcomeUnknownError("outcome_unknown", str(error)) from error
+        if response.status < http.HTTPStatus.MULTIPLE_CHOICES:
+            return body
+        error_body = json.loads(body)
+        leader_address = error_body.get("leader_url", "").removeprefix("https://")
+        if leader_address and leader_address not in self._addresses:
+            self._addresses.append(leader_address)
+        raise create_error(error_body)

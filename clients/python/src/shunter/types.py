@@ -1,0 +1,125 @@
+"""Options and results. Objective values are in the model's own sense."""
+
+import dataclasses
+import os
+from collections.abc import Mapping
+from datetime import datetime
+from pathlib import Path
+from typing import Any, Literal, Self, TypedDict
+
+from .errors import ShunterError
+
+StrPath = str | os.PathLike[str]
+# A solution file, or values by variable name. A mapping leaves omitted variables undecided.
+Assignment = StrPath | Mapping[str, float]
+JobState = Literal[
+    "queued",
+    "running",
+    "optimal",
+    "gap_limit",
+    "time_limit",
+    "cancelled",
+    "infeasible",
+    "cutoff",
+    "unbounded",
+    "infeasible_or_unbounded",
+    "counted",
+    "failed",
+]
+
+
+class JobUpdate(TypedDict, total=False):
+    """The options that `Client.update_job` and `Client.resume_job` change."""
+
+    gap: float
+    time_limit: float | None
+    deadline: datetime | None
+    start: Assignment
+
+
+class JobOptions(JobUpdate, total=False):
+    """The job options of the command line, with underscores for hyphens."""
+
+    name: str
+    format: str
+    fix: Assignment
+    start_job: str
+    replace: bool
+    cutoff: float
+    count: bool
+    audit: bool
+    seed: int
+    request_id: str
+
+
+@dataclasses.dataclass(frozen=True)
+class JobStatus:
+    """The committed state of a job. `fields` holds the whole JSON object."""
+
+    job_id: str
+    status: JobState
+    objective: float | None
+    bound: float | None
+    gap: float | None
+    node_count: int
+    open_node_count: int
+    solution_count: int | None
+    phase: str
+    waiting_reason: str | None
+    detail: str | None
+    elapsed_seconds: float
+    worker_count: int
+    thread_count: int
+    warnings: list[str]
+    fields: Mapping[str, Any] = dataclasses.field(repr=False)
+
+    @classmethod
+    def parse_json(cls, body: Mapping[str, Any]) -> Self:
+        names = [field.name for field in dataclasses.fields(cls) if field.name != "fields"]
+        return cls(**{name: body[name] for name in names}, fields=body)
+
+    @property
+    def is_finished(self) -> bool:
+        return self.status not in ("queued", "running")
+
+
+@dataclasses.dataclass(frozen=True)
+class Result:
+    """A job's status and its best solution at the same instant."""
+
+    job: JobStatus
+    # The nonzero variables by name, or None if the job has no solution.
+    values: dict[str, float] | None = dataclasses.field(repr=False)
+
+
+def parse_solution(text: str) -> dict[str, float]:
+    """Parse a solution file as Shunter writes it. A name may contain spaces."""
+    entries = (line.rsplit(" ", 1) for line in text.split("\n")[1:] if line)
+    return {name: float(value) for name, value in entries}
+
+
+def read_file(path: StrPath) -> bytes:
+    """Read an input file, and raise the error that the command line reports for it."""
+    try:
+        return Path(path).read_bytes()
+    except OSError as error:
+        raise ShunterError("bad_file", f"cannot read {path}: {error.strerror}") from error
+
+
+def encode_assignment(assignment: Assignment) -> bytes:
+    """Return the content of a solution file for `assignment`."""
+    if isinstance(assignment, Mapping):
+        return "".join(f"{name} {float(value)!r}\n" for name, value in assignment.items()).encode()
+    return read_file(assignment)
+
+
+def format_deadline(deadline: datetime) -> str:
+    """Format `deadline` as RFC 3339. A naive value is local time, as everywhere in Python."""
+    return deadline.astimezone().isoformat()
+
+
+def validate_option_names(options: Mapping[str, object], schema: type) -> None:
+    """Raise TypeError for a key of `options` that the TypedDict `schema` lacks."""
+    if unknown_names := sorted(options.keys() - schema.__annotations__.keys()):
+        expected_names = ", ".join(schema.__annotations__)
+        raise TypeError(f"unknown option {unknown_names[0]!r}; expected one of: {expected_names}")

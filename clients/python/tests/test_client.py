@@ -1,0 +1,87 @@
+import shutil
+import signal
+from datetime import datetime, timedelta
+
+import pytest
+
+import shunter
+
+
+def test_solve_returns_status_and_values(small_model, location):
+    result = shunter.solve(small_model, name="week 12", **location)
+    assert (result.job.status, result.job.objective, result.job.gap) == ("optimal", 18, 0)
+    assert result.values == {"express": 1, "freight": 1, "overtime": 1}
+    assert result.job.fields["name"] == "week 12"
+
+
+def test_solve_passes_start_fix_cutoff_and_deadline(small_model, endless_model, location):
+    result = shunter.solve(small_model, fix={"local": 1}, start={"withdrawn": 1}, **location)
+    assert result.values == {"express": 1, "local": 1}
+    assert "withdrawn" in result.job.warnings[0]
+
+    result = shunter.solve(small_model, cutoff=19, **location)
+    assert (result.job.status, result.values) == ("cutoff", None)
+
+    deadline = datetime.now() + timedelta(seconds=0.3)
+    assert shunter.solve(endless_model, deadline=deadline, **location).job.status == "time_limit"
+
+
+def test_errors_name_their_cause(tmp_path, small_model, location):
+    (tmp_path / "bad.lp").write_text("Maximize\n x\nSubject To\n c: x <= <=\nEnd\n")
+    for file_name, expected in [("bad.lp", r"bad\.lp:4:"), ("absent.lp", r"absent\.lp")]:
+        with pytest.raises(shunter.ShunterError, match=expected) as raised:
+            shunter.solve(tmp_path / file_name, **location)
+        assert raised.value.code == "bad_file"
+    with pytest.raises(TypeError, match="timelimit"):
+        shunter.solve(small_model, timelimit=1, **location)
+
+
+def test_wrong_token_and_unknown_job(shared_cluster, tmp_path):
+    with pytest.raises(shunter.ShunterError) as raised:
+        shared_cluster.client.get_status("../cluster")
+    assert raised.value.code == "unknown_job"
+
+    shutil.copy(shared_cluster.file, tmp_path)
+    shutil.copytree(shared_cluster.file.parent / "credentials", tmp_path / "credentials")
+    (tmp_path / "credentials/api.token").write_text("wrong")
+    with pytest.raises(shunter.ShunterError, match=r"api\.token"):
+        shunter.Client(tmp_path / "cluster.toml").list_jobs()
+
+
+def test_job_is_updated_resumed_and_deleted(shared_cluster, endless_model, small_model):
+    client = shared_cluster.client
+    job_id = client.submit_job(endless_model, request_id="lifecycle", time_limit=1000).job_id
+    assert client.submit_job(endless_model, request_id="lifecycle").job_id == job_id
+    queued = client.submit_job(small_model)
+    assert queued.waiting_reason == f"queued behind job {job_id}"
+    with pytest.raises(shunter.NoSolutionError):
+        client.get_solution(queued.job_id)
+    start = {"express": 0, "freight": 0, "local": 1, "overtime": 0}
+    assert client.update_job(queued.job_id, start=start).objective == 7
+
+    assert client.update_job(job_id, time_limit=None).fields["options"]["time_limit"] is None
+    assert client.cancel_job(job_id).status == "cancelled"
+    assert not client.resume_job(job_id).is_finished
+    client.cancel_job(job_id)
+    client.delete_job(job_id)
+    assert job_id not in [job.job_id for job in client.list_jobs()]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_incumbents_improve_through_a_failover(cluster, endless_model, signal_number):
+    job_id = cluster.client.submit_job(endless_model).job_id
+    incumbents = cluster.client.stream_incumbents(job_id)
+    objectives = [next(incumbents).job.objective]
+    cluster.signal_nodes([cluster.find_leader_index()], signal_number)
+    final = cluster.client.cancel_job(job_id)
+    objectives += [incumbent.job.objective for incumbent in incumbents]
+    assert objectives == sorted(set(objectives), reverse=True)
+    assert objectives[-1] == final.objective
+
+
+def test_submit_without_quorum_creates_no_job(cluster, small_model):
+    follower_indices = cluster.pause_followers()
+    with pytest.raises(shunter.NoQuorumError):
+        cluster.client.submit_job(small_model)
+    cluster.signal_nodes(follower_indices, signal.SIGCONT)
+    assert cluster.client.list_jobs() == []
