@@ -39,7 +39,7 @@ threads. Reading is one second of a solve that takes minutes.
   bounds, types and matrices were equal in 153; HiGHS rejects the other original.
 - The benchmark runner's Python readers agree with ours on those files and on the numeric formats
   (a sample of the `mknap` and `scp` files).
-- Files written by real tools found two things that the format descriptions did not. PuLP states a
+- Files written by real tools need two things that the format descriptions omit. PuLP states a
   maximization only in a comment, `*SENSE:Maximize`; ignoring it would minimize silently. The sparse
   HiGHS solution has a word after its column count.
 - The LP parser has one token of lookahead, so an error in a finished statement first named the next line.

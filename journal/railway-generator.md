@@ -40,5 +40,6 @@ and the seed matters more than the size: 10 x 220 took 0.04 to 5.9 s, 10 x 250 t
 ## Oracle for random MIPs
 
 Enumeration with a rational criss-cross simplex took 10 ms per model. Mixed models dominated, so they get a
-sixteenth of the integer points: 2 ms. On 3,000 models of the first version HiGHS agreed on 2,993. The other
-7 all have big-M or 1e10 coefficients, and were not examined one by one.
+sixteenth of the integer points: 2 ms. HiGHS agrees on 2,993 of 3,000 models. The other 7 have
+1e10 coefficients: in 6, the rounded HiGHS solution violates a row, and in one HiGHS reports infeasibility
+although the oracle's point passes the verifier.
