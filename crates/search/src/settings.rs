@@ -8,6 +8,8 @@ pub struct Settings {
     pub heuristic_share: f64,
     /// The limit on rounds of cuts at the root.
     pub cut_round_limit: usize,
+    /// Whether the other threads search a provisional tree during the cut loop.
+    pub races_cuts: bool,
     /// Strong branching skips a column with this many samples on both sides.
     pub reliability: u32,
     /// A plunge ends this far from the best queued bound toward the cutoff.
@@ -25,6 +27,7 @@ impl Default for Settings {
         Self {
             heuristic_share: 0.1,
             cut_round_limit: 100,
+            races_cuts: true,
             reliability: 4,
             plunge_gap_fraction: 0.25,
             uses_special_engines: true,

@@ -145,7 +145,9 @@ fn convert_event(event: shunter_search::SearchEvent) -> SearchEvent {
     match event {
         Event::Solution { objective, values } => SearchEvent::Solution { objective, values },
         Event::RunningDry => SearchEvent::RunningDry,
-        Event::Drained | Event::Flushed | Event::SurplusAvailable => SearchEvent::FrontierChanged,
+        Event::Drained | Event::Flushed | Event::SurplusAvailable | Event::RootSolved => {
+            SearchEvent::FrontierChanged
+        }
         Event::RootBoundRaised => SearchEvent::RootBoundRaised,
         Event::Unbounded { .. } => SearchEvent::UnboundedRay,
         Event::StartSolutionProcessed { outcome } => SearchEvent::StartProcessed(match outcome {

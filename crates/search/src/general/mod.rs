@@ -67,6 +67,7 @@ pub(crate) struct GeneralEngine {
     plunge_gap_fraction: f64,
     has_ended_plunge: bool,
     may_restart: bool,
+    is_restart_due: bool,
 }
 
 impl GeneralEngine {
@@ -87,6 +88,7 @@ impl GeneralEngine {
             plunge_gap_fraction: context.shared.settings.plunge_gap_fraction,
             has_ended_plunge: false,
             may_restart,
+            is_restart_due: false,
             relaxation,
             root,
         }
@@ -99,12 +101,10 @@ impl GeneralEngine {
         if threshold < self.root_threshold {
             apply_reduced_costs(domain, &self.root.reduced_costs, threshold)?;
             (self.root_threshold, self.root_trail_length) = (threshold, domain.get_trail_length());
-            if self.may_restart
-                && self.root.is_restart_worthwhile(domain)
-                && !self.root.is_superseded.swap(true, Relaxed)
-            {
-                schedule_restart(context.shared, self.root.clone(), domain.clone());
-            }
+            self.is_restart_due = self.may_restart && self.root.is_restart_worthwhile(domain);
+        }
+        if self.is_restart_due && !self.root.is_superseded.swap(true, Relaxed) {
+            schedule_restart(context.shared, self.root.clone(), domain.clone());
         }
         Ok(())
     }

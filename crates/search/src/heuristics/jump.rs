@@ -30,7 +30,7 @@ impl Heuristic for JumpSearch {
 
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
         context.columns = Some(self.columns.clone());
-        let visit_limit = 100 * (call_index + 1) * (self.problem.nonzero_count() as u64 + 100);
+        let visit_limit = 10 * (call_index + 3) * (self.problem.nonzero_count() as u64 + 100);
         FeasibilityJump::new(&self.problem, context.random.random())
             .run_search(context, visit_limit);
         context.add_work(VISIT_WORK * visit_limit as f64);

@@ -56,6 +56,8 @@ pub enum SearchEvent {
     Drained,
     /// The root bound rose, and with it the bounds of the held leaves.
     RootBoundRaised,
+    /// [`SearchPool::is_root_solved`] has become true.
+    RootSolved,
     /// Every thread has returned its open nodes since [`SearchPool::request_flush`].
     Flushed,
     /// The frontier has a queued node. Sent once after [`SearchPool::request_surplus`].
@@ -151,6 +153,11 @@ impl SearchPool {
         self.shared.lock_state().idle_count
     }
 
+    /// Returns whether an added leaf would be searched at once, and its subtree be released on demand.
+    pub fn is_root_solved(&self) -> bool {
+        self.shared.lock_state().is_root_solved()
+    }
+
     /// Returns the work done since the previous call.
     pub fn take_statistics(&self) -> Statistics {
         self.shared.lock_state().take_statistics()
@@ -178,7 +185,10 @@ impl SearchPool {
 
     /// Interrupts the threads and waits until their open nodes are back in the frontier.
     pub fn stop(&mut self) {
-        self.shared.update_state(|state| state.is_stopped = true);
+        self.shared.update_state(|state| {
+            state.is_stopped = true;
+            state.frontier.keep_provisional_subtrees();
+        });
         for thread in self.threads.drain(..) {
             thread.join().expect("a search thread catches its panics");
         }

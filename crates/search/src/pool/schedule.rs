@@ -87,6 +87,10 @@ impl HeuristicSchedule {
         self.base_share * (1.0 + 4.0 * self.success_weight.min(3.0))
     }
 
+    pub fn grant_credit(&mut self, work: f64) {
+        self.credit = self.credit.max(0.0) + work;
+    }
+
     pub fn record_search_work(&mut self, work: f64) {
         self.credit += work * self.get_share();
     }

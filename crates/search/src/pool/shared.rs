@@ -12,7 +12,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use shunter_engine::{Request, Submission};
 use shunter_model::Problem;
-use shunter_tree::{CutoffRule, Frontier, Selection, Statistics, Subtree, TaskId};
+use shunter_tree::{CutoffRule, Frontier, Statistics, TaskId};
 
 use super::{
     PoolConfig, SearchEvent, ThreadContext,
@@ -79,6 +79,7 @@ pub(crate) struct State {
     pub is_suspended: bool,
     pub is_stopped: bool,
     was_drained: bool,
+    was_root_solved: bool,
 }
 
 impl State {
@@ -88,6 +89,10 @@ impl State {
 
     pub fn is_root_closed(&self) -> bool {
         self.frontier.get_cutoff().prunes(self.root_bound)
+    }
+
+    pub fn is_root_solved(&self) -> bool {
+        self.is_root_closed() || (self.formulation.is_some() && !self.frontier.is_provisional())
     }
 
     pub fn start_attempt(&mut self, funding: Funding) -> Option<Attempt> {
@@ -112,18 +117,6 @@ impl State {
             self.set_activity(index, self.threads[index].activity);
         }
         std::mem::take(&mut self.statistics)
-    }
-
-    /// Raises the queued nodes to the root bound, and returns whether there was one below it.
-    fn apply_root_bound(&mut self) -> bool {
-        let bound = self.cutoff_rule.round_bound(self.root_bound);
-        let has_lower_node = self.frontier.get_queued_bound() < bound;
-        while self.frontier.get_queued_bound() < bound {
-            let task = self.frontier.take_task(Selection::BestBound).expect("a node is queued");
-            let cutoff = self.frontier.get_cutoff();
-            self.frontier.complete_task(task.id, Subtree::open(bound).into(), cutoff);
-        }
-        has_lower_node
     }
 }
 
@@ -192,6 +185,7 @@ impl Shared {
             is_suspended: false,
             is_stopped: false,
             was_drained: true,
+            was_root_solved: false,
         };
         let signals = Signals {
             threshold: AtomicFloat::new(f64::MAX),
@@ -238,7 +232,7 @@ impl Shared {
     /// Derives the signals and events from `state`, and wakes the threads that have work.
     pub fn publish_state(&self, state: &mut State) {
         state.was_drained &= state.frontier.queued_count() == 0;
-        if state.apply_root_bound() {
+        if state.frontier.raise_bounds(state.cutoff_rule.round_bound(state.root_bound)) {
             self.emit_event(SearchEvent::RootBoundRaised);
         }
         self.emit_frontier_events(state);
@@ -278,7 +272,10 @@ impl Shared {
         if !std::mem::replace(&mut state.was_drained, is_drained) && is_drained {
             self.emit_event(SearchEvent::Drained);
         }
-        if state.is_surplus_requested && queued_count > state.idle_count {
+        if state.is_root_solved() && !std::mem::replace(&mut state.was_root_solved, true) {
+            self.emit_event(SearchEvent::RootSolved);
+        }
+        if state.is_surplus_requested && state.frontier.releasable_count() > state.idle_count {
             state.is_surplus_requested = false;
             self.emit_event(SearchEvent::SurplusAvailable);
         }

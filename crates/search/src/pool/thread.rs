@@ -94,6 +94,9 @@ impl<'a> PoolThread<'a> {
         }
         state.set_activity(self.context.thread_index, Activity::Waiting);
         shared.publish_state(&mut state);
+        if shared.settings.sub_mip_depth == 0 {
+            tracing::info!(work = self.total_work, "thread ended");
+        }
         self.total_work
     }
 
@@ -153,7 +156,10 @@ impl<'a> PoolThread<'a> {
         }
         let formulation = state.formulation.clone()?;
         let queued_count = state.frontier.queued_count();
-        if queued_count > 0
+        // The first node has precedence, because all other nodes wait for it.
+        let has_started =
+            state.frontier.running_count() > 0 || (queued_count > 0 && shared.thread_count == 1);
+        if has_started
             && state.heuristics.is_due(shared.thread_count)
             && let Some(work) = self.take_heuristic(state, Funding::Credit)
         {

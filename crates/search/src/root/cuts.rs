@@ -16,10 +16,12 @@ use crate::{
 const SUB_MIP_ITERATION_COUNT: f64 = 500.0;
 
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
+/// `should_end` receives the LP objective after each round.
 pub(super) fn separate_cuts(
     context: &mut ThreadContext,
     input: &RootInput,
     relaxation: &mut Relaxation,
+    should_end: &dyn Fn(f64) -> bool,
 ) -> Result<(), Infeasible> {
     let Presolved { problem, cliques, implications, is_implied_integer, .. } = &*input.presolved;
     // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
@@ -49,7 +51,7 @@ pub(super) fn separate_cuts(
         domain.drain_changed_columns(|column, lower, upper| {
             lp.set_column_bounds(column, lower, upper)
         });
-        fixing.is_ok()
+        fixing.is_ok() && !should_end(lp.get_objective_value())
     };
     let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
         .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);

@@ -7,11 +7,12 @@ mod cover;
 mod cuts;
 mod dense;
 mod model;
+mod race;
 mod special;
 
 mod unbounded;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 pub(crate) use model::RootModel;
 
@@ -19,7 +20,7 @@ use shunter_engine::SearchContext;
 
 use shunter_relax::LpStatus;
 
-use self::model::RootInput;
+use self::{model::RootInput, race::CutRace};
 use crate::{
     count::CountEngine,
     domain::{Domain, Infeasible},
@@ -39,7 +40,7 @@ const MIN_ROOT_ATTEMPT_COUNT: usize = 2;
 enum RootEnd {
     /// No point of interest is left.
     Closed,
-    /// The pool is stopping, or the problem is unbounded.
+    /// The pool is stopping, the problem is unbounded, or a provisional formulation was kept.
     Abandoned,
 }
 
@@ -62,7 +63,15 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         let engine = CountEngine::new(problem, context.get_threshold());
         Ok(Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone()))
     } else {
-        build_formulation(context, RootInput { presolved: presolved.clone(), columns, cuts: None })
+        build_formulation(
+            context,
+            RootInput {
+                presolved: presolved.clone(),
+                columns,
+                cuts: None,
+                should_separate: shared.settings.cut_round_limit > 0,
+            },
+        )
     };
     publish_result(shared, result);
 }
@@ -121,32 +130,67 @@ enum RootResult {
 /// loop cheaper.
 fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<RootResult, RootEnd> {
     let (shared, problem) = (context.shared, &input.presolved.problem);
+    let start_work = context.get_work();
     let mut relaxation = input.create_relaxation();
     relaxation.domain.propagate()?;
     heuristics::register_feasibility_jump(shared, problem, &input.columns);
-    let mut start_work = context.get_work();
-    let mut should_separate = shared.settings.cut_round_limit > 0;
-    loop {
-        let status = solve_root_lp(context, &mut relaxation)?;
-        let root = Arc::new(RootModel::new(input, &mut relaxation));
-        if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
-            return Ok(RootResult::Solved(root));
-        }
-        heuristics::register_lp_heuristics(shared, &root);
-        run_root_heuristics(context, context.get_work() - start_work)?;
-        let mut domain = root.relaxation.domain.clone();
-        apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold())?;
-        if shared.settings.uses_restarts && root.is_restart_worthwhile(&domain) {
-            let restricted = root.restrict_to_domain(&domain, &shared.signals.is_finished)?;
-            return Ok(RootResult::Restart(Box::new(restricted)));
-        }
-        if !std::mem::take(&mut should_separate) {
-            return Ok(RootResult::Solved(root));
-        }
-        start_work = context.get_work();
-        relaxation.domain = domain;
-        cuts::separate_cuts(context, input, &mut relaxation)?;
+    let status = solve_root_lp(context, &mut relaxation)?;
+    let root = Arc::new(RootModel::new(input, &mut relaxation));
+    if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
+        return Ok(RootResult::Solved(root));
     }
+    let result = improve_incumbent(context, root.clone(), start_work)?;
+    if !input.should_separate || matches!(result, RootResult::Restart(_)) {
+        return Ok(result);
+    }
+    let start_work = context.get_work();
+    let race = CutRace::start(shared, &root);
+    let with_cuts = add_cuts(context, input, relaxation, &race);
+    let with_cuts = with_cuts.map(|root| root.filter(|root| race.are_cuts_worthwhile(root)));
+    if !matches!(with_cuts, Ok(Some(_))) {
+        root.should_separate.store(false, Relaxed);
+    }
+    let is_tree_kept = race.finish(!matches!(with_cuts, Ok(Some(_))));
+    match with_cuts? {
+        Some(root) => improve_incumbent(context, root, start_work),
+        None if is_tree_kept => Err(RootEnd::Abandoned),
+        None => check_restart(context, root),
+    }
+}
+
+/// Returns the root with cuts, unless its LP failed.
+fn add_cuts(
+    context: &mut ThreadContext,
+    input: &RootInput,
+    mut relaxation: Relaxation,
+    race: &CutRace,
+) -> Result<Option<Arc<RootModel>>, RootEnd> {
+    relaxation.fix_by_reduced_costs(context.get_threshold())?;
+    cuts::separate_cuts(context, input, &mut relaxation, &|objective| {
+        race.is_tree_ahead(objective)
+    })?;
+    let is_optimal = solve_root_lp(context, &mut relaxation)? == LpStatus::Optimal;
+    Ok(is_optimal.then(|| Arc::new(RootModel::new(input, &mut relaxation))))
+}
+
+fn improve_incumbent(
+    context: &mut ThreadContext,
+    root: Arc<RootModel>,
+    start_work: f64,
+) -> Result<RootResult, RootEnd> {
+    heuristics::register_lp_heuristics(context.shared, &root);
+    run_root_heuristics(context, context.get_work() - start_work)?;
+    check_restart(context, root)
+}
+
+fn check_restart(context: &ThreadContext, root: Arc<RootModel>) -> Result<RootResult, RootEnd> {
+    let mut domain = root.relaxation.domain.clone();
+    apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold())?;
+    if !context.shared.settings.uses_restarts || !root.is_restart_worthwhile(&domain) {
+        return Ok(RootResult::Solved(root));
+    }
+    let restricted = root.restrict_to_domain(&domain, &context.shared.signals.is_finished)?;
+    Ok(RootResult::Restart(Box::new(restricted)))
 }
 
 /// Solves the LP, publishes its bound and applies its reduced costs, until that changes nothing.
@@ -189,12 +233,15 @@ fn solve_root_lp(
 }
 
 /// Runs heuristics for about as long as the LP took, and for as long again after each improvement.
-/// A pool with more threads leaves that to the idle ones.
+/// A pool with more threads leaves that to the others.
 fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), RootEnd> {
-    if context.shared.thread_count > 2 {
+    let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
+    let thread_count = context.shared.thread_count;
+    if thread_count >= race::MIN_THREAD_COUNT {
+        let credit = 1.0 * budget * thread_count as f64;
+        context.shared.update_state(|state| state.heuristics.grant_credit(credit));
         return check_stop(context);
     }
-    let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
     let (mut threshold, mut end_work) = (context.get_threshold(), context.get_work() + budget);
     let mut attempt_count = 0;
     while (context.get_work() < end_work || attempt_count < MIN_ROOT_ATTEMPT_COUNT)

@@ -1,6 +1,9 @@
 //! The input of a root solve, and the snapshot of its result that engines and heuristics start from.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use shunter_model::Problem;
@@ -24,6 +27,8 @@ pub(crate) struct RootInput {
     pub columns: Arc<Restriction>,
     /// Its rows are the cuts of an earlier root.
     pub cuts: Option<Problem>,
+    /// False once cuts have turned out not to pay.
+    pub should_separate: bool,
 }
 
 impl RootInput {
@@ -37,7 +42,7 @@ impl RootInput {
     }
 }
 
-/// A solved root. It is immutable apart from two fields that threads use to coordinate.
+/// A solved root. It is immutable apart from the fields that threads use to coordinate.
 pub(crate) struct RootModel {
     pub relaxation: Relaxation,
     pub columns: Arc<Restriction>,
@@ -45,8 +50,10 @@ pub(crate) struct RootModel {
     pub reduced_costs: ReducedCosts,
     /// The uncertified reduced cost of each column, for ordering columns in heuristics.
     pub column_prices: Vec<f64>,
-    /// Whether a restart is scheduled.
+    /// Whether another root is being solved to replace this one.
     pub is_superseded: AtomicBool,
+    /// [`RootInput::should_separate`] for a restart.
+    pub should_separate: AtomicBool,
 
     node_solution: Mutex<Vec<f64>>,
 }
@@ -70,6 +77,7 @@ impl RootModel {
             columns: input.columns.clone(),
 
             is_superseded: AtomicBool::new(false),
+            should_separate: AtomicBool::new(input.should_separate),
             lp_state,
         }
     }
@@ -111,6 +119,7 @@ impl RootModel {
             ),
             columns: Arc::new(self.columns.compose(&restriction)),
             presolved: Arc::new(presolved),
+            should_separate: self.should_separate.load(Relaxed),
         })
     }
 }

@@ -28,6 +28,11 @@ impl Frontier {
         !self.changed_leaves.is_empty()
     }
 
+    /// Returns how many nodes [`Self::release_leaves`] can give away.
+    pub fn releasable_count(&self) -> usize {
+        if self.is_provisional { 0 } else { self.queued_count() }
+    }
+
     /// Iterates over the queued nodes in ascending order of bound.
     pub fn iter_queued_nodes(&self) -> impl ExactSizeIterator<Item = QueuedNode> {
         self.queue.iter_keys().map(|key| self.describe_node(key))
@@ -39,7 +44,13 @@ impl Frontier {
         for root in std::mem::take(&mut self.changed_leaves) {
             let Some(node) = self.nodes.get(root) else { continue };
             let leaf_id = node.link.id;
-            let subtree = self.flatten_subtree(root, &mut checkpoint.unsolvable_leaves);
+            let subtree = match self.get_withheld_bound(root) {
+                Some(bound) => {
+                    self.changed_leaves.push(root);
+                    Subtree::open(bound)
+                }
+                None => self.flatten_subtree(root, &mut checkpoint.unsolvable_leaves),
+            };
             checkpoint.refinements.push(Refinement { leaf_id, subtree, cutoff: self.cutoff.value });
         }
         checkpoint
@@ -54,7 +65,7 @@ impl Frontier {
         get_weight: impl Fn(QueuedNode) -> f64,
     ) -> Checkpoint {
         let mut checkpoint = self.take_checkpoint();
-        let mut keys: Vec<_> = self.queue.iter_keys().collect();
+        let mut keys: Vec<_> = self.queue.iter_keys().take(self.releasable_count()).collect();
         keys.sort_by_cached_key(|&key| OrderedFloat(-get_weight(self.describe_node(key))));
         let release_order = keys.iter().step_by(2).chain(keys.iter().skip(1).step_by(2).rev());
         for &key in release_order.take(release_count) {

@@ -6,6 +6,7 @@
 //! refinements of successive checkpoints therefore have to reach the ledger in order.
 
 mod checkpoint;
+mod provisional;
 mod queue;
 
 use std::sync::Arc;
@@ -64,6 +65,9 @@ pub struct Frontier {
     running: FxHashSet<TaskId>,
     /// The lowest cutoff that any result has assumed.
     cutoff: Cutoff,
+    is_provisional: bool,
+    /// A bound on every held leaf, for the checkpoints of a provisional search.
+    provisional_bound: f64,
 }
 
 impl Default for Frontier {
@@ -75,6 +79,8 @@ impl Default for Frontier {
             queue: NodeQueue::default(),
             running: FxHashSet::default(),
             cutoff: Cutoff::NONE,
+            is_provisional: false,
+            provisional_bound: f64::NEG_INFINITY,
         }
     }
 }
@@ -97,7 +103,10 @@ impl Frontier {
         let is_revoked = |key: &TaskId| {
             self.nodes[*key].link.iter_ancestors().any(|link| ids.contains(&link.id))
         };
-        let mut pending: Vec<_> = self.held_leaves.values().copied().filter(is_revoked).collect();
+        self.remove_subtrees(self.held_leaves.values().copied().filter(is_revoked).collect());
+    }
+
+    fn remove_subtrees(&mut self, mut pending: Vec<TaskId>) {
         while let Some(key) = pending.pop() {
             if let State::Branched { children, .. } = self.remove_node(key) {
                 pending.extend(children);

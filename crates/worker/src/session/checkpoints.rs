@@ -130,7 +130,7 @@ impl<S: Search> Session<S> {
         let Some(request) = self.release_request.as_ref().filter(|_| is_due) else { return 0 };
         let open_node_count = frontier.queued_count() + frontier.running_count();
         let surplus_count = open_node_count.saturating_sub(self.thread_count as usize);
-        surplus_count.div_ceil(2).min(request.leaf_count as usize)
+        surplus_count.div_ceil(2).min(request.leaf_count as usize).min(frontier.releasable_count())
     }
 
     fn send_checkpoint(
