@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use shunter_model::Problem;
 
-use crate::reduced_costs::SafeReducedCost;
+use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
 use crate::{CertifiedBound, CompensatedSum, ImpliedBounds, PlainSum, ProductSum, ReducedCosts};
 
 /// Smaller multipliers are replaced by 0, so that no product underflows.
@@ -215,7 +215,7 @@ impl Certifier {
                         column: column as u32,
                         value: ((value.abs() - error) * (1.0 - 2.0 * f64::EPSILON)).copysign(value),
                         reference,
-                        range: upper - lower,
+                        range: (upper - lower).min(TIGHTENING_DISTANCE_LIMIT),
                     });
                 }
             }

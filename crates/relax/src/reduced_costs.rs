@@ -2,6 +2,9 @@
 
 use crate::CertifiedBound;
 
+/// A bound further from the reference prunes nothing, and would magnify later rounding errors.
+pub(crate) const TIGHTENING_DISTANCE_LIMIT: f64 = 1e4;
+
 /// Bounds of an integer column to intersect with its domain. One side is infinite.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tightening {
@@ -18,7 +21,7 @@ pub(crate) struct SafeReducedCost {
     pub value: f64,
     /// An integer.
     pub reference: f64,
-    /// The distance between the bounds of the column.
+    /// The distance between the bounds of the column, up to [`TIGHTENING_DISTANCE_LIMIT`].
     pub range: f64,
 }
 

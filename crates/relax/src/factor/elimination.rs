@@ -1,12 +1,16 @@
 //! Gaussian elimination of a basis: singletons first, then the remaining kernel.
 
+use super::bitmap_kernel::{BITMAP_DIMENSION_LIMIT, BitmapKernel};
 use super::markowitz::MarkowitzKernel;
-use super::vector_list::VectorList;
+use super::vector_list::{Entry, VectorList};
 
 pub const UNPIVOTED: u32 = u32::MAX;
 
 /// A column with no larger entry is linearly dependent on the pivoted ones.
 pub const SINGULARITY_TOLERANCE: f64 = 1e-10;
+
+/// A smaller entry is the remainder of a cancellation, and is not stored.
+pub const NEGLIGIBLE_ENTRY: f64 = 1e-16;
 
 /// The factors in pivot order: vector `k` of `lower_columns` and `upper_rows` belongs to pivot `k`.
 #[derive(Clone, Debug, Default)]
@@ -45,18 +49,31 @@ impl Factors {
         self.upper_rows.finish_vector();
     }
 
+    pub fn list_unpivoted(&self, rows: &mut Vec<u32>, columns: &mut Vec<u32>) {
+        for (list, map) in [(rows, &self.row_to_pivot), (columns, &self.column_to_pivot)] {
+            list.clear();
+            list.extend((0..map.len() as u32).filter(|&index| map[index as usize] == UNPIVOTED));
+        }
+    }
+
+    pub fn count_unpivoted(&self) -> usize {
+        self.row_to_pivot.len() - self.pivot_rows.len()
+    }
+
     /// Pivots on a unit column in place of each dependent column. Returns `(column, row)` of each.
     fn replace_dependent_columns(&mut self) -> Vec<(usize, usize)> {
-        let list_unpivoted = |map: &[u32]| -> Vec<usize> {
-            (0..map.len()).filter(|&index| map[index] == UNPIVOTED).collect()
-        };
         for entry in &mut self.upper_rows.entries {
             if self.column_to_pivot[entry.index as usize] == UNPIVOTED {
                 entry.value = 0.0;
             }
         }
-        let columns = list_unpivoted(&self.column_to_pivot);
-        let pairs: Vec<_> = columns.into_iter().zip(list_unpivoted(&self.row_to_pivot)).collect();
+        let (mut rows, mut columns) = (Vec::new(), Vec::new());
+        self.list_unpivoted(&mut rows, &mut columns);
+        let pairs: Vec<_> = columns
+            .iter()
+            .zip(rows)
+            .map(|(&column, row)| (column as usize, row as usize))
+            .collect();
         pairs.iter().for_each(|&(column, row)| self.finish_pivot(row, column, 1.0));
         pairs
     }
@@ -70,7 +87,8 @@ pub struct Elimination {
     rows: VectorList,
     counts: Vec<u32>,
     singletons: Vec<u32>,
-    kernel: MarkowitzKernel,
+    sparse_kernel: MarkowitzKernel,
+    bitmap_kernel: BitmapKernel,
 }
 
 /// What an elimination found and cost.
@@ -89,11 +107,10 @@ impl Elimination {
         self.rows.assign_transpose(&self.columns, dimension);
         self.eliminate_column_singletons(factors);
         self.eliminate_row_singletons(factors, threshold);
-        let mut estimated_cycles = 100 * dimension + 20 * self.columns.entries.len();
-        if factors.pivot_rows.len() < dimension {
-            estimated_cycles += self.kernel.eliminate(&self.columns, factors, threshold);
-        }
-        let is_singular = factors.pivot_rows.len() < dimension;
+        let estimated_cycles = 100 * dimension
+            + 20 * self.columns.entries.len()
+            + self.eliminate_kernel(factors, threshold);
+        let is_singular = factors.count_unpivoted() > 0;
         let replacements = if is_singular { factors.replace_dependent_columns() } else { vec![] };
         for entry in &mut factors.lower_columns.entries {
             entry.index = factors.row_to_pivot[entry.index as usize];
@@ -102,6 +119,22 @@ impl Elimination {
             entry.index = factors.column_to_pivot[entry.index as usize];
         }
         EliminationResult { replacements, estimated_cycles }
+    }
+
+    /// Returns the estimated cycle count.
+    fn eliminate_kernel(&mut self, factors: &mut Factors, threshold: f64) -> usize {
+        let get_pair = |entry: &Entry| (entry.index as usize, entry.value);
+        if factors.count_unpivoted() <= BITMAP_DIMENSION_LIMIT {
+            let get_column = |column| self.columns.get_vector(column).iter().map(get_pair);
+            return self.bitmap_kernel.eliminate(get_column, factors, threshold);
+        }
+        let mut estimated_cycles =
+            self.sparse_kernel.eliminate(&self.columns, factors, threshold, BITMAP_DIMENSION_LIMIT);
+        if factors.count_unpivoted() <= BITMAP_DIMENSION_LIMIT {
+            let get_column = |column| self.sparse_kernel.get_column(column).iter().map(get_pair);
+            estimated_cycles += self.bitmap_kernel.eliminate(get_column, factors, threshold);
+        }
+        estimated_cycles
     }
 
     fn collect_singletons(&mut self) {

@@ -1,6 +1,6 @@
 //! Sparse elimination of the kernel with Markowitz pivot selection and threshold pivoting.
 
-use super::elimination::{Factors, SINGULARITY_TOLERANCE, UNPIVOTED};
+use super::elimination::{Factors, NEGLIGIBLE_ENTRY, SINGULARITY_TOLERANCE, UNPIVOTED};
 use super::vector_list::{Entry, VectorList};
 
 /// The pivot search ends after this many rows and columns, once it has a candidate.
@@ -68,22 +68,28 @@ pub struct MarkowitzKernel {
 }
 
 impl MarkowitzKernel {
-    /// Pivots on the unpivoted part of `columns` until its rank is reached. Returns the estimated
-    /// cycle count.
+    /// Pivots on the unpivoted part of `columns` until `remaining_count` columns, or only dependent
+    /// ones, are left. Returns the estimated cycle count.
     pub fn eliminate(
         &mut self,
         columns: &VectorList,
         factors: &mut Factors,
         threshold: f64,
+        remaining_count: usize,
     ) -> usize {
         self.load(columns, factors);
-        let dimension = columns.vector_count();
-        while factors.pivot_rows.len() < dimension {
-            let active_count = dimension - factors.pivot_rows.len();
-            let Some((row, column)) = self.find_pivot(active_count, threshold) else { break };
+        while factors.count_unpivoted() > remaining_count {
+            let Some((row, column)) = self.find_pivot(factors.count_unpivoted(), threshold) else {
+                break;
+            };
             self.eliminate_pivot(row, column, factors);
         }
         6 * self.operation_count
+    }
+
+    /// Returns the active entries of an unpivoted column.
+    pub fn get_column(&self, column: usize) -> &[Entry] {
+        &self.columns[column]
     }
 
     fn load(&mut self, columns: &VectorList, factors: &Factors) {
@@ -177,7 +183,7 @@ impl MarkowitzKernel {
             let pattern = &mut self.rows[other_row];
             let position = pattern.iter().position(|&other| other as usize == column);
             pattern.swap_remove(position.expect("the row pattern mirrors the columns"));
-            if entry.value.abs() > 1e-16 {
+            if entry.value.abs() > NEGLIGIBLE_ENTRY {
                 self.multipliers[other_row] = entry.value / pivot;
                 factors.lower_columns.push_entry(other_row, entry.value / pivot);
             }
@@ -186,7 +192,7 @@ impl MarkowitzKernel {
             let other_column = self.rows[row][position] as usize;
             if other_column != column {
                 let value = self.take_entry(row, other_column);
-                if value.abs() > 1e-16 {
+                if value.abs() > NEGLIGIBLE_ENTRY {
                     factors.upper_rows.push_entry(other_column, value);
                     self.update_column(
                         other_column,

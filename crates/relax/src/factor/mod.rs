@@ -4,6 +4,7 @@
 //! pivot has inverse 0, so entries in its row and column need no deletion. L and U are therefore
 //! immutable and shared, and a saved state copies only the updates.
 
+mod bitmap_kernel;
 mod elimination;
 mod markowitz;
 mod sweep;
@@ -109,40 +110,42 @@ impl Factorization {
         sweep.drain(dimension, vectors, |position| position);
     }
 
+    /// The first half of a BTRAN. The right-hand side is 0 before `first_pivot`.
     #[inline(always)]
-    fn solve_row<const IS_SPARSE: bool>(
+    fn solve_upper_transposed<const IS_SPARSE: bool>(
         &self,
-        mut sweep: Sweep<1, IS_SPARSE>,
-        vector: &mut WorkVector,
-        row_eta: Option<&mut WorkVector>,
+        sweep: &mut Sweep<1, IS_SPARSE>,
+        first_pivot: usize,
     ) {
-        let (triangles, dimension) = (&*self.triangles, self.position_to_pivot.len());
-        for (position, value) in vector.iter() {
-            sweep.set(self.position_to_pivot[position] as usize, [value]);
+        let dimension = self.position_to_pivot.len();
+        if first_pivot < dimension {
+            sweep.solve::<true>(&self.triangles.factors.upper_rows, Some(&self.inverse_pivots));
         }
-        if IS_SPARSE {
-            vector.clear();
-        }
-        sweep.solve::<true>(&triangles.factors.upper_rows, Some(&self.inverse_pivots));
-        for number in 0..self.updates.len() {
-            let pivot = dimension + number;
+        for pivot in first_pivot.max(dimension)..self.inverse_pivots.len() {
             if self.inverse_pivots[pivot] != 0.0 {
-                let [value] =
-                    sweep.subtract_dot(sweep.values[pivot], self.spikes.get_vector(number));
+                let spike = self.spikes.get_vector(pivot - dimension);
+                let [value] = sweep.subtract_dot(sweep.values[pivot], spike);
                 sweep.set(pivot, [value * self.inverse_pivots[pivot]]);
             }
         }
-        if let Some(row_eta) = row_eta {
-            sweep.copy_first_lane(self.inverse_pivots.len(), row_eta);
-        }
+    }
+
+    /// The second half of a BTRAN, into `result`, which a sparse sweep needs cleared.
+    #[inline(always)]
+    fn solve_lower_transposed<const IS_SPARSE: bool>(
+        &self,
+        sweep: &mut Sweep<1, IS_SPARSE>,
+        result: &mut WorkVector,
+    ) {
+        let dimension = self.position_to_pivot.len();
         for (number, update) in self.updates.iter().enumerate().rev() {
             let value = sweep.take(dimension + number);
             sweep.set(update.retired_pivot as usize, value);
             sweep.scatter(self.row_etas.get_vector(number), value);
         }
-        sweep.solve::<false>(&triangles.lower_rows, None);
-        let pivot_rows = &triangles.factors.pivot_rows[..dimension];
-        sweep.drain(dimension, &mut [vector], |pivot| pivot_rows[pivot] as usize);
+        sweep.solve::<false>(&self.triangles.lower_rows, None);
+        let pivot_rows = &self.triangles.factors.pivot_rows[..dimension];
+        sweep.drain(dimension, &mut [result], |pivot| pivot_rows[pivot] as usize);
     }
 }
 
@@ -159,13 +162,32 @@ vectorized! {
 }
 
 vectorized! {
-    fn solve_row(solver: &mut BasisSolver, vector: &mut WorkVector, is_leaving: bool) {
-        let (values, marks) = (solver.values.as_chunks_mut().0, solver.marks.as_mut_slice());
-        let row_eta = is_leaving.then_some(&mut solver.row_eta);
-        if is_leaving && solver.row_density < SPARSE_DENSITY_LIMIT {
-            solver.factorization.solve_row(Sweep::<1, true> { values, marks }, vector, row_eta);
+    fn solve_row(solver: &mut BasisSolver, vector: &mut WorkVector) {
+        let mut sweep = Sweep::<1, false> { values: solver.values.as_chunks_mut().0, marks: &mut [] };
+        for (position, value) in vector.iter() {
+            sweep.set(solver.factorization.position_to_pivot[position] as usize, [value]);
+        }
+        solver.factorization.solve_upper_transposed(&mut sweep, 0);
+        solver.factorization.solve_lower_transposed(&mut sweep, vector);
+    }
+}
+
+vectorized! {
+    /// The first half stays sparse even where the result is dense, because it starts from one entry.
+    fn solve_unit_row(solver: &mut BasisSolver, position: usize, result: &mut WorkVector) {
+        let factorization = &solver.factorization;
+        let mut sweep = Sweep::<1, true> { values: solver.values.as_chunks_mut().0, marks: &mut solver.marks };
+        let pivot = factorization.position_to_pivot[position] as usize;
+        sweep.set(pivot, [1.0]);
+        factorization.solve_upper_transposed(&mut sweep, pivot);
+        sweep.copy_first_lane(factorization.inverse_pivots.len(), &mut solver.row_eta);
+        if solver.row_density < SPARSE_DENSITY_LIMIT {
+            result.clear();
+            factorization.solve_lower_transposed(&mut sweep, result);
         } else {
-            solver.factorization.solve_row(Sweep::<1, false> { values, marks }, vector, row_eta);
+            sweep.marks.fill(0);
+            let mut sweep = Sweep::<1, false> { values: sweep.values, marks: &mut [] };
+            factorization.solve_lower_transposed(&mut sweep, result);
         }
     }
 }
@@ -264,14 +286,12 @@ impl BasisSolver {
 
     /// Solves `B^T y = vector` in place (BTRAN).
     pub fn solve_row(&mut self, vector: &mut WorkVector) {
-        solve_row(self, vector, false);
+        solve_row(self, vector);
     }
 
     /// Sets `vector` to row `position` of the inverse.
     pub fn solve_leaving_row(&mut self, position: usize, vector: &mut WorkVector) {
-        vector.clear();
-        vector.push(position, 1.0);
-        solve_row(self, vector, true);
+        solve_unit_row(self, position, vector);
         update_density(&mut self.row_density, vector);
     }
 

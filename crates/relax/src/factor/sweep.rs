@@ -166,8 +166,8 @@ impl<const N: usize, const IS_SPARSE: bool> Sweep<'_, N, IS_SPARSE> {
         }
     }
 
-    /// Moves element `k` of each right-hand side to element `get_target(k)` of its vector, which is
-    /// cleared. Leaves the storage zeroed.
+    /// Moves element `k` of each right-hand side to element `get_target(k)` of its vector, which a
+    /// sparse sweep needs cleared. Leaves the storage zeroed.
     #[inline(always)]
     pub fn drain(
         &mut self,

@@ -8,7 +8,7 @@ pub use self::selection::{INDEX_PADDING, RatioScan, SCAN_GROUP_CHUNK_COUNT, list
 macro_rules! vectorized {
     ($function:item) => {
         #[multiversion::multiversion(targets(
-            "x86_64+avx512f+avx512vl+avx512dq+avx512bw+avx2+fma+bmi1+bmi2+lzcnt+popcnt",
+            "x86_64+avx512f+avx512vl+avx512dq+avx512bw+avx512vpopcntdq+avx2+fma+bmi1+bmi2+lzcnt+popcnt",
             "x86_64+avx2+fma+bmi1+bmi2+lzcnt+popcnt",
         ))]
         $function
