@@ -1,0 +1,189 @@
+//! The emulated threads as a [`SearchBackend`].
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shunter_ledger::StartOutcome;
+use shunter_model::decode_solution;
+use shunter_tree::{Branch, Decision, Frontier, ObjectiveLattice, Statistics};
+use shunter_worker::{PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Fault, Monitor, Region, SyntheticTree, threads::Threads};
+
+type DecodedModel = (Bytes, Arc<SyntheticTree>);
+
+/// Clones share their monitor, and the tables of the latest tree.
+#[derive(Clone)]
+pub struct EmulatedBackend {
+    /// Divides the node times.
+    pub speed: f64,
+    pub monitor: Arc<Monitor>,
+    latest_tree: Arc<Mutex<Option<DecodedModel>>>,
+}
+
+pub struct EmulatedSearch {
+    threads: Arc<Mutex<Threads>>,
+    settings_variant: u32,
+    /// Tells the timer task that the next event is earlier than it was.
+    reschedule: Arc<Notify>,
+    _timer_task: AbortOnDropHandle<()>,
+}
+
+impl EmulatedBackend {
+    pub fn new(speed: f64) -> Self {
+        Self { speed, monitor: Arc::default(), latest_tree: Arc::default() }
+    }
+
+    fn load_tree(&self, model: Bytes) -> Result<Arc<SyntheticTree>, String> {
+        let mut latest = self.latest_tree.lock();
+        if let Some((_, tree)) = latest.as_ref().filter(|(blob, _)| *blob == model) {
+            return Ok(tree.clone());
+        }
+        let tree = Arc::new(SyntheticTree::decode_model(model.clone())?);
+        *latest = Some((model, tree.clone()));
+        Ok(tree)
+    }
+}
+
+impl SearchBackend for EmulatedBackend {
+    type Search = EmulatedSearch;
+
+    async fn prepare_job(
+        &self,
+        model: Bytes,
+        _: bool,
+        stop: Arc<AtomicBool>,
+    ) -> Result<PreparedJob, String> {
+        let parameters = &self.load_tree(model)?.parameters;
+        match parameters.fault {
+            Some(Fault::CrashInFullPresolve) if stop.load(Relaxed) => {}
+            Some(Fault::CrashInFullPresolve | Fault::CrashInPresolve) => {
+                return Err("the emulated presolve crashed".into());
+            }
+            _ => {}
+        }
+        let blob =
+            parameters.seed.to_le_bytes().into_iter().cycle().take(parameters.presolved_bytes);
+        let lattice = Some(ObjectiveLattice { step: 1.0, offset: 0.0 });
+        Ok(PreparedJob::Presolved { blob: blob.collect(), lattice })
+    }
+
+    async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {
+        let tree = self.load_tree(setup.model.clone())?;
+        let threads =
+            Arc::new(Mutex::new(Threads::new(tree, setup, self.speed, self.monitor.clone())));
+        self.monitor.register_search(&threads);
+        let reschedule = Arc::new(Notify::new());
+        let task =
+            AbortOnDropHandle::new(tokio::spawn(run_timer(threads.clone(), reschedule.clone())));
+        Ok(EmulatedSearch { threads, settings_variant: 0, reschedule, _timer_task: task })
+    }
+}
+
+async fn run_timer(threads: Arc<Mutex<Threads>>, reschedule: Arc<Notify>) {
+    loop {
+        let event_time = {
+            let mut threads = threads.lock();
+            threads.advance_to(Instant::now());
+            threads.get_next_event_time()
+        };
+        match event_time {
+            Some(time) => _ = timeout_at(time, reschedule.notified()).await,
+            None => reschedule.notified().await,
+        }
+    }
+}
+
+impl EmulatedSearch {
+    fn update_threads<R>(&self, update: impl FnOnce(&mut Threads) -> R) -> R {
+        let mut threads = self.threads.lock();
+        threads.advance_to(Instant::now());
+        let previous_event_time = threads.get_next_event_time();
+        let result = update(&mut threads);
+        threads.schedule_threads();
+        if threads.get_next_event_time() != previous_event_time {
+            self.reschedule.notify_one();
+        }
+        result
+    }
+}
+
+impl Search for EmulatedSearch {
+    fn with_frontier<R>(&self, access: impl FnOnce(&mut Frontier) -> R) -> R {
+        self.update_threads(|threads| {
+            threads.is_dry_reported = false;
+            access(&mut threads.frontier)
+        })
+    }
+
+    fn set_incumbent(&self, objective: f64, _: Option<Arc<[f64]>>) {
+        self.update_threads(|threads| threads.set_objective(objective));
+    }
+
+    fn set_settings_variant(&mut self, variant: u32) {
+        if std::mem::replace(&mut self.settings_variant, variant) != variant {
+            self.update_threads(|threads| threads.restart_root(variant));
+        }
+    }
+
+    fn set_open_node_limit(&self, open_node_limit: usize) {
+        self.update_threads(|threads| threads.open_node_limit = open_node_limit);
+    }
+
+    fn request_flush(&self) {
+        self.update_threads(|threads| {
+            threads.is_flush_requested = true;
+            threads.interrupt_slices();
+        });
+    }
+
+    fn request_surplus(&self) {
+        self.update_threads(|threads| threads.is_surplus_requested = true);
+    }
+
+    fn set_suspended(&self, is_suspended: bool) {
+        self.update_threads(|threads| threads.is_suspended = is_suspended);
+    }
+
+    fn take_statistics(&self) -> Statistics {
+        self.update_threads(|threads| std::mem::take(&mut threads.statistics))
+    }
+
+    /// The size of the pseudocosts of a small model, so that the relay carries a real load.
+    fn export_hints(&self) -> Option<Vec<u8>> {
+        Some(vec![0; 2048])
+    }
+
+    /// A synthetic tree has one way to branch, so hints change nothing.
+    fn import_hints(&self, _: &[u8]) {}
+
+    /// Accepts a start whose first column is a point of the tree.
+    fn repair_start(&self, start: &[u8]) {
+        self.update_threads(|threads| {
+            let point = decode_solution(start, 2).ok().map(|values| values[0] as u64);
+            let solution = (point.filter(|&point| point < threads.tree.parameters.point_count))
+                .and_then(|point| {
+                    threads.tree.find_best_point(Region { start: point, end: point + 1 })
+                });
+            solution.inspect(|&(point, objective)| threads.record_solution(point, objective));
+            let outcome =
+                if solution.is_some() { StartOutcome::Accepted } else { StartOutcome::Ignored };
+            threads.send_event(SearchEvent::StartProcessed(outcome));
+        });
+    }
+
+    fn choose_split(&self, path: &[Decision]) -> Option<Branch> {
+        let region = self.threads.lock().tree.get_region(path);
+        let value = (region.start + region.count_points() / 2) as i64 - 1;
+        (region.count_points() > 1).then_some(Branch { column: 0, value })
+    }
+}
