@@ -10,8 +10,10 @@
 mod accumulator;
 mod aggregation;
 mod bit_set;
+mod blocks;
 mod clique;
 mod cut;
+mod elimination;
 mod flow_cover;
 mod generator;
 mod gomory;

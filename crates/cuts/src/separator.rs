@@ -18,6 +18,7 @@ use crate::{
 /// The work of one phase of one separator in one round, in terms visited.
 const BASE_WORK: u64 = 60_000;
 const WORK_PER_NONZERO: u64 = 20;
+
 const MICROSECONDS_PER_WORK: f64 = 0.004;
 /// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
 const APPROXIMATE_WORK_FACTOR: u64 = 5;
@@ -116,6 +117,7 @@ impl<'a> Separator<'a> {
             generator.shard = Shard { index, count: thread_count };
             generator.length_limit = APPROXIMATE_LENGTH_LIMIT;
             self.run_row_separators(&mut generator, row_duals);
+            generator.separate_eliminated_rows(self.round_count);
             generator.cuts
         };
         let cuts = std::thread::scope(|scope| {

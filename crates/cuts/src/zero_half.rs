@@ -3,15 +3,9 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    CutKind,
-    accumulator::Accumulator,
-    bit_set::BitSet,
-    generator::Generator,
-    point::{Point, TOLERANCE},
+    CutKind, accumulator::Accumulator, bit_set::BitSet, generator::Generator, point::TOLERANCE,
 };
 
-const BLOCK_ROW_LIMIT: usize = 500;
-const NEIGHBOR_LIMIT: usize = 12;
 const COLUMN_LIMIT: usize = 6000;
 const CANDIDATE_LIMIT: usize = 300;
 /// A combination is violated by half of what its loss leaves of 1.
@@ -31,33 +25,14 @@ struct Combination {
 impl Generator<'_> {
     pub fn separate_zero_half(&mut self, rotation: usize) {
         let point = self.point;
-        let is_fractional =
-            |(column, _): (usize, f64)| point.variables[column].get_fractionality() > TOLERANCE;
         let is_candidate = |row: usize| {
             let state = point.get_row_variable(row);
-            state.is_integral
-                && state.get_bound_distance() < LOSS_LIMIT
-                && point.problem.get_row(row).iter().any(is_fractional)
+            state.is_integral && state.get_bound_distance() < LOSS_LIMIT
         };
-        let blocks = partition_rows(
-            point,
-            (0..point.problem.row_count()).map(is_candidate).collect(),
-            rotation,
-        );
-        let blocks: Vec<_> = self.shard.select_items(blocks.into_iter()).collect();
-        let (total_budget, total_count) =
-            (self.work_budget, blocks.iter().map(Vec::len).sum::<usize>());
-        let mut aggregation = Accumulator::new(point);
-        for rows in blocks {
-            self.work_budget = total_budget * rows.len() as u64 / total_count as u64;
-            if !self.should_stop(u64::MAX) {
-                self.separate_block(rows, &mut aggregation);
-            }
-        }
-        self.work_budget = total_budget;
+        self.separate_blocks(is_candidate, rotation, Self::separate_integral_block);
     }
 
-    fn separate_block(&mut self, mut rows: Vec<usize>, aggregation: &mut Accumulator) {
+    fn separate_integral_block(&mut self, mut rows: Vec<usize>, aggregation: &mut Accumulator) {
         let point = self.point;
         let get_slack = |row: usize| point.get_row_variable(row).get_bound_distance();
         rows.sort_by_key(|&row| ((get_slack(row) * 1e3) as u64, point.problem.get_row(row).len()));
@@ -177,36 +152,4 @@ impl Generator<'_> {
         }
         candidates
     }
-}
-
-/// Splits the rows for which `is_pending` holds into blocks of rows that are close to each other in
-/// the support of the point, because the elimination is cubic in the size of a block.
-/// `rotation` moves the block boundaries.
-fn partition_rows(point: &Point, mut is_pending: Vec<bool>, rotation: usize) -> Vec<Vec<usize>> {
-    let (mut blocks, mut block, mut head) = (Vec::new(), Vec::new(), 0);
-    let row_count = is_pending.len();
-    for start in
-        (0..row_count).map(|index| (index + rotation * (row_count * 5 / 13 + 1)) % row_count)
-    {
-        block.extend(std::mem::take(&mut is_pending[start]).then_some(start));
-        while head < block.len() && block.len() < BLOCK_ROW_LIMIT {
-            let entries = point.problem.get_row(block[head]).iter();
-            let support =
-                entries.filter(|entry| point.variables[entry.0].get_fractionality() > TOLERANCE);
-            // A row with a large support, such as a fleet limit, connects distant parts.
-            for (column, _) in support.take(NEIGHBOR_LIMIT) {
-                let rows = point.problem.get_column(column).iter().map(|entry| entry.0);
-                block.extend(
-                    rows.filter(|&row| std::mem::take(&mut is_pending[row])).take(BLOCK_ROW_LIMIT),
-                );
-            }
-            head += 1;
-        }
-        if block.len() >= BLOCK_ROW_LIMIT {
-            blocks.push(std::mem::take(&mut block));
-            head = 0;
-        }
-    }
-    blocks.extend(Some(block).filter(|block| !block.is_empty()));
-    blocks
 }

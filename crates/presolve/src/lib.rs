@@ -9,6 +9,7 @@
 //! - Limits count work and not time, so the result is deterministic unless `stop` is set.
 
 mod activity;
+mod automorphisms;
 mod clique_merging;
 mod cliques;
 mod columns;
@@ -30,6 +31,7 @@ mod schedule;
 mod small_blocks;
 mod structure;
 mod substitution;
+mod symmetry;
 mod working;
 
 use std::sync::atomic::AtomicBool;

@@ -56,6 +56,9 @@ impl WorkingProblem<'_> {
             self.tighten_bounds_by_duality();
             self.propagate_changes()?;
         }
+        if self.mode == Mode::Full && !self.is_knapsack() && !self.is_set_cover() {
+            self.break_symmetry();
+        }
         self.scale_small_rows();
         Ok(probing.implications)
     }

@@ -120,3 +120,18 @@ fn small_integer_block_is_replaced_by_its_hull() {
     let relaxation = Problem { is_integer: vec![false; 3].into(), ..reduced };
     assert_eq!(solve_by_enumeration(&relaxation).into_optimum().unwrap().objective, 120.0);
 }
+
+#[test]
+fn interchangeable_bins_are_ordered() {
+    let text = "min; 9 y1 + 9 y2 + 9 y3; st;
+        a1 + a2 + a3 = 1; b1 + b2 + b3 = 1; c1 + c2 + c3 = 1; 3 a1 + 4 b1 + 5 c1 - 8 y1 <= 0;
+        3 a2 + 4 b2 + 5 c2 - 8 y2 <= 0; 3 a3 + 4 b3 + 5 c3 - 8 y3 <= 0;
+        binary; a1 a2 a3 b1 b2 b3 c1 c2 c3 y1 y2 y3";
+    let reduced = run_presolve(text, Mode::Full).unwrap().problem;
+    let last_row = reduced.row_count() - 1;
+    assert_eq!(
+        (reduced.get_row(last_row).values, reduced.row_lower[last_row]),
+        (&[1.0, -1.0][..], 0.0)
+    );
+    assert_eq!(solve_through_presolve(text), 18.0);
+}

@@ -33,6 +33,15 @@ pub fn generate_structured_problem(seed: u64, allows_continuous: bool) -> Proble
             matrix[row][column] = *palette.choose(&mut rng).unwrap();
         }
     }
+    // The cyclic shifts of the rows over the binaries make a symmetric problem.
+    if rng.random_bool(0.1) {
+        matrix.truncate(2);
+        for row in 0..matrix.len() * (binary_count.max(1) - 1) {
+            let mut shifted = matrix[row].clone();
+            shifted[column_count - binary_count..].rotate_left(1);
+            matrix.push(shifted);
+        }
+    }
     let mut builder = ProblemBuilder::default();
     let costs = *[&[1.0, 2.0, 3.0, 5.0][..], &[-1.0, -2.0, -4.0], &[0.0, 1.0, -1.0, 2.5], &[1.0]]
         .choose(&mut rng)
