@@ -1,0 +1,123 @@
+//! Residuals and objectives of a primal-dual point, in double precision on the unscaled problem.
+
+use shunter_model::{Problem, SparseVector};
+
+use crate::executor::{Executor, add_partial_sums};
+use crate::preconditioner::get_side_magnitude;
+
+/// Columns or rows per task.
+const TASK_SIZE: usize = 2048;
+
+#[derive(Clone, Debug)]
+pub struct Point {
+    pub primal: Vec<f64>,
+    pub duals: Vec<f64>,
+    /// Derived by [`Point::evaluate`], as is `activities`.
+    pub reduced_costs: Vec<f64>,
+    pub activities: Vec<f64>,
+}
+
+/// The optimality conditions at a point. A residual is a Euclidean norm over 1 plus the norm of the
+/// right-hand sides or of the costs.
+#[derive(Clone, Copy, Debug)]
+pub struct Evaluation {
+    pub primal_objective: f64,
+    pub dual_objective: f64,
+    pub primal_residual: f64,
+    pub dual_residual: f64,
+}
+
+impl Evaluation {
+    /// Returns the largest of the residuals and the relative duality gap.
+    pub fn get_relative_error(&self) -> f64 {
+        let magnitude = 1.0 + self.primal_objective.abs() + self.dual_objective.abs();
+        let gap = (self.primal_objective - self.dual_objective).abs() / magnitude;
+        if gap.is_nan() {
+            f64::INFINITY
+        } else {
+            gap.max(self.primal_residual).max(self.dual_residual)
+        }
+    }
+}
+
+pub fn compute_dot(vector: SparseVector, values: &[f64]) -> f64 {
+    vector.iter().map(|(index, value)| value * values[index]).sum()
+}
+
+/// Returns the range of the dual of `row`: a sign needs a finite side.
+pub fn get_dual_range(problem: &Problem, row: usize) -> (f64, f64) {
+    let lowest = if problem.row_upper[row].is_finite() { f64::NEG_INFINITY } else { 0.0 };
+    (lowest, if problem.row_lower[row].is_finite() { f64::INFINITY } else { 0.0 })
+}
+
+/// Sets `values[index] = get_value(index)` in parallel.
+pub fn fill_values(
+    executor: &Executor,
+    values: &mut [f64],
+    get_value: impl Fn(usize) -> f64 + Sync,
+) {
+    executor.map(values.chunks_mut(TASK_SIZE).enumerate(), |(task, values)| {
+        (task * TASK_SIZE..).zip(values).for_each(|(index, value)| *value = get_value(index));
+    });
+}
+
+/// Calls `visit(index, output)` in parallel, and adds up what it returns.
+fn sum_over<const N: usize>(
+    executor: &Executor,
+    outputs: &mut [f64],
+    visit: impl Fn(usize, &mut f64) -> [f64; N] + Sync,
+) -> [f64; N] {
+    add_partial_sums(executor.map(outputs.chunks_mut(TASK_SIZE).enumerate(), |(task, outputs)| {
+        let mut sums = [0.0; N];
+        for (index, output) in (task * TASK_SIZE..).zip(outputs) {
+            sums.iter_mut().zip(visit(index, output)).for_each(|(sum, term)| *sum += term);
+        }
+        sums
+    }))
+}
+
+impl Point {
+    pub fn new(problem: &Problem) -> Self {
+        let (columns, rows) = (vec![0.0; problem.column_count()], vec![0.0; problem.row_count()]);
+        Self {
+            primal: columns.clone(),
+            duals: rows.clone(),
+            reduced_costs: columns,
+            activities: rows,
+        }
+    }
+
+    /// `primal` lies within the column bounds `lower..=upper`, and `duals` within their ranges.
+    pub fn evaluate(
+        &mut self,
+        executor: &Executor,
+        problem: &Problem,
+        (lower, upper): (&[f64], &[f64]),
+    ) -> Evaluation {
+        let (primal, duals) = (self.primal.as_slice(), self.duals.as_slice());
+        let [primal_objective, column_terms, dual_violation, cost_norm] =
+            sum_over(executor, &mut self.reduced_costs, |column, reduced_cost| {
+                let cost = problem.objective[column];
+                *reduced_cost = cost - compute_dot(problem.get_column(column), duals);
+                let bound = if *reduced_cost > 0.0 { lower[column] } else { upper[column] };
+                let (bound, violation) =
+                    if bound.is_finite() { (bound, 0.0) } else { (0.0, *reduced_cost) };
+                [cost * primal[column], *reduced_cost * bound, violation * violation, cost * cost]
+            });
+        let [row_terms, primal_violation, side_norm] =
+            sum_over(executor, &mut self.activities, |row, activity| {
+                *activity = compute_dot(problem.get_row(row), primal);
+                let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
+                let side = if duals[row] > 0.0 { lower } else { upper };
+                let violation = (lower - *activity).max(*activity - upper).max(0.0);
+                let term = if duals[row] == 0.0 { 0.0 } else { duals[row] * side };
+                [term, violation * violation, get_side_magnitude(problem, row).powi(2)]
+            });
+        Evaluation {
+            primal_objective: primal_objective + problem.objective_offset,
+            dual_objective: column_terms + row_terms + problem.objective_offset,
+            primal_residual: primal_violation.sqrt() / (1.0 + side_norm.sqrt()),
+            dual_residual: dual_violation.sqrt() / (1.0 + cost_norm.sqrt()),
+        }
+    }
+}

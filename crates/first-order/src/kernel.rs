@@ -1,0 +1,124 @@
+//! The sparse matrix-vector product.
+#![allow(unsafe_code)]
+
+use crate::sliced_matrix::{LANE_COUNT, Lanes, SlicedMatrix};
+
+/// Writes the products of `source` with the blocks of `matrix` from `first_block` on.
+pub fn multiply(matrix: &SlicedMatrix, source: &[f32], first_block: usize, products: &mut [Lanes]) {
+    if matrix.get_source_length() == 0 {
+        return products.fill([0.0; LANE_COUNT]);
+    }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the CPU has the feature that the function is compiled for.
+        return unsafe { multiply_avx512(matrix, source, first_block, products) };
+    }
+    multiply_scalar(matrix, source, first_block, products);
+}
+
+fn multiply_scalar(
+    matrix: &SlicedMatrix,
+    source: &[f32],
+    first_block: usize,
+    products: &mut [Lanes],
+) {
+    let shift = matrix.get_packing().index_bit_count;
+    let index_mask = (1u32 << shift) - 1;
+    matrix.multiply_with(first_block, products, |packed, general| {
+        let mut sums = [0.0; LANE_COUNT];
+        for entries in packed {
+            for (sum, &entry) in sums.iter_mut().zip(entries) {
+                *sum += (entry >> shift) as f32 * source[(entry as u32 & index_mask) as usize];
+            }
+        }
+        for (indices, values) in general {
+            for lane in 0..LANE_COUNT {
+                sums[lane] += values[lane] * source[indices[lane] as usize];
+            }
+        }
+        sums
+    });
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f")]
+fn multiply_avx512(
+    matrix: &SlicedMatrix,
+    source: &[f32],
+    first_block: usize,
+    products: &mut [Lanes],
+) {
+    use std::arch::x86_64::*;
+
+    use bytemuck::cast;
+
+    assert!(source.len() >= matrix.get_source_length(), "source has only {} values", source.len());
+    let bit_count = matrix.get_packing().index_bit_count;
+    let (shift, index_mask) =
+        (_mm512_set1_epi32(bit_count as i32), _mm512_set1_epi32(((1u32 << bit_count) - 1) as i32));
+    // SAFETY: a `SlicedMatrix` stores only indices below its source length, which `source` has.
+    let gather = |indices| unsafe { _mm512_i32gather_ps::<4>(indices, source.as_ptr()) };
+    matrix.multiply_with(first_block, products, |packed, general| {
+        let mut sums = _mm512_setzero_ps();
+        for &entries in packed {
+            let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(cast(entries), shift));
+            let sources = gather(_mm512_and_si512(cast(entries), index_mask));
+            sums = _mm512_add_ps(sums, _mm512_mul_ps(values, sources));
+        }
+        for &(indices, values) in general {
+            sums = _mm512_add_ps(sums, _mm512_mul_ps(cast(values), gather(cast(indices))));
+        }
+        cast(sums)
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+    use crate::sliced_matrix::{Ordering, Packing};
+
+    #[test]
+    fn both_kernels_match_the_compressed_matrix() {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(0);
+        let mut builder = ProblemBuilder::default();
+        let values: Vec<f32> = (0..500).map(|_| random.random_range(-1.0..1.0)).collect();
+        values.iter().for_each(|_| _ = builder.add_column(0.0, 0.0, 1.0, false));
+        for row in 0..200 {
+            let length = random.random_range(0..if row % 5 == 0 { 400 } else { 12 });
+            let columns = rand::seq::index::sample(&mut random, values.len(), length);
+            let entries = columns
+                .into_iter()
+                .map(|column| (column, [1.0, -2.0, 0.3, 1e9, -77.0][column % 5]));
+            builder.add_row(0.0, 0.0, entries);
+        }
+        let problem = builder.build();
+        let packing = Packing::new(problem.column_count());
+        let rows = Ordering::new(&problem.rows, packing);
+        let columns = Ordering::new(&problem.columns, Packing::new(problem.row_count()));
+        let matrix = SlicedMatrix::new(&problem.rows, packing, &rows, &columns);
+        let mut source = vec![0.0; matrix.get_source_length()];
+        columns
+            .positions
+            .iter()
+            .zip(&values)
+            .for_each(|(&position, &value)| source[position as usize] = value);
+
+        let [mut products, mut scalar_products] =
+            [(); 2].map(|()| vec![[0.0; LANE_COUNT]; rows.blocks.len()]);
+        multiply(&matrix, &source, 0, &mut products);
+        multiply_scalar(&matrix, &source, 0, &mut scalar_products);
+        assert_eq!(products, scalar_products);
+        for (row, &position) in rows.positions.iter().enumerate() {
+            let terms = problem
+                .get_row(row)
+                .iter()
+                .map(|(column, value)| value * f64::from(values[column]));
+            let error =
+                f64::from(products.as_flattened()[position as usize]) - terms.clone().sum::<f64>();
+            assert!(error.abs() <= 1e-5 * terms.map(f64::abs).sum::<f64>(), "row {row}");
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! A multithreaded first-order LP engine: restarted Halpern PDHG with reflection.
+//!
+//! Invariants: only [`Progress::bound`] and [`FirstOrderSolver::certify`] are proven; the iterates
+//! and their objectives are estimates. The iterates do not depend on the thread count.
+
+mod dual_repair;
+mod evaluation;
+mod executor;
+mod iteration;
+mod kernel;
+mod preconditioner;
+mod restart;
+mod sliced_matrix;
+mod solver;
+
+pub use solver::{FirstOrderSolver, Progress, RunOptions, RunStatus};

@@ -1,0 +1,378 @@
+//! The resumable solver: batches of iterations, restarts, and certification.
+
+use shunter_model::Problem;
+use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
+
+use crate::dual_repair::DualRepair;
+use crate::evaluation::{Evaluation, Point, fill_values, get_dual_range};
+use crate::executor::Executor;
+use crate::iteration::Iteration;
+use crate::preconditioner::Scales;
+use crate::restart::RestartPolicy;
+
+/// Iterations between restart checks and progress reports.
+const BATCH_SIZE: u64 = 100;
+
+/// `should_stop` is polled after about this many multiplications.
+const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
+
+/// Certification runs on one thread, so it waits until the iteration count has grown by this share.
+const CERTIFICATION_GROWTH: f64 = 0.2;
+
+/// The limits of one [`FirstOrderSolver::run`].
+#[derive(Clone, Copy)]
+pub struct RunOptions<'a> {
+    pub thread_count: usize,
+    /// Iterations of this run.
+    pub iteration_limit: u64,
+    /// For the relative residuals and the relative duality gap.
+    pub tolerance: f64,
+    pub should_stop: Option<&'a dyn Fn() -> bool>,
+}
+
+impl Default for RunOptions<'_> {
+    fn default() -> Self {
+        Self { thread_count: 1, iteration_limit: u64::MAX, tolerance: 1e-4, should_stop: None }
+    }
+}
+
+/// How a run ended. An unbounded problem runs until a limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunStatus {
+    Converged,
+    /// Certified: the bound is infinite.
+    Infeasible,
+    IterationLimit,
+    Interrupted,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    /// Iterations of all runs so far.
+    pub iteration_count: u64,
+    pub primal_objective: f64,
+    /// An estimate that ignores the dual residual.
+    pub dual_objective: f64,
+    /// The Euclidean norm of the row violations, over 1 plus that of the right-hand sides.
+    pub primal_residual: f64,
+    /// The Euclidean norm of the reduced costs that lack a bound, over 1 plus that of the costs.
+    pub dual_residual: f64,
+    /// The best bound so far that holds under the current column bounds.
+    pub bound: CertifiedBound,
+    pub primal_values: &'a [f64],
+}
+
+/// The linear relaxation of a problem. All arguments and results are unscaled, offset included.
+#[derive(Debug)]
+pub struct FirstOrderSolver {
+    problem: Problem,
+    lower: Vec<f64>,
+    upper: Vec<f64>,
+    scales: Scales,
+    executor: Executor,
+    iteration: Iteration,
+    policy: RestartPolicy,
+    anchor: Point,
+    /// The end of the last measured step, or the point that the caller set.
+    current: Point,
+    evaluation: Evaluation,
+    /// Whether the next run must start a new epoch from `current`.
+    is_modified: bool,
+    iteration_count: u64,
+    repair: DualRepair,
+    certifier: Certifier,
+    multipliers: Vec<f64>,
+    farkas_ray: Vec<f64>,
+    bound: CertifiedBound,
+    /// The reduced costs behind `bound`.
+    reduced_costs: ReducedCosts,
+    /// Whether `bound` accounts for `current`.
+    is_certified: bool,
+}
+
+impl FirstOrderSolver {
+    /// Creates a solver at the point nearest to 0.
+    pub fn new(problem: &Problem) -> Self {
+        let scales = Scales::compute(problem);
+        let mut solver = Self {
+            problem: problem.clone(),
+            lower: problem.column_lower.to_vec(),
+            upper: problem.column_upper.to_vec(),
+            executor: Executor::default(),
+            iteration: Iteration::new(problem),
+            policy: RestartPolicy::new(scales.estimate_primal_weight(problem)),
+            scales,
+            anchor: Point::new(problem),
+            current: Point::new(problem),
+            evaluation: Evaluation {
+                primal_objective: f64::INFINITY,
+                dual_objective: f64::NEG_INFINITY,
+                primal_residual: f64::INFINITY,
+                dual_residual: f64::INFINITY,
+            },
+            is_modified: true,
+            iteration_count: 0,
+            repair: DualRepair::new(problem),
+            certifier: Certifier::new(problem),
+            multipliers: Vec::new(),
+            farkas_ray: vec![0.0; problem.row_count()],
+            bound: CertifiedBound::TRIVIAL,
+            reduced_costs: ReducedCosts::default(),
+            is_certified: false,
+        };
+        solver.set_iterate(&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
+        solver
+    }
+
+    pub fn get_problem(&self) -> &Problem {
+        &self.problem
+    }
+
+    /// Sets bounds within those of the problem. Loosening one discards the certified bound.
+    pub fn set_column_bounds(&mut self, column: usize, lower: f64, upper: f64) {
+        debug_assert!(
+            lower >= self.problem.column_lower[column]
+                && upper <= self.problem.column_upper[column],
+            "bounds {lower}..={upper} of column {column} exceed those of the problem"
+        );
+        if lower < self.lower[column] || upper > self.upper[column] {
+            (self.bound, self.reduced_costs) = (CertifiedBound::TRIVIAL, ReducedCosts::default());
+        }
+        if (lower, upper) != (self.lower[column], self.upper[column]) {
+            (self.lower[column], self.upper[column]) = (lower, upper);
+            self.current.primal[column] = project(self.current.primal[column], (lower, upper));
+            (self.is_modified, self.is_certified) = (true, false);
+        }
+    }
+
+    pub fn get_column_lower(&self) -> &[f64] {
+        &self.lower
+    }
+
+    pub fn get_column_upper(&self) -> &[f64] {
+        &self.upper
+    }
+
+    /// Sets the starting point, projected onto the column bounds and the signs of the duals.
+    pub fn set_iterate(&mut self, primal: &[f64], duals: &[f64]) {
+        assert_eq!(primal.len(), self.problem.column_count(), "expected one value per column");
+        assert_eq!(duals.len(), self.problem.row_count(), "expected one dual per row");
+        let (executor, current) = (&self.executor, &mut self.current);
+        fill_values(executor, &mut current.primal, |j| {
+            project(primal[j], (self.lower[j], self.upper[j]))
+        });
+        fill_values(executor, &mut current.duals, |i| {
+            project(duals[i], get_dual_range(&self.problem, i))
+        });
+        (self.is_modified, self.is_certified) = (true, false);
+    }
+
+    /// Returns the balance of the step sizes. A warm start on a similar problem should carry it over.
+    pub fn get_primal_weight(&self) -> f64 {
+        self.policy.primal_weight
+    }
+
+    pub fn set_primal_weight(&mut self, primal_weight: f64) {
+        assert!(
+            primal_weight.is_normal() && primal_weight > 0.0,
+            "primal weight {primal_weight} is not positive"
+        );
+        (self.policy.primal_weight, self.is_modified) = (primal_weight, true);
+    }
+
+    /// Returns a point within the column bounds.
+    pub fn get_primal_values(&self) -> &[f64] {
+        &self.current.primal
+    }
+
+    /// A positive dual belongs to the lower side of its row.
+    pub fn get_row_duals(&self) -> &[f64] {
+        &self.current.duals
+    }
+
+    /// Returns the uncertified reduced costs of all columns at the end of the last run.
+    pub fn get_reduced_cost_estimates(&self) -> &[f64] {
+        &self.current.reduced_costs
+    }
+
+    /// Returns the certified reduced costs behind the best bound.
+    pub fn get_reduced_costs(&self) -> &ReducedCosts {
+        &self.reduced_costs
+    }
+
+    /// Returns the row multipliers behind [`RunStatus::Infeasible`], signed like the duals.
+    pub fn get_farkas_ray(&self) -> &[f64] {
+        &self.farkas_ray
+    }
+
+    pub fn get_progress(&self) -> Progress<'_> {
+        let Evaluation { primal_objective, dual_objective, primal_residual, dual_residual } =
+            self.evaluation;
+        Progress {
+            iteration_count: self.iteration_count,
+            primal_objective,
+            dual_objective,
+            primal_residual,
+            dual_residual,
+            bound: self.bound,
+            primal_values: &self.current.primal,
+        }
+    }
+
+    /// Iterates until a limit of `options`. Calls `on_progress` every 100 iterations. The bound in
+    /// its argument lags: call [`Self::certify`] for that of the final iterate.
+    pub fn run(
+        &mut self,
+        options: &RunOptions,
+        mut on_progress: impl FnMut(&Progress),
+    ) -> RunStatus {
+        self.executor.set_thread_count(options.thread_count);
+        if std::mem::take(&mut self.is_modified) {
+            self.certify_crossed_bounds();
+            self.evaluation =
+                self.current.evaluate(&self.executor, &self.problem, (&self.lower, &self.upper));
+            self.policy.finished_iteration_count = 0;
+            self.restart();
+        }
+        let (first_iteration, mut next_certification) = (self.iteration_count, 2 * BATCH_SIZE);
+        let mut is_interrupted = false;
+        loop {
+            let remaining_count =
+                options.iteration_limit - (self.iteration_count - first_iteration);
+            if self.bound.reaches(f64::INFINITY) {
+                return RunStatus::Infeasible;
+            } else if self.evaluation.get_relative_error() <= options.tolerance {
+                return RunStatus::Converged;
+            } else if is_interrupted {
+                return RunStatus::Interrupted;
+            } else if remaining_count == 0 {
+                return RunStatus::IterationLimit;
+            }
+            is_interrupted = !self.run_batch(remaining_count.min(BATCH_SIZE), options.should_stop);
+            let measures = self.iteration.measure_step(&self.executor);
+            if !measures.fixed_point_error.is_finite() {
+                // Single precision overflowed. The last point is finite.
+                self.restart();
+                continue;
+            }
+            self.load_candidate();
+            let used_count = self.iteration_count - first_iteration;
+            if used_count >= next_certification && !is_interrupted {
+                next_certification =
+                    used_count + (CERTIFICATION_GROWTH * used_count as f64) as u64 + 2 * BATCH_SIZE;
+                self.certify();
+            }
+            if self.policy.finish_epoch_if_due(&measures, self.iteration.epoch_length) {
+                self.restart();
+            }
+            on_progress(&self.get_progress());
+        }
+    }
+
+    /// Returns false if `should_stop` ended the batch.
+    fn run_batch(
+        &mut self,
+        mut iteration_count: u64,
+        should_stop: Option<&dyn Fn() -> bool>,
+    ) -> bool {
+        let poll_interval =
+            (POLL_INTERVAL_NONZEROS / (2 * self.problem.nonzero_count() + 1)) as u64 + 1;
+        while iteration_count > 0 {
+            if should_stop.is_some_and(|should_stop| should_stop()) {
+                return false;
+            }
+            let count = iteration_count.min(poll_interval);
+            self.executor.enter(|| (0..count).for_each(|_| self.iteration.iterate(&self.executor)));
+            iteration_count -= count;
+            self.iteration_count += count;
+        }
+        true
+    }
+
+    fn restart(&mut self) {
+        self.anchor.clone_from(&self.current);
+        let (bounds, weight) =
+            ((self.lower.as_slice(), self.upper.as_slice()), self.policy.primal_weight);
+        self.iteration.set_anchor(
+            &self.executor,
+            &self.problem,
+            bounds,
+            &self.anchor,
+            &self.scales,
+            weight,
+        );
+        self.policy.start_epoch(&self.iteration.measure_step(&self.executor));
+    }
+
+    /// Moves `current` to the end of the last measured step.
+    fn load_candidate(&mut self) {
+        let (anchor, iteration) = (&self.anchor, &self.iteration);
+        fill_values(&self.executor, &mut self.current.primal, |column| {
+            let bounds = (self.lower[column], self.upper[column]);
+            add_change(anchor.primal[column], iteration.get_primal_candidate(column), bounds)
+        });
+        fill_values(&self.executor, &mut self.current.duals, |row| {
+            add_change(
+                anchor.duals[row],
+                iteration.get_dual_candidate(row),
+                get_dual_range(&self.problem, row),
+            )
+        });
+        self.evaluation =
+            self.current.evaluate(&self.executor, &self.problem, (&self.lower, &self.upper));
+        self.is_certified = false;
+    }
+
+    /// Certifies the current duals, and returns the best bound so far.
+    pub fn certify(&mut self) -> CertifiedBound {
+        if std::mem::replace(&mut self.is_certified, true) {
+            return self.bound;
+        }
+        let (lower, upper) = (self.lower.as_slice(), self.upper.as_slice());
+        self.multipliers.clone_from(&self.current.duals);
+        self.repair.repair(&self.problem, (lower, upper), 1.0, &mut self.multipliers);
+        let bound = self.certifier.certify_duals(lower, upper, &self.multipliers);
+        if bound > self.bound {
+            (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
+        }
+        // The duals of an infeasible problem diverge along a Farkas ray, and take their objective along.
+        let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
+        if dual_objective - primal_objective > 0.1 * primal_objective.abs()
+            && !self.bound.reaches(f64::INFINITY)
+        {
+            fill_values(&self.executor, &mut self.farkas_ray, |row| {
+                project(
+                    self.current.duals[row] - self.anchor.duals[row],
+                    get_dual_range(&self.problem, row),
+                )
+            });
+            self.repair.repair(&self.problem, (lower, upper), 0.0, &mut self.farkas_ray);
+            self.bound = self.bound.max(self.certifier.certify_ray(lower, upper, &self.farkas_ray));
+        }
+        self.bound
+    }
+
+    fn certify_crossed_bounds(&mut self) {
+        let rows = self.problem.row_lower.iter().zip(self.problem.row_upper.iter());
+        if self.lower.iter().zip(&self.upper).chain(rows).any(|(lower, upper)| lower > upper) {
+            self.bound = CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound();
+            self.farkas_ray.fill(0.0);
+        }
+    }
+}
+
+/// Unlike `f64::clamp`, accepts crossed bounds. A value that is not finite counts as 0.
+fn project(value: f64, (lower, upper): (f64, f64)) -> f64 {
+    (if value.is_finite() { value } else { 0.0 }).max(lower).min(upper)
+}
+
+/// Returns `anchor + change`, exactly on a bound if single precision put it there.
+fn add_change(anchor: f64, change: f64, (lower, upper): (f64, f64)) -> f64 {
+    if change as f32 <= (lower - anchor) as f32 {
+        lower
+    } else if change as f32 >= (upper - anchor) as f32 {
+        upper
+    } else {
+        anchor + change
+    }
+}

@@ -1,0 +1,117 @@
+//! Compares the first-order engine with the simplex.
+
+use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
+use shunter_generate::Generator;
+use shunter_generate::random::{
+    Answer, RandomOptions, generate_random_model, solve_by_enumeration,
+};
+use shunter_model::Problem;
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+fn generate_problem(arguments: &str) -> Problem {
+    Generator::parse_arguments(arguments).unwrap().generate_model().unwrap().problem
+}
+
+fn solve_by_simplex(simplex: &mut Simplex) -> f64 {
+    assert_eq!(simplex.solve(&Limits::default()), LpStatus::Optimal);
+    simplex.get_objective_value()
+}
+
+/// Runs to convergence, and checks every reported bound against `optimum`.
+fn assert_convergence(solver: &mut FirstOrderSolver, optimum: f64) {
+    let options = RunOptions { tolerance: 1e-7, iteration_limit: 300_000, ..RunOptions::default() };
+    let status =
+        solver.run(&options, |progress| assert!(progress.bound.get_value() <= optimum + 1e-6));
+    assert_eq!(status, RunStatus::Converged);
+    let bound = solver.certify().get_value();
+    assert!(
+        bound <= optimum + 1e-6 && bound >= optimum * (1.0 - 1e-5),
+        "bound {bound}, optimum {optimum}"
+    );
+    assert!((solver.get_progress().primal_objective - optimum).abs() <= 1e-5 * optimum);
+}
+
+#[test]
+fn certified_bound_converges_with_and_without_infinite_bounds() {
+    for arguments in ["rail --variables 1500 --seed 3", "crew --duties 1500 --seed 3"] {
+        let problem = generate_problem(arguments);
+        assert_convergence(
+            &mut FirstOrderSolver::new(&problem),
+            solve_by_simplex(&mut Simplex::new(&problem)),
+        );
+    }
+}
+
+#[test]
+fn bound_follows_tightened_and_loosened_columns() {
+    let problem = generate_problem("crew --duties 1000 --seed 4");
+    let (mut solver, mut simplex) = (FirstOrderSolver::new(&problem), Simplex::new(&problem));
+    let root_optimum = solve_by_simplex(&mut simplex);
+    let is_used = |column: &usize| simplex.get_column_values()[*column] > 0.3;
+    let columns: Vec<usize> = (0..problem.column_count()).filter(is_used).take(10).collect();
+    for upper in [1.0, 0.0, 1.0] {
+        for &column in &columns {
+            solver.set_column_bounds(column, 0.0, upper);
+            simplex.set_column_bounds(column, 0.0, upper);
+        }
+        let optimum = solve_by_simplex(&mut simplex);
+        assert_eq!(optimum > root_optimum + 1.0, upper == 0.0);
+        assert_convergence(&mut solver, optimum);
+    }
+}
+
+#[test]
+fn iterates_do_not_depend_on_threads_or_on_pauses() {
+    let problem = generate_problem("rail --variables 9000 --seed 5");
+    let run = |thread_count, run_count: u64| {
+        let mut solver = FirstOrderSolver::new(&problem);
+        let options =
+            RunOptions { thread_count, iteration_limit: 600 / run_count, ..RunOptions::default() };
+        (0..run_count)
+            .for_each(|_| assert_eq!(solver.run(&options, |_| {}), RunStatus::IterationLimit));
+        (solver.get_primal_values().to_vec(), solver.get_row_duals().to_vec())
+    };
+    assert!(run(1, 1) == run(3, 3));
+}
+
+#[test]
+fn warm_start_at_the_optimum_needs_no_iteration_and_stop_flag_ends_a_run() {
+    let problem = generate_problem("rail --variables 1000 --seed 6");
+    let mut solver = FirstOrderSolver::new(&problem);
+    let options = RunOptions { should_stop: Some(&|| true), ..RunOptions::default() };
+    assert_eq!(solver.run(&options, |_| {}), RunStatus::Interrupted);
+    let mut simplex = Simplex::new(&problem);
+    solve_by_simplex(&mut simplex);
+    let duals = simplex.get_row_duals().to_vec();
+    solver.set_iterate(simplex.get_column_values(), &duals);
+    assert_eq!(solver.run(&options, |_| {}), RunStatus::Converged);
+    assert_eq!(solver.get_progress().iteration_count, 0);
+}
+
+#[test]
+fn bounds_are_valid_on_random_problems_and_most_infeasible_ones_are_proven() {
+    let (mut infeasible_count, mut proven_count) = (0, 0);
+    for seed in 0..1500 {
+        let options = RandomOptions { max_integer_count: 0, ..RandomOptions::default() };
+        let problem = generate_random_model(seed, &options).problem;
+        let mut solver = FirstOrderSolver::new(&problem);
+        let status =
+            solver.run(&RunOptions { iteration_limit: 2000, ..RunOptions::default() }, |_| {});
+        let bound = solver.certify().get_value();
+        match solve_by_enumeration(&problem) {
+            Answer::Optimal(optimum) => {
+                let objective = optimum.objective;
+                assert!(bound <= objective.next_up(), "seed {seed}: {bound} > {objective}")
+            }
+            Answer::Unbounded => assert_eq!(bound, f64::NEG_INFINITY, "seed {seed}"),
+            Answer::Infeasible => {
+                infeasible_count += 1;
+                proven_count += usize::from(status == RunStatus::Infeasible);
+            }
+        }
+    }
+    assert!(
+        infeasible_count > 20 && 2 * proven_count > infeasible_count,
+        "{proven_count} of {infeasible_count}"
+    );
+}
