@@ -337,7 +337,7 @@ pub struct WorkerArguments {
     /// Serve cached models to other workers on this address; port 0 picks a free port
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
-    /// The address at which other workers reach --listen
+    /// The address at which other workers reach --listen [default for 0.0.0.0: the host name]
     #[arg(long, value_name = "HOST[:PORT]", requires = "listen")]
     pub advertise: Option<String>,
     /// Such as 512MiB or 16G [default: the cgroup's limit, else the machine's memory]

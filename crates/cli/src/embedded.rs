@@ -3,6 +3,8 @@
 //! They are the same code as in a cluster, joined by an in-memory network, so no port is open.
 
 use std::{
+    fs::Permissions,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -82,11 +84,12 @@ impl DataDirectory {
         let is_temporary = given_path.is_none();
         let path = match given_path {
             Some(path) => path,
-            None => (tempfile::Builder::new().prefix("shunter-").tempdir())
-                .map_err(|error| {
-                    ApiError::failed(format!("{error}; pass --data-dir, or set TMPDIR"))
-                })?
-                .keep(),
+            None => (tempfile::Builder::new()
+                .prefix("shunter-")
+                .permissions(Permissions::from_mode(0o700))
+                .tempdir())
+            .map_err(|error| ApiError::failed(format!("{error}; pass --data-dir, or set TMPDIR")))?
+            .keep(),
         };
         Ok(Self { path, is_temporary, is_removable: is_temporary })
     }

@@ -32,7 +32,7 @@ use crate::{
 
 type CommandResult = Result<ExitCode, ApiError>;
 
-/// Search threads do the work of every process but a coordinator, so one I/O thread is enough.
+/// Every other process has one I/O thread, since its search threads do the work.
 const COORDINATOR_IO_THREAD_LIMIT: usize = 8;
 
 fn main() -> ExitCode {

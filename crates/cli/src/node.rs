@@ -1,6 +1,6 @@
 //! `shunter coordinator` and `shunter worker`: one node of a cluster.
 
-use std::{io, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
@@ -50,7 +50,9 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
         .iter_mut()
         .filter(|member| member.id == id)
         .for_each(|member| member.address = address.clone());
-    tokio::spawn(server.serve_requests(Service::new(coordinator.clone(), members)));
+    let service = Service::new(coordinator.clone(), members);
+    tokio::spawn(service.clone().log_job_events());
+    tokio::spawn(server.serve_requests(service));
     tracing::info!(
         id,
         listen_address,
@@ -77,13 +79,15 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
     let endpoint = Endpoint::new(&cluster, Role::Worker)?;
     let coordinators = cluster.replicas.into_iter().map(|member| member.address).collect();
     let thread_count = arguments.threads.map_or_else(count_cores, Into::into);
-    let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let listen_host = arguments.listen.as_deref().map(parse_address).transpose()?;
+    let peer_advertise = choose_peer_address(listen_host, arguments.advertise, &host_name)?;
     let cache_directory = arguments.cache_dir.map_or_else(find_default_cache_directory, Ok)?;
     let config = WorkerConfig {
-        name: arguments.name.unwrap_or_else(host_name),
+        name: arguments.name.unwrap_or(host_name),
         cache_directory: Some(cache_directory),
         peer_listen: arguments.listen,
-        peer_advertise: arguments.advertise,
+        peer_advertise,
         memory_limit_bytes: arguments
             .memory_limit
             .map(|limit| limit.as_u64())
@@ -92,7 +96,12 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         ..WorkerConfig::new(coordinators, thread_count, rand::random())
     };
     raise_open_file_limit();
-    tracing::info!(name = config.name, thread_count, config.memory_limit_bytes, "worker started");
+    tracing::info!(
+        name = config.name,
+        thread_count,
+        memory_limit_bytes = config.memory_limit_bytes,
+        "worker started"
+    );
     let worker = shunter_worker::run_worker(config, endpoint, SolverBackend::default(), stop);
     worker.await.map_err(|error| match error {
         WorkerError::PeerListener(error) => explain_startup_error(error),
@@ -102,6 +111,26 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         error => ApiError::failed(error),
     })?;
     report_stop("worker", output)
+}
+
+/// Returns the address that other workers dial, if it is not the bound one. Its port 0 stands for
+/// the bound port. A wildcard address cannot be dialed, so the host name replaces it.
+fn choose_peer_address(
+    listen_host: Option<&str>,
+    advertise: Option<String>,
+    host_name: &str,
+) -> Result<Option<String>, ApiError> {
+    let is_wildcard = listen_host
+        .and_then(|host| host.parse().ok())
+        .is_some_and(|ip: IpAddr| ip.is_unspecified());
+    let address = match advertise {
+        Some(address) if split_address(&address).is_some() => address,
+        Some(host) => format!("{host}:0"),
+        None if is_wildcard => format!("{host_name}:0"),
+        None => return Ok(None),
+    };
+    parse_address(&address)?;
+    Ok(Some(address))
 }
 
 /// Returns the host of `address`.

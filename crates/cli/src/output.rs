@@ -77,7 +77,7 @@ impl Output {
 
 /// Prints on stderr. A closed stderr must not stop a solve.
 pub fn print_notice(text: &str) {
-    let _ = writeln!(std::io::stderr(), "{}", escape_controls(text));
+    let _ = std::io::stderr().write_all((escape_controls(text) + "\n").as_bytes());
 }
 
 pub fn print_warnings(warnings: &[String]) {
@@ -124,9 +124,8 @@ fn describe_job(job: &JobStatus) -> String {
     let nodes =
         format!("{} ({} open)", format_count(job.node_count), format_count(job.open_node_count));
     let threads = format!(
-        "{} in {} worker processes, {:.0}% in tree search",
+        "{}, {:.0}% of their time in tree search",
         format_count(job.thread_count),
-        format_count(job.worker_count),
         100.0 * job.busy_fraction
     );
     let format_positive = |count: u64| (count > 0).then(|| format_count(count));
@@ -141,6 +140,7 @@ fn describe_job(job: &JobStatus) -> String {
         ("Feasible points", job.solution_count.map(|count| count.to_string())),
         ("Nodes", Some(nodes)),
         ("Time", Some(format_duration(job.elapsed_seconds))),
+        ("Workers", (job.worker_count != 1).then(|| format_count(job.worker_count))),
         ("Threads", Some(threads)),
         ("Start", job.start.as_ref().map(ToString::to_string)),
         ("Uncertified bounds", format_positive(job.uncertified_bound_count)),
@@ -180,7 +180,7 @@ pub fn describe_cluster(cluster: &ClusterStatus) -> String {
     });
     let header = ["MACHINE", "WORKERS", "THREADS", "BUSY"].map(String::from);
     let total = [
-        format!("total ({} machines)", format_count(cluster.machines.len())),
+        format!("all {}", format_count(cluster.machines.len())),
         format_count(cluster.worker_count),
         format_count(cluster.thread_count),
         format_count(cluster.busy_thread_count),

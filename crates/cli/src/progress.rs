@@ -9,6 +9,8 @@ use crate::output::Output;
 
 /// Without an improvement, the table gets a row at this interval.
 const ROW_INTERVAL: Duration = Duration::from_secs(5);
+/// Improvements share a row if they are closer than this fraction of the running time.
+const IMPROVEMENT_INTERVAL_FRACTION: f64 = 0.05;
 const ROWS_PER_HEADER: usize = 30;
 
 pub struct SolverLog {
@@ -60,17 +62,20 @@ impl SolverLog {
             self.last_start_outcome = start.outcome;
             self.print_line(&format!("Start: {start}"));
         }
-        let is_due = self.last_row_at.elapsed() >= ROW_INTERVAL;
         let is_improved = job.objective != self.last_objective;
+        let row_age = self.last_row_at.elapsed();
+        let is_improvement_due = self.last_objective.is_none()
+            || row_age.as_secs_f64() >= IMPROVEMENT_INTERVAL_FRACTION * job.elapsed_seconds;
+        let is_due = row_age >= ROW_INTERVAL || (is_improved && is_improvement_due);
         if job.waiting_reason.is_some() && !is_improved {
             // A reason that disappears at once, such as a worker that is still connecting, is noise.
-            let is_lasting = self.last_row_at.elapsed() >= Duration::from_millis(400);
+            let is_lasting = row_age >= Duration::from_millis(400);
             if let Some(reason) = job.waiting_reason.as_ref().filter(|_| is_lasting)
                 && self.last_waiting_reason.replace(reason.clone()).as_ref() != Some(reason)
             {
                 self.print_line(&format!("Waiting: {reason}"));
             }
-        } else if is_improved || is_due || job.status.is_finished() {
+        } else if is_due || job.status.is_finished() {
             if self.row_count.is_multiple_of(ROWS_PER_HEADER) {
                 let titles =
                     ["Time", "Nodes", "Open", "Objective", "Bound", "Gap", "Threads", "Phase"];

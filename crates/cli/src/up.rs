@@ -33,7 +33,7 @@ const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
 const PORT_ATTEMPT_COUNT: usize = 1000;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Time for a node to commit its state after SIGTERM, before it is killed.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 /// Exists from before `cluster.toml` is written until the bootstrap has succeeded. An empty data
 /// directory alone must never cause a bootstrap.
 const BOOTSTRAP_MARKER: &str = "bootstrap-pending";

@@ -251,8 +251,10 @@ pub struct ProgressPoint {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct UtilizationPoint {
     pub elapsed_seconds: f64,
-    pub thread_count: f64,
-    pub busy_thread_count: f64,
+    /// The share of the thread time in tree search.
+    pub search_fraction: f64,
+    /// The share in search, heuristics and racing.
+    pub working_fraction: f64,
     pub open_node_count: u64,
 }
 
@@ -271,6 +273,6 @@ pub struct JobHistory {
     pub progress: Vec<ProgressPoint>,
     pub utilization: Vec<UtilizationPoint>,
     pub outages: Vec<Outage>,
-    /// Running time until the target gap if the recent rate continues. A guess, not a promise.
+    /// Running time until a limit, or until the target gap if its recent rate continues.
     pub estimated_remaining_seconds: Option<f64>,
 }

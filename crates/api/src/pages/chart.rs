@@ -1,13 +1,15 @@
 //! Step charts as inline SVG, so that pages need no script and no external asset.
 
 use askama::Template;
-use shunter_client::{JobHistory, JobStatus, ProgressPoint, format_duration, format_objective};
+use shunter_client::{
+    JobHistory, JobStatus, ProgressPoint, UtilizationPoint, format_duration, format_objective,
+};
 
 const PLOT_LEFT: f64 = 96.0;
 const PLOT_RIGHT: f64 = 620.0;
 const PLOT_TOP: f64 = 10.0;
 const PLOT_BOTTOM: f64 = 200.0;
-const TICK_INTERVAL_COUNT: f64 = 4.0;
+const TICK_INTERVAL_COUNT: f64 = 5.0;
 /// Values from before this fraction of the run do not set the vertical range, because the first
 /// solutions and bounds are often so weak that they would flatten the rest.
 const RANGE_START_FRACTION: f64 = 0.05;
@@ -47,23 +49,26 @@ impl Chart {
             ("objective", "primary", select_samples(|point| point.objective)),
             ("bound", "secondary", select_samples(|point| point.bound)),
         ];
-        Self::plot_series("Objective and bound", &series, job.elapsed_seconds, None)
+        Self::plot_series("Objective and bound", &series, job.elapsed_seconds, &[])
     }
 
     pub fn plot_utilization(job: &JobStatus, history: &JobHistory) -> Self {
-        let points = history.utilization.iter();
-        let busy = points.clone().map(|point| (point.elapsed_seconds, point.busy_thread_count));
-        let connected = points.map(|point| (point.elapsed_seconds, point.thread_count));
-        let series =
-            [("connected", "secondary", connected.collect()), ("busy", "primary", busy.collect())];
-        Self::plot_series("Threads", &series, job.elapsed_seconds, Some(0.0))
+        let select_samples = |get_fraction: fn(&UtilizationPoint) -> f64| {
+            let points = history.utilization.iter();
+            points.map(|point| (point.elapsed_seconds, 100.0 * get_fraction(point))).collect()
+        };
+        let series = [
+            ("any work", "primary", select_samples(|point| point.working_fraction)),
+            ("tree search", "secondary", select_samples(|point| point.search_fraction)),
+        ];
+        Self::plot_series("Thread time, %", &series, job.elapsed_seconds, &[0.0, 100.0])
     }
 
     fn plot_series(
         title: &'static str,
         series: &[(&'static str, &'static str, Vec<Sample>)],
         end_seconds: f64,
-        included_value: Option<f64>,
+        included_values: &[f64],
     ) -> Self {
         let end_seconds = end_seconds.max(1e-3);
         let values = series.iter().flat_map(|(_, _, samples)| {
@@ -71,7 +76,7 @@ impl Chart {
             let first_index = samples.partition_point(|&(time, _)| time <= range_start);
             samples[first_index.saturating_sub(1)..].iter().map(|&(_, value)| value)
         });
-        let (low, high) = (values.chain(included_value))
+        let (low, high) = (values.chain(included_values.iter().copied()))
             .fold((f64::MAX, f64::MIN), |(low, high), value| (low.min(value), high.max(value)));
         if series.iter().all(|(_, _, samples)| samples.is_empty()) {
             return Self { title, lines: vec![], time_ticks: vec![], value_ticks: vec![] };

@@ -3,6 +3,7 @@
 mod audit;
 mod cluster;
 mod error;
+mod events;
 mod metrics;
 mod solution;
 mod start;

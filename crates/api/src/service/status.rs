@@ -145,34 +145,52 @@ pub fn describe_history(job: &JobStatus, history: &History) -> JobHistory {
         to: convert_time(outage.end_unix_ms),
     });
     JobHistory {
-        estimated_remaining_seconds: estimate_remaining_seconds(&progress, job.options.gap)
-            .filter(|_| job.status == JobState::Running),
+        estimated_remaining_seconds: estimate_completion(job, &progress),
         progress,
         utilization: compute_utilization(history, job.elapsed_seconds),
         outages: outages.collect(),
     }
 }
 
-/// Differentiates the cumulative thread time.
+/// Differentiates the cumulative thread time. Workers report it late and in batches, which
+/// distorts the number of threads in an interval but hardly the shares of the states.
 fn compute_utilization(history: &History, elapsed_seconds: f64) -> Vec<UtilizationPoint> {
     let interval_seconds = (elapsed_seconds / 100.0).max(MIN_UTILIZATION_INTERVAL_SECONDS);
     let mut samples = Vec::new();
-    let (mut start_seconds, mut start_total, mut start_waiting) = (0.0, 0.0, 0.0);
+    let (mut start_seconds, mut start) = (0.0, shunter_tree::ThreadSeconds::default());
     for (index, point) in history.points.iter().enumerate() {
-        let seconds = point.running_seconds - start_seconds;
+        let (end, total) =
+            (point.thread_seconds, point.thread_seconds.get_total() - start.get_total());
         let is_only_sample = samples.is_empty() && index + 1 == history.points.len();
-        if seconds >= interval_seconds || (is_only_sample && seconds > 0.0) {
-            let (total, waiting) = (point.thread_seconds.get_total(), point.thread_seconds.waiting);
+        if total > 0.0
+            && (is_only_sample || point.running_seconds - start_seconds >= interval_seconds)
+        {
+            let search = end.search - start.search;
+            let working =
+                search + (end.heuristics - start.heuristics) + (end.racing - start.racing);
             samples.push(UtilizationPoint {
                 elapsed_seconds: start_seconds,
-                thread_count: (total - start_total) / seconds,
-                busy_thread_count: (total - start_total - (waiting - start_waiting)) / seconds,
+                search_fraction: (search / total).clamp(0.0, 1.0),
+                working_fraction: (working / total).clamp(0.0, 1.0),
                 open_node_count: point.open_node_count,
             });
-            (start_seconds, start_total, start_waiting) = (point.running_seconds, total, waiting);
+            (start_seconds, start) = (point.running_seconds, end);
         }
     }
     samples
+}
+
+/// Returns the time until the first of the target gap, the time limit and the deadline.
+fn estimate_completion(job: &JobStatus, progress: &[ProgressPoint]) -> Option<f64> {
+    let estimates = [
+        estimate_remaining_seconds(progress, job.options.gap),
+        job.options.time_limit.map(|limit| limit - job.elapsed_seconds),
+        job.options
+            .deadline
+            .map(|deadline| deadline.duration_since(Timestamp::now()).as_secs_f64()),
+    ];
+    let seconds = estimates.into_iter().flatten().reduce(f64::min)?;
+    (job.status == JobState::Running).then_some(seconds.max(0.0))
 }
 
 /// Extrapolates the fall of the gap in the second half of the run linearly.

@@ -60,8 +60,12 @@ impl Cluster {
     }
 
     pub fn kill_node(&mut self, index: usize) {
+        self.stop_node(index, Signal::KILL);
+    }
+
+    pub fn stop_node(&mut self, index: usize, signal: Signal) {
         let pid = self.nodes[index].pid;
-        send_signal(pid, Signal::KILL);
+        send_signal(pid, signal);
         self.restarted_nodes.retain(|process| process.get_pid() != pid);
         let process_directory = std::path::PathBuf::from(format!("/proc/{pid}"));
         wait_until("the exit of a node", || (!process_directory.exists()).then_some(()));

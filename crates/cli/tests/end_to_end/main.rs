@@ -2,10 +2,12 @@
 
 mod access;
 mod cluster;
+mod documents;
 mod embedded;
 mod faults;
 mod files;
 mod jobs;
+mod maintenance;
 mod models;
 mod plans;
 mod process;
