@@ -14,6 +14,7 @@ mod blocks;
 mod clique;
 mod cut;
 mod elimination;
+mod first_order_root;
 mod flow_cover;
 mod generator;
 mod gomory;
@@ -28,6 +29,7 @@ mod variable_bounds;
 mod zero_half;
 
 pub use cut::Cut;
+pub use first_order_root::FirstOrderRoot;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
 pub use separator::{ApproximateSolution, Separator};
 

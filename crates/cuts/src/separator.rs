@@ -76,8 +76,7 @@ impl<'a> Separator<'a> {
         }
     }
 
-    /// Copies the clique table, so that the separator can outlive it.
-    pub fn into_owned(self) -> Separator<'static> {
+    pub(crate) fn into_owned(self) -> Separator<'static> {
         Separator { cliques: Cow::Owned(self.cliques.into_owned()), ..self }
     }
 

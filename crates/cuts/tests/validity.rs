@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicBool;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_cuts::{ApproximateSolution, Cut, CutKind, CutKinds, RootLoopOptions, Separator};
+use shunter_cuts::{
+    ApproximateSolution, Cut, CutKind, CutKinds, FirstOrderRoot, RootLoopOptions, Separator,
+};
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -180,4 +182,23 @@ fn root_loop_closes_most_of_the_gap_and_never_passes_the_optimum() {
     }
     let mean = closed_shares.iter().sum::<f64>() / closed_shares.len() as f64;
     assert!(mean > 0.9, "mean closed gap {mean}");
+}
+
+#[test]
+fn first_order_loop_raises_the_bound_and_never_passes_the_optimum() {
+    let mut raised_count = 0;
+    for (label, presolved, simplex) in generate_solved_problems().take(100) {
+        let Some(optimum) = solve_by_enumeration(&presolved.problem).into_optimum() else {
+            continue;
+        };
+        let mut root = FirstOrderRoot::new(&presolved);
+        (0..3).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
+        let bound = root.get_bound().get_value();
+        assert!(
+            bound <= optimum.objective + 1e-6 + 1e-15 * optimum.objective.abs(),
+            "{label}: bound {bound}, {optimum:?}"
+        );
+        raised_count += usize::from(bound > simplex.get_objective_value() + 1e-2);
+    }
+    assert!(raised_count >= 20, "cuts raised only {raised_count} bounds");
 }
