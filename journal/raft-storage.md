@@ -1,0 +1,60 @@
+# Raft log, snapshots and blobs
+
+## Problem
+
+A whole embedded solve takes about 30 ms, and includes creating the store, an election and a handful of commits. A
+cluster needs about 10 MB/s of log. An append and `fdatasync` of 200 bytes takes 0.29 ms on the development machine,
+which is the floor for a commit.
+
+## Log store
+
+256-byte entries, 500 commits, three alternating runs on a loaded machine (ext4):
+
+| | redb 5 | One append-only file |
+|---|---|---|
+| Commit of 1 entry | 0.92, 0.52, 0.37 ms | 0.34, 0.33, 0.28 ms |
+| Commit of 256 entries | 1.25, 1.26, 1.18 ms | 0.50, 0.51, 0.51 ms |
+| Create, and close | 1.0 to 2.6 ms, and 1.5 to 6.9 ms | one write and a rename; nothing to close |
+
+The file was chosen. Besides the time, the barrier has to replace vote, snapshot and log in one atomic step, and to use
+the readable prefix of a damaged file. With one file, the first is a rename and the second a loop over checksums.
+Compaction is the same rename. The price is that the log after the snapshot lives in memory: 64 MiB, or the size of
+the snapshot if that is larger.
+
+Overwriting a preallocated file synced in 0.20 ms instead of 0.29 ms. That was not adopted: it would save under 1 ms
+per embedded solve, and zeroing the file first costs more than that.
+
+Only one frame is unsynced at any time. So a bad frame with a valid one after it is damage, and a bad last frame is a
+torn write. The distinction matters only for a single replica and for the count of visibly lost disks.
+
+## Snapshots are blobs
+
+A snapshot is a small description and a blob with the serialized state. Chunking, hashing, durability and garbage
+collection then exist once. The apply path pays only for a clone of the ledger.
+
+## Garbage collection by pins
+
+The first plan was to mark from roots: snapshot, log, and recent uploads. That races with a proposal that is between
+its check and its append, and closing the race with a grace period would make safety depend on a clock. Instead each
+in-memory entry and snapshot holds a reference count on its blobs. A proposal either pins the blob or is rejected. The
+grace period only keeps an upload alive until its proposal.
+
+## Blob transfer
+
+The follower answers an append with the blob that it lacks, on the same connection, before Raft sees the entries. That
+costs one round trip per blob. Heartbeats have their own connection: a 1 GiB blob caused no election. Later entries
+do wait behind it (10.7 s for 1 GiB with three replicas on one loaded disk). Pushing the blob before the proposal
+would avoid that, and was not built: a 15 MB model is about 70 times smaller, and search threads do not wait for
+commits.
+
+## Requests are not pipelined
+
+One append is in flight per follower, and the batch grows while it waits. That gave 183,000 commits/s of 256 bytes and
+246 MB/s of 16 KiB commands with three replicas, 25 times the log budget, so pipelining was left out.
+
+## Election timeouts
+
+openraft waits for the lease (the maximum timeout) and then for a random timeout, so 300 to 750 ms means an election
+after 1.05 to 1.5 s. That is the longest setting that leaves half a second of the 2 s target for the election itself.
+A shorter one would gain little, because search threads keep working through a failover, and would risk elections on a
+loaded machine.
