@@ -19,6 +19,8 @@ pub struct Outcome {
     /// A hash of every byte sent and its time. Equal hashes mean that a run was replayed.
     pub trace_hash: u64,
     pub simulated_ms: u64,
+    /// The time from the last repair to the next commit, if one was needed.
+    pub recovery_ms: u64,
     /// How often each fault and each notable event occurred.
     pub event_counts: BTreeMap<&'static str, u64>,
 }
@@ -64,8 +66,8 @@ impl Context {
         items.into_iter().choose(&mut self.0.lock().generator)
     }
 
-    /// Draws a duration whose logarithm is uniform, so that short and long ones are both common.
-    pub fn draw_duration_ms(&self, range: Range<u64>) -> u64 {
+    /// Draws a number whose logarithm is uniform, so that small and large ones are both common.
+    pub fn draw_log_uniform(&self, range: Range<u64>) -> u64 {
         let exponents = (range.start as f64).ln()..(range.end as f64).ln();
         self.0.lock().generator.random_range(exponents).exp() as u64
     }

@@ -82,8 +82,8 @@ impl FaultInjector {
             cluster,
             replica_program,
             enabled_faults,
-            max_gap_ms: context.draw_duration_ms(1500..8000),
-            max_outage_ms: context.draw_duration_ms(1000..20_000),
+            max_gap_ms: context.draw_log_uniform(1500..8000),
+            max_outage_ms: context.draw_log_uniform(1000..20_000),
             next_fault_ms: 0,
             repairs: BTreeMap::new(),
             has_changed_membership: false,
@@ -95,7 +95,7 @@ impl FaultInjector {
     pub fn advance_faults(&mut self, world: &mut World) {
         let now_ms = self.context.get_time_ms();
         if now_ms >= self.next_fault_ms && self.cluster.state.lock().is_bootstrapped {
-            self.next_fault_ms = now_ms + self.context.draw_duration_ms(20..self.max_gap_ms);
+            self.next_fault_ms = now_ms + self.context.draw_log_uniform(20..self.max_gap_ms);
             let (fault, name) = *self.context.draw_item(&self.enabled_faults).expect("never empty");
             if self.inject_fault(world, fault).is_some() {
                 self.context.count_event(name);
@@ -131,7 +131,7 @@ impl FaultInjector {
     }
 
     fn schedule_repair(&mut self, repair: Repair) {
-        let duration_ms = self.context.draw_duration_ms(20..self.max_outage_ms);
+        let duration_ms = self.context.draw_log_uniform(20..self.max_outage_ms);
         self.repairs.insert(repair, self.context.get_time_ms() + duration_ms);
     }
 
@@ -174,14 +174,14 @@ impl FaultInjector {
                 self.schedule_repair(Repair::Resume(host));
             }
             Fault::ClockJump => {
-                let jump_ms = self.context.draw_duration_ms(100..3_600_000);
+                let jump_ms = self.context.draw_log_uniform(100..3_600_000);
                 world.get_host(host).process.as_mut()?.jump_clock(jump_ms);
             }
             Fault::Partition => self.cut_links(world, host, false),
             Fault::OneWayPartition => self.cut_links(world, host, true),
             Fault::LossyNetwork => {
                 world.network.set_conditions(Conditions {
-                    max_delay_ms: self.context.draw_duration_ms(5..500),
+                    max_delay_ms: self.context.draw_log_uniform(5..500),
                     loss_probability: self.context.draw_number(0..20) as f64 / 100.0,
                 });
                 self.schedule_repair(Repair::Conditions);

@@ -12,11 +12,14 @@ mod cluster;
 mod context;
 mod disk;
 mod faults;
+mod instance;
+mod ledger_checker;
 mod log_workload;
 mod network;
 mod pipe;
 mod process;
 mod scenario;
+mod solve_workload;
 mod world;
 
 pub use context::Outcome;
@@ -26,10 +29,13 @@ pub use context::Outcome;
 pub enum Scenario {
     /// Replication alone, with clients that append to a list.
     Log,
+    /// Coordinators, emulated workers and clients that solve and count.
+    Solve,
 }
 
 pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
     match scenario {
         Scenario::Log => scenario::run_scenario::<log_workload::LogWorkload>(seed),
+        Scenario::Solve => scenario::run_scenario::<solve_workload::SolveWorkload>(seed),
     }
 }

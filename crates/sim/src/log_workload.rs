@@ -72,7 +72,7 @@ impl Workload for LogWorkload {
     fn new(cluster: Cluster) -> Self {
         let history = History { versions: vec![List::default()], ..History::default() };
         let context = cluster.context.clone();
-        let max_pause_ms = context.draw_duration_ms(100..2000);
+        let max_pause_ms = context.draw_log_uniform(100..2000);
         Self { context, cluster, history: Arc::new(Mutex::new(history)), max_pause_ms }
     }
 
@@ -167,7 +167,7 @@ impl LogWorkload {
             blob = replica.put_blob(data.into()).await.ok();
         }
         let mut min_length = self.history.lock().acknowledged_length + 1;
-        let values = (0..self.context.draw_duration_ms(2..100)).map(|_| self.context.draw_seed());
+        let values = (0..self.context.draw_log_uniform(2..100)).map(|_| self.context.draw_seed());
         let proposals: Vec<_> =
             values.map(|value| (value, replica.propose((value, blob.take())))).collect();
         for (value, proposal) in proposals {

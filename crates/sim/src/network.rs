@@ -153,7 +153,7 @@ impl SimulatedNetwork {
         self.context.add_to_trace((pipe.source, pipe.target, &data));
         let mut delay_ms = self.context.draw_number(0..state.conditions.max_delay_ms + 1);
         if self.context.draw_bool(state.conditions.loss_probability) {
-            delay_ms += self.context.draw_duration_ms(RETRANSMISSION_MS);
+            delay_ms += self.context.draw_log_uniform(RETRANSMISSION_MS);
         }
         pipe.recording.take_if(|recording| recording.len() > MAX_RECORDING_BYTES);
         if let Some(recording) = &mut pipe.recording {

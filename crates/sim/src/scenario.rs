@@ -5,7 +5,7 @@ use shunter_transport::Role;
 use crate::cluster::Cluster;
 use crate::context::{Context, Outcome};
 use crate::faults::FaultInjector;
-use crate::world::{Program, World};
+use crate::world::{Program, STEP_MS, World};
 
 /// After the last repair, the cluster has this long to finish the workload.
 const COMPLETION_TIMEOUT_MS: u64 = 300_000;
@@ -43,8 +43,11 @@ pub fn run_scenario<W: Workload>(seed: u64) -> Outcome {
     injector.repair_faults(&mut world, u64::MAX);
     workload.finish_clients();
 
+let get_commit_index = || cluster.state.lock().get_commit_index();
+let (commit_index, mut recovery_ms) = (get_commit_index(), 0);
     while !context.has_violation() {
         world.run_step().into_iter().for_each(|id| world.boot_host(id));
+        recovery_ms += STEP_MS * u64::from(get_commit_index() == commit_index);
         let Some(work) = workload.find_unfinished_work().or_else(|| find_lagging_replica(&cluster))
         else {
             break;
@@ -52,7 +55,7 @@ pub fn run_scenario<W: Workload>(seed: u64) -> Outcome {
         let is_in_time = context.get_time_ms() < fault_duration_ms + COMPLETION_TIMEOUT_MS;
         context.check_condition(is_in_time, || format!("no completion after the repairs: {work}"));
     }
-    context.get_outcome()
+    Outcome { recovery_ms, ..context.get_outcome() }
 }
 
 fn find_lagging_replica(cluster: &Cluster) -> Option<String> {

@@ -1,0 +1,226 @@
+//! Checks every committed command against the ground truth, with a tree of its own.
+//!
+//! A copy of the product's ledger says which refinements it applied. The checker verifies that it
+//! was right to, that each claim is true, and that both trees have the same open leaves afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shunter_ledger::{
+    Action, Command, Job, JobId, JobOptions, JobRecord, JobStatus, Ledger, RefinementBatch,
+    RefinementOutcome, Reply, WorkerId,
+};
+use shunter_tree::{Decision, LeafId, Refinement, SubtreeNode};
+
+use crate::instance::Instance;
+
+type Verdict = Result<(), String>;
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+/// The state of the product's ledger, and of the check of each job by its request id.
+#[derive(Default)]
+pub struct LedgerChecker {
+    pub ledger: Ledger,
+    jobs: BTreeMap<String, JobChecker>,
+}
+
+struct JobChecker {
+    instance: Instance,
+    options: JobOptions,
+    id: Option<JobId>,
+    /// `None` before presolve.
+    open_leaves: Option<BTreeMap<LeafId, Vec<Decision>>>,
+    applied_batches: BTreeSet<(WorkerId, u64)>,
+    objective: f64,
+    bound: f64,
+    solution_count: u128,
+    reported_node_count: u64,
+}
+
+impl LedgerChecker {
+    pub fn expect_job(&mut self, request_id: String, instance: Instance, options: JobOptions) {
+        let checker = JobChecker {
+            instance,
+            options,
+            id: None,
+            open_leaves: None,
+            applied_batches: BTreeSet::new(),
+            objective: f64::INFINITY,
+            bound: f64::NEG_INFINITY,
+            solution_count: 0,
+            reported_node_count: 0,
+        };
+        self.jobs.insert(request_id, checker);
+    }
+
+    pub fn check_command(&mut self, command: Command) -> Verdict {
+        let reply = self.ledger.apply(command.clone());
+        for job in self.ledger.iter_jobs() {
+            let request_id = &job.record.spec.request_id;
+            let checker = self.jobs.get_mut(request_id).ok_or("a job was never submitted")?;
+            let mut check_job = || {
+                if let (Action::Refine(id, batches), Ok(Reply::Refined(outcomes))) =
+                    (&command.action, &reply)
+                    && *id == job.record.id
+                {
+                    let mut results = batches.iter().zip(outcomes);
+                    results.try_for_each(|(batch, outcome)| checker.check_batch(batch, outcome))?;
+                }
+                checker.check_record(&job.record)?;
+                checker.check_tree(job)?;
+                checker.check_status(&job.record)
+            };
+            check_job().map_err(|cause| format!("job {}: {cause}", job.record.id))?;
+        }
+        Ok(())
+    }
+}
+
+impl JobChecker {
+    /// Returns the lowest cutoff that the committed incumbent justifies.
+    fn get_justified_cutoff(&self) -> f64 {
+        if self.options.is_counting || self.objective.is_infinite() {
+            return f64::INFINITY;
+        }
+        self.objective - self.options.gap * self.objective.abs() - 2e-6
+    }
+
+    fn check_batch(&mut self, batch: &RefinementBatch, outcome: &RefinementOutcome) -> Verdict {
+        let RefinementOutcome::Applied { superseded, rejected } = outcome else { return Ok(()) };
+        require!(
+            self.applied_batches.insert((batch.worker, batch.sequence)),
+            "P4: a batch is applied twice"
+        );
+        self.reported_node_count += batch.statistics.node_count;
+        let is_applied = |refinement: &&Refinement| {
+            !superseded.contains(&refinement.leaf_id) && !rejected.contains(&refinement.leaf_id)
+        };
+        batch
+            .refinements
+            .iter()
+            .filter(is_applied)
+            .try_for_each(|refinement| self.check_refinement(refinement))
+    }
+
+    fn check_refinement(
+        &mut self,
+        Refinement { leaf_id, subtree, cutoff }: &Refinement,
+    ) -> Verdict {
+        let justified_cutoff = self.get_justified_cutoff();
+        require!(
+            *cutoff >= justified_cutoff,
+            "P1: no committed solution justifies cutoff {cutoff}"
+        );
+        let leaves = self.open_leaves.get_or_insert_default();
+        let path = leaves.remove(leaf_id).ok_or("P4: a leaf that is not open is refined")?;
+        let mut pending = vec![(*leaf_id, path)];
+        for node in subtree.nodes() {
+            let (id, path) = pending.pop().ok_or("P1: a subtree has too many nodes")?;
+            let claimed_bound = match *node {
+                SubtreeNode::Branch(branch) => {
+                    for side in shunter_tree::Side::BOTH.into_iter().rev() {
+                        let decision = Decision { branch, side };
+                        pending
+                            .push((id.derive_child(decision), [&path[..], &[decision]].concat()));
+                    }
+                    continue;
+                }
+                SubtreeNode::Closed { solution_count } if self.options.is_counting => {
+                    let expected = self.instance.count_points(&path);
+                    require!(
+                        solution_count == expected,
+                        "P1: a leaf of {expected} points is closed with {solution_count}"
+                    );
+                    self.solution_count += solution_count;
+                    continue;
+                }
+                SubtreeNode::Closed { .. } => *cutoff,
+                SubtreeNode::Open { bound } => {
+                    leaves.insert(id, path.clone());
+                    bound.min(*cutoff)
+                }
+            };
+            let best = self.instance.find_best_objective(&path);
+            require!(
+                best >= claimed_bound,
+                "P1: a leaf with bound {claimed_bound} holds objective {best}"
+            );
+        }
+        require!(pending.is_empty(), "P1: a subtree lacks leaves");
+        Ok(())
+    }
+
+    fn check_record(&mut self, record: &JobRecord) -> Verdict {
+        require!(*self.id.get_or_insert(record.id) == record.id, "one request id created two jobs");
+        let (objective, bound) = (record.get_objective().unwrap_or(f64::INFINITY), record.bound);
+        let optimum = self.instance.get_optimum();
+        require!(
+            (optimum..=self.objective).contains(&objective),
+            "P2: the objective went from {} to {objective}; the optimum is {optimum}",
+            self.objective
+        );
+        require!(
+            (self.bound..=optimum).contains(&bound),
+            "P3: the bound went from {} to {bound}; the optimum is {optimum}",
+            self.bound
+        );
+        (self.objective, self.bound) = (objective, bound);
+        require!(
+            record.solution_count == self.solution_count,
+            "P4: solution_count is {}, expected {}",
+            record.solution_count,
+            self.solution_count
+        );
+        require!(
+            record.statistics.node_count <= self.reported_node_count,
+            "P4: nodes are counted twice"
+        );
+        Ok(())
+    }
+
+    /// The ledger may close a leaf by itself, but only one that holds nothing below the cutoff.
+    fn check_tree(&mut self, job: &Job) -> Verdict {
+        let (Some(root_id), cutoff) = (job.get_root_id(), self.get_justified_cutoff()) else {
+            return Ok(());
+        };
+        let leaves = self.open_leaves.get_or_insert_with(|| [(root_id, Vec::new())].into());
+        let is_open = |id: &LeafId| job.tree.as_ref().is_some_and(|tree| tree.is_open(*id));
+        for (_, path) in leaves.extract_if(.., |id, _| !is_open(id)) {
+            let best = self.instance.find_best_objective(&path);
+            require!(best >= cutoff, "P1: an open leaf that holds objective {best} is lost");
+        }
+        let leaf_count = job.tree.as_ref().map_or(0, |tree| tree.leaf_count());
+        require!(
+            leaf_count == leaves.len(),
+            "P4: the ledger has {leaf_count} leaves, expected {}",
+            leaves.len()
+        );
+        Ok(())
+    }
+
+    fn check_status(&self, record: &JobRecord) -> Verdict {
+        let optimum = self.instance.get_optimum();
+        let is_correct = match record.status {
+            JobStatus::Queued | JobStatus::Running | JobStatus::Cancelled => true,
+            JobStatus::Optimal => self.objective == optimum,
+            JobStatus::GapLimit => self.get_justified_cutoff() <= optimum && self.options.gap > 0.0,
+            JobStatus::Counted => self.solution_count == self.instance.count_points(&[]),
+            _ => false,
+        };
+        require!(
+            is_correct,
+            "P1: status {:?} ({:?}) with objective {}; the optimum is {optimum}",
+            record.status,
+            record.message,
+            self.objective
+        );
+        Ok(())
+    }
+}

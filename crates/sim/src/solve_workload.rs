@@ -1,0 +1,248 @@
+//! The whole cluster: coordinators, workers with an emulated search, and clients with jobs.
+//!
+//! The clients run on every replica, so a cut-off leader keeps getting requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shunter_coordinator::{Coordinator, CoordinatorConfig, RampUp, SchedulerConfig};
+use shunter_emulate::EmulatedBackend;
+use shunter_ledger::{Action, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger, Reply};
+use shunter_transport::{Role, decode_message};
+use shunter_worker::{WorkerConfig, run_worker};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::cluster::Cluster;
+use crate::context::Context;
+use crate::instance::Instance;
+use crate::ledger_checker::LedgerChecker;
+use crate::network::get_host_address;
+use crate::scenario::Workload;
+use crate::world::{Boot, Program, World};
+
+const FIRST_WORKER_HOST: u64 = 101;
+const WALL_CLOCK_START_MS: u64 = 1_800_000_000_000;
+
+struct PlannedJob {
+    request_id: String,
+    instance: Instance,
+    options: JobOptions,
+}
+
+/// What clients have been told about a job. A later answer must not fall behind it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Progress {
+    objective: f64,
+    bound: f64,
+    node_count: u64,
+}
+
+impl Progress {
+    const SUBMITTED: Self =
+        Self { objective: f64::INFINITY, bound: f64::NEG_INFINITY, node_count: 0 };
+
+    fn from_record(record: &JobRecord) -> Self {
+        let objective = record.get_objective().unwrap_or(f64::INFINITY);
+        Self { objective, bound: record.bound, node_count: record.statistics.node_count }
+    }
+
+    fn merge_progress(self, other: Self) -> Self {
+        Self {
+            objective: self.objective.min(other.objective),
+            bound: self.bound.max(other.bound),
+            node_count: self.node_count.max(other.node_count),
+        }
+    }
+}
+
+#[derive(Default)]
+struct History {
+    checker: LedgerChecker,
+    acknowledged: BTreeMap<String, Progress>,
+    is_finishing: bool,
+}
+
+#[derive(Clone)]
+pub struct SolveWorkload {
+    context: Context,
+    cluster: Cluster,
+    jobs: Arc<[PlannedJob]>,
+    scheduler_config: SchedulerConfig,
+    history: Arc<Mutex<History>>,
+}
+
+impl Workload for SolveWorkload {
+    fn new(cluster: Cluster) -> Self {
+        let (context, mut history) = (cluster.context.clone(), History::default());
+        let plan_job = |index| {
+            let (request_id, instance) = (format!("request-{index}"), Instance::draw(&context));
+            let is_counting = context.draw_bool(0.4);
+            let gap = if !is_counting && context.draw_bool(0.3) { 0.01 } else { 0.0 };
+            let options = JobOptions { gap, is_counting, seed: index, ..JobOptions::default() };
+            history.checker.expect_job(request_id.clone(), instance.clone(), options);
+            PlannedJob { request_id, instance, options }
+        };
+        let jobs = (0..context.draw_number(1..4)).map(plan_job).collect();
+        let scheduler_config = SchedulerConfig {
+            ramp_up: if context.draw_bool(0.3) { RampUp::Racing } else { RampUp::Automatic },
+            ..SchedulerConfig::default()
+        };
+        Self { context, cluster, jobs, scheduler_config, history: Arc::new(Mutex::new(history)) }
+    }
+
+    fn create_replica_program(&self) -> Program {
+        let workload = self.clone();
+        Arc::new(move |boot| Box::pin(workload.clone().run_coordinator(boot)))
+    }
+
+    fn add_workers(&self, world: &mut World) {
+        let workload = self.clone();
+        let program: Program = Arc::new(move |boot| Box::pin(workload.clone().run_worker(boot)));
+        for index in 0..self.context.draw_number(2..6) {
+            world.add_host(FIRST_WORKER_HOST + index, Role::Worker, program.clone());
+        }
+    }
+
+    fn finish_clients(&self) {
+        self.history.lock().is_finishing = true;
+    }
+
+    fn find_unfinished_work(&self) -> Option<String> {
+        let ledger = &self.history.lock().checker.ledger;
+        self.jobs.iter().find_map(|planned| {
+            match ledger.find_job_by_request_id(&planned.request_id) {
+                None => Some(format!("{} is not submitted", planned.request_id)),
+                Some(job) => {
+                    let JobRecord { id, status, open_node_count, .. } = job.record;
+                    (status.is_active() || status == JobStatus::Cancelled).then(|| {
+                        format!("job {id} is {status:?} with {open_node_count} open leaves")
+                    })
+                }
+            }
+        })
+    }
+}
+
+impl SolveWorkload {
+    async fn run_coordinator(self, boot: Boot) {
+        let (context, history) = (self.context.clone(), self.history.clone());
+        let check_commit = move |command: &[u8]| {
+            let command = decode_message(command).expect("the log holds ledger commands");
+            context.count_event("ledger command checked");
+            if let Err(violation) = history.lock().checker.check_command(command) {
+                context.report_violation(violation);
+            }
+        };
+        // Wall clocks differ by up to a day, and jump with the host's monotonic clock.
+        let (start, start_ms) = (Instant::now(), WALL_CLOCK_START_MS + boot.seed % 86_400_000);
+        let config = CoordinatorConfig {
+            replica: self.cluster.create_options(&boot, Arc::new(check_commit)),
+            scheduler: self.scheduler_config.clone(),
+            wall_clock: Arc::new(move || start_ms + start.elapsed().as_millis() as u64),
+        };
+        let coordinator = match Coordinator::start(config).await {
+            Ok(coordinator) => coordinator,
+            Err(error) => return self.context.report_violation(format!("cannot start: {error}")),
+        };
+        tokio::spawn(self.clone().run_client(coordinator.clone()));
+        self.cluster.supervise_replica(coordinator.get_replica()).await;
+    }
+
+    async fn run_worker(self, boot: Boot) {
+        // The operator keeps `cluster.toml` current; a running worker learns changes by itself.
+        let members = self.cluster.state.lock().members.clone();
+        let thread_count = self.context.draw_number(1..4) as usize;
+        let config = WorkerConfig {
+            peer_listen: self.context.draw_bool(0.5).then(|| get_host_address(boot.host)),
+            grace_period: Duration::from_millis(self.context.draw_number(1000..10_000)),
+            ..WorkerConfig::new(
+                members.into_iter().map(get_host_address).collect(),
+                thread_count,
+                boot.seed,
+            )
+        };
+        let shutdown = CancellationToken::new();
+        tokio::spawn(self.clone().preempt_worker(shutdown.clone()));
+        let backend = EmulatedBackend::new(self.context.draw_log_uniform(25..400) as f64 / 100.0);
+        if let Err(error) = run_worker(config, boot.endpoint, backend, shutdown).await {
+            self.context.report_violation(format!("worker {} failed: {error}", boot.host));
+        }
+    }
+
+    async fn preempt_worker(self, shutdown: CancellationToken) {
+        sleep(Duration::from_millis(self.context.draw_number(100..60_000))).await;
+        if !self.history.lock().is_finishing {
+            self.context.count_event("fault: SIGTERM to a worker");
+            shutdown.cancel();
+        }
+    }
+
+    async fn run_client(self, coordinator: Coordinator) {
+        loop {
+            sleep(Duration::from_millis(self.context.draw_number(1..400))).await;
+            let job = self.context.draw_item(&*self.jobs).expect("at least one job is planned");
+            // Each request may fail; the checks concern what is answered.
+            self.poll_job(&coordinator, job).await;
+        }
+    }
+
+    /// Reads a job's status and solution, and submits, cancels or resumes it.
+    async fn poll_job(&self, coordinator: &Coordinator, job: &PlannedJob) -> Option<()> {
+        let earlier = self.history.lock().acknowledged.get(&job.request_id).copied();
+        let find_record =
+            |ledger: &Ledger| Some(ledger.find_job_by_request_id(&job.request_id)?.record.clone());
+        let record = coordinator.read(find_record).await.ok()?;
+        self.context.count_event("status answered");
+        let current = record.as_ref().map(Progress::from_record);
+        let is_current = earlier
+            .is_none_or(|earlier| current.is_some_and(|now| now.merge_progress(earlier) == now));
+        self.context.check_condition(is_current, || {
+            format!("P2, P3: a client got {current:?} after {earlier:?} was acknowledged")
+        });
+        // Sometimes the client repeats a submission whose reply it pretends to have missed.
+        let Some(record) = record.filter(|_| self.context.draw_bool(0.97)) else {
+            return self.submit_job(coordinator, job).await;
+        };
+        self.acknowledge_progress(job, Progress::from_record(&record));
+        if let Some(incumbent) = &record.incumbent {
+            let values = coordinator.get_solution_values(incumbent).await.ok()?;
+            let objective = job.instance.evaluate_solution(&values);
+            self.context.check_condition(objective == Some(incumbent.objective), || {
+                format!("P1: the solution for {} has objective {objective:?}", incumbent.objective)
+            });
+        }
+        let may_cancel = record.status == JobStatus::Running && !self.history.lock().is_finishing;
+        if record.status == JobStatus::Cancelled {
+            coordinator.propose(Action::Resume(record.id, JobChange::default())).await.ok()?;
+        } else if may_cancel && self.context.draw_bool(0.02) {
+            self.context.count_event("job cancelled and resumed");
+            coordinator.propose(Action::Cancel(record.id)).await.ok()?;
+        }
+        Some(())
+    }
+
+    async fn submit_job(&self, coordinator: &Coordinator, job: &PlannedJob) -> Option<()> {
+        let spec = JobSpec {
+            request_id: job.request_id.clone(),
+            name: String::new(),
+            model: coordinator.put_blob(job.instance.encode_model()).await.ok()?,
+            options: job.options,
+            metadata: Default::default(),
+        };
+        let action = Action::Submit { spec, starts: Vec::new(), replaced_job: None };
+        if let Reply::Submitted(_) = coordinator.propose(action).await.ok()? {
+            self.context.count_event("submission acknowledged");
+            self.acknowledge_progress(job, Progress::SUBMITTED);
+        }
+        Some(())
+    }
+
+    fn acknowledge_progress(&self, job: &PlannedJob, progress: Progress) {
+        let acknowledged = &mut self.history.lock().acknowledged;
+        let entry = acknowledged.entry(job.request_id.clone()).or_insert(progress);
+        *entry = entry.merge_progress(progress);
+    }
+}
