@@ -12,10 +12,10 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use shunter_transport::{Connection, Member, ReplicaId, Role};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::barrier::Report;
-use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, send_blob};
+use crate::blob_transfer::send_blob;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
@@ -23,14 +23,17 @@ use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
 /// For connecting, and for a request that carries no data. After it, a new connection replaces one
 /// on which TCP would back off for minutes.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The receiver decodes the whole state before it replies.
-const INSTALL_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The limit of the adaptive timeout. The receiver of a snapshot decodes it before it replies.
+const MAX_DATA_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connection to one replica, opened on demand.
 pub(crate) struct PeerClient {
     node: Arc<Node>,
     peer_id: ReplicaId,
     address: String,
+    /// Twice the duration of the last append, failed or not, so that a dead connection is given up
+    /// quickly and a slow disk or link still makes progress.
+    append_timeout: Duration,
     /// Taken out during a call, so that a failed or cancelled call discards it. The mutex only
     /// makes the client `Sync`.
     idle_connection: parking_lot::Mutex<Option<Connection>>,
@@ -42,7 +45,13 @@ pub(crate) fn create_unexpected_reply_error() -> io::Error {
 
 impl PeerClient {
     pub fn new(node: Arc<Node>, peer_id: ReplicaId, address: String) -> Self {
-        Self { node, peer_id, address, idle_connection: Default::default() }
+        Self {
+            node,
+            peer_id,
+            address,
+            append_timeout: CONTROL_TIMEOUT,
+            idle_connection: Default::default(),
+        }
     }
 
     pub fn get_address(&self) -> &str {
@@ -60,16 +69,20 @@ impl PeerClient {
         Ok(connection)
     }
 
+    async fn take_connection(&mut self) -> io::Result<Connection> {
+        match self.idle_connection.get_mut().take() {
+            Some(connection) => Ok(connection),
+            None => self.open_connection().await,
+        }
+    }
+
     /// Sends `request` and the blobs that the peer asks for. `step_timeout` limits each wait.
     pub async fn call_peer(
         &mut self,
         request: &Request,
         step_timeout: Duration,
     ) -> io::Result<Reply> {
-        let mut connection = match self.idle_connection.get_mut().take() {
-            Some(connection) => connection,
-            None => self.open_connection().await?,
-        };
+        let mut connection = self.take_connection().await?;
         timeout(step_timeout, connection.writer.send(request)).await??;
         loop {
             match timeout(step_timeout, connection.reader.receive()).await?? {
@@ -127,9 +140,13 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let step_timeout =
-            if request.entries.is_empty() { CONTROL_TIMEOUT } else { TRANSFER_STEP_TIMEOUT };
-        match self.call_raft(RaftRequest::Append(request), step_timeout).await? {
+        // Connecting comes first, because its failure says nothing about the peer's speed.
+        let connection = self.take_connection().await.map_err(|error| Unreachable::new(&error))?;
+        *self.idle_connection.get_mut() = Some(connection);
+        let start = Instant::now();
+        let reply = self.call_raft(RaftRequest::Append(request), self.append_timeout).await;
+        self.append_timeout = (2 * start.elapsed()).clamp(CONTROL_TIMEOUT, MAX_DATA_TIMEOUT);
+        match reply? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
             _ => Err(create_unavailable_error().into()),
         }
@@ -161,7 +178,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         let request = RaftRequest::InstallSnapshot(vote, snapshot.snapshot);
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            reply = self.call_raft(request, INSTALL_SNAPSHOT_TIMEOUT) => match reply? {
+            reply = self.call_raft(request, MAX_DATA_TIMEOUT) => match reply? {
                 Reply::InstallSnapshot(response) => Ok(response),
                 _ => Err(create_unavailable_error().into()),
             },

@@ -26,9 +26,11 @@ impl Instance {
         };
         if context.draw_bool(0.1) {
             context.count_event("fault: a node that crashes every worker");
-            let start = SyntheticTree::new(parameters.clone()).choose_split_point(Region { start: 0, end: point_count });
+            let start = SyntheticTree::new(parameters.clone())
+                .choose_split_point(Region { start: 0, end: point_count });
             let region = Region { start, end: point_count };
-            parameters.fault = Some(Fault::CrashAtNode(region)).filter(|_| region.count_points() > 20);
+            parameters.fault =
+                Some(Fault::CrashAtNode(region)).filter(|_| region.count_points() > 20);
         }
         Self(Arc::new(SyntheticTree::new(parameters)))
     }

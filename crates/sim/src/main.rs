@@ -45,7 +45,7 @@ impl Summary {
     fn add_outcome(&mut self, seed: u64, outcome: Outcome) {
         self.seed_count += 1;
         self.simulated_ms += outcome.simulated_ms;
-self.slowest_recovery = self.slowest_recovery.max((outcome.recovery_ms, seed));
+        self.slowest_recovery = self.slowest_recovery.max((outcome.recovery_ms, seed));
         for (name, count) in outcome.event_counts {
             *self.event_counts.entry(name).or_default() += count;
         }
@@ -85,8 +85,8 @@ fn main() -> ExitCode {
     });
     let summary = summary.into_inner();
     summary.event_counts.iter().for_each(|(name, count)| println!("{count:>12}  {name}"));
-let (recovery_ms, seed) = summary.slowest_recovery;
-println!("longest time from the last repair to a commit: {recovery_ms} ms (in {seed})");
+    let (recovery_ms, seed) = summary.slowest_recovery;
+    println!("longest time from the last repair to a commit: {recovery_ms} ms (in {seed})");
     println!(
         "{} of {} seeds had a violation; {:.1} simulated hours in {:.1} s",
         summary.failure_count,

@@ -43,8 +43,8 @@ pub fn run_scenario<W: Workload>(seed: u64) -> Outcome {
     injector.repair_faults(&mut world, u64::MAX);
     workload.finish_clients();
 
-let get_commit_index = || cluster.state.lock().get_commit_index();
-let (commit_index, mut recovery_ms) = (get_commit_index(), 0);
+    let get_commit_index = || cluster.state.lock().get_commit_index();
+    let (commit_index, mut recovery_ms) = (get_commit_index(), 0);
     while !context.has_violation() {
         world.run_step().into_iter().for_each(|id| world.boot_host(id));
         recovery_ms += STEP_MS * u64::from(get_commit_index() == commit_index);

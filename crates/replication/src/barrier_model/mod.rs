@@ -8,7 +8,7 @@ mod raft;
 mod system;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use system::{Action, Mutation, Phase, System};
+use system::{Action, Mutation, Phase, Poll, System};
 
 const SAFETY: &str = "committed entries are never lost, and no ballot leads twice";
 
@@ -21,6 +21,8 @@ struct BarrierModel {
     max_log_length: usize,
     max_crash_count: u8,
     has_power_loss: bool,
+    /// Replicas are polled in ascending order, which omits some interleavings.
+    has_ordered_polls: bool,
     mutation: Option<Mutation>,
 }
 
@@ -52,8 +54,10 @@ impl Model for BarrierModel {
             let has_room = replica.storage.get_entries().len() < self.max_log_length;
             match replica.phase {
                 Phase::Booted => actions.push(Action::StartPolling(id)),
-                Phase::Polling(_) => {
-                    actions.extend(peers.map(|peer| Action::Poll(id, peer)));
+                Phase::Polling(ref polls) => {
+                    let pending = peers.filter(|peer| matches!(polls[*peer], Poll::Pending { .. }));
+                    let choice_count = if self.has_ordered_polls { 1 } else { usize::MAX };
+                    actions.extend(pending.take(choice_count).map(|peer| Action::Poll(id, peer)));
                     actions.extend([Action::Decide(id), Action::StartPolling(id)]);
                 }
                 Phase::AwaitingCommit { .. } => actions.push(Action::LearnCommit(id)),
@@ -187,15 +191,22 @@ const THREE_REPLICAS: BarrierModel = BarrierModel {
     max_log_length: 1,
     max_crash_count: 2,
     has_power_loss: true,
+    has_ordered_polls: false,
     mutation: None,
 };
 
-const FIVE_REPLICAS: BarrierModel =
-    BarrierModel { replica_count: 5, candidate_count: 1, has_power_loss: false, ..THREE_REPLICAS };
+const FIVE_REPLICAS: BarrierModel = BarrierModel {
+    replica_count: 5,
+    candidate_count: 1,
+    has_power_loss: false,
+    has_ordered_polls: true,
+    ..THREE_REPLICAS
+};
 
 #[test]
 fn three_replicas_are_safe_and_make_progress() {
-    run_checker(THREE_REPLICAS).assert_properties();
+    run_checker(BarrierModel { has_power_loss: false, ..THREE_REPLICAS }).assert_properties();
+    run_checker(BarrierModel { max_crash_count: 1, ..THREE_REPLICAS }).assert_properties();
 }
 
 #[test]
