@@ -3,13 +3,15 @@
 //! `RUST_LOG=debug` shows the progress.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
+    sync::atomic::AtomicBool,
     time::{Duration, Instant},
 };
 
+use anyhow::Context;
 use clap::Parser;
-use shunter_model::{Format, read_model};
-use shunter_search::{Settings, SolveOptions, solve};
+use shunter_model::{Format, Model, read_model, read_solution};
+use shunter_search::{PrepareOptions, Settings, SolveOptions, Witness, prepare, solve};
 
 #[derive(Parser)]
 struct Arguments {
@@ -31,6 +33,17 @@ struct Arguments {
     /// The fields of `Settings` that differ from the default, such as '{"reliability": 8}'.
     #[arg(long, default_value = "{}")]
     settings: String,
+    /// A solution file. The search panics at the first step that wrongly excludes it.
+    #[arg(long)]
+    witness: Option<PathBuf>,
+}
+
+fn read_witness(model: &Model, path: &Path) -> anyhow::Result<Witness> {
+    let values = model.match_solution(&read_solution(path)?).values;
+    let values: Vec<_> = values.into_iter().map(Option::unwrap_or_default).collect();
+    let prepared = prepare(&model.problem, &PrepareOptions::default(), &AtomicBool::new(false));
+    Witness::new(prepared.get_problem(), prepared.reduce_solution(&values))
+        .context("the witness is infeasible in the presolved problem")
 }
 
 fn main() -> anyhow::Result<()> {
@@ -44,7 +57,7 @@ fn main() -> anyhow::Result<()> {
         .init();
     let start = Instant::now();
     let model = read_model(&arguments.model, arguments.format)?;
-    let options = SolveOptions {
+    let mut options = SolveOptions {
         thread_count: arguments.threads,
         seed: arguments.seed,
         gap: arguments.gap,
@@ -54,6 +67,8 @@ fn main() -> anyhow::Result<()> {
         settings: serde_json::from_str::<Settings>(&arguments.settings)?,
         ..SolveOptions::default()
     };
+    options.settings.witness =
+        arguments.witness.map(|path| read_witness(&model, &path)).transpose()?;
     let result = solve(&model.problem, &options);
     let summary = serde_json::json!({
         "status": format!("{:?}", result.status),

@@ -22,8 +22,10 @@ mod settings;
 mod solve;
 mod start_solution;
 mod sub_mip;
+mod witness;
 
 pub use pool::{PoolConfig, SearchEvent, SearchPool, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare};
 pub use settings::Settings;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
+pub use witness::Witness;

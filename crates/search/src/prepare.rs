@@ -115,7 +115,8 @@ impl Prepared {
         postsolve.restore_solution(&values)
     }
 
-    pub(crate) fn reduce_solution(&self, original_values: &[f64]) -> Vec<f64> {
+    /// Projects a point on the presolved columns. Presolve may have excluded the result.
+    pub fn reduce_solution(&self, original_values: &[f64]) -> Vec<f64> {
         match self.get_presolved() {
             Some(presolved) => presolved.postsolve.reduce_solution(original_values),
             None => original_values.to_vec(),

@@ -1,5 +1,7 @@
 //! The parameters in which searches of one problem may differ.
 
+use crate::Witness;
+
 /// None of these changes an answer, only the time that it takes.
 #[derive(Clone, Debug, PartialEq, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -20,6 +22,11 @@ pub struct Settings {
     pub uses_restarts: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
+    /// Turns on the debug mode, which names the step that loses this point. It is off because it
+    /// needs a known solution and scans all columns at each node; use it to trace a wrong answer
+    /// (`journal/general-search.md`). Not for counting.
+    #[serde(skip)]
+    pub witness: Option<Witness>,
 }
 
 impl Default for Settings {
@@ -33,6 +40,7 @@ impl Default for Settings {
             uses_special_engines: true,
             uses_restarts: true,
             sub_mip_depth: 0,
+            witness: None,
         }
     }
 }

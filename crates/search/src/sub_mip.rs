@@ -74,6 +74,7 @@ impl<'a> SubMip<'a> {
             settings: Settings {
                 cut_round_limit: parent_settings.cut_round_limit.min(5),
                 reliability: 1,
+                witness: None,
                 plunge_gap_fraction: 0.5,
                 sub_mip_depth: parent_settings.sub_mip_depth + 1,
                 ..parent_settings.clone()

@@ -2,12 +2,15 @@
 //!
 //! `SHUNTER_SEED_COUNT` sets the number of models in each test.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicBool, time::Duration};
 
 use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
-use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
+use shunter_model::Problem;
+use shunter_search::{
+    PrepareOptions, Settings, SolveOptions, SolveStatus, Witness, prepare, solve,
+};
 
 fn list_seeds() -> std::ops::Range<u64> {
     0..std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |count| count.parse().unwrap())
@@ -25,13 +28,20 @@ fn create_options(seed: u64) -> SolveOptions {
     }
 }
 
+fn find_witness(problem: &Problem) -> Option<Witness> {
+    let prepared = prepare(problem, &PrepareOptions::default(), &AtomicBool::new(false));
+    let optimum = solve_by_enumeration(prepared.get_problem()).into_optimum()?;
+    Witness::new(prepared.get_problem(), optimum.values)
+}
+
 #[test]
 fn status_and_optimum_match_enumeration() {
     let mut failures = Vec::new();
     for seed in list_seeds() {
         let problem = generate_random_model(seed, &RandomOptions::default()).problem;
-        let (expected, result) =
-            (solve_by_enumeration(&problem), solve(&problem, &create_options(seed)));
+        let mut options = create_options(seed);
+        options.settings.witness = find_witness(&problem);
+        let (expected, result) = (solve_by_enumeration(&problem), solve(&problem, &options));
         let is_correct = match &expected {
             Answer::Infeasible => result.status == SolveStatus::Infeasible,
             Answer::Unbounded => result.status == SolveStatus::Unbounded,

@@ -16,6 +16,7 @@ use shunter_tree::{Decision, Exploration, Hint, Side, Subtree};
 pub(crate) use self::hint::NodeHint;
 use self::{branching::Brancher, hint::BranchingPoint, history::History, stack::NodeStack};
 use crate::{
+    Witness,
     domain::Infeasible,
     formulation::{Formulation, TaskEngine},
     pool::{Signals, ThreadContext},
@@ -68,6 +69,7 @@ pub(crate) struct GeneralEngine {
     has_ended_plunge: bool,
     may_restart: bool,
     is_restart_due: bool,
+    witness: Option<Witness>,
 }
 
 impl GeneralEngine {
@@ -89,6 +91,10 @@ impl GeneralEngine {
             has_ended_plunge: false,
             may_restart,
             is_restart_due: false,
+            witness: context
+                .shared
+                .get_witness()
+                .map(|witness| witness.restrict_columns(&root.columns)),
             relaxation,
             root,
         }
@@ -116,6 +122,16 @@ impl GeneralEngine {
             && threshold < f64::MAX
             && self.entry.bound.get_value()
                 > queued_bound + self.plunge_gap_fraction * (threshold - queued_bound)
+    }
+
+    fn check_witness(&self, result: &NodeResult, threshold: f64) {
+        if let Some(witness) =
+            self.witness.as_ref().and_then(|witness| witness.filter_by_threshold(threshold))
+        {
+            witness.check_bound(self.entry.bound.get_value(), "a node LP");
+            witness.check_domain(&self.relaxation.domain, "a node");
+            assert!(!matches!(result, NodeResult::Closed { .. }), "propagation pruned the witness");
+        }
     }
 
     /// Leaves the current node open, with the hint of its parent.
@@ -172,7 +188,13 @@ impl NodeEngine for GeneralEngine {
             self.has_ended_plunge = true;
             return self.postpone_node();
         }
+        let holds_witness = (self.witness.as_ref()).is_some_and(|witness| {
+            !self.entry.is_infeasible && witness.is_inside(&self.relaxation.domain)
+        });
         let result = self.process_node(context).unwrap_or(NodeResult::PRUNED);
+        if holds_witness {
+            self.check_witness(&result, context.get_threshold());
+        }
         if let Some((point, side)) = self.entry.origin {
             let is_pruned = matches!(result, NodeResult::Closed { .. });
             self.brancher.history.record_outcome(point.fractional.column, side, is_pruned);

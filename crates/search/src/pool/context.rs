@@ -27,6 +27,8 @@ const MAX_SLICE_DURATION: Duration = Duration::from_millis(500);
 pub(super) struct ActiveTask {
     pub id: TaskId,
     pub formulation: Arc<Formulation>,
+    /// Whether the region contains the point of the debug mode.
+    pub holds_witness: bool,
     remaining_poll_count: u64,
     /// The clock is read when `remaining_poll_count` has none of these bits.
     clock_mask: u64,
@@ -38,7 +40,7 @@ impl ActiveTask {
         let remaining_poll_count = formulation.get_slice_poll_count();
         let clock_mask = (remaining_poll_count / 256).next_power_of_two() - 1;
         let deadline = Instant::now() + MAX_SLICE_DURATION;
-        Self { id, formulation, remaining_poll_count, clock_mask, deadline }
+        Self { id, formulation, holds_witness: false, remaining_poll_count, clock_mask, deadline }
     }
 
     #[inline]
@@ -214,6 +216,9 @@ impl SearchContext for ThreadContext<'_> {
             (exploration, retained_index) = (close_other_leaves(&exploration, retained_index), 0);
         }
         task.formulation.export_exploration(&mut exploration);
+        if let Some(witness) = self.shared.get_witness().filter(|_| task.holds_witness) {
+            task.holds_witness = witness.check_exploration(&exploration) == retained_index;
+        }
         self.shared.update_state(|state| {
             let cutoff = state.frontier.get_cutoff();
             // A revoked task keeps its id, for which the thread is then asked to stop.

@@ -19,7 +19,7 @@ use super::{
     schedule::{Attempt, Funding, HeuristicSchedule},
 };
 use crate::{
-    Prepared, Settings, atomic_float::AtomicFloat, formulation::Formulation,
+    Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
     pseudocosts::Pseudocosts, root,
 };
 
@@ -225,6 +225,11 @@ impl Shared {
         result
     }
 
+    /// Returns the point of the debug mode, unless the cutoff has excluded it.
+    pub fn get_witness(&self) -> Option<&Witness> {
+        self.settings.witness.as_ref()?.filter_by_threshold(self.signals.threshold.load())
+    }
+
     pub fn emit_event(&self, event: SearchEvent) {
         (self.on_event)(event);
     }
@@ -347,6 +352,9 @@ impl Shared {
 
     /// Records that no feasible point lies below both `bound` and the current cutoff.
     pub fn raise_root_bound(&self, bound: f64) {
+        if let Some(witness) = self.get_witness() {
+            witness.check_bound(bound, "the root");
+        }
         self.update_state(|state| state.root_bound = state.root_bound.max(bound));
     }
 }

@@ -199,13 +199,18 @@ impl<'a> PoolThread<'a> {
         let (_, engine) = (self.engine)
             .get_or_insert_with(|| (formulation.clone(), formulation.create_engine(context)));
         context.columns = formulation.get_columns();
-        context.task = Some(ActiveTask::new(task.id, formulation.clone()));
+        let active_task = context.task.insert(ActiveTask::new(task.id, formulation.clone()));
+        active_task.holds_witness =
+            context.shared.get_witness().is_some_and(|witness| witness.is_on_path(&task.path));
         let mut exploration = match formulation.import_task(&task) {
             Ok((path, hint)) => engine.explore_task(context, &path, hint),
             Err(_) => Subtree::closed(0).into(),
         };
         formulation.export_exploration(&mut exploration);
-        let id = context.task.take().expect("the task is active").id;
+        let ActiveTask { id, holds_witness, .. } = context.task.take().expect("the task is active");
+        if let Some(witness) = context.shared.get_witness().filter(|_| holds_witness) {
+            witness.check_exploration(&exploration);
+        }
         let mut state = context.shared.lock_state();
         state.heuristics.record_search_work(context.work);
         let cutoff = state.frontier.get_cutoff();

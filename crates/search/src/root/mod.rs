@@ -199,6 +199,12 @@ fn solve_root_lp(
     relaxation: &mut Relaxation,
 ) -> Result<LpStatus, RootEnd> {
     loop {
+        if let Some((witness, columns)) = context.shared.get_witness().zip(context.columns.as_ref())
+        {
+            let witness = witness.restrict_columns(columns);
+            witness.check_domain(&relaxation.domain, "the root");
+            witness.check_rows(relaxation.lp.get_problem(), "the root LP");
+        }
         let status = relaxation.solve_lp(context);
         context.add_work(relaxation.take_work());
         match status {

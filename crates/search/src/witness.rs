@@ -1,0 +1,138 @@
+//! The debug mode: checks each cut, fixing, bound and closed leaf against a known feasible point.
+//!
+//! While the point's objective is not above the threshold, nothing may exclude it. A check that
+//! fails panics with the name of the step, which ends the pool with `SearchEvent::Failed`.
+
+use std::sync::Arc;
+
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
+use shunter_tree::{Decision, Exploration, SubtreeNode, get_optimality_tolerance};
+
+use crate::{domain::Domain, restriction::Restriction};
+
+/// A feasible point, ideally an optimal one, in the columns of the presolved problem.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Witness {
+    values: Arc<[f64]>,
+    objective: f64,
+}
+
+impl Witness {
+    /// Returns `None` unless `values` is feasible in `presolved`, the problem of a `Prepared`.
+    pub fn new(presolved: &Problem, mut values: Vec<f64>) -> Option<Self> {
+        let objective = presolved.verify_solution(&mut values).ok()?;
+        Some(Self { values: values.into(), objective })
+    }
+
+    /// Returns the point if it still has to be in the tree under `threshold`.
+    pub(crate) fn filter_by_threshold(&self, threshold: f64) -> Option<&Self> {
+        (self.objective <= threshold).then_some(self)
+    }
+
+    pub(crate) fn restrict_columns(&self, columns: &Restriction) -> Self {
+        Self { values: columns.restrict_values(&self.values).into(), ..*self }
+    }
+
+    pub(crate) fn is_inside(&self, domain: &Domain) -> bool {
+        let (lower, upper) = domain.get_integer_bounds();
+        (self.values.iter().enumerate()).all(|(column, &value)| {
+            (lower[column] - value).max(value - upper[column]) <= FEASIBILITY_TOLERANCE
+        })
+    }
+
+    pub(crate) fn check_bound(&self, bound: f64, step: &str) {
+        let objective = self.objective;
+        assert!(
+            bound <= objective + 10.0 * get_optimality_tolerance(objective),
+            "{step} has bound {bound}, above the witness objective {objective}"
+        );
+    }
+
+    pub(crate) fn check_domain(&self, domain: &Domain, step: &str) {
+        assert!(self.is_inside(domain), "a fixing in {step} excludes the witness");
+    }
+
+    pub(crate) fn check_rows(&self, problem: &Problem, step: &str) {
+        for row in 0..problem.row_count() {
+            let terms =
+                problem.get_row(row).iter().map(|(column, value)| value * self.values[column]);
+            let (activity, magnitude) =
+                (terms.clone().sum::<f64>(), terms.map(f64::abs).sum::<f64>());
+            let violation =
+                (problem.row_lower[row] - activity).max(activity - problem.row_upper[row]);
+            assert!(
+                violation <= 10.0 * FEASIBILITY_TOLERANCE + 1e-12 * magnitude,
+                "row {row} of {step} cuts off the witness by {violation}: {:?} in [{}, {}]",
+                problem.get_row(row),
+                problem.row_lower[row],
+                problem.row_upper[row]
+            );
+        }
+    }
+
+    pub(crate) fn is_on_path(&self, path: &[Decision]) -> bool {
+        path.iter().all(|&decision| self.satisfies_decision(decision))
+    }
+
+    /// Checks the result of a task whose region contains the point. Returns the index of the open
+    /// leaf that contains it.
+    pub(crate) fn check_exploration(&self, exploration: &Exploration) -> usize {
+        let (mut open_count, mut leaf_index) = (0, 0);
+        exploration.subtree.walk_nodes(true, |node, is_in_parent, decision| {
+            let is_inside =
+                is_in_parent && decision.is_none_or(|decision| self.satisfies_decision(decision));
+            match node {
+                SubtreeNode::Closed { .. } => {
+                    assert!(!is_inside, "a closed leaf holds the witness")
+                }
+                SubtreeNode::Open { bound } => {
+                    if is_inside {
+                        self.check_bound(bound, "an open leaf");
+                        leaf_index = open_count;
+                    }
+                    open_count += 1;
+                }
+                SubtreeNode::Branch(_) => {}
+            }
+            is_inside
+        });
+        leaf_index
+    }
+
+    fn satisfies_decision(&self, decision: Decision) -> bool {
+        let value = self.values[decision.branch.column as usize];
+        let (mut lower, mut upper) = (value, value);
+        decision.tighten_bounds(&mut lower, &mut upper);
+        lower <= upper
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+    use shunter_tree::{Branch, Subtree};
+
+    use super::*;
+
+    fn check_subtree(down: SubtreeNode, up: SubtreeNode) -> usize {
+        let mut builder = ProblemBuilder::default();
+        builder.add_column(5.0, 0.0, 1.0, true);
+        let witness = Witness::new(&builder.build(), vec![1.0]).unwrap();
+        let branch = SubtreeNode::Branch(Branch { column: 0, value: 0 });
+        witness.check_exploration(&Subtree::try_from(vec![branch, down, up]).unwrap().into())
+    }
+
+    #[test]
+    fn other_leaves_may_have_any_bound() {
+        assert_eq!(
+            check_subtree(SubtreeNode::Open { bound: 9.0 }, SubtreeNode::Open { bound: 5.0 }),
+            1
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a closed leaf holds the witness")]
+    fn closing_the_leaf_of_the_witness_is_caught() {
+        check_subtree(SubtreeNode::Open { bound: 0.0 }, SubtreeNode::Closed { solution_count: 0 });
+    }
+}
