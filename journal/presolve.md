@@ -53,6 +53,15 @@ enumerates it and replaces its rows by the facets (double description, cached by
 | 3,000, seed 3 | 109,419 | 117,204 | 117,675 | 117,798.5 | 1,449 to 1,547 |
 | 5,000, seed 4 | 127,873 | 133,445 | 135,539 | unknown | 2,164 to 2,250 |
 
+The hulls are computed before and after the other reductions. When they ran only last, substitution had already
+dissolved some blocks: the LP value at 30,000 variables was 702,550 instead of 703,050.
+
+Substituting an implied free column with a cost gave unbounded parking arcs negative costs. The first-order
+engine could then certify no bound at all on the presolved model, because the objective no longer bounded
+those columns. Such substitutions are refused now, which costs 51 of 27,000 columns. Refusing all fill in
+unbounded columns also worked, but left 17% more rows and converged more slowly (a certified 702,255 instead
+of 702,829 after 6 s).
+
 ## Symmetry
 
 Schreier-Sims rows from verified automorphisms; one thread, 12 s, one run each on a loaded machine.

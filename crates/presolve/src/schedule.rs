@@ -46,11 +46,10 @@ impl WorkingProblem<'_> {
             self.merge_parallel_rows()?;
             return Ok(Vec::new());
         }
+        // Substitution can dissolve a block, and fixing can create one.
+        self.tighten_small_blocks()?;
         self.run_rounds(&mut probing)?;
-        if self.mode != Mode::Fast && !self.is_knapsack() {
-            self.replace_small_blocks();
-            self.propagate_changes()?;
-        }
+        self.tighten_small_blocks()?;
         // These bounds do not follow from the rows, so they would block substitutions earlier.
         if self.allows_dual_reductions() {
             self.tighten_bounds_by_duality();
@@ -61,6 +60,13 @@ impl WorkingProblem<'_> {
         }
         self.scale_small_rows();
         Ok(probing.implications)
+    }
+
+    fn tighten_small_blocks(&mut self) -> Outcome {
+        if self.mode != Mode::Fast && !self.is_knapsack() {
+            self.replace_small_blocks();
+        }
+        self.propagate_changes()
     }
 
     fn run_rounds(&mut self, probing: &mut ProbingState) -> Outcome {

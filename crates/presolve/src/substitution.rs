@@ -152,7 +152,10 @@ impl WorkingProblem<'_> {
                 self.work += self.rows[row].entries.len() as u64;
                 let equality =
                     Constraint { lower: side, upper: side, ..self.copy_constraint(row, column) };
-                if self.can_substitute(column, &equality) && self.has_small_fill(column, row) {
+                if self.can_substitute(column, &equality)
+                    && self.keeps_objective_bounded(column, &equality)
+                    && self.has_small_fill(column, row)
+                {
                     activities.invalidate_column(self, column);
                     self.substitute_column(column, equality, Some(row));
                     break;
@@ -204,6 +207,19 @@ impl WorkingProblem<'_> {
         }
         lower >= self.columns[column].lower - EPSILON
             && upper <= self.columns[column].upper + EPSILON
+    }
+
+    /// Returns whether no other column gets a cost that improves toward an infinite bound. Such a
+    /// cost keeps the objective from bounding any column, which certified bounds rely on.
+    fn keeps_objective_bounded(&self, column: usize, equality: &Constraint) -> bool {
+        let multiplier = self.columns[column].cost / equality.coefficient;
+        let is_unbounded = |other: u32, change: f64| {
+            let state = &self.columns[other as usize];
+            state.get_term_range(state.cost + change).0 == f64::NEG_INFINITY
+        };
+        equality.entries.iter().all(|&(other, value)| {
+            !is_unbounded(other, -multiplier * value) || is_unbounded(other, 0.0)
+        })
     }
 
     fn has_small_fill(&mut self, column: usize, pivot_row: usize) -> bool {
