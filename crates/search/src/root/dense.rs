@@ -1,4 +1,4 @@
-//! Decides which problems go to the dense engine.
+//! Decides which problems go to the dense engine .
 
 use std::sync::{
     Arc,
@@ -7,6 +7,7 @@ use std::sync::{
 
 use shunter_dense::{CoreSearch, CoreStep, DenseEngine, is_suitable};
 use shunter_engine::SearchContext;
+
 use shunter_model::Problem;
 
 use super::{
@@ -31,6 +32,9 @@ pub(super) fn select_without_lp(
     input: &RootInput,
 ) -> Option<Formulation> {
     let problem = &input.presolved.problem;
+    if let Some(formulation) = super::knapsack::select_engine(context, input) {
+        return Some(formulation);
+    }
     (is_knapsack(problem) && is_suitable(problem))
         .then(|| start_dense_search(context, problem, input, None))
 }
@@ -55,7 +59,7 @@ fn is_knapsack(problem: &Problem) -> bool {
         && 3 * problem.nonzero_count() > 2 * problem.row_count() * problem.column_count()
 }
 
-fn start_dense_search(
+pub(super) fn start_dense_search(
     context: &mut ThreadContext,
     problem: &Problem,
     input: &RootInput,
