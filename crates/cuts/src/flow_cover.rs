@@ -113,6 +113,7 @@ pub fn find_flow_cover(
     });
     let lifting = Lifting::new(large_arcs.map(|arc| arc.capacity).collect(), excess)?;
     let magnitude = demand.abs()
+        + lifting.prefix_sums.last()?
         + arcs
             .iter()
             .map(|arc| arc.shift.abs() + if arc.is_in_cover { arc.capacity } else { 0.0 })

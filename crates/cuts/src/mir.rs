@@ -23,8 +23,8 @@ fn round_down(value: f64) -> f64 {
 struct Rounding {
     scale: f64,
     upper: f64,
-    fraction: f64,
-    /// `1 / (1 - fraction)`
+
+    /// The inverse of the distance from the scaled capacity to the next integer above it.
     slope: f64,
 }
 
@@ -35,13 +35,18 @@ impl Rounding {
         let fraction = capacity * scale - upper;
         let is_safe =
             (MINIMUM_FRACTION..=1.0 - MINIMUM_FRACTION).contains(&fraction) && upper.abs() < 1e8;
-        is_safe.then(|| Self { scale, upper, fraction, slope: 1.0 / (1.0 - fraction) })
+        is_safe.then(|| Self { scale, upper, slope: 1.0 / (1.0 - fraction) })
     }
 
+    /// Returns at most the exact coefficient, which is safe for an item of any range. Measuring from the
+    /// ceiling keeps the relative accuracy of a tiny negative weight, such as that of a slack.
     #[inline]
     fn round_weight(self, weight: f64) -> f64 {
-        let floor = round_down(weight * self.scale);
-        floor + (weight * self.scale - floor - self.fraction).max(0.0) * self.slope
+        let scaled = weight * self.scale;
+        let scaled = scaled - 4.0 * f64::EPSILON * scaled.abs();
+        let floor = round_down(scaled);
+        let (ceiling, drop) = (floor + 1.0, (floor + 1.0 - scaled) * self.slope);
+        floor.max(ceiling - drop - 4.0 * f64::EPSILON * (ceiling.abs() + drop))
     }
 }
 
@@ -136,16 +141,15 @@ pub fn find_mir_cut(knapsack: &mut MixedKnapsack) -> Option<KnapsackCut> {
             estimator.support[position] = (index, weight, value);
         }
     }
-    // Raising the capacity and lowering the weights absorbs the rounding of the scaled data.
+    // Raising the capacity absorbs the rounding of its scaling.
     let rounding =
         Rounding::new(knapsack.capacity + 4.0 * f64::EPSILON * knapsack.capacity.abs(), best.1)?;
-    let round_weight =
-        |weight: f64| rounding.round_weight(weight - 4.0 * f64::EPSILON * weight.abs());
+
     Some(KnapsackCut {
         integer_coefficients: knapsack
             .integers
             .iter()
-            .map(|item| round_weight(item.weight))
+            .map(|item| rounding.round_weight(item.weight))
             .collect(),
         continuous_scale: rounding.scale * rounding.slope,
         upper: rounding.upper,

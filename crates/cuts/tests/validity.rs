@@ -12,7 +12,7 @@ use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_presolve::{Mode, Options, Presolved, presolve};
+use shunter_presolve::{CliqueTable, Mode, Options, Presolved, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 const INFINITY: f64 = f64::INFINITY;
@@ -62,6 +62,37 @@ fn generate_structured_problem(seed: u64) -> Problem {
     builder.build()
 }
 
+/// Returns range rows with coefficients up to 1e10, on too many columns for presolve's hulls.
+fn generate_large_coefficient_problem(seed: u64) -> Problem {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut builder = ProblemBuilder::default();
+    let scale = 10f64.powi(rng.random_range(4..=10));
+    for column in 0..7 {
+        let lower = f64::from(rng.random_range(-3..=1));
+        let is_integer = column > 0 || seed.is_multiple_of(2);
+        builder.add_column(
+            f64::from(rng.random_range(-9..=9)),
+            lower,
+            lower + f64::from(rng.random_range(1..=2)),
+            is_integer,
+        );
+    }
+    for _ in 0..2 {
+        let values = [(); 7].map(|()| (rng.random_range(-0.5..1.0) * scale).round());
+        let center: f64 = values
+            .iter()
+            .zip(&builder.column_lower)
+            .map(|(value, lower)| value * (lower + 0.5))
+            .sum();
+        builder.add_row(
+            (center - 0.4 * scale).round(),
+            (center + 0.3 * scale).round(),
+            values.into_iter().enumerate(),
+        );
+    }
+    builder.build()
+}
+
 fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simplex)> {
     let seed_count = std::env::var("CUTS_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
     let problems = (0..seed_count).flat_map(|seed| {
@@ -71,6 +102,7 @@ fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simple
                 generate_random_model(seed, &RandomOptions::default()).problem,
             ),
             (format!("structured seed {seed}"), generate_structured_problem(seed)),
+            (format!("large seed {seed}"), generate_large_coefficient_problem(seed)),
         ]
     });
     problems.filter_map(|(label, problem)| {
@@ -124,6 +156,22 @@ fn no_cut_removes_a_feasible_point() {
         }
     }
     assert!(counts.iter().all(|&count| count >= 10), "a separator is hardly tested: {counts:?}");
+}
+
+#[test]
+fn slack_with_a_range_of_billions_does_not_amplify_rounding_errors() {
+    let mut builder = ProblemBuilder::default();
+    builder.add_column(6737500534.0, -4.0, -3.0, true);
+    builder.add_column(4999999997.0, -2.0, -1.0, true);
+    builder.add_row(-44129166833.0, -36792349506.0, [(0, 6919727255.0), (1, 9999999998.0)]);
+    let (problem, cliques) = (builder.build(), CliqueTable::default());
+    let mut simplex = Simplex::new(&problem);
+    assert_eq!(simplex.solve(&Limits::default()), LpStatus::Optimal);
+    let kinds = CutKinds::from_iter([CutKind::MixedIntegerRounding]);
+    let cuts =
+        Separator::new(&problem, &cliques, &[], &[]).separate_cuts(&mut simplex, kinds, &|| false);
+    assert!(!cuts.is_empty());
+    cuts.iter().for_each(|cut| assert_valid(&problem, cut, "two columns"));
 }
 
 #[test]

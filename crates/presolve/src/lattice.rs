@@ -12,7 +12,7 @@ pub fn find_objective_lattice(
     is_integral: impl Fn(usize) -> bool,
 ) -> Option<ObjectiveLattice> {
     let mut costs = problem.objective.to_vec();
-    let mut offset = Sum::from(problem.objective_offset);
+    let mut shift = Sum::default();
     let mut work = 0;
     for column in (0..costs.len()).filter(|&column| !is_integral(column)) {
         if costs[column] == 0.0 {
@@ -30,7 +30,7 @@ pub fn find_objective_lattice(
         })?;
         let multiplier = costs[column] / pivot;
         problem.get_row(row).iter().for_each(|(other, value)| costs[other] -= multiplier * value);
-        offset.add(multiplier * problem.row_upper[row]);
+        shift.add(multiplier * problem.row_upper[row]);
         costs[column] = 0.0;
     }
     let step = if costs.iter().all(|&cost| cost == 0.0) {
@@ -39,7 +39,7 @@ pub fn find_objective_lattice(
         let (denominator, divisor) = find_integral_scale(costs.iter().copied())?;
         divisor / denominator
     };
-    // An inexact offset must be far more accurate than the slack with which bounds are rounded.
-    (offset.get_error() <= 1e-7 * step.min(1.0))
-        .then(|| ObjectiveLattice { step, offset: offset.get_value() })
+    // An inexact shift must be far more accurate than the slack with which bounds are rounded.
+    (shift.get_error() <= 1e-7 * step.min(1.0))
+        .then(|| ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() })
 }

@@ -135,3 +135,10 @@ fn interchangeable_bins_are_ordered() {
     );
     assert_eq!(solve_through_presolve(text), 18.0);
 }
+
+#[test]
+fn large_fractional_offset_keeps_the_lattice() {
+    let text = "min; 7000000001 a + 9000000002 b + 30000000000.5; st; a + b >= 1; binary; a b";
+    let lattice = run_presolve(text, Mode::CountPreserving).unwrap().lattice.unwrap();
+    assert_eq!((lattice.step, lattice.offset), (1.0, 30000000000.5));
+}
