@@ -37,6 +37,8 @@ struct TaggedHint {
 
 /// See the module documentation.
 pub(crate) struct Formulation {
+    /// Whether the engine ends a task by itself when a queued node is much better.
+    pub is_best_first: bool,
     id: u64,
     columns: Arc<Restriction>,
     /// The estimated work between two polls of the engine.
@@ -47,7 +49,13 @@ pub(crate) struct Formulation {
 impl Formulation {
     pub fn new(columns: Arc<Restriction>, poll_work: f64, create_engine: EngineFactory) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Self { id: NEXT_ID.fetch_add(1, Relaxed), columns, poll_work, create_engine }
+        Self {
+            is_best_first: false,
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            columns,
+            poll_work,
+            create_engine,
+        }
     }
 
     /// Wraps an engine whose nodes all cost about `node_work`.
@@ -108,8 +116,9 @@ impl<Engine: NodeEngine> TaskEngine for UniformEngine<Engine> {
         path: &[Decision],
         hint: Option<&Hint>,
     ) -> Exploration {
+        let node_count = context.get_node_count();
         let exploration = explore_task(&mut self.engine, context, path, hint);
-        context.add_work(context.get_node_count() as f64 * self.node_work);
+        context.add_work((context.get_node_count() - node_count) as f64 * self.node_work);
         exploration
     }
 }

@@ -106,6 +106,14 @@ impl Relaxation {
         self.solve_with_limits(context, limits)
     }
 
+    /// As [`Self::solve_lp`], with a stop condition of its own.
+    pub fn solve_root_lp(&mut self, threshold: f64, should_stop: &dyn Fn() -> bool) -> LpStatus {
+        self.push_bounds_to_lp();
+        self.solve_count += 1;
+        let (objective_limit, should_stop) = (threshold.next_up(), Some(should_stop));
+        self.lp.solve(&Limits { objective_limit, should_stop, ..Limits::default() })
+    }
+
     pub fn solve_with_limits(
         &mut self,
         context: &mut dyn SearchContext,

@@ -20,6 +20,8 @@ pub struct Settings {
     pub uses_special_engines: bool,
     /// Whether the root is solved again after its reduced costs have fixed many columns.
     pub uses_restarts: bool,
+    /// Whether passes under an artificial cutoff raise the bound of a full frontier.
+    pub uses_passes: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it
@@ -39,6 +41,7 @@ impl Default for Settings {
             plunge_gap_fraction: 0.25,
             uses_special_engines: true,
             uses_restarts: true,
+            uses_passes: true,
             sub_mip_depth: 0,
             witness: None,
         }

@@ -136,16 +136,12 @@ impl SolveResult {
     /// Derives the bound and the status from the tree of a stopped pool.
     fn conclude_search(&mut self, frontier: &mut Frontier, rule: CutoffRule) {
         let is_drained = frontier.queued_count() == 0;
-        let mut open_bound = frontier.get_lowest_bound();
+        let open_bound = frontier.get_lowest_open_bound();
         let checkpoint = frontier.take_checkpoint();
         for node in checkpoint.refinements.iter().flat_map(|refinement| refinement.subtree.nodes())
         {
-            match *node {
-                SubtreeNode::Open { bound } => open_bound = open_bound.min(bound),
-                SubtreeNode::Closed { solution_count } => {
-                    self.solution_count = self.solution_count.saturating_add(solution_count);
-                }
-                SubtreeNode::Branch(_) => {}
+            if let SubtreeNode::Closed { solution_count } = *node {
+                self.solution_count = self.solution_count.saturating_add(solution_count);
             }
         }
         let cutoff = frontier.get_cutoff();

@@ -10,7 +10,7 @@ use shunter_generate::Generator;
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_search::{
     PoolConfig, PrepareOptions, Prepared, SearchEvent, SearchPool, Settings, SolveOptions,
-    SolveStatus, StartOutcome, prepare, solve,
+    SolveStatus, StartOutcome, Witness, prepare, solve,
 };
 use shunter_tree::{CutoffRule, Leaf, LeafId, Refinement, SubtreeNode};
 
@@ -205,4 +205,39 @@ fn gap_limit_reports_a_bound_that_is_valid_and_within_the_gap() {
     assert_eq!(result.status, SolveStatus::GapLimit);
     assert!(result.bound <= optimum.objective.unwrap());
     assert!(result.bound >= 0.7 * result.objective.unwrap() - 1e-6);
+}
+
+#[test]
+fn passes_keep_the_optimum_of_a_search_with_a_full_frontier() {
+    for arguments in ["knapsack --items 60 --rows 5 --seed 1", "crew --duties 2500 --seed 4"] {
+        let problem = generate_problem(arguments);
+        let expected = solve(&problem, &SolveOptions::default());
+        let prepared = prepare(&problem, &PrepareOptions::default(), &AtomicBool::new(false));
+        let witness = Witness::new(
+            prepared.get_problem(),
+            prepared.reduce_solution(&expected.values.unwrap()),
+        );
+        assert!(witness.is_some());
+        for (thread_count, uses_special_engines) in [(1, true), (3, false)] {
+            let settings = Settings {
+                witness: witness.clone(),
+                heuristic_share: 0.0,
+                uses_special_engines,
+                ..Settings::default()
+            };
+            let result = solve(
+                &problem,
+                &SolveOptions {
+                    thread_count,
+                    max_open_node_count: 1,
+                    settings,
+                    ..Default::default()
+                },
+            );
+            assert_eq!(
+                (result.status, result.objective),
+                (SolveStatus::Optimal, expected.objective)
+            );
+        }
+    }
 }

@@ -30,7 +30,9 @@ pub(crate) fn create_formulation(root: Arc<RootModel>) -> Formulation {
     let create_engine = move |context: &mut ThreadContext| -> Box<dyn TaskEngine> {
         Box::new(GeneralEngine::new(root.clone(), context, context.shared.settings.uses_restarts))
     };
-    Formulation::new(columns, poll_work, Box::new(create_engine))
+    let mut formulation = Formulation::new(columns, poll_work, Box::new(create_engine));
+    formulation.is_best_first = true;
+    formulation
 }
 
 /// What is known about the current node before its LP is solved.
@@ -107,7 +109,9 @@ impl GeneralEngine {
         if threshold < self.root_threshold {
             apply_reduced_costs(domain, &self.root.reduced_costs, threshold)?;
             (self.root_threshold, self.root_trail_length) = (threshold, domain.get_trail_length());
-            self.is_restart_due = self.may_restart && self.root.is_restart_worthwhile(domain);
+            self.is_restart_due = self.may_restart
+                && !context.is_in_pass()
+                && self.root.is_restart_worthwhile(domain);
         }
         if self.is_restart_due && !self.root.is_superseded.swap(true, Relaxed) {
             schedule_restart(context.shared, self.root.clone(), domain.clone());
@@ -152,7 +156,9 @@ impl TaskEngine for GeneralEngine {
         hint: Option<&Hint>,
     ) -> Exploration {
         if self.tighten_root(context).is_err() {
-            context.shared.raise_root_bound(f64::INFINITY);
+            if !context.is_in_pass() {
+                context.shared.raise_root_bound(f64::INFINITY);
+            }
             return Subtree::closed(0).into();
         }
         let exploration = explore_task(self, context, path, hint);

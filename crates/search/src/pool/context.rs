@@ -36,11 +36,11 @@ pub(super) struct ActiveTask {
 }
 
 impl ActiveTask {
-    pub fn new(id: TaskId, formulation: Arc<Formulation>) -> Self {
+    pub fn new(id: TaskId, formulation: Arc<Formulation>, holds_witness: bool) -> Self {
         let remaining_poll_count = formulation.get_slice_poll_count();
         let clock_mask = (remaining_poll_count / 256).next_power_of_two() - 1;
         let deadline = Instant::now() + MAX_SLICE_DURATION;
-        Self { id, formulation, holds_witness: false, remaining_poll_count, clock_mask, deadline }
+        Self { id, formulation, holds_witness, remaining_poll_count, clock_mask, deadline }
     }
 
     #[inline]
@@ -66,6 +66,8 @@ pub(crate) struct ThreadContext<'a> {
     pub(super) statistics: Statistics,
     pub(super) work: f64,
     pub(super) is_preemptible: bool,
+    /// The artificial threshold of a pass. What the engine derives from it holds only in that pass.
+    pub(super) pass_threshold: Option<f64>,
     /// The stop condition of the thread that runs this pool as a sub-MIP.
     pub(super) should_parent_stop: Option<&'a dyn Fn() -> bool>,
 }
@@ -87,6 +89,7 @@ impl<'a> ThreadContext<'a> {
             statistics: Statistics::default(),
             work: 0.0,
             is_preemptible: false,
+            pass_threshold: None,
             should_parent_stop,
         }
     }
@@ -106,9 +109,14 @@ impl<'a> ThreadContext<'a> {
         self.statistics.node_count -= 1;
     }
 
-    /// Returns the nodes that the current task has recorded.
+    /// Returns the nodes recorded since the thread took its current task.
     pub fn get_node_count(&self) -> u64 {
         self.statistics.node_count
+    }
+
+    /// Returns whether the threshold is that of a pass, and so justifies no change to the pool.
+    pub fn is_in_pass(&self) -> bool {
+        self.pass_threshold.is_some()
     }
 
     /// Returns whether a job or a node waits for a thread.
@@ -188,7 +196,8 @@ impl<'a> ThreadContext<'a> {
 impl SearchContext for ThreadContext<'_> {
     #[inline]
     fn get_threshold(&self) -> f64 {
-        self.shared.signals.threshold.load()
+        let threshold = self.shared.signals.threshold.load();
+        self.pass_threshold.map_or(threshold, |pass_threshold| pass_threshold.min(threshold))
     }
 
     fn poll_request(&mut self) -> Request {
@@ -199,6 +208,9 @@ impl SearchContext for ThreadContext<'_> {
             return Request::Stop;
         }
         let request = self.shared.signals.get_request(self.thread_index);
+        if request != Request::Continue && self.pass_threshold.is_some() {
+            return Request::Stop;
+        }
         if task.consume_poll() || request == Request::Stop { request } else { Request::Yield }
     }
 
@@ -232,7 +244,7 @@ impl SearchContext for ThreadContext<'_> {
     }
 
     fn raise_task_bound(&mut self, bound: f64) {
-        let Some(task) = &self.task else { return };
+        let (Some(task), None) = (&self.task, self.pass_threshold) else { return };
         self.shared.update_state(|state| {
             let cutoff = state.frontier.get_cutoff();
             state.frontier.raise_task_bound(task.id, bound, cutoff);

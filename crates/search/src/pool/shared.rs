@@ -16,6 +16,7 @@ use shunter_tree::{CutoffRule, Frontier, Statistics, TaskId};
 
 use super::{
     PoolConfig, SearchEvent, ThreadContext,
+    pass::PassSchedule,
     schedule::{Attempt, Funding, HeuristicSchedule},
 };
 use crate::{
@@ -63,6 +64,7 @@ pub(crate) struct State {
     /// `None` until the root is processed. No task starts before that.
     pub formulation: Option<Arc<Formulation>>,
     pub heuristics: HeuristicSchedule,
+    pub passes: PassSchedule,
     pub threads: Vec<ThreadState>,
     pub cutoff_rule: CutoffRule,
     pub incumbent_objective: Option<f64>,
@@ -170,6 +172,7 @@ impl Shared {
             jobs: VecDeque::from([Box::new(root::process_root) as Job]),
             shared_steps: Vec::new(),
             formulation: None,
+            passes: PassSchedule::default(),
             heuristics: HeuristicSchedule::new(config.settings.heuristic_share),
             threads: (0..config.thread_count).map(create_thread).collect(),
             cutoff_rule: config.cutoff_rule,

@@ -8,11 +8,12 @@ use std::{
 
 use parking_lot::MutexGuard;
 use rand::seq::IndexedRandom;
-use shunter_tree::{Selection, Subtree, Task};
+use shunter_tree::{Cutoff, Exploration, Selection, Subtree, Task, TaskId};
 
 use super::{
     SearchEvent, Shared, ThreadContext,
     context::ActiveTask,
+    pass::PassEngine,
     schedule::{Attempt, Funding},
     shared::{Activity, Job, SharedStep, State},
 };
@@ -26,6 +27,7 @@ const IDLE_HEURISTIC_DELAY: Duration = Duration::from_millis(2);
 enum Work {
     Job(Job),
     Task(Task, Arc<Formulation>),
+    Pass(Task, Arc<Formulation>, Cutoff),
     Heuristic(Attempt),
     SharedStep(Arc<dyn SharedStep>),
 }
@@ -33,6 +35,7 @@ enum Work {
 struct PoolThread<'a> {
     context: ThreadContext<'a>,
     engine: Option<(Arc<Formulation>, Box<dyn TaskEngine>)>,
+    pass_engine: Option<PassEngine>,
     /// Whether this thread is included in [`State::idle_count`].
     is_idle: bool,
     was_idle_heuristic: bool,
@@ -68,6 +71,7 @@ impl<'a> PoolThread<'a> {
         Self {
             context,
             engine: None,
+            pass_engine: None,
             is_idle: false,
             was_idle_heuristic: false,
             work_limit,
@@ -87,6 +91,7 @@ impl<'a> PoolThread<'a> {
                 Work::Job(job) => self.run_job(job),
                 Work::SharedStep(step) => self.run_job(move |context| step.run_part(context)),
                 Work::Task(task, formulation) => self.run_task(task, formulation),
+                Work::Pass(task, formulation, cutoff) => self.run_pass(task, formulation, cutoff),
                 Work::Heuristic(attempt) => self.run_heuristic(attempt),
             };
             self.total_work += std::mem::take(&mut self.context.work);
@@ -166,15 +171,22 @@ impl<'a> PoolThread<'a> {
             return Some(work);
         }
         let is_full = queued_count >= state.max_open_node_count;
-        let selection = if is_full || state.cutoff_rule.is_counting {
-            Selection::Newest
-        } else {
-            Selection::BestBound
-        };
+        let pass_cutoff = ((is_full || queued_count > shared.thread_count)
+            && !state.cutoff_rule.is_counting
+            && shared.settings.uses_passes)
+            .then(|| {
+                state.passes.start_pass(&state.frontier, &state.cutoff_rule, shared.thread_count)
+            })
+            .flatten();
+        let is_depth_first = (is_full && pass_cutoff.is_none()) || state.cutoff_rule.is_counting;
+        let selection = if is_depth_first { Selection::Newest } else { Selection::BestBound };
         let task = state.frontier.take_task(selection)?;
         state.threads[index].task = Some(task.id);
         state.set_activity(index, Activity::Search);
-        Some(Work::Task(task, formulation))
+        Some(match pass_cutoff {
+            Some(cutoff) => Work::Pass(task, formulation, cutoff),
+            None => Work::Task(task, formulation),
+        })
     }
 
     fn take_heuristic(&mut self, state: &mut State, funding: Funding) -> Option<Work> {
@@ -198,27 +210,75 @@ impl<'a> PoolThread<'a> {
         self.engine.take_if(|(current, _)| !Arc::ptr_eq(current, &formulation));
         let (_, engine) = (self.engine)
             .get_or_insert_with(|| (formulation.clone(), formulation.create_engine(context)));
-        context.columns = formulation.get_columns();
-        let active_task = context.task.insert(ActiveTask::new(task.id, formulation.clone()));
-        active_task.holds_witness =
-            context.shared.get_witness().is_some_and(|witness| witness.is_on_path(&task.path));
-        let mut exploration = match formulation.import_task(&task) {
-            Ok((path, hint)) => engine.explore_task(context, &path, hint),
-            Err(_) => Subtree::closed(0).into(),
-        };
-        formulation.export_exploration(&mut exploration);
-        let ActiveTask { id, holds_witness, .. } = context.task.take().expect("the task is active");
-        if let Some(witness) = context.shared.get_witness().filter(|_| holds_witness) {
-            witness.check_exploration(&exploration);
-        }
-        let mut state = context.shared.lock_state();
-        state.heuristics.record_search_work(context.work);
+        let (id, exploration) = explore_slice(context, &formulation, &mut **engine, &task);
+        let mut state = self.lock_after_task();
+        let thread_count = self.context.shared.thread_count;
+        let is_full = state.frontier.queued_count() + thread_count >= state.max_open_node_count;
+        state.passes.record_search_work(
+            self.context.work,
+            thread_count,
+            is_full,
+            formulation.is_best_first,
+        );
         let cutoff = state.frontier.get_cutoff();
         state.frontier.complete_task(id, exploration, cutoff);
+        state
+    }
+
+    fn run_pass(
+        &mut self,
+        task: Task,
+        formulation: Arc<Formulation>,
+        cutoff: Cutoff,
+    ) -> MutexGuard<'a, State> {
+        let context = &mut self.context;
+        self.pass_engine
+            .take_if(|pass| pass.cutoff != cutoff || !Arc::ptr_eq(&pass.formulation, &formulation));
+        let create_engine =
+            || PassEngine { engine: formulation.create_engine(context), formulation, cutoff };
+        let bound = self.pass_engine.get_or_insert_with(create_engine).run_pass(context, &task);
+        if let Some(witness) =
+            context.shared.get_witness().filter(|witness| witness.is_on_path(&task.path))
+        {
+            witness.check_bound(bound, "a pass");
+        }
+        let mut state = self.lock_after_task();
+        state.passes.finish_pass(self.context.work);
+        state.frontier.return_task(task.id, bound, task.hint);
+        state
+    }
+
+    fn lock_after_task(&self) -> MutexGuard<'a, State> {
+        let mut state = self.context.shared.lock_state();
+        state.heuristics.record_search_work(self.context.work);
         let thread = &mut state.threads[self.context.thread_index];
         (thread.task, thread.must_yield) = (None, false);
         state
     }
+}
+
+/// Searches `task` for one time slice. Returns the result with the id of the task that it replaces,
+/// which is a descendant of `task` if the thread shared work.
+pub(super) fn explore_slice(
+    context: &mut ThreadContext,
+    formulation: &Arc<Formulation>,
+    engine: &mut dyn TaskEngine,
+    task: &Task,
+) -> (TaskId, Exploration) {
+    context.columns = formulation.get_columns();
+    let holds_witness = !context.is_in_pass()
+        && context.shared.get_witness().is_some_and(|witness| witness.is_on_path(&task.path));
+    context.task = Some(ActiveTask::new(task.id, formulation.clone(), holds_witness));
+    let mut exploration = match formulation.import_task(task) {
+        Ok((path, hint)) => engine.explore_task(context, &path, hint),
+        Err(_) => Subtree::closed(0).into(),
+    };
+    formulation.export_exploration(&mut exploration);
+    let ActiveTask { id, holds_witness, .. } = context.task.take().expect("the task is active");
+    if let Some(witness) = context.shared.get_witness().filter(|_| holds_witness) {
+        witness.check_exploration(&exploration);
+    }
+    (id, exploration)
 }
 
 fn spin_for_work(shared: &Shared) {

@@ -195,6 +195,7 @@ fn check_restart(context: &ThreadContext, root: Arc<RootModel>) -> Result<RootRe
 }
 
 /// Solves the LP, publishes its bound and applies its reduced costs, until that changes nothing.
+/// A new incumbent interrupts the solve, whose duals may already close the root or fix columns.
 fn solve_root_lp(
     context: &mut ThreadContext,
     relaxation: &mut Relaxation,
@@ -206,7 +207,9 @@ fn solve_root_lp(
             witness.check_domain(&relaxation.domain, "the root");
             witness.check_rows(relaxation.lp.get_problem(), "the root LP");
         }
-        let status = relaxation.solve_lp(context);
+        let threshold = context.get_threshold();
+        let should_stop = || context.should_stop() || context.get_threshold() < threshold;
+        let status = relaxation.solve_root_lp(threshold, &should_stop);
         context.add_work(relaxation.take_work());
         match status {
             LpStatus::Unbounded => {
@@ -232,7 +235,9 @@ fn solve_root_lp(
         check_stop(context)?;
         let trail_length = relaxation.domain.get_trail_length();
         relaxation.fix_by_reduced_costs(context.get_threshold())?;
-        if status != LpStatus::Optimal || !relaxation.is_solution_cut_off(trail_length) {
+        let is_unfinished = status == LpStatus::Interrupted
+            || (status == LpStatus::Optimal && relaxation.is_solution_cut_off(trail_length));
+        if !is_unfinished {
             relaxation.push_bounds_to_lp();
             return Ok(status);
         }

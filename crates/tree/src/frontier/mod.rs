@@ -39,7 +39,7 @@ pub struct Task {
 }
 
 enum State {
-    Queued { sequence: u64, hint: Option<Hint> },
+    Queued { hint: Option<Hint> },
     Running,
     Unsolvable,
     Closed { solution_count: u128 },
@@ -53,6 +53,8 @@ struct Node {
     parent: Option<TaskId>,
     /// Whether the node is in `Frontier::changed_leaves`.
     is_changed: bool,
+    /// The position in the order in which nodes were queued.
+    sequence: u64,
     state: State,
 }
 
@@ -127,7 +129,7 @@ impl Frontier {
 
     pub fn take_task(&mut self, selection: Selection) -> Option<Task> {
         let id = self.queue.select_key(selection)?;
-        let State::Queued { hint, .. } = self.replace_state(id, State::Running) else {
+        let State::Queued { hint } = self.replace_state(id, State::Running) else {
             unreachable!("the queue holds only queued nodes")
         };
         let node = &self.nodes[id];
@@ -168,6 +170,19 @@ impl Frontier {
         }
     }
 
+    /// Queues a running task again at its old position, with `bound` under the current cutoff.
+    pub fn return_task(&mut self, id: TaskId, bound: f64, hint: Option<Hint>) {
+        self.raise_task_bound(id, bound, self.cutoff);
+        if !self.is_running(id) {
+            return;
+        }
+        if self.cutoff.prunes(self.nodes[id].bound) {
+            self.close_node(id, 0);
+        } else {
+            self.replace_state(id, State::Queued { hint });
+        }
+    }
+
     /// Returns false once the task is complete or revoked.
     pub fn is_running(&self, id: TaskId) -> bool {
         self.running.contains(&id)
@@ -196,6 +211,12 @@ impl Frontier {
             .iter()
             .map(|&key| self.nodes[key].bound)
             .fold(self.get_queued_bound(), f64::min)
+    }
+
+    /// As [`Self::get_lowest_bound`], with the unsolvable nodes. It visits all nodes.
+    pub fn get_lowest_open_bound(&self) -> f64 {
+        let unsolvable = self.nodes.values().filter(|node| matches!(node.state, State::Unsolvable));
+        unsolvable.map(|node| node.bound).fold(self.get_lowest_bound(), f64::min)
     }
 
     /// Iterates over the leaves that are open in the ledger once all checkpoints have committed.
@@ -246,7 +267,14 @@ impl Frontier {
 
     /// Inserts a node that is neither queued nor running. The caller sets its real state.
     fn insert_node(&mut self, link: Arc<PathLink>, bound: f64, parent: Option<TaskId>) -> TaskId {
-        self.nodes.insert(Node { link, bound, parent, is_changed: false, state: State::Unsolvable })
+        self.nodes.insert(Node {
+            link,
+            bound,
+            parent,
+            is_changed: false,
+            sequence: 0,
+            state: State::Unsolvable,
+        })
     }
 
     fn insert_child(&mut self, parent: TaskId, decision: Decision) -> TaskId {
@@ -265,8 +293,8 @@ impl Frontier {
         } else if leaf.is_unsolvable {
             self.replace_state(key, State::Unsolvable);
         } else {
-            let sequence = self.queue.insert(key, bound);
-            self.replace_state(key, State::Queued { sequence, hint: leaf.hint });
+            self.nodes[key].sequence = self.queue.allocate_sequence();
+            self.replace_state(key, State::Queued { hint: leaf.hint });
         }
     }
 
@@ -294,12 +322,14 @@ impl Frontier {
         let node = &mut self.nodes[key];
         let previous = std::mem::replace(&mut node.state, state);
         match previous {
-            State::Queued { sequence, .. } => self.queue.remove(node.bound, sequence),
+            State::Queued { .. } => self.queue.remove(node.bound, node.sequence),
             State::Running => _ = self.running.remove(&key),
             _ => {}
         }
-        if matches!(node.state, State::Running) {
-            self.running.insert(key);
+        match node.state {
+            State::Queued { .. } => self.queue.insert(key, node.bound, node.sequence),
+            State::Running => _ = self.running.insert(key),
+            _ => {}
         }
         previous
     }

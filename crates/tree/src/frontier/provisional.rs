@@ -47,9 +47,7 @@ impl Frontier {
         let keys: Vec<_> = self.queue.iter_keys().take_while(is_lower).collect();
         for &key in &keys {
             if let State::Queued { hint, .. } = self.replace_state(key, State::Running) {
-                self.nodes[key].bound = bound;
-                self.mark_changed(key);
-                self.enqueue_node(key, OpenLeaf { hint, is_unsolvable: false });
+                self.return_task(key, bound, hint);
             }
         }
         !keys.is_empty()

@@ -25,12 +25,14 @@ pub(super) struct NodeQueue {
 }
 
 impl NodeQueue {
-    /// Queues `key` and returns the sequence number that `remove` needs.
-    pub fn insert(&mut self, key: TaskId, bound: f64) -> u64 {
+    pub fn allocate_sequence(&mut self) -> u64 {
         self.last_sequence += 1;
-        self.by_bound.insert((bound.into(), Reverse(self.last_sequence)), key);
-        self.by_sequence.insert(self.last_sequence, key);
         self.last_sequence
+    }
+
+    pub fn insert(&mut self, key: TaskId, bound: f64, sequence: u64) {
+        self.by_bound.insert((bound.into(), Reverse(sequence)), key);
+        self.by_sequence.insert(sequence, key);
     }
 
     pub fn remove(&mut self, bound: f64, sequence: u64) {
