@@ -5,9 +5,11 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use shunter_transport::run_blocking;
 
 /// Files with this prefix are incomplete, and a boot removes them.
@@ -53,27 +55,64 @@ pub(crate) async fn replace_file(disk: &dyn Disk, name: &str, data: Bytes) -> io
 
 /// A directory that this process has locked.
 pub struct FileDisk {
+    /// Shared, so that the lock outlives every operation in progress.
+    directory: Arc<LockedDirectory>,
+}
+
+struct LockedDirectory {
     path: PathBuf,
-    /// Holds the lock, which therefore outlives every operation in progress.
-    directory: Arc<File>,
+    handle: File,
+    deferred_until: Mutex<Option<Instant>>,
+}
+
+impl LockedDirectory {
+    /// Runs `operation`, telling it whether to sync. The first one after a deferral syncs all files.
+    fn run_operation<T>(&self, operation: impl FnOnce(bool) -> io::Result<T>) -> io::Result<T> {
+        let mut deferred_until = self.deferred_until.lock();
+        if let Some(deadline) = *deferred_until {
+            if Instant::now() < deadline {
+                return operation(false);
+            }
+            for entry in fs::read_dir(&self.path)? {
+                File::open(entry?.path())?.sync_all()?;
+            }
+            self.handle.sync_all()?;
+            *deferred_until = None;
+        }
+        drop(deferred_until);
+        operation(true)
+    }
 }
 
 impl FileDisk {
     /// Creates `path` if necessary and locks it. Fails if another process uses it.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let directory = lock_directory(&path).map_err(|error| name_path(&path, error))?;
-        Ok(Self { path, directory: Arc::new(directory) })
+        let handle = lock_directory(&path).map_err(|error| name_path(&path, error))?;
+        Ok(Self {
+            directory: Arc::new(LockedDirectory { path, handle, deferred_until: Mutex::default() }),
+        })
     }
 
+    /// Postpones every sync for `duration`. A killed process still loses nothing, but a power loss
+    /// in that time loses everything. It saves a short solve about 15 syncs. It is off by default,
+    /// and only for a new temporary directory of a standalone replica, in which nothing was promised
+    /// to be saved. See `journal/raft-storage.md`.
+    pub fn defer_syncs(&self, duration: Duration) {
+        *self.directory.deferred_until.lock() = Some(Instant::now() + duration);
+    }
+
+    /// `operation` gets the file's path and, unless syncs are deferred, the directory's handle.
     fn run_operation<T: Send + 'static>(
         &self,
         name: &str,
-        operation: impl FnOnce(&Path, &File) -> io::Result<T> + Send + 'static,
+        operation: impl FnOnce(&Path, Option<&File>) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'_, io::Result<T>> {
-        let (path, directory) = (self.path.join(name), self.directory.clone());
+        let (path, directory) = (self.directory.path.join(name), self.directory.clone());
         Box::pin(run_blocking(move || {
-            operation(&path, &directory).map_err(|error| name_path(&path, error))
+            directory
+                .run_operation(|may_sync| operation(&path, may_sync.then_some(&directory.handle)))
+                .map_err(|error| name_path(&path, error))
         }))
     }
 }
@@ -136,23 +175,47 @@ impl Disk for FileDisk {
         data: Bytes,
         mode: AppendMode,
     ) -> BoxFuture<'_, io::Result<()>> {
-        self.run_operation(name, move |path, _| {
+        self.run_operation(name, move |path, directory| {
             let mut file =
                 OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path)?;
             file.write_all(&data)?;
-            if mode.is_synced { file.sync_data() } else { Ok(()) }
+            if mode.is_synced && directory.is_some() { file.sync_data() } else { Ok(()) }
         })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>> {
-        let new_path = self.path.join(new_name);
+        let new_path = self.directory.path.join(new_name);
         self.run_operation(old_name, |old_path, directory| {
             fs::rename(old_path, new_path)?;
-            directory.sync_all()
+            directory.map_or(Ok(()), File::sync_all)
         })
     }
 
     fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>> {
         self.run_operation(name, |path, _| fs::remove_file(path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn files_of_both_sizes_read_back_across_a_deferral() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        let large: Bytes = (0..=MIN_MAPPED_BYTES).map(|index| index as u8).collect();
+        disk.defer_syncs(Duration::from_secs(3600));
+        replace_file(&disk, "large", large.clone()).await.unwrap();
+        assert!(disk.directory.deferred_until.lock().is_some());
+        disk.defer_syncs(Duration::ZERO);
+        replace_file(&disk, "small", large.slice(..9)).await.unwrap();
+        assert!(disk.directory.deferred_until.lock().is_none());
+
+        let mapped = disk.read_file("large").await.unwrap();
+        disk.remove_file("large").await.unwrap();
+        assert!(mapped == large);
+        assert_eq!(disk.read_file("small").await.unwrap(), large.slice(..9));
+        assert_eq!(disk.list_files().await.unwrap(), ["small"]);
     }
 }
