@@ -58,3 +58,24 @@ openraft waits for the lease (the maximum timeout) and then for a random timeout
 after 1.05 to 1.5 s. That is the longest setting that leaves half a second of the 2 s target for the election itself.
 A shorter one would gain little, because search threads keep working through a failover, and would risk elections on a
 loaded machine.
+
+## Append timeout
+
+The first version waited 15 s for the reply to an append, to allow for slow disks. The simulator's "time from the last
+repair to a commit" showed the cost: an append to a follower that had lost power held up its replication for 14.4 s
+after it was back. The timeout is now twice the duration of the previous append, from 2 to 60 s. The worst of the same
+2,000 seeds fell to 6.8 s, and that one is a recovery whose source lost power in the middle of the copy.
+
+## Deferred syncs for temporary directories
+
+A trace of `solve` on a small model showed 17 syncs, at 3 to 5 ms each while other programs used the disk.
+
+| Option | Assessment |
+|---|---|
+| Do not wait for the votes and the first image of a single replica | Saves 3 of 17. Not built. |
+| Never sync a temporary directory | A long solve would not survive a power loss. Rejected. |
+| Defer all syncs for one second, then sync everything | Chosen. A killed process loses nothing. A power loss in the first second loses under a second of work in a directory that the user did not name. |
+
+`solve` on a 20-item knapsack, whole process, medians of 30 alternating runs, three times on reserved cores with a
+shared disk: 18.6, 17.3 and 18.1 ms with syncs; 13.2, 12.7 and 12.1 ms deferred. A directory given with `--data-dir`
+always syncs.
