@@ -68,12 +68,13 @@ def run_command(command: list[str], directory: Path, timeout_seconds: float | No
 
 
 @contextlib.contextmanager
-def start_cluster(binary: str, settings: Settings, directory: Path) -> Iterator[Path]:
+def start_cluster(
+    binary: str, worker_count: int, threads_per_worker: int, directory: Path
+) -> Iterator[Path]:
     """Start 3 replicas and the workers on loopback; yield the cluster file."""
     data_directory, log_path = directory / "cluster", directory / "up.log"
     command = [binary, "up", "--data-dir", str(data_directory), "--replicas", "3"]
-    command += ["--workers", str(settings.worker_count)]
-    command += ["--threads", str(settings.thread_count // settings.worker_count)]
+    command += ["--workers", str(worker_count), "--threads", str(threads_per_worker)]
     deadline = time.monotonic() + CLUSTER_START_TIMEOUT_SECONDS
     with start_process(command, log_path) as process:
         while not (data_directory / "processes.json").exists():
@@ -94,7 +95,9 @@ def run_product(
     command += settings.solve_arguments
     with contextlib.ExitStack() as stack:
         if mode == "cluster":
-            cluster_path = stack.enter_context(start_cluster(binary, settings, directory))
+            threads_per_worker = settings.thread_count // settings.worker_count
+            cluster = start_cluster(binary, settings.worker_count, threads_per_worker, directory)
+            cluster_path = stack.enter_context(cluster)
             command += ["--cluster", str(cluster_path)]
         else:
             command += ["--threads", str(settings.thread_count)]
