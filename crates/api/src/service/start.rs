@@ -28,7 +28,13 @@ pub fn parse_upload(upload: &Upload) -> Result<NamedSolution, ApiError> {
 
 pub fn prepare_start(model: &Model, solution: &NamedSolution) -> PreparedStart {
     let problem = &model.problem;
-    let matched = model.match_solution(solution);
+    let mut matched = model.match_solution(solution);
+    // A fixed column, such as the constant that Pyomo writes, leaves nothing to decide.
+    matched.missing_columns.retain(|&column| {
+        let lower = problem.column_lower[column];
+        matched.values[column] = (lower == problem.column_upper[column]).then_some(lower);
+        matched.values[column].is_none()
+    });
     let mut values: Vec<_> = matched.values.iter().map(|value| value.unwrap_or(f64::NAN)).collect();
     let blob = encode_solution(&values).into();
     let violated_rows = find_violated_rows(problem, &matched.values);
