@@ -8,11 +8,13 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use shunter_engine::{Request, SearchContext, Submission, explore_task};
+use shunter_engine::SearchContext;
 use shunter_model::Problem;
-use shunter_tree::{Decision, Exploration, Statistics, SubtreeNode};
+use shunter_tree::{Decision, Exploration, SubtreeNode};
 
-use crate::{DenseEngine, node::Strategy};
+use crate::{
+    DenseEngine, estimate_node_microseconds, node::Strategy, private_search::explore_privately,
+};
 
 /// The first passes only repair a poor incumbent. The last costs about a fifth of the proof.
 const FIXING_FRACTIONS: [f64; 11] =
@@ -24,8 +26,9 @@ const DIVE_ROUNDING_BIASES: [f32; 3] = [0.5, 0.0, -0.5];
 const PASS_ROUNDING_BIAS: f32 = 0.2;
 const DIVE_COUNT: usize = 9;
 
-/// The nodes of one step, about a millisecond.
-const STEP_NODE_COUNT: u64 = 2000;
+const STEP_MICROSECONDS: f64 = 1000.0;
+/// A step starts by solving its node from the slack basis, which costs as much as dozens of nodes.
+const MIN_STEP_NODE_LIMIT: u64 = 200;
 /// The nodes after which a step returns its open nodes for a waiting thread.
 const MIN_STEP_NODE_COUNT: u64 = 40;
 
@@ -49,6 +52,7 @@ pub struct CoreSearch {
     problem: Problem,
     /// 1 if rounding up violates more rows than rounding down, and otherwise -1.
     lock_sign: f32,
+    step_node_limit: u64,
     state: Mutex<State>,
     has_blocked_thread: AtomicBool,
 }
@@ -71,7 +75,12 @@ struct Step {
 }
 
 impl State {
-    fn start_step(&mut self, has_incumbent: bool, lock_sign: f32) -> Result<Step, CoreStep> {
+    fn start_step(
+        &mut self,
+        has_incumbent: bool,
+        lock_sign: f32,
+        node_limit: u64,
+    ) -> Result<Step, CoreStep> {
         if !has_incumbent {
             let (index, kind_count) = (self.started_dive_count, DIVE_ROUNDING_BIASES.len());
             if index == DIVE_COUNT {
@@ -84,7 +93,7 @@ impl State {
             self.started_dive_count += 1;
             let rounding_point = 0.5 + lock_sign * DIVE_ROUNDING_BIASES[index % kind_count];
             let strategy = Strategy { rounding_point, ..Strategy::EXACT };
-            let node_limit = 300 << (2 * (index / kind_count));
+            let node_limit = (node_limit / 4) << (2 * (index / kind_count));
             return Ok(Step { path: Vec::new(), strategy, node_limit, is_dive: true });
         }
         if self.open_paths.is_empty() {
@@ -100,7 +109,7 @@ impl State {
         Ok(Step {
             path: self.open_paths.pop().unwrap_or_default().1,
             strategy: Strategy { fixing_fraction, rounding_point },
-            node_limit: STEP_NODE_COUNT,
+            node_limit,
             is_dive: false,
         })
     }
@@ -134,6 +143,8 @@ impl CoreSearch {
         Self {
             problem: problem.clone(),
             lock_sign: balance.signum() as f32,
+            step_node_limit: MIN_STEP_NODE_LIMIT
+                .max((STEP_MICROSECONDS / estimate_node_microseconds(problem)) as u64),
             state: Mutex::default(),
             has_blocked_thread: false.into(),
         }
@@ -154,7 +165,11 @@ impl CoreSearch {
     /// Searches for about a millisecond, and submits the solutions to `context`.
     pub fn run_step(&self, context: &mut dyn SearchContext) -> CoreStep {
         let mut state = self.state.lock();
-        let step = match state.start_step(context.get_threshold() < f64::MAX, self.lock_sign) {
+        let step = match state.start_step(
+            context.get_threshold() < f64::MAX,
+            self.lock_sign,
+            self.step_node_limit,
+        ) {
             Ok(step) => step,
             Err(result) => {
                 self.has_blocked_thread.store(true, Relaxed);
@@ -167,9 +182,15 @@ impl CoreSearch {
 
         let mut engine = engine.unwrap_or_else(|| DenseEngine::new(&self.problem));
         engine.set_strategy(step.strategy);
-        let mut context = StepContext { parent: context, search: self, step: &step, node_count: 0 };
-        let exploration = explore_task(&mut engine, &mut context, &step.path, None);
-        let node_count = context.node_count + 1;
+        let should_yield = |node_count: u64, threshold: f64| {
+            let is_interrupted = match step.is_dive {
+                true => threshold < f64::MAX,
+                false => node_count >= MIN_STEP_NODE_COUNT && self.has_blocked_thread.load(Relaxed),
+            };
+            is_interrupted || node_count >= step.node_limit
+        };
+        let (exploration, node_count) =
+            explore_privately(&mut engine, context, &step.path, should_yield);
 
         let mut state = self.state.lock();
         state.running_count -= 1;
@@ -179,45 +200,5 @@ impl CoreSearch {
             self.has_blocked_thread.store(false, Relaxed);
         }
         CoreStep::Searched { node_count }
-    }
-}
-
-/// Forwards only the threshold, the solutions and the request to stop.
-struct StepContext<'a> {
-    parent: &'a mut dyn SearchContext,
-    search: &'a CoreSearch,
-    step: &'a Step,
-    node_count: u64,
-}
-
-impl SearchContext for StepContext<'_> {
-    fn get_threshold(&self) -> f64 {
-        self.parent.get_threshold()
-    }
-
-    fn poll_request(&mut self) -> Request {
-        self.node_count += 1;
-        let should_yield = if self.step.is_dive {
-            self.parent.get_threshold() < f64::MAX
-        } else {
-            self.node_count >= MIN_STEP_NODE_COUNT && self.search.has_blocked_thread.load(Relaxed)
-        };
-        if self.node_count.is_multiple_of(64) && self.parent.poll_request() == Request::Stop {
-            Request::Stop
-        } else if should_yield || self.node_count >= self.step.node_limit {
-            Request::Yield
-        } else {
-            Request::Continue
-        }
-    }
-
-    fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        self.parent.submit_solution(values)
-    }
-
-    fn record_statistics(&mut self, _statistics: Statistics) {}
-
-    fn share_work(&mut self, _exploration: Exploration, _retained_index: usize) {
-        unreachable!("a step never requests a share");
     }
 }

@@ -15,6 +15,9 @@ use crate::{
     tableau::{Variable, grow_to},
 };
 
+/// A dive on general integers can go on without end, so it returns to the queue at this depth.
+const DEPTH_LIMIT: usize = 1000;
+
 /// Work done by one engine.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KernelCounters {
@@ -27,7 +30,7 @@ pub struct KernelCounters {
     pub abandoned_count: u64,
 }
 
-/// A [`NodeEngine`] for problems that pass [`crate::is_suitable`]. It is correct on any problem,
+/// A [`NodeEngine`] for problems that pass [`crate::is_applicable`]. It is correct on any problem,
 /// but abandons the nodes that single precision cannot solve.
 #[derive(Debug)]
 pub struct DenseEngine {
@@ -149,6 +152,9 @@ impl DenseEngine {
         match outcome {
             NodeOutcome::Closed { has_solution } => {
                 Ok(NodeResult::Closed { solution_count: has_solution.into() })
+            }
+            NodeOutcome::Branched(bound) if self.frame_indices.len() > DEPTH_LIMIT => {
+                Ok(NodeResult::postpone_node(bound, None))
             }
             NodeOutcome::Branched(bound) => {
                 let frame = &self.frames[self.get_frame_index()];

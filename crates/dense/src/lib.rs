@@ -15,6 +15,7 @@ mod frame;
 mod local_model;
 mod node;
 mod primal;
+mod private_search;
 mod scaling;
 mod simd;
 mod simplex;
@@ -24,4 +25,6 @@ mod tableau;
 pub use core_search::{CoreSearch, CoreStep};
 pub use engine::{DenseEngine, KernelCounters};
 pub use simd::InstructionSet;
-pub use suitability::is_suitable;
+pub use suitability::{
+    estimate_node_microseconds, is_applicable, is_suitable, is_suitable_without_cuts,
+};
