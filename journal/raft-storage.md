@@ -68,11 +68,11 @@ after it was back. The timeout is now twice the duration of the previous append,
 
 ## Deferred syncs for temporary directories
 
-A trace of `solve` on a small model showed 17 syncs, at 3 to 5 ms each while other programs used the disk.
+A trace of `solve` on a small model showed 15 syncs, at 3 to 5 ms each while other programs used the disk.
 
 | Option | Assessment |
 |---|---|
-| Do not wait for the votes and the first image of a single replica | Saves 3 of 17. Not built. |
+| Do not wait for the votes and the first image of a single replica | Saves 3 of 15. Not built. |
 | Never sync a temporary directory | A long solve would not survive a power loss. Rejected. |
 | Defer all syncs for one second, then sync everything | Chosen. A killed process loses nothing. A power loss in the first second loses under a second of work in a directory that the user did not name. |
 

@@ -128,7 +128,7 @@ impl ClusterConfig {
     }
 
     pub fn get_credentials(&self) -> Credentials {
-        Credentials::new(self.path.with_file_name("credentials"), self.cluster_id)
+        Credentials::new(self.path.with_file_name("credentials"))
     }
 
     fn validate_replicas(&self) -> Result<(), ConfigError> {

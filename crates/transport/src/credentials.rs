@@ -20,7 +20,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::config::{PRIVATE_MODE, PUBLIC_MODE, write_file};
 use crate::tls::{NodeTls, get_crypto_provider, get_role_host_name};
-use crate::{ClusterId, ConfigError, Role};
+use crate::{ConfigError, Role};
 
 const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
@@ -32,12 +32,11 @@ type AnyError = Box<dyn std::error::Error>;
 #[derive(Clone, Debug)]
 pub struct Credentials {
     directory: PathBuf,
-    cluster_id: ClusterId,
 }
 
 impl Credentials {
-    pub(crate) fn new(directory: PathBuf, cluster_id: ClusterId) -> Self {
-        Self { directory, cluster_id }
+    pub(crate) fn new(directory: PathBuf) -> Self {
+        Self { directory }
     }
 
     /// Returns the PEM certificate that verifies every API server of the cluster.
@@ -70,7 +69,7 @@ impl Credentials {
     pub fn create_api_server_config(&self, hosts: &[&str]) -> Result<ServerConfig, ConfigError> {
         let key_pem = self.read_file(AUTHORITY_KEY_FILE)?;
         self.attribute_error(AUTHORITY_KEY_FILE, || {
-            let issuer = Issuer::new(self.describe_authority(), KeyPair::from_pem(&key_pem)?);
+            let issuer = Issuer::new(describe_authority(), KeyPair::from_pem(&key_pem)?);
             let names = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
             let pem = issue_identity(&issuer, &names, &[ExtendedKeyUsagePurpose::ServerAuth])?;
             let (chain, key) = parse_identity(&pem)?;
@@ -105,14 +104,14 @@ impl Credentials {
     pub(crate) fn generate_files(&self) -> Result<(), ConfigError> {
         let files = self.attribute_error("", || {
             let key = KeyPair::generate()?;
-            let certificate = self.describe_authority().self_signed(&key)?;
+            let certificate = describe_authority().self_signed(&key)?;
             let token = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
             let mut files = vec![
                 (AUTHORITY_CERTIFICATE_FILE.to_owned(), certificate.pem(), PUBLIC_MODE),
                 (AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem(), PRIVATE_MODE),
                 (TOKEN_FILE.to_owned(), token, PRIVATE_MODE),
             ];
-            let issuer = Issuer::new(self.describe_authority(), key);
+            let issuer = Issuer::new(describe_authority(), key);
             let usages = [ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
             for role in [Role::Coordinator, Role::Worker] {
                 let pem = issue_identity(&issuer, &[get_role_host_name(role)], &usages)?;
@@ -123,15 +122,6 @@ impl Credentials {
         files
             .iter()
             .try_for_each(|(name, text, mode)| write_file(&self.directory.join(name), text, *mode))
-    }
-
-    fn describe_authority(&self) -> CertificateParams {
-        let mut parameters = CertificateParams::default();
-        let name = format!("Shunter cluster {}", self.cluster_id);
-        parameters.distinguished_name.push(DnType::CommonName, name);
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        parameters
     }
 
     fn load_roots(&self) -> Result<RootCertStore, ConfigError> {
@@ -157,6 +147,15 @@ impl Credentials {
     ) -> Result<T, ConfigError> {
         action().map_err(|error| ConfigError::new(&self.directory.join(file_name), error))
     }
+}
+
+/// Does not depend on the cluster id, so that a cluster can adopt newly generated credentials.
+fn describe_authority() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, "Shunter cluster authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    parameters
 }
 
 fn get_identity_file_name(role: Role) -> String {

@@ -120,7 +120,11 @@ fn config_loads_as_editors_save_it_and_refuses_other_versions() {
 
 #[tokio::test]
 async fn api_shares_the_port_and_verifies_only_for_its_hosts() {
-    let (_directory, config) = create_cluster();
+    // The credentials come from another `init`, as they do after a rotation.
+    let ((_directory, original), (_new_directory, replacement)) =
+        (create_cluster(), create_cluster());
+    std::fs::copy(original.get_path(), replacement.get_path()).unwrap();
+    let config = ClusterConfig::load(replacement.get_path()).unwrap();
     let credentials = config.get_credentials();
     let server_config = credentials.create_api_server_config(&["planner.example"]).unwrap();
     let mut endpoint = Endpoint::new(&config, Role::Coordinator).unwrap();
