@@ -19,6 +19,9 @@ struct Arguments {
     /// In seconds, after reading the model.
     #[arg(long, default_value_t = 60.0)]
     time_limit: f64,
+    /// Prints every progress report, not only those with a better bound.
+    #[arg(long)]
+    verbose: bool,
 }
 
 fn print_progress(progress: &Progress, start: Instant) {
@@ -49,7 +52,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("{:7.2} s setup", start.elapsed().as_secs_f64());
     let mut printed_bound = solver.get_progress().bound;
     let status = solver.run(&options, |progress| {
-        if std::mem::replace(&mut printed_bound, progress.bound) < progress.bound {
+        if std::mem::replace(&mut printed_bound, progress.bound) < progress.bound
+            || arguments.verbose
+        {
             print_progress(progress, start);
         }
     });

@@ -62,7 +62,7 @@ pub fn fill_values(
 }
 
 /// Calls `visit(index, output)` in parallel, and adds up what it returns.
-fn sum_over<const N: usize>(
+pub fn sum_over<const N: usize>(
     executor: &Executor,
     outputs: &mut [f64],
     visit: impl Fn(usize, &mut f64) -> [f64; N] + Sync,

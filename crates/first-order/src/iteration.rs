@@ -10,7 +10,8 @@ use shunter_model::Problem;
 use crate::evaluation::Point;
 use crate::executor::{Executor, add_partial_sums};
 use crate::kernel::multiply;
-use crate::preconditioner::Scales;
+use crate::locality::order_by_clusters;
+use crate::preconditioner::Preconditioner;
 use crate::sliced_matrix::{LANE_COUNT, Lanes, NO_VECTOR, Ordering, Packing, SlicedMatrix};
 
 /// Blocks per task.
@@ -147,8 +148,9 @@ impl Iteration {
     pub fn new(problem: &Problem) -> Self {
         let column_packing = Packing::new(problem.row_count());
         let row_packing = Packing::new(problem.column_count());
-        let column_ordering = Ordering::new(&problem.columns, column_packing);
-        let row_ordering = Ordering::new(&problem.rows, row_packing);
+        let (columns, rows) = order_by_clusters(problem);
+        let column_ordering = Ordering::new(&problem.columns, column_packing, columns);
+        let row_ordering = Ordering::new(&problem.rows, row_packing, rows);
         let columns =
             SlicedMatrix::new(&problem.columns, column_packing, &column_ordering, &row_ordering);
         let rows = SlicedMatrix::new(&problem.rows, row_packing, &row_ordering, &column_ordering);
@@ -167,17 +169,21 @@ impl Iteration {
         problem: &Problem,
         (lower, upper): (&[f64], &[f64]),
         anchor: &Point,
-        scales: &Scales,
+        preconditioner: &Preconditioner,
         primal_weight: f64,
     ) {
         self.columns.load(executor, |column| {
-            let (value, step) =
-                (anchor.primal[column], STEP_SIZE / primal_weight * scales.columns[column].powi(2));
+            let (value, step) = (
+                anchor.primal[column],
+                STEP_SIZE / primal_weight * preconditioner.columns.steps[column],
+            );
             [lower[column] - value, upper[column] - value, step, anchor.reduced_costs[column]]
         });
         self.rows.load(executor, |row| {
-            let (activity, step) =
-                (anchor.activities[row], STEP_SIZE * primal_weight * scales.rows[row].powi(2));
+            let (activity, step) = (
+                anchor.activities[row],
+                STEP_SIZE * primal_weight * preconditioner.rows.steps[row],
+            );
             [
                 problem.row_lower[row] - activity,
                 problem.row_upper[row] - activity,

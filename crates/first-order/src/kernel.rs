@@ -60,7 +60,10 @@ fn multiply_avx512(
     let gather = |indices| unsafe { _mm512_i32gather_ps::<4>(indices, source.as_ptr()) };
     matrix.multiply_with(first_block, products, |packed, general| {
         let mut sums = _mm512_setzero_ps();
-        for &entries in packed {
+        for entries in packed {
+            // Gathers fill the reorder buffer, so the core does not run far enough ahead by itself.
+            _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(entries).wrapping_add(24).cast());
+            let entries = *entries;
             let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(cast(entries), shift));
             let sources = gather(_mm512_and_si512(cast(entries), index_mask));
             sums = _mm512_add_ps(sums, _mm512_mul_ps(values, sources));
@@ -95,9 +98,11 @@ mod tests {
             builder.add_row(0.0, 0.0, entries);
         }
         let problem = builder.build();
+        let (column_order, row_order) = crate::locality::order_by_clusters(&problem);
         let packing = Packing::new(problem.column_count());
-        let rows = Ordering::new(&problem.rows, packing);
-        let columns = Ordering::new(&problem.columns, Packing::new(problem.row_count()));
+        let rows = Ordering::new(&problem.rows, packing, row_order);
+        let columns =
+            Ordering::new(&problem.columns, Packing::new(problem.row_count()), column_order);
         let matrix = SlicedMatrix::new(&problem.rows, packing, &rows, &columns);
         let mut source = vec![0.0; matrix.get_source_length()];
         columns

@@ -8,6 +8,7 @@ mod evaluation;
 mod executor;
 mod iteration;
 mod kernel;
+mod locality;
 mod preconditioner;
 mod restart;
 mod sliced_matrix;

@@ -1,61 +1,139 @@
-//! Diagonal preconditioning: Ruiz equilibration, then Pock and Chambolle's scaling.
+//! Diagonal step sizes that adapt to how far each variable travels.
+//!
+//! For any positive magnitudes `u` by column and `v` by row, the steps `u_j / sum_i |a_ij| v_i` and
+//! `v_i / sum_j |a_ij| u_j` bound the norm of the preconditioned matrix by 1 (Schur's test). Ones give
+//! Pock and Chambolle's steps. The convergence bound is smallest when the magnitudes are the distances
+//! to the optimum, which the movement of the last epoch estimates.
 
 use shunter_model::{Problem, SparseMatrix};
 
-const RUIZ_PASS_COUNT: usize = 4;
+use crate::evaluation::{Point, fill_values, sum_over};
+use crate::executor::Executor;
 
-/// With `R = diag(rows)` and `C = diag(columns)`, the spectral norm of `R A C` is at most 1.
+/// A variable that did not move counts as having moved this share of its magnitude.
+const MOVEMENT_FLOOR: f64 = 0.3;
+
+/// A magnitude stays within this factor of its initial value.
+const ADAPTATION_RANGE: f64 = 3e3;
+
+/// The columns or the rows.
 #[derive(Clone, Debug)]
-pub struct Scales {
-    pub rows: Vec<f64>,
-    pub columns: Vec<f64>,
+pub struct Side {
+    initial_magnitudes: Vec<f64>,
+    magnitudes: Vec<f64>,
+    pub steps: Vec<f64>,
 }
 
-/// Divides each scale by the square root of the norm of its scaled vector.
-fn rescale(
-    matrix: &SparseMatrix,
-    scales: &[f64],
-    other_scales: &[f64],
-    combine: impl Fn(f64, f64) -> f64,
-) -> Vec<f64> {
-    let rescale_vector = |(index, &scale): (usize, &f64)| {
-        let magnitudes =
-            matrix.get_vector(index).iter().map(|(other, value)| value.abs() * other_scales[other]);
-        let norm = scale * magnitudes.fold(0.0, &combine);
-        if norm > 0.0 { scale / norm.sqrt() } else { scale }
-    };
-    scales.iter().enumerate().map(rescale_vector).collect()
-}
-
-impl Scales {
-    pub fn compute(problem: &Problem) -> Self {
-        let mut scales = Self {
-            rows: vec![1.0; problem.row_count()],
-            columns: vec![1.0; problem.column_count()],
+impl Side {
+    /// Starts from the magnitudes that bring the geometric mean of each vector's entries to 1.
+    fn new(matrix: &SparseMatrix, get_other_magnitude: impl Fn(usize) -> f64) -> Self {
+        let compute_magnitude = |index| {
+            let vector = matrix.get_vector(index);
+            let entries =
+                vector.iter().map(|(other, value)| value.abs() * get_other_magnitude(other));
+            let logarithms = entries.filter(|&entry| entry != 1.0).map(f64::ln);
+            (-logarithms.sum::<f64>() / vector.len().max(1) as f64).exp()
         };
-        for _ in 0..RUIZ_PASS_COUNT {
-            scales =
-                scales.apply_pass(problem, |left, right| if left > right { left } else { right });
-        }
-        scales.apply_pass(problem, |left, right| left + right)
+        let magnitudes: Vec<f64> = (0..matrix.vector_count()).map(compute_magnitude).collect();
+        Self { initial_magnitudes: magnitudes.clone(), steps: magnitudes.clone(), magnitudes }
     }
 
-    fn apply_pass(&self, problem: &Problem, combine: impl Fn(f64, f64) -> f64) -> Self {
-        Self {
-            rows: rescale(&problem.rows, &self.rows, &self.columns, &combine),
-            columns: rescale(&problem.columns, &self.columns, &self.rows, &combine),
+    fn compute_steps(&mut self, executor: &Executor, matrix: &SparseMatrix, other: &Self) {
+        fill_values(executor, &mut self.steps, |index| {
+            let terms =
+                matrix.get_vector(index).iter().map(|(k, value)| value.abs() * other.magnitudes[k]);
+            let sum: f64 = terms.sum();
+            // Any step is stable for an empty vector.
+            self.magnitudes[index] / if sum > 0.0 { sum } else { 1e-6 }
+        });
+    }
+
+    /// Moves each magnitude halfway, geometrically, to its share of the movement from `old` to `new`.
+    /// The overall size of the movement is left to the primal weight.
+    fn adapt(&mut self, executor: &Executor, old: &[f64], new: &[f64]) {
+        let [moved, expected] = sum_over(executor, &mut self.magnitudes, |k, magnitude| {
+            [new[k] - old[k], *magnitude].map(|distance| distance * distance / self.steps[k])
+        });
+        let unit = (moved / expected).sqrt();
+        if !unit.is_normal() {
+            return;
         }
+        sum_over(executor, &mut self.magnitudes, |k, magnitude| {
+            let (ratio, floor) = ((new[k] - old[k]) / (unit * *magnitude), MOVEMENT_FLOOR);
+            let factor = ((ratio * ratio + floor * floor) / (1.0 + floor * floor)).sqrt().sqrt();
+            let initial = self.initial_magnitudes[k];
+            *magnitude =
+                (*magnitude * factor).clamp(initial / ADAPTATION_RANGE, initial * ADAPTATION_RANGE);
+            []
+        });
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Preconditioner {
+    pub columns: Side,
+    pub rows: Side,
+}
+
+impl Preconditioner {
+    pub fn new(problem: &Problem) -> Self {
+        let rows = Side::new(&problem.rows, |_| 1.0);
+        let columns = Side::new(&problem.columns, |row| rows.magnitudes[row]);
+        let mut preconditioner = Self { columns, rows };
+        preconditioner.compute_steps(&Executor::default(), problem);
+        preconditioner
+    }
+
+    fn compute_steps(&mut self, executor: &Executor, problem: &Problem) {
+        self.columns.compute_steps(executor, &problem.columns, &self.rows);
+        self.rows.compute_steps(executor, &problem.rows, &self.columns);
+    }
+
+    pub fn adapt(&mut self, executor: &Executor, problem: &Problem, old: &Point, new: &Point) {
+        self.columns.adapt(executor, &old.primal, &new.primal);
+        self.rows.adapt(executor, &old.duals, &new.duals);
+        self.compute_steps(executor, problem);
+    }
+
+    /// Keeps the adapted magnitudes of the columns, and of each row that is `old_rows[row]` of the
+    /// previous problem.
+    pub fn replace_rows(
+        &mut self,
+        executor: &Executor,
+        problem: &Problem,
+        old_rows: &[Option<usize>],
+    ) {
+        let old = std::mem::replace(&mut self.rows, Side::new(&problem.rows, |_| 1.0));
+        // A new row gets the median adaptation of the old ones.
+        let mut factors: Vec<f64> = old
+            .magnitudes
+            .iter()
+            .zip(&old.initial_magnitudes)
+            .map(|(new, old)| new / old)
+            .collect();
+        let median = match factors.len() {
+            0 => 1.0,
+            count => *factors.select_nth_unstable_by(count / 2, f64::total_cmp).1,
+        };
+        for (magnitude, old_row) in self.rows.magnitudes.iter_mut().zip(old_rows) {
+            *magnitude = old_row.map_or(*magnitude * median, |row| old.magnitudes[row]);
+        }
+        self.compute_steps(executor, problem);
     }
 
     /// Returns the norm of the scaled costs over that of the scaled right-hand sides.
     pub fn estimate_primal_weight(&self, problem: &Problem) -> f64 {
-        let costs =
-            problem.objective.iter().zip(&self.columns).map(|(cost, scale)| (cost * scale).powi(2));
+        let costs = problem
+            .objective
+            .iter()
+            .zip(&self.columns.steps)
+            .map(|(cost, step)| cost * cost * step);
         let sides = self
             .rows
+            .steps
             .iter()
             .enumerate()
-            .map(|(row, scale)| (get_side_magnitude(problem, row) * scale).powi(2));
+            .map(|(row, step)| get_side_magnitude(problem, row).powi(2) * step);
         let weight = (costs.sum::<f64>() / sides.sum::<f64>()).sqrt();
         if weight.is_normal() { weight } else { 1.0 }
     }

@@ -7,10 +7,7 @@ const SUFFICIENT_DECAY: f64 = 0.2;
 /// or by this factor and then rises,
 const NECESSARY_DECAY: f64 = 0.5;
 /// or when the epoch is this share of all iterations.
-const EPOCH_SHARE_LIMIT: f64 = 0.36;
-
-/// The share of the imbalance between primal and dual distance that one restart removes.
-const WEIGHT_GAIN: f64 = 0.5;
+const EPOCH_SHARE_LIMIT: f64 = 0.15;
 
 /// One restart changes the primal weight by at most this factor.
 const WEIGHT_CHANGE_LIMIT: f64 = 10.0;
@@ -46,9 +43,7 @@ impl RestartPolicy {
             self.finished_iteration_count = total_count;
             let imbalance = measures.dual_distance / measures.primal_distance;
             if !imbalance.is_nan() {
-                let factor = imbalance
-                    .powf(WEIGHT_GAIN)
-                    .clamp(1.0 / WEIGHT_CHANGE_LIMIT, WEIGHT_CHANGE_LIMIT);
+                let factor = imbalance.clamp(1.0 / WEIGHT_CHANGE_LIMIT, WEIGHT_CHANGE_LIMIT);
                 self.primal_weight = (self.primal_weight * factor).clamp(1e-12, 1e12);
             }
         }

@@ -14,10 +14,10 @@ pub type Lanes = [f32; LANE_COUNT];
 pub const NO_VECTOR: u32 = u32::MAX;
 
 /// A longer vector is spread over all lanes, because it would pad the others of its block.
-const LONG_VECTOR_LENGTH: usize = 96;
+pub const LONG_VECTOR_LENGTH: usize = 96;
 
-/// Vectors are sorted by length only within windows of this size, to keep the model's locality.
-const SORTING_WINDOW: usize = 4096;
+/// Vectors are sorted by length only within windows of this size, to keep their locality.
+const SORTING_WINDOW: usize = 2048;
 
 /// How an entry shares 32 bits: the signed value above the index.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +47,10 @@ pub struct Ordering {
 }
 
 impl Ordering {
-    pub fn new(matrix: &SparseMatrix, packing: Packing) -> Self {
-        let (long, mut short): (Vec<u32>, Vec<u32>) = (0..matrix.vector_count() as u32)
+    /// `vectors` lists each vector of `matrix` once, in the preferred order.
+    pub fn new(matrix: &SparseMatrix, packing: Packing, vectors: Vec<u32>) -> Self {
+        let (long, mut short): (Vec<u32>, Vec<u32>) = vectors
+            .into_iter()
             .partition(|&vector| matrix.get_vector(vector as usize).len() > LONG_VECTOR_LENGTH);
         for window in short.chunks_mut(SORTING_WINDOW) {
             window.sort_by_cached_key(|&vector| {

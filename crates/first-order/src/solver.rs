@@ -7,7 +7,7 @@ use crate::dual_repair::DualRepair;
 use crate::evaluation::{Evaluation, Point, fill_values, get_dual_range};
 use crate::executor::Executor;
 use crate::iteration::Iteration;
-use crate::preconditioner::Scales;
+use crate::preconditioner::Preconditioner;
 use crate::restart::RestartPolicy;
 
 /// Iterations between restart checks and progress reports.
@@ -17,7 +17,7 @@ const BATCH_SIZE: u64 = 100;
 const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
 
 /// Certification runs on one thread, so it waits until the iteration count has grown by this share.
-const CERTIFICATION_GROWTH: f64 = 0.2;
+const CERTIFICATION_GROWTH: f64 = 0.15;
 
 /// The limits of one [`FirstOrderSolver::run`].
 #[derive(Clone, Copy)]
@@ -68,7 +68,7 @@ pub struct FirstOrderSolver {
     problem: Problem,
     lower: Vec<f64>,
     upper: Vec<f64>,
-    scales: Scales,
+    preconditioner: Preconditioner,
     executor: Executor,
     iteration: Iteration,
     policy: RestartPolicy,
@@ -93,15 +93,18 @@ pub struct FirstOrderSolver {
 impl FirstOrderSolver {
     /// Creates a solver at the point nearest to 0.
     pub fn new(problem: &Problem) -> Self {
-        let scales = Scales::compute(problem);
+        Self::with_preconditioner(problem, Preconditioner::new(problem))
+    }
+
+    fn with_preconditioner(problem: &Problem, preconditioner: Preconditioner) -> Self {
         let mut solver = Self {
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
             upper: problem.column_upper.to_vec(),
             executor: Executor::default(),
             iteration: Iteration::new(problem),
-            policy: RestartPolicy::new(scales.estimate_primal_weight(problem)),
-            scales,
+            policy: RestartPolicy::new(preconditioner.estimate_primal_weight(problem)),
+            preconditioner,
             anchor: Point::new(problem),
             current: Point::new(problem),
             evaluation: Evaluation {
@@ -122,6 +125,22 @@ impl FirstOrderSolver {
         };
         solver.set_iterate(&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
         solver
+    }
+
+    /// Switches to `problem`, which has the same columns and bounds and other rows. Its row `k` is
+    /// row `old_rows[k]` of the current problem, or new. Keeps the iterate, the adapted step sizes and
+    /// the current column bounds, and discards the certified bound.
+    pub fn replace_rows(&mut self, problem: &Problem, old_rows: &[Option<usize>]) {
+        assert_eq!(old_rows.len(), problem.row_count(), "expected one entry per new row");
+        let duals: Vec<f64> =
+            old_rows.iter().map(|row| row.map_or(0.0, |row| self.current.duals[row])).collect();
+        let mut preconditioner = self.preconditioner.clone();
+        preconditioner.replace_rows(&self.executor, problem, old_rows);
+        let old = std::mem::replace(self, Self::with_preconditioner(problem, preconditioner));
+        (self.lower, self.upper, self.executor) = (old.lower, old.upper, old.executor);
+        (self.policy.primal_weight, self.iteration_count) =
+            (old.policy.primal_weight, old.iteration_count);
+        self.set_iterate(&old.current.primal, &duals);
     }
 
     pub fn get_problem(&self) -> &Problem {
@@ -263,6 +282,12 @@ impl FirstOrderSolver {
                 self.certify();
             }
             if self.policy.finish_epoch_if_due(&measures, self.iteration.epoch_length) {
+                self.preconditioner.adapt(
+                    &self.executor,
+                    &self.problem,
+                    &self.anchor,
+                    &self.current,
+                );
                 self.restart();
             }
             on_progress(&self.get_progress());
@@ -298,7 +323,7 @@ impl FirstOrderSolver {
             &self.problem,
             bounds,
             &self.anchor,
-            &self.scales,
+            &self.preconditioner,
             weight,
         );
         self.policy.start_epoch(&self.iteration.measure_step(&self.executor));

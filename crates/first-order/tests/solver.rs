@@ -5,7 +5,7 @@ use shunter_generate::Generator;
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
-use shunter_model::Problem;
+use shunter_model::{Problem, SparseVector};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 fn generate_problem(arguments: &str) -> Problem {
@@ -114,4 +114,21 @@ fn bounds_are_valid_on_random_problems_and_most_infeasible_ones_are_proven() {
         infeasible_count > 20 && 2 * proven_count > infeasible_count,
         "{proven_count} of {infeasible_count}"
     );
+}
+
+#[test]
+fn replaced_rows_keep_the_iterate_and_converge_to_the_new_optimum() {
+    let problem = generate_problem("crew --duties 1000 --seed 7");
+    let (mut solver, mut simplex) = (FirstOrderSolver::new(&problem), Simplex::new(&problem));
+    assert_convergence(&mut solver, solve_by_simplex(&mut simplex));
+    let primal = solver.get_primal_values().to_vec();
+    let indices: Vec<u32> =
+        (0u32..).zip(&primal).filter(|entry| *entry.1 > 0.3).map(|entry| entry.0).collect();
+    let cut = SparseVector { indices: &indices, values: &vec![1.0; indices.len()] };
+    simplex.remove_rows(&(0..problem.row_count()).map(|row| row == 0).collect::<Vec<_>>());
+    simplex.add_rows([(f64::NEG_INFINITY, 1.0, cut)]);
+    let old_rows: Vec<_> = (1..problem.row_count()).map(Some).chain([None]).collect();
+    solver.replace_rows(simplex.get_problem(), &old_rows);
+    assert_eq!(solver.get_primal_values(), primal);
+    assert_convergence(&mut solver, solve_by_simplex(&mut simplex));
 }
