@@ -180,7 +180,8 @@ fn warm_solves_stay_correct_through_every_kind_of_change() {
     for seed in 0..300 {
         let mut random = Random::seed_from_u64(seed);
         let problem = match seed % 10 {
-            0 => generate_crew_problem(&mut random, 60, 3000),
+            // Wide enough for sifting.
+            0 => generate_crew_problem(&mut random, 60, 12_000),
             1..4 => generate_crew_problem(&mut random, 25, 300),
             _ => generate_general_problem(&mut random, 30),
         };

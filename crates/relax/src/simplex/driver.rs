@@ -1,7 +1,7 @@
 //! The phases of a solve: dual phase 1, the dual simplex, and the primal clean-up.
 
 use super::dual::{DualOutcome, LARGE_DUAL_INFEASIBILITY};
-use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
+use super::{DUAL_TOLERANCE, Limits, LpStatus, PRIMAL_TOLERANCE, Simplex};
 
 /// The dual infeasibility that an optimal basis may have, in the first rounds.
 const OPTIMALITY_TOLERANCE: f64 = 1e-9;
@@ -47,6 +47,7 @@ impl Simplex {
     /// Optimizes from the current basis.
     pub fn solve(&mut self, limits: &Limits) -> LpStatus {
         self.invalidate_result();
+        self.sifting.violation_round_count = 0;
         let status = if self.crossed_bound_count > 0 {
             self.farkas_ray.fill(0.0);
             LpStatus::Infeasible
@@ -93,7 +94,8 @@ impl Simplex {
                 return status;
             }
         }
-        for round in 0..ROUND_LIMIT {
+        let mut round = 0;
+        while round < ROUND_LIMIT {
             if !is_primal_feasible {
                 let first_iteration = self.iteration_count;
                 let status = self.run_dual(budget);
@@ -107,9 +109,15 @@ impl Simplex {
                     self.recompute_solution();
                 }
             }
+            let has_new_columns = self.sifting.has_parked_columns && self.sift_columns(true);
+            if has_new_columns && self.find_largest_dual_infeasibility() > LARGE_DUAL_INFEASIBILITY
+            {
+                is_primal_feasible = false;
+                continue;
+            }
             let tolerance = if round < 3 { OPTIMALITY_TOLERANCE } else { DUAL_TOLERANCE };
             if self.basic.select_leaving_position().is_none() {
-                if self.find_largest_dual_infeasibility() <= tolerance {
+                if self.find_largest_dual_infeasibility() <= tolerance && !has_new_columns {
                     return LpStatus::Optimal;
                 }
                 let status = self.run_primal(tolerance, budget);
@@ -122,6 +130,13 @@ impl Simplex {
                     LpStatus::NumericalFailure if round >= 3 => return status,
                     _ => {}
                 }
+            }
+            round += usize::from(!has_new_columns);
+            if round >= 3 {
+                // Rounding error keeps recreating infeasibilities beyond the tightest tolerances.
+                self.variables.iter_mut().for_each(|variable| {
+                    variable.tolerance = variable.tolerance.max(1e-2 * PRIMAL_TOLERANCE)
+                });
             }
             is_primal_feasible = self.basic.select_leaving_position().is_none();
         }
@@ -177,15 +192,20 @@ impl Simplex {
         let cost_factor = if budget.limits.is_estimate { 3 } else { 1 };
         let (mut degenerate_count, mut rejection_count) = (0, 0);
         loop {
-            if !self.is_factorized || self.solver.is_refactorization_due(cost_factor) {
-                self.is_factorized = false;
-                self.synchronize();
-                self.enforce_dual_feasibility();
-                self.compute_basic_values();
+            self.is_factorized &= !self.solver.is_refactorization_due(cost_factor);
+            if !self.is_factorized
+                || (self.sifting.has_parked_columns
+                    && self.iteration_count >= self.sifting.due_iteration)
+            {
+                self.refresh_dual_state();
             }
             if self.objective >= check_objective && !self.has_large_cost_shift {
                 if self.certify_objective_limit(limit) {
                     return LpStatus::ObjectiveLimit;
+                }
+                if self.sifting.has_parked_columns && self.sift_columns(true) {
+                    self.refresh_dual_state();
+                    continue;
                 }
                 check_objective = self.objective + check_margin;
                 check_margin *= 30.0;
@@ -205,21 +225,52 @@ impl Simplex {
                 DualOutcome::Rejected => rejection_count += 1,
                 DualOutcome::PrimalFeasible => return LpStatus::Optimal,
                 DualOutcome::NeedsRefactorization => self.is_factorized = false,
-                DualOutcome::DualUnbounded { sign } => {
-                    self.scaled.unscale_multipliers(
-                        &self.inverse_row.values,
-                        sign,
-                        &mut self.farkas_ray,
-                    );
-                    if (!self.is_phase_one && self.certify_infeasibility(limit))
-                        || !self.solver.has_updates()
-                    {
+                DualOutcome::DualUnbounded { position, sign } => {
+                    if self.confirm_infeasibility(position, sign, limit) {
                         return LpStatus::Infeasible;
                     }
-                    self.is_factorized = false;
+                    self.refresh_dual_state();
                 }
             }
         }
+    }
+
+    /// Recomputes whatever is stale, and refreshes the sifted columns if that is due soon.
+    fn refresh_dual_state(&mut self) {
+        self.synchronize();
+        if self.sifting.has_parked_columns
+            && self.iteration_count + 15 >= self.sifting.due_iteration
+        {
+            self.sift_columns(false);
+        }
+        self.enforce_dual_feasibility();
+        self.compute_basic_values();
+    }
+
+    /// Examines the ray of the row at `position`. Returns false after removing a reason to doubt it.
+    fn confirm_infeasibility(&mut self, position: usize, sign: f64, objective_limit: f64) -> bool {
+        if self.sifting.has_parked_columns && self.admit_ray_columns(sign) {
+            return false;
+        }
+        self.scaled.unscale_multipliers(&self.inverse_row.values, sign, &mut self.farkas_ray);
+        if !self.is_phase_one && self.certify_infeasibility(objective_limit) {
+            return true;
+        }
+        if self.solver.has_updates() {
+            self.is_factorized = false;
+            return false;
+        }
+        let (variable, value) = (
+            &mut self.variables[self.basic_variables[position] as usize],
+            self.basic.values[position],
+        );
+        let infeasibility = (variable.lower - value).max(value - variable.upper);
+        if infeasibility < PRIMAL_TOLERANCE {
+            // The variable's tolerance was below the rounding error of its value.
+            variable.tolerance = 2.0 * infeasibility;
+            return false;
+        }
+        true
     }
 
     /// Perturbs the costs if degeneracy calls for it. Returns the new count of degenerate pivots.

@@ -23,6 +23,7 @@ pub(super) enum DualOutcome {
     PrimalFeasible,
     /// `inverse_row` times `sign` is a Farkas ray.
     DualUnbounded {
+        position: usize,
         sign: f64,
     },
     NeedsRefactorization,
@@ -66,7 +67,7 @@ impl Simplex {
             infeasibility,
         );
         self.ratio_test = ratio_test;
-        let Some(slot) = slot else { return DualOutcome::DualUnbounded { sign } };
+        let Some(slot) = slot else { return DualOutcome::DualUnbounded { position, sign } };
 
         self.solve_entering_column(slot);
         let row_pivot = self.working_set.pivot_row.entries.values[slot];

@@ -12,6 +12,7 @@ mod pricing;
 mod primal;
 mod ratio_test;
 mod scaling;
+mod sifting;
 mod synchronization;
 mod warm_start;
 mod working_set;
@@ -26,6 +27,7 @@ use self::basis::BitSet;
 pub use self::certification::Certificate;
 use self::ratio_test::RatioTest;
 use self::scaling::{ScaledProblem, compute_column_scales};
+use self::sifting::Sifting;
 pub use self::warm_start::State;
 use self::working_set::WorkingSet;
 use crate::factor::BasisSolver;
@@ -116,6 +118,8 @@ pub struct Simplex {
     pending: BitSet,
     /// Includes every variable that is free under the problem's bounds.
     free_variables: Vec<u32>,
+    /// By column.
+    is_unfixed: BitSet,
     unfixed_column_count: usize,
     /// The product of the matrix with the nonbasic values, and their true cost.
     nonbasic_activity: Vec<f64>,
@@ -129,6 +133,7 @@ pub struct Simplex {
     solver: BasisSolver,
     pivot_threshold: f64,
     working_set: WorkingSet,
+    sifting: Sifting,
     ratio_test: RatioTest,
 
     is_factorized: bool,
@@ -185,7 +190,7 @@ impl Simplex {
             scaled.scale_bounds(variable, lower, upper) == (f64::NEG_INFINITY, f64::INFINITY)
         };
         let create_variable = |(&cost, scale): (&f64, &f64)| {
-            let tolerance = PRIMAL_TOLERANCE * (4.0 / scale.abs()).clamp(0.01, 1.0);
+            let tolerance = PRIMAL_TOLERANCE * (4.0 / scale.abs()).clamp(1e-6, 1.0);
             Variable { cost, tolerance, ..Variable::default() }
         };
         let mut basis = Basis::new(variable_count);
@@ -201,6 +206,7 @@ impl Simplex {
                 .filter(|&b| is_free(b))
                 .map(|b| b.0 as u32)
                 .collect(),
+            is_unfixed: BitSet::new(column_count),
             unfixed_column_count: 0,
             nonbasic_activity: vec![0.0; row_count],
             nonbasic_objective: 0.0,
@@ -211,6 +217,7 @@ impl Simplex {
             solver: BasisSolver::new(row_count),
             pivot_threshold: 0.1,
             working_set: WorkingSet::new(&scaled),
+            sifting: Sifting::default(),
             ratio_test: RatioTest::default(),
             is_factorized: false,
             has_reduced_costs: false,

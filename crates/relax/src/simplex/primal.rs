@@ -146,7 +146,11 @@ impl Simplex {
     /// Builds the ray of the entering variable, and checks it against the unscaled problem.
     fn verify_unbounded_ray(&mut self, slot: usize, direction: f64) -> LpStatus {
         let mut ray = vec![0.0; self.column_count()];
-        let basic = self.entering_column.iter().map(|(k, value)| (self.basic_variables[k], -value));
+        let largest =
+            self.entering_column.iter().fold(1.0, |largest, entry| entry.1.abs().max(largest));
+        let significant =
+            self.entering_column.iter().filter(|entry| entry.1.abs() > 1e-13 * largest);
+        let basic = significant.map(|(k, value)| (self.basic_variables[k], -value));
         for (variable, value) in basic.chain([(self.working_set.variables[slot], 1.0)]) {
             let (column, change) = (variable as usize, direction * value);
             if column < ray.len() {

@@ -52,20 +52,20 @@ impl Simplex {
     /// Loads the bounds of `index`, and lists it in `column_list` if it needs a slot.
     fn synchronize_variable(&mut self, index: usize) {
         let (lower, upper) = self.get_working_bounds(index);
-        let is_column = index < self.column_count();
-        let variable = &mut self.variables[index];
-        self.unfixed_column_count += usize::from(is_column && lower < upper);
-        self.unfixed_column_count -= usize::from(is_column && variable.lower < variable.upper);
-        (variable.lower, variable.upper) = (lower, upper);
+        if index < self.column_count() {
+            self.unfixed_column_count += usize::from(lower < upper);
+            self.unfixed_column_count -= usize::from(self.is_unfixed.contains(index));
+            self.is_unfixed.set(index, lower < upper);
+        }
+        (self.variables[index].lower, self.variables[index].upper) = (lower, upper);
         self.place_variable(index);
         if self.working_set.slots[index] == NO_SLOT && self.needs_slot(index) {
             self.column_list.push(index as u32);
         }
     }
 
-    fn needs_slot(&self, column: usize) -> bool {
-        let variable = &self.variables[column];
-        variable.lower < variable.upper || self.basis.is_basic.contains(column)
+    pub(super) fn needs_slot(&self, column: usize) -> bool {
+        self.is_unfixed.contains(column) || self.basis.is_basic.contains(column)
     }
 
     /// Sets the value and direction of `index` from its status and bounds.
@@ -115,24 +115,41 @@ impl Simplex {
         let iteration_count = (self.iteration_count - self.accounted_iteration_count) as usize;
         self.accounted_iteration_count = self.iteration_count;
         let mut columns = std::mem::take(&mut self.column_list);
+        let is_sifting =
+            self.is_sifting_worthwhile() && columns.len() > self.get_sifting_size() / 4;
+        if is_sifting {
+            columns.retain(|&column| !self.can_park(column as usize));
+        }
         let is_wasteful =
             self.working_set.record_waste(iteration_count + 1, self.unfixed_column_count);
-        if is_wasteful || 2 * columns.len() > self.working_set.column_slot_count() {
-            for (_, column) in self.working_set.iter().skip(self.basic_variables.len()) {
-                if self.needs_slot(column) {
-                    columns.push(column as u32);
-                } else {
-                    self.variables[column].cost = self.scaled.costs[column];
+        let is_rebuild = is_wasteful || 2 * columns.len() > self.working_set.column_slot_count();
+        if is_rebuild {
+            let slotted = self.working_set.iter().skip(self.basic_variables.len());
+            columns.extend(
+                slotted.filter(|entry| self.needs_slot(entry.1)).map(|entry| entry.1 as u32),
+            );
+        }
+        self.install_columns(&mut columns, is_rebuild);
+        self.column_list = columns;
+        if is_sifting {
+            self.sift_columns(false);
+        }
+    }
+
+    /// Gives slots to `columns`. With `is_rebuild` all other columns lose theirs.
+    pub(super) fn install_columns(&mut self, columns: &mut [u32], is_rebuild: bool) {
+        if is_rebuild {
+            let old_variables = self.working_set.rebuild(&self.scaled, columns);
+            for column in old_variables.into_iter().filter(|&column| column != NO_VARIABLE) {
+                if self.working_set.slots[column as usize] == NO_SLOT {
+                    self.variables[column as usize].cost = self.scaled.costs[column as usize];
                 }
             }
-            self.working_set.rebuild(&self.scaled, &mut columns);
-            self.has_reduced_costs = false;
         } else if !columns.is_empty() {
-            self.working_set.append(&self.scaled, &mut columns);
-            self.has_reduced_costs = false;
+            self.working_set.append(&self.scaled, columns);
         }
+        self.has_reduced_costs &= !is_rebuild && columns.is_empty();
         columns.iter().for_each(|&column| self.place_variable(column as usize));
-        self.column_list = columns;
     }
 
     pub(super) fn ensure_factorized(&mut self) {

@@ -84,9 +84,10 @@ impl WorkingSet {
         self.pivot_row.entries.indices.resize(slot_count + 1, 0);
     }
 
-    /// Replaces all columns. Their directions and reduced costs are left 0.
-    pub fn rebuild(&mut self, scaled: &ScaledProblem, columns: &mut [u32]) {
-        for variable in self.variables.drain(self.first_column_slot..) {
+    /// Replaces all columns. Their directions and reduced costs are left 0. Returns the old ones.
+    pub fn rebuild(&mut self, scaled: &ScaledProblem, columns: &mut [u32]) -> Vec<u32> {
+        let old_variables = self.variables.split_off(self.first_column_slot);
+        for &variable in &old_variables {
             if variable != NO_VARIABLE {
                 self.slots[variable as usize] = NO_SLOT;
             }
@@ -96,6 +97,7 @@ impl WorkingSet {
         self.columns.clear();
         self.append(scaled, columns);
         (self.row_wise_block_count, self.wasted_cycles, self.appended_block_count) = (None, 0, 0);
+        old_variables
     }
 
     /// Gives slots to `columns`, which have none. Their directions and reduced costs are left 0.
@@ -121,7 +123,7 @@ impl WorkingSet {
         let unneeded_count = slot_count.saturating_sub(needed_count + BLOCK_WIDTH);
         self.wasted_cycles +=
             iteration_count * cycles_per_slot * (unneeded_count + 4 * self.appended_block_count);
-        self.wasted_cycles > 2 * self.slots.len() + (60 + 30 * cycles_per_slot) * needed_count
+        self.wasted_cycles > 2000 + (60 + 30 * cycles_per_slot) * needed_count.min(slot_count)
     }
 
     fn build_rows(&mut self, scaled: &ScaledProblem) -> usize {

@@ -1,0 +1,62 @@
+//! Compares the simplex with exact rational solutions of small LPs, badly scaled ones included.
+
+use shunter_generate::random::{
+    Answer, RandomOptions, generate_random_model, solve_by_enumeration,
+};
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+/// Large coefficients widen the tolerance of a row by the rounding error of its activity.
+fn is_within_tolerance(simplex: &Simplex) -> bool {
+    let problem = simplex.get_problem();
+    (0..problem.row_count()).all(|row| {
+        let terms = problem
+            .get_row(row)
+            .iter()
+            .map(|(j, value)| value.abs() * (1.0 + simplex.get_column_values()[j].abs()));
+        let (tolerance, activity) =
+            (1e-6 + 1e-12 * terms.sum::<f64>(), simplex.get_row_activity(row));
+        (problem.row_lower[row] - tolerance..=problem.row_upper[row] + tolerance)
+            .contains(&activity)
+    })
+}
+
+#[test]
+fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
+    const SEED_COUNT: u64 = 8000;
+    let mut inexact_seeds = Vec::new();
+    for seed in 0..SEED_COUNT {
+        let options = RandomOptions { max_integer_count: 3, ..RandomOptions::default() };
+        let mut problem = generate_random_model(seed, &options).problem;
+        problem.is_integer = vec![false; problem.column_count()].into();
+        let optimum = match solve_by_enumeration(&problem) {
+            Answer::Optimal(optimum) => optimum.objective,
+            Answer::Infeasible => f64::INFINITY,
+            Answer::Unbounded => f64::NEG_INFINITY,
+        };
+        let mut simplex = Simplex::new(&problem);
+        let status = simplex.solve(&Limits::default());
+        let tolerance = if optimum.is_finite() { 1e-6f64.max(1e-9 * optimum.abs()) } else { 0.0 };
+        let certificate = simplex.certify(optimum - tolerance);
+        let limit =
+            if certificate.uses_tolerance { optimum + tolerance } else { optimum.next_up() };
+        assert!(
+            certificate.bound.get_value() <= limit,
+            "seed {seed}: {certificate:?} exceeds {optimum}"
+        );
+        let is_unbounded = optimum == f64::NEG_INFINITY;
+        assert!(status != LpStatus::Unbounded || is_unbounded, "seed {seed}: false unbounded ray");
+        let mut target = optimum - tolerance;
+        if status == LpStatus::Optimal {
+            // A point within the feasibility tolerance can undercut the exact optimum.
+            let objective = simplex.get_objective_value();
+            target = target.min(objective - 1e-6f64.max(1e-9 * objective.abs()));
+            assert!(is_within_tolerance(&simplex), "seed {seed}: infeasible point");
+        }
+        if !simplex.certify(target).bound.reaches(target)
+            || (is_unbounded && status != LpStatus::Unbounded)
+        {
+            inexact_seeds.push((seed, status, optimum, certificate.bound));
+        }
+    }
+    assert!(inexact_seeds.len() as u64 <= SEED_COUNT / 1000, "{inexact_seeds:#?}");
+}
