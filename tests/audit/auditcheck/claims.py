@@ -1,0 +1,44 @@
+"""Re-solves one claim. Each function returns whether it decided, and raises if it refutes."""
+
+import math
+
+from .counting import count_points
+from .export import AuditError, Export, require
+from .model import Model
+from .replay import Claim, create_box
+
+#: Bounds refer to exactly feasible points, so a counterexample may not use the usual tolerance.
+COUNTEREXAMPLE_TOLERANCE = 1e-9
+#: Converts the time limit into a deterministic limit for the counter.
+COUNTING_STEPS_PER_SECOND = 1_000_000
+
+
+def check_empty_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:
+    """Checks with HiGHS that the region has no point below the threshold."""
+    threshold = export.round_up(claim.threshold)
+    if threshold == -math.inf:
+        return True
+    cutoff = threshold - export.get_tolerance(threshold)
+    result = model.solve_box(create_box(model.box, claim.region), cutoff, time_limit)
+    if result.values is not None:
+        objective = model.compute_objective(result.values)
+        is_feasible = model.find_violation(result.values, COUNTEREXAMPLE_TOLERANCE) is None
+        if is_feasible and objective < cutoff:
+            raise AuditError(
+                f"{claim.description} claims no point below {claim.threshold}, "
+                f"but HiGHS found one with the objective {objective}"
+            )
+    return result.bound >= cutoff
+
+
+def check_counted_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:
+    threshold = export.round_up(claim.threshold)
+    if export.header["objective_lattice"]:
+        threshold -= export.get_tolerance(threshold)
+    box, step_limit = create_box(model.box, claim.region), time_limit * COUNTING_STEPS_PER_SECOND
+    count = count_points(model, box, threshold, int(step_limit))
+    if count is None:
+        return claim.point_count == 0 and check_empty_region(export, model, claim, time_limit)
+    message = f"{claim.description} claims {claim.point_count} points, but has {count}"
+    require(count == claim.point_count, message)
+    return True

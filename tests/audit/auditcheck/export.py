@@ -1,0 +1,76 @@
+"""Reads the JSON Lines export."""
+
+import json
+import math
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
+FORMAT_VERSION = 1
+
+
+class AuditError(Exception):
+    """The export does not prove what it reports."""
+
+
+def require(condition: bool, message: str) -> None:
+    if not condition:
+        raise AuditError(message)
+
+
+def parse_value(value: float | str) -> float:
+    """Converts a JSON number, `"inf"` or `"-inf"`."""
+    number = float(value)
+    require(not math.isnan(number), "a bound or cutoff is NaN")
+    return number
+
+
+@dataclass(frozen=True)
+class Export:
+    header: JsonObject
+    refinements: list[JsonObject]
+    open_leaves: list[JsonObject]
+
+    @property
+    def job(self) -> JsonObject:
+        job: JsonObject = self.header["job"]
+        return job
+
+    @property
+    def is_counting(self) -> bool:
+        return bool(self.job["options"]["count"])
+
+    def get_value(self, name: str, default: float) -> float:
+        """Returns the header's `objective`, `bound` or `objective_limit`, or `default` for null."""
+        return default if self.header[name] is None else parse_value(self.header[name])
+
+    def get_tolerance(self, value: float) -> float:
+        """Returns the documented optimality tolerance. Lattice values are never merged by it."""
+        tolerance = max(1e-6, 1e-9 * abs(value)) if math.isfinite(value) else 0.0
+        lattice = self.header["objective_lattice"]
+        return min(tolerance, lattice["step"] / 4) if lattice else tolerance
+
+    def round_up(self, value: float) -> float:
+        """Returns the lowest attainable objective value that is at least `value`."""
+        lattice = self.header["objective_lattice"]
+        if not lattice or not math.isfinite(value):
+            return value
+        step_count = (value - self.get_tolerance(value) - lattice["offset"]) / lattice["step"]
+        return float(lattice["offset"] + math.ceil(step_count) * lattice["step"])
+
+
+def read_export(path: Path) -> Export:
+    with path.open(encoding="utf-8") as file:
+        records = [json.loads(line) for line in file]
+    require(bool(records) and records[0]["type"] == "header", "the first line is not a header")
+    header, end = records[0], records[-1]
+    version = header["format_version"]
+    require(version == FORMAT_VERSION, f"format_version is {version}, not {FORMAT_VERSION}")
+    require(end["type"] == "end", "the export is truncated: the last line is not of type end")
+    refinements = [record for record in records if record["type"] == "refinement"]
+    open_leaves = [record for record in records if record["type"] == "open_leaf"]
+    require(len(refinements) + len(open_leaves) + 2 == len(records), "a line has an unknown type")
+    for name, listed in (("refinement_count", refinements), ("open_leaf_count", open_leaves)):
+        require(end[name] == len(listed), f"{name} is {end[name]}, but {len(listed)} are listed")
+    return Export(header, refinements, open_leaves)

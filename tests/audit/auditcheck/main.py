@@ -1,0 +1,127 @@
+"""Checks audit exports. Exits with 1 if one is refuted, or if --strict leaves a claim unproven."""
+
+import argparse
+import math
+import random
+import sys
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import conclusions
+from .claims import check_counted_region, check_empty_region
+from .export import AuditError, Export, read_export, require
+from .model import Model
+from .replay import Claim, replay_refinements
+
+
+@dataclass(frozen=True)
+class Options:
+    sample_size: int = 1000
+    time_limit_seconds: float = 10.0
+    seed: int = 0
+    is_original_skipped: bool = False
+
+
+def check_export(export: Export, options: Options) -> Counter[str]:
+    """Returns how many claims were confirmed, undecided and not sampled. Raises AuditError."""
+    counts = Counter({"exports": 1, "refinements": len(export.refinements)})
+    original = Model(export.header["original_mps"])
+    conclusions.check_user_values(export, original)
+    conclusions.check_solution(export, original)
+    conclusions.check_status(export)
+    if export.header["presolved_mps"] is None:
+        require(not export.refinements and not export.open_leaves, "a tree has no presolved model")
+    else:
+        counts += check_tree(export, options)
+    if not options.is_original_skipped:
+        is_decided = check_original(export, original, options.time_limit_seconds)
+        counts["original models confirmed" if is_decided else "original models undecided"] += 1
+    return counts
+
+
+def check_tree(export: Export, options: Options) -> Counter[str]:
+    model = Model(export.header["presolved_mps"])
+    is_ordered = all(name == f"c{index}" for index, name in enumerate(model.names))
+    require(is_ordered and model.sign == 1, "the presolved model must minimize over c0, c1, ...")
+    tree = replay_refinements(export, model)
+    counts = Counter({"lattices undecided": int(not conclusions.check_lattice(export, model))})
+    conclusions.check_cutoffs(export)
+    conclusions.check_bound(export, tree)
+    conclusions.check_count(export, tree)
+    check_closed = check_counted_region if export.is_counting else check_empty_region
+    generator = random.Random(options.seed)
+    for name, claims, check_claim in (
+        ("closed regions", tree.closed_claims, check_closed),
+        ("open bounds", tree.bound_claims, check_empty_region),
+    ):
+        sample = generator.sample(claims, min(len(claims), options.sample_size))
+        counts[f"{name} not sampled"] += len(claims) - len(sample)
+        for claim in sample:
+            is_decided = check_claim(export, model, claim, options.time_limit_seconds)
+            counts[f"{name} {'confirmed' if is_decided else 'undecided'}"] += 1
+    return counts
+
+
+def check_original(export: Export, original: Model, time_limit_seconds: float) -> bool:
+    """Checks the result on the user's model, which covers presolve as the tree cannot."""
+    status, limit = export.job["status"], export.get_value("objective_limit", math.inf)
+    limit_threshold = limit + 2 * export.get_tolerance(limit)
+    if status == "counted":
+        claim = Claim("the job", None, limit_threshold, export.job["solution_count"])
+        return check_counted_region(export, original, claim, time_limit_seconds)
+    if status in ("unbounded", "infeasible_or_unbounded"):
+        return False
+    threshold = export.get_value("bound", -math.inf)
+    if status in ("infeasible", "cutoff"):
+        threshold = limit_threshold
+    claim = Claim("the job", None, threshold)
+    return check_empty_region(export, original, claim, time_limit_seconds)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("exports", nargs="+", type=Path, metavar="EXPORT")
+    parser.add_argument(
+        "--sample",
+        type=int,
+        default=Options.sample_size,
+        help="re-solve up to this many closed regions, and as many open bounds (default 1000)",
+    )
+    parser.add_argument(
+        "--time-limit",
+        type=float,
+        default=Options.time_limit_seconds,
+        help="seconds for each re-solve (default 10)",
+    )
+    parser.add_argument("--seed", type=int, default=Options.seed, help="selects the sample")
+    parser.add_argument(
+        "--skip-original", action="store_true", help="do not re-solve the model before presolve"
+    )
+    parser.add_argument(
+        "--strict", action="store_true", help="also fail if a claim is undecided or not sampled"
+    )
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    options = Options(
+        arguments.sample, arguments.time_limit, arguments.seed, arguments.skip_original
+    )
+    counts, exit_code = Counter[str](), 0
+    for path in arguments.exports:
+        try:
+            counts += check_export(read_export(path), options)
+        except AuditError as error:
+            print(f"{path}: refuted: {error}", file=sys.stderr)
+            exit_code = 1
+        except (OSError, KeyError, TypeError, ValueError) as error:
+            print(f"{path}: not a readable audit export: {error!r}", file=sys.stderr)
+            exit_code = 1
+    for name, count in sorted(counts.items()):
+        print(f"{name}: {count}")
+    if arguments.strict and any(name.endswith(("undecided", "not sampled")) for name in counts):
+        print("--strict: some claims are neither confirmed nor refuted", file=sys.stderr)
+        exit_code = 1
+    return exit_code

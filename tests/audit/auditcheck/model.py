@@ -1,0 +1,131 @@
+"""A model as HiGHS reads it, with an independent feasibility check and a MIP solve of one box."""
+
+import math
+import tempfile
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import highspy
+
+from .export import AuditError, require
+
+FEASIBILITY_TOLERANCE = 1e-6
+
+
+@dataclass(frozen=True)
+class Box:
+    lower: list[float]
+    upper: list[float]
+
+    def is_empty(self) -> bool:
+        return any(lower > upper for lower, upper in zip(self.lower, self.upper, strict=True))
+
+
+@dataclass(frozen=True)
+class SolveResult:
+    """No point of the box is below `bound`. `values` is the best point found, if any."""
+
+    bound: float
+    values: list[float] | None
+
+
+class Model:
+    """Minimizes `costs * x + offset`. `sign` is -1 if the file maximizes the negative."""
+
+    def __init__(self, mps_text: str) -> None:
+        highs = highspy.Highs()
+        highs.silent()
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory, "model.mps")
+            path.write_text(mps_text, encoding="utf-8")
+            is_read = highs.readModel(str(path)) != highspy.HighsStatus.kError
+        require(is_read, "HiGHS cannot read a model of the export")
+        lp = self._lp = highs.getLp()
+        self.sign = -1 if lp.sense_ == highspy.ObjSense.kMaximize else 1
+        self.costs = [self.sign * float(cost) for cost in lp.col_cost_]
+        self.offset: float = self.sign * lp.offset_
+        lp.sense_, lp.col_cost_, lp.offset_ = highspy.ObjSense.kMinimize, self.costs, self.offset
+        self.names: list[str] = list(lp.col_names_)
+        self.box = Box(list(lp.col_lower_), list(lp.col_upper_))
+        self.is_integer = [kind == highspy.HighsVarType.kInteger for kind in lp.integrality_]
+        self.is_integer = self.is_integer or [False] * len(self.names)
+        self.row_names: list[str] = list(lp.row_names_)
+        self.row_box = Box(list(lp.row_lower_), list(lp.row_upper_))
+        starts, rows, values = lp.a_matrix_.start_, lp.a_matrix_.index_, lp.a_matrix_.value_
+        self.columns: list[list[tuple[int, float]]] = [
+            [(rows[entry], values[entry]) for entry in range(starts[index], starts[index + 1])]
+            for index in range(len(self.names))
+        ]
+
+    def compute_objective(self, values: Sequence[float]) -> float:
+        terms = (cost * value for cost, value in zip(self.costs, values, strict=True))
+        return math.fsum([self.offset, *terms])
+
+    def find_violation(self, values: Sequence[float], tolerance: float) -> str | None:
+        """Describes a violated bound, integrality or row, if there is one."""
+        terms: list[list[float]] = [[] for _ in self.row_names]
+        for index, value in enumerate(values):
+            is_fractional = self.is_integer[index] and value != round(value)
+            lower, upper = self.box.lower[index] - tolerance, self.box.upper[index] + tolerance
+            if is_fractional or not lower <= value <= upper:
+                return f"{self.names[index]} = {value} is outside its domain"
+            for row, coefficient in self.columns[index]:
+                terms[row].append(coefficient * value)
+        for row, name in enumerate(self.row_names):
+            activity = math.fsum(terms[row])
+            lower, upper = self.row_box.lower[row], self.row_box.upper[row]
+            if not lower - tolerance <= activity <= upper + tolerance:
+                return f"row {name} has activity {activity}, outside [{lower}, {upper}]"
+        return None
+
+    def parse_solution(self, text: str) -> list[float]:
+        indices = {name: index for index, name in enumerate(self.names)}
+        values = [0.0] * len(self.names)
+        for line in text.splitlines():
+            if not line.strip() or line.startswith(("#", "=obj=")):
+                continue
+            name, value = line.rsplit(maxsplit=1)
+            if name not in indices:
+                raise AuditError(f"the solution names the unknown variable {name}")
+            values[indices[name]] = float(value)
+        return values
+
+    def solve_box(self, box: Box, cutoff: float, time_limit_seconds: float) -> SolveResult:
+        """Minimizes over `box`, ignoring points at or above `cutoff`."""
+        if box.is_empty():
+            return SolveResult(math.inf, None)
+        if not self.names:
+            is_feasible = self.find_violation([], FEASIBILITY_TOLERANCE) is None
+            return SolveResult(self.offset, []) if is_feasible else SolveResult(math.inf, None)
+        highs = highspy.Highs()
+        highs.silent()
+        options = {
+            "threads": 1,
+            "time_limit": time_limit_seconds,
+            "mip_rel_gap": 0.0,
+            "mip_abs_gap": 0.0,
+            "mip_feasibility_tolerance": 1e-8,
+            "primal_feasibility_tolerance": 1e-8,
+        }
+        if any(self.is_integer):
+            options["objective_bound"] = cutoff
+        for name, value in options.items():
+            highs.setOptionValue(name, value)
+        self._lp.col_lower_, self._lp.col_upper_ = box.lower, box.upper
+        highs.passModel(self._lp)
+        highs.run()
+        status, info = highs.getModelStatus(), highs.getInfo()
+        values = None
+        if info.primal_solution_status == highspy.SolutionStatus.kSolutionStatusFeasible:
+            pairs = zip(highs.getSolution().col_value, self.is_integer, strict=True)
+            values = [float(round(value)) if is_integer else value for value, is_integer in pairs]
+        if status == highspy.HighsModelStatus.kOptimal:
+            return SolveResult(min(cutoff, info.objective_function_value), values)
+        if status in (
+            highspy.HighsModelStatus.kInfeasible,
+            highspy.HighsModelStatus.kObjectiveBound,
+        ):
+            return SolveResult(cutoff, None)
+        has_bound = status == highspy.HighsModelStatus.kTimeLimit and any(self.is_integer)
+        return SolveResult(min(cutoff, info.mip_dual_bound) if has_bound else -math.inf, values)

@@ -1,0 +1,58 @@
+"""Exports of real solves are confirmed in full."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+CHECKER = Path(__file__).parents[1] / "check_audit.py"
+KNAPSACK = "knapsack --rows 3 --items 30"
+#: The arguments of `generate`, the job options, and the expected status.
+JOBS = [
+    (KNAPSACK, "", {"optimal"}),
+    (KNAPSACK, "--gap 0.02", {"gap_limit", "optimal"}),
+    (KNAPSACK, "--cutoff 1000000", {"cutoff"}),
+    ("knapsack --rows 2 --items 22 --max-weight 30 --tightness 0.5", "--count", {"counted"}),
+    ("knapsack --rows 1 --items 22 --max-weight 30", "--count --cutoff 100", {"counted"}),
+    ("set-cover --rows 40 --columns 100 --density 0.1", "", {"optimal"}),
+    ("crew --duties 300", "", {"optimal"}),
+]
+
+
+@pytest.fixture(scope="module")
+def run_command(tmp_path_factory):
+    binary, directory = os.environ["SHUNTER_BINARY"], tmp_path_factory.mktemp("cluster")
+    environment = {**os.environ, "SHUNTER_CLUSTER": str(directory / "cluster.toml")}
+
+    def run(*arguments):
+        command = [binary, *arguments, "--json", "--quiet"]
+        return json.loads(subprocess.check_output(command, env=environment, timeout=300))
+
+    command = [binary, "up", "--data-dir", directory, "--workers", "2", "--threads", "2"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        try:
+            while not (directory / "processes.json").exists():
+                assert process.poll() is None
+                time.sleep(0.05)
+            yield run
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("generator, options, statuses", JOBS)
+def test_export_is_confirmed(run_command, tmp_path, generator, options, statuses):
+    model_path, export_path = tmp_path / "model.mps", tmp_path / "audit.jsonl"
+    run_command("generate", *generator.split(), "--seed", "1", "--output", model_path)
+    job = run_command("solve", model_path, "--audit", *options.split())
+    assert job["status"] in statuses
+    run_command("audit", job["job_id"], "--output", export_path)
+    limits = ["--strict", "--sample", "100000", "--time-limit", "300"]
+    result = subprocess.run(
+        [sys.executable, CHECKER, *limits, export_path], capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "original models confirmed: 1" in result.stdout

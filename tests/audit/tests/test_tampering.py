@@ -1,0 +1,187 @@
+"""A handwritten proof passes, and each way of tampering with it is refuted.
+
+The model minimizes -5 c0 - 4 c1 - 3 c2 over binaries with 2 c0 + 3 c1 + c2 <= 4. Its optimum is -8
+at (1, 0, 1), and it has 6 feasible points. The column c3 is continuous and fixed.
+"""
+
+import json
+
+import pytest
+
+from auditcheck.export import AuditError, read_export
+from auditcheck.main import Options, check_export
+
+MPS = """NAME example
+ROWS
+ N obj
+ L capacity
+COLUMNS
+ MARKER 'MARKER' 'INTORG'
+ c0 obj -5 capacity 2
+ c1 obj -4 capacity 3
+ c2 obj -3 capacity 1
+ MARKER 'MARKER' 'INTEND'
+ c3 capacity 1
+RHS
+ rhs capacity 4
+BOUNDS
+ UP bound c0 1
+ UP bound c1 1
+ UP bound c2 1
+ FX bound c3 0
+ENDATA
+"""
+PURE_INTEGER_MPS = "".join(line for line in MPS.splitlines(True) if "c3" not in line)
+
+
+def create_branch(column, value=0):
+    return {"kind": "branch", "column": column, "value": value}
+
+
+def create_closed(count=0):
+    return {"kind": "closed", "solution_count": count}
+
+
+def create_open(leaf_id, bound):
+    return {"kind": "open", "leaf_id": leaf_id, "bound": bound}
+
+
+class Proof:
+    """The parts of an export. `write` keeps the redundant fields consistent with the changes."""
+
+    def __init__(self, kind):
+        is_counting = kind == "counted"
+        self.options = {"count": is_counting, "gap": 0.0, "cutoff": None}
+        self.status, self.solution_count = kind, 6 if is_counting else None
+        self.objective, self.bound, self.solution = -8, -8, "=obj= -8\nc0 1\nc2 1\n"
+        self.original_mps = self.presolved_mps = PURE_INTEGER_MPS if is_counting else MPS
+        self.lattice, self.open_leaves = {"step": 1.0, "offset": 0.0}, []
+        cutoff, counts = ("inf", (4, 2, 0)) if is_counting else (-8, (0, 0, 0))
+        first_nodes = [create_branch(0), create_closed(counts[0]), create_open("up", -10.5)]
+        second_nodes = [create_branch(1), create_closed(counts[1]), create_closed(counts[2])]
+        self.refinements = [
+            {"leaf_id": "root", "cutoff": cutoff, "nodes": first_nodes},
+            {"leaf_id": "up", "cutoff": cutoff, "nodes": second_nodes},
+        ]
+        if is_counting:
+            self.objective = self.bound = self.solution = None
+        if kind == "running":
+            self.refinements.pop()
+            self.bound, self.open_leaves = -10, [{"leaf_id": "up", "bound": -10.5}]
+
+    def write(self, path):
+        values = {"objective": self.objective, "bound": self.bound}
+        job = {"status": self.status, "solution_count": self.solution_count, **values}
+        header = {"type": "header", "format_version": 1, "job": {**job, "options": self.options}}
+        header |= {**values, "objective_limit": self.options["cutoff"], "root_leaf_id": "root"}
+        header |= {"objective_lattice": self.lattice, "solution": self.solution}
+        header |= {"original_mps": self.original_mps, "presolved_mps": self.presolved_mps}
+        end = {"refinement_count": len(self.refinements), "open_leaf_count": len(self.open_leaves)}
+        records = [
+            header,
+            *({"type": "refinement", **refinement} for refinement in self.refinements),
+            *({"type": "open_leaf", **leaf} for leaf in self.open_leaves),
+            {"type": "end", **end},
+        ]
+        path.write_text("".join(json.dumps(record) + "\n" for record in records))
+        return path
+
+    def get_nodes(self, index):
+        return self.refinements[index]["nodes"]
+
+    def set_fields(self, **fields):
+        vars(self).update(fields)
+
+    def set_cutoffs(self, cutoff):
+        for refinement in self.refinements:
+            refinement["cutoff"] = cutoff
+
+
+def hide_optimum(proof):
+    """Reports the second best point, with a tree that is consistent with it."""
+    proof.set_fields(objective=-7, bound=-7, solution="c1 1\nc2 1\n")
+    proof.set_cutoffs(-7)
+
+
+def hide_optimum_in_presolve(proof):
+    hide_optimum(proof)
+    proof.presolved_mps = MPS.replace("UP bound c0 1", "UP bound c0 0")
+
+
+def raise_open_bound(proof):
+    proof.set_fields(objective=None, solution=None)
+    proof.set_cutoffs("inf")
+    proof.get_nodes(0)[1:] = [create_open("down", -7), create_open("up", -7.5)]
+    proof.open_leaves.append({"leaf_id": "down", "bound": -7})
+
+
+def move_count(proof):
+    proof.get_nodes(0)[1] = create_closed(3)
+    proof.get_nodes(1)[1] = create_closed(3)
+
+
+#: The kind of proof, the change, and the expected message.
+TAMPERINGS = [
+    ("optimal", lambda p: p.refinements.pop(), "neither refined nor open"),
+    ("optimal", lambda p: p.refinements.append(p.refinements[1]), "which is not open"),
+    ("optimal", lambda p: p.refinements.reverse(), "which is not open"),
+    ("optimal", lambda p: p.get_nodes(1).pop(), "without a node"),
+    ("optimal", lambda p: p.get_nodes(1).append(create_closed()), "after the end"),
+    ("optimal", lambda p: p.get_nodes(1)[0].update(column=3), "no integer column"),
+    ("optimal", lambda p: p.get_nodes(1)[0].update(column=-1), "no integer column"),
+    ("optimal", lambda p: p.get_nodes(1)[0].update(value=0.5), "non-integer"),
+    ("optimal", lambda p: p.get_nodes(0)[2].update(leaf_id="root"), "second region"),
+    ("optimal", lambda p: p.set_cutoffs(-9), "is justified"),
+    ("optimal", lambda p: p.set_fields(solution="c0 1\nc1 1\n"), "infeasible"),
+    ("optimal", lambda p: p.set_fields(solution="c0 0.5\n"), "infeasible"),
+    ("optimal", lambda p: p.set_fields(solution="c0 1\n"), "gives -5"),
+    ("optimal", lambda p: p.set_fields(solution=None), "is null"),
+    ("optimal", lambda p: p.set_fields(bound=-9), "the status is optimal"),
+    ("optimal", lambda p: p.set_fields(status="infeasible"), "there is a solution"),
+    ("optimal", lambda p: p.lattice.update(step=2.0), "off the lattice"),
+    ("optimal", lambda p: p.options.update(cutoff=-9), "exceeds the limit"),
+    ("optimal", hide_optimum, "closed node 1 of refinement 2 .* objective -8"),
+    ("optimal", hide_optimum_in_presolve, "the job claims .* objective -8"),
+    ("running", lambda p: p.set_fields(bound=-9), "-10.0 is proven"),
+    ("running", lambda p: p.set_fields(status="optimal", bound=-8), "-10.0 is proven"),
+    ("running", lambda p: p.open_leaves[0].update(bound=-9), "its refinements claim"),
+    ("running", lambda p: p.open_leaves.append({"leaf_id": "x", "bound": 0}), "is not open"),
+    ("running", lambda p: p.open_leaves.append(p.open_leaves[0]), "listed twice"),
+    ("running", raise_open_bound, "open node 2 of refinement 1 .* objective -8"),
+    ("counted", lambda p: p.set_fields(solution_count=7), "the leaves hold 6"),
+    ("counted", move_count, "claims 3 points"),
+    ("counted", lambda p: p.set_cutoffs(-3), "is justified"),
+    ("counted", lambda p: p.options.update(cutoff=-5), "beyond the limit"),
+]
+
+
+@pytest.mark.parametrize("kind", ["optimal", "running", "counted"])
+def test_valid_proof_is_fully_confirmed(tmp_path, kind):
+    counts = check_export(read_export(Proof(kind).write(tmp_path / "audit.jsonl")), Options())
+    assert counts["closed regions confirmed"] and counts["original models confirmed"]
+    assert not any(name.endswith(("undecided", "not sampled")) for name in counts)
+
+
+@pytest.mark.parametrize("kind, tamper, message", TAMPERINGS)
+def test_tampered_proof_is_refuted(tmp_path, kind, tamper, message):
+    proof = Proof(kind)
+    tamper(proof)
+    with pytest.raises(AuditError, match=message):
+        check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options())
+
+
+@pytest.mark.parametrize(
+    "edit, message",
+    [
+        (lambda lines: lines[:-1], "truncated"),
+        (lambda lines: lines[1:], "not a header"),
+        (lambda lines: lines[:2] + lines[3:], "refinement_count"),
+        (lambda lines: [lines[0].replace('version": 1', 'version": 2'), *lines[1:]], "version"),
+        (lambda lines: [lines[0].replace('"bound": -8', '"bound": -7', 1), *lines[1:]], "header's"),
+    ],
+)
+def test_damaged_file_is_refused(tmp_path, edit, message):
+    path = Proof("optimal").write(tmp_path / "audit.jsonl")
+    path.write_text("".join(edit(path.read_text().splitlines(True))))
+    with pytest.raises(AuditError, match=message):
+        check_export(read_export(path), Options())
