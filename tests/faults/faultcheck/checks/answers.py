@@ -1,0 +1,93 @@
+"""Checks each reply by itself against the oracles: P1, the validity in P3, and P4."""
+
+import math
+from collections.abc import Iterator
+
+from ..history import JsonObject
+from ..models import evaluate_solution, get_answer
+from .index import HistoryIndex, Job, Violation
+
+UNFINISHED_STATUSES = ("queued", "running", "cancelled")
+#: A promise, whether it holds, and what it requires.
+Condition = tuple[str, bool, str]
+
+
+def check_statuses(index: HistoryIndex) -> Iterator[Violation]:
+    for job in index.jobs:
+        list_conditions = list_count_conditions
+        if not job.request["options"].get("count"):
+            list_conditions = list_optimization_conditions
+        for seen in job.observations:
+            for promise, is_met, requirement in list_conditions(job, seen.job):
+                if not is_met:
+                    message = f"{requirement}; got {seen.job} from {seen.operation.describe()}"
+                    yield Violation(promise, f"{job.spec}: {message}")
+
+
+def list_count_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
+    expected_count, count = get_answer(job.spec), status["solution_count"] or 0
+    yield "P4", count <= expected_count, f"the count must not exceed {expected_count}"
+    if status["status"] not in UNFINISHED_STATUSES:
+        yield "P1", status["status"] == "counted", "the job must end as counted"
+        yield "P1", count >= expected_count, f"the final count must reach {expected_count}"
+        yield "P1", status["open_node_count"] == 0, "a counted job must have no open node"
+
+
+def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
+    model, options, best_profit = job.model, job.request["options"], get_answer(job.spec)
+    optimum = model.to_objective(best_profit)
+    objective, bound = status["objective"], status["bound"]
+    minimum_profit = model.to_profit(options["cutoff"]) if "cutoff" in options else -math.inf
+    if objective is not None:
+        is_attainable = minimum_profit <= model.to_profit(objective) <= best_profit
+        yield "P1", is_attainable, f"the objective must lie between the cutoff and {optimum}"
+    if bound is not None:
+        yield "P3", model.to_profit(bound) >= best_profit, f"the bound must admit {optimum}"
+    gap = None
+    if objective is not None and bound is not None:
+        gap = abs(objective - bound) / max(abs(objective), 1e-10)
+        is_consistent = status["gap"] is not None and math.isclose(gap, status["gap"])
+        yield "status", is_consistent, f"the gap must be {gap}"
+    if status["status"] in UNFINISHED_STATUSES:
+        return
+    if best_profit < minimum_profit:
+        yield "P1", status["status"] == "cutoff", "the job must end as cutoff"
+    elif status["status"] == "gap_limit":
+        is_within_gap = gap is not None and 0 < gap <= options.get("gap", 0) * (1 + 1e-9)
+        yield "P1", is_within_gap, "gap_limit must have a positive gap within the requested one"
+    else:
+        is_optimal = status["status"] == "optimal" and objective == bound == optimum
+        yield "P1", is_optimal, f"the job must end as optimal with {optimum}"
+
+
+def check_solutions(index: HistoryIndex) -> Iterator[Violation]:
+    for job in index.jobs:
+        for seen in job.observations:
+            operation = seen.operation
+            if operation.kind not in ("solution", "wait"):
+                continue
+            try:
+                text = operation.text
+                objective = None if text is None else evaluate_solution(job.model, text)
+            except ValueError as error:
+                yield Violation("P1", f"{operation.describe()} returned a bad solution: {error}")
+                continue
+            if objective != seen.job["objective"]:
+                message = f"has objective {objective}, but its status has {seen.job['objective']}"
+                yield Violation("P1", f"the solution of {operation.describe()} {message}")
+        solved = [seen for seen in job.observations if seen.job["objective"] is not None]
+        solved_time = min((seen.operation.end for seen in solved), default=math.inf)
+        for operation in job.operations:
+            if operation.outcome == "no_solution" and operation.start > solved_time:
+                message = f"{operation.describe()} follows an objective seen at {solved_time:.3f}"
+                yield Violation("P2", message)
+
+
+def check_starts(index: HistoryIndex) -> Iterator[Violation]:
+    """Checks that a feasible start is the job's solution by the time its submit returns."""
+    for job in index.jobs:
+        for seen in job.observations:
+            is_submit = seen.operation.kind == "submit"
+            if is_submit and "start" in job.request and seen.job["objective"] is None:
+                message = f"{seen.operation.describe()} returned job {job.job_id} without its start"
+                yield Violation("P2", message)

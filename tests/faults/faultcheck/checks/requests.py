@@ -1,0 +1,68 @@
+"""Checks what submits create, and that every reply is one that the documentation allows."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from ..history import COMMAND_LINE, INDETERMINATE_OUTCOMES, REFUSAL_OUTCOMES
+from .index import HistoryIndex, Job, Violation
+
+#: The documented answers to the workload's requests, besides `ok`.
+ERROR_ANSWERS = {
+    "submit": set(),
+    "list": set(),
+    "wait": set(),
+    "status": {"unknown_job"},
+    "audit": {"unknown_job"},
+    "cancel": {"unknown_job"},
+    "solution": {"unknown_job", "no_solution"},
+    "update": {"unknown_job", "conflict"},
+    "resume": {"unknown_job", "conflict"},
+    "delete": {"unknown_job", "conflict"},
+}
+EXIT_CODES = {"ok": 0, "no_solution": 1, "outcome_unknown": 1, "no_quorum": 3}
+
+
+def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
+    request_ids: dict[str, str] = {}
+    for job_id, request_id in index.observations:
+        if request_ids.setdefault(job_id, request_id) != request_id:
+            message = f"job id {job_id} denotes {request_ids[job_id]} and {request_id}"
+            yield Violation("durability", message)
+    jobs_by_request: dict[str, list[Job]] = defaultdict(list)
+    for job in index.jobs:
+        request_id = job.request["options"]["request_id"]
+        jobs_by_request[request_id].append(job)
+        submits = index.submits[request_id]
+        if not any(submit.may_take_effect for submit in submits):
+            attempts = " ".join(submit.describe() for submit in submits)
+            yield Violation("P5", f"job {job.job_id} appeared after the refusals {attempts}")
+    for request_id, jobs in jobs_by_request.items():
+        for earlier, later in pairwise(jobs):
+            starts = [delete.start for delete in earlier.list_writes("delete")]
+            if min(seen.operation.end for seen in later.observations) < min([math.inf, *starts]):
+                message = f"{request_id} created the jobs {earlier.job_id} and {later.job_id}"
+                yield Violation("request_id", message)
+
+
+def check_queue(index: HistoryIndex) -> Iterator[Violation]:
+    for operation in index.operations:
+        running_ids = [job["job_id"] for job in operation.jobs if job["status"] == "running"]
+        if len(running_ids) > 1:
+            yield Violation("status", f"jobs {running_ids} all run in {operation.describe()}")
+
+
+def check_outcomes(index: HistoryIndex) -> Iterator[Violation]:
+    for operation in index.operations:
+        allowed = {"ok", *ERROR_ANSWERS[operation.kind]}
+        # `wait` continues through every outage. Its `timeout` is the end of the run.
+        is_wait = operation.kind == "wait"
+        allowed |= {"timeout"} if is_wait else REFUSAL_OUTCOMES | INDETERMINATE_OUTCOMES
+        if operation.outcome not in allowed:
+            yield Violation("status", f"{operation.describe()} is undocumented: {operation.text}")
+        elif operation.address == COMMAND_LINE:
+            expected_code = EXIT_CODES.get(operation.outcome, operation.exit_code)
+            if operation.exit_code != expected_code:
+                message = f"exited with {operation.exit_code}, not {expected_code}"
+                yield Violation("status", f"{operation.describe()} {message}")

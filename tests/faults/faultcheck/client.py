@@ -1,0 +1,196 @@
+"""Sends one request, by HTTPS or through the command line, and describes it as an Operation.
+
+Neither client retries, so that the history holds every attempt.
+"""
+
+import http.client
+import json
+import math
+import ssl
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+from .history import COMMAND_LINE, JsonObject, Operation, get_time
+from .models import ModelSpec, format_mps
+
+#: Above the promised 10 s, so that a late reply is recorded as late.
+REQUEST_TIMEOUT_SECONDS = 15.0
+STATUS_FIELDS = (
+    "job_id",
+    "status",
+    "objective",
+    "bound",
+    "gap",
+    "node_count",
+    "open_node_count",
+    "solution_count",
+    "detail",
+)
+ROUTES = {
+    "submit": ("POST", "/v1/jobs"),
+    "list": ("GET", "/v1/jobs"),
+    "status": ("GET", "/v1/jobs/{}"),
+    "solution": ("GET", "/v1/jobs/{}/solution"),
+    "audit": ("GET", "/v1/jobs/{}/audit"),
+    "update": ("PATCH", "/v1/jobs/{}"),
+    "cancel": ("POST", "/v1/jobs/{}/cancel"),
+    "resume": ("POST", "/v1/jobs/{}/resume"),
+    "delete": ("DELETE", "/v1/jobs/{}"),
+    "leader": ("GET", "/v1/leader"),
+    "ready": ("GET", "/readyz"),
+    "health": ("GET", "/healthz"),
+}
+BOUNDARY = "faultcheck-boundary"
+
+
+@dataclass(frozen=True)
+class Credentials:
+    context: ssl.SSLContext
+    token: str
+
+
+def read_credentials(directory: Path) -> Credentials:
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    return Credentials(context, (directory / "api.token").read_text().strip())
+
+
+def summarize_status(status: JsonObject) -> JsonObject:
+    summary = {name: status[name] for name in STATUS_FIELDS}
+    summary["request_id"] = status["options"]["request_id"]
+    summary["time_limit"] = status["options"]["time_limit"]
+    summary["search_seconds"] = round(status["thread_seconds"]["search"], 3)
+    return summary
+
+
+def encode_body(kind: str, request: JsonObject) -> tuple[str | None, str]:
+    """Returns the body and its content type."""
+    if kind != "submit":
+        return json.dumps(request) if kind in ("update", "resume") else None, "application/json"
+    fields = {
+        "options": json.dumps(request["options"]),
+        "model": format_mps(ModelSpec(**request["model"])),
+    }
+    if "start" in request:
+        fields["start"] = request["start"]
+    parts = [
+        f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{name}"'
+        + ('; filename="model.mps"' if name == "model" else "")
+        + f"\r\n\r\n{value}\r\n"
+        for name, value in fields.items()
+    ]
+    return "".join(parts) + f"--{BOUNDARY}--\r\n", f"multipart/form-data; boundary={BOUNDARY}"
+
+
+def store_reply(operation: Operation, reply: JsonObject) -> None:
+    if "error" in reply:
+        operation.outcome, operation.text = reply["error"], reply["message"]
+    elif "jobs" in reply:
+        operation.jobs = [summarize_status(status) for status in reply["jobs"]]
+    elif "job" in reply:
+        operation.jobs, operation.text = [summarize_status(reply["job"])], reply.get("text")
+    elif "status" in reply and operation.kind != "delete":
+        operation.jobs = [summarize_status(reply)]
+
+
+class HttpClient:
+    """Keeps one connection per replica. Each thread needs its own client."""
+
+    def __init__(self, credentials: Credentials, timeout: float = REQUEST_TIMEOUT_SECONDS) -> None:
+        self._credentials = credentials
+        self._timeout = timeout
+        self._connections: dict[str, http.client.HTTPSConnection] = {}
+
+    def send(
+        self, address: str, kind: str, job_id: str | None = None, request: JsonObject | None = None
+    ) -> Operation:
+        method, path = ROUTES[kind]
+        body, content_type = encode_body(kind, request or {})
+        headers = {
+            "Authorization": f"Bearer {self._credentials.token}",
+            "Content-Type": content_type,
+        }
+        operation = Operation(kind, address, get_time(), 0.0, "not_sent", job_id, request or {})
+        connection = self._connections.pop(address, None) or http.client.HTTPSConnection(
+            address, timeout=self._timeout, context=self._credentials.context
+        )
+        try:
+            if connection.sock is None:
+                connection.connect()
+            operation.outcome = "disconnected"
+            connection.request(method, path.format(job_id), body, headers)
+            response = connection.getresponse()
+            text = response.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            if isinstance(error, TimeoutError) and operation.outcome != "not_sent":
+                operation.outcome = "timeout"
+            operation.end, operation.text = get_time(), repr(error)
+            return operation
+        operation.end = get_time()
+        self._connections[address] = connection
+        operation.outcome = "ok" if response.status < 300 else f"http_{response.status}"
+        if kind == "audit" and operation.outcome == "ok":
+            store_reply(operation, json.loads(text.partition("\n")[0]))
+            operation.text = text
+        elif text.startswith("{") and path.startswith("/v1/"):
+            store_reply(operation, json.loads(text))
+        return operation
+
+    def close(self) -> None:
+        for connection in self._connections.values():
+            connection.close()
+
+
+class CommandClient:
+    """Runs `binary` with `--json` against `cluster_file`, from any thread."""
+
+    def __init__(self, binary: Path, cluster_file: Path) -> None:
+        self._binary = binary
+        self._cluster_file = cluster_file
+        self._is_closed = False
+
+    def close(self) -> None:
+        """Kills the running commands, which then count as timeouts."""
+        self._is_closed = True
+
+    def run(self, *arguments: str, timeout: float = 60.0) -> subprocess.CompletedProcess[str]:
+        command = [str(self._binary), *arguments, "--cluster", str(self._cluster_file), "--json"]
+        deadline, pipe = get_time() + timeout, subprocess.PIPE
+        with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as process:
+            while True:
+                try:
+                    output, log = process.communicate(timeout=0.5)
+                    return subprocess.CompletedProcess(command, process.returncode, output, log)
+                except subprocess.TimeoutExpired:
+                    if self._is_closed or get_time() > deadline:
+                        process.kill()
+                        raise
+
+    def send(
+        self, kind: str, job_id: str | None = None, request: JsonObject | None = None
+    ) -> Operation:
+        """Sends `submit`, `status`, `solution` or `wait`."""
+        operation = Operation(kind, COMMAND_LINE, get_time(), 0.0, "ok", job_id, request or {})
+        with tempfile.TemporaryDirectory() as directory:
+            model_path, solution_path = Path(directory, "model.mps"), Path(directory, "best.sol")
+            arguments = [kind, job_id] if job_id else [kind]
+            if request:
+                model_path.write_text(format_mps(ModelSpec(**request["model"])))
+                arguments += [str(model_path), "--request-id", request["options"]["request_id"]]
+            if kind in ("solution", "wait"):
+                arguments += ["--solution", str(solution_path)]
+            try:
+                result = self.run(*arguments, timeout=math.inf if kind == "wait" else 30.0)
+            except subprocess.TimeoutExpired:
+                operation.end, operation.outcome = get_time(), "timeout"
+                return operation
+            operation.end, operation.exit_code = get_time(), result.returncode
+            try:
+                store_reply(operation, json.loads(result.stdout))
+            except json.JSONDecodeError:
+                operation.outcome, operation.text = "invalid_json", result.stdout + result.stderr
+            if operation.outcome == "ok" and solution_path.exists():
+                operation.text = solution_path.read_text()
+        return operation

@@ -1,0 +1,206 @@
+"""Integer models that are hard for branch and bound and easy for dynamic programming.
+
+| Family | Model | Oracle |
+|---|---|---|
+| `count` | Knapsack with two rows | Number of feasible points |
+| `count_cutoff` | Knapsack with one row, and an objective cutoff | Number of feasible points |
+| `blocks` | Small multi-row knapsacks joined by one row | Optimum |
+"""
+
+import random
+from dataclasses import dataclass
+from functools import lru_cache
+
+BLOCK_ITEM_COUNT = 10
+BLOCK_ROW_COUNT = 4
+COUNTER_BITS = 128
+
+
+@dataclass(frozen=True)
+class ModelSpec:
+    """Determines a model. `order_seed` permutes the columns, which changes no answer."""
+
+    family: str
+    item_count: int
+    seed: int
+    order_seed: int = 0
+
+
+@dataclass(frozen=True)
+class Row:
+    weights: dict[int, int]
+    capacity: int
+
+
+@dataclass(frozen=True)
+class Model:
+    """Maximizes the profit. The stated objective is `constant + sign * profit`."""
+
+    profits: list[int]
+    upper_bounds: list[int]
+    rows: list[Row]
+    sign: int
+    constant: int
+    minimum_profit: int | None = None
+
+    def to_objective(self, profit: int) -> int:
+        return self.constant + self.sign * profit
+
+    def to_profit(self, objective: float) -> float:
+        return self.sign * (objective - self.constant)
+
+
+def create_model(spec: ModelSpec) -> Model:
+    return _create_model(spec.family, spec.item_count, spec.seed)
+
+
+@lru_cache(maxsize=1024)
+def _create_model(family: str, item_count: int, seed: int) -> Model:
+    # Items are drawn one by one, so that a larger model extends the smaller one with the same seed.
+    generator = random.Random(f"{family}-{seed}")
+    sign, constant = generator.choice([1, -1]), generator.choice([0, 17, -1000])
+    if family == "blocks":
+        profits, rows = _draw_blocks(generator, item_count)
+        return Model(profits, [1] * item_count, rows, sign, constant)
+    items = [(generator.randint(1, 60), generator.randint(1, 60)) for _ in range(item_count)]
+    upper_bounds = [3 if index % 8 == 3 else 1 for index in range(item_count)]
+    first, second = [item[0] for item in items], [item[1] for item in items]
+    first_half, second_half = (
+        sum(weight * upper for weight, upper in zip(weights, upper_bounds, strict=True)) // 2
+        for weights in (first, second)
+    )
+    rows = [Row(dict(enumerate(first)), first_half)]
+    if family == "count_cutoff":
+        return Model(second, upper_bounds, rows, sign, constant, second_half)
+    rows.append(Row(dict(enumerate(second)), second_half))
+    return Model([a + b for a, b in items], upper_bounds, rows, sign, constant)
+
+
+def _draw_blocks(generator: random.Random, item_count: int) -> tuple[list[int], list[Row]]:
+    """Returns the profits and the rows. The first row joins the blocks."""
+    profits, linking_weights, item_weights = [], {}, []
+    for index in range(item_count):
+        weights = [generator.randint(1, 1000) for _ in range(BLOCK_ROW_COUNT)]
+        item_weights.append(weights)
+        linking_weights[index] = generator.randint(1, 9)
+        profits.append(sum(weights) // BLOCK_ROW_COUNT + generator.randint(0, 200))
+    rows = [Row(linking_weights, sum(linking_weights.values()) * 2 // 5)]
+    for block in _split_into_blocks(item_count):
+        for row_index in range(BLOCK_ROW_COUNT):
+            row_weights = {index: item_weights[index][row_index] for index in block}
+            rows.append(Row(row_weights, sum(row_weights.values()) // 2))
+    return profits, rows
+
+
+def _split_into_blocks(item_count: int) -> list[range]:
+    starts = range(0, item_count, BLOCK_ITEM_COUNT)
+    return [range(start, min(start + BLOCK_ITEM_COUNT, item_count)) for start in starts]
+
+
+def format_mps(spec: ModelSpec) -> str:
+    model = create_model(spec)
+    order = list(range(spec.item_count))
+    random.Random(spec.order_seed).shuffle(order)
+    sense = "MAX" if model.sign > 0 else "MIN"
+    lines = [f"NAME {spec.family}", "OBJSENSE", f"    {sense}", "ROWS", " N profit"]
+    lines += [f" L row_{row_index}" for row_index in range(len(model.rows))]
+    lines += ["COLUMNS", " MARKER 'MARKER' 'INTORG'"]
+    for index in order:
+        lines.append(f" item_{index} profit {model.sign * model.profits[index]}")
+        for row_index, row in enumerate(model.rows):
+            if index in row.weights:
+                lines.append(f" item_{index} row_{row_index} {row.weights[index]}")
+    lines += [" MARKER 'MARKER' 'INTEND'", "RHS", f" rhs profit {-model.constant}"]
+    lines += [f" rhs row_{index} {row.capacity}" for index, row in enumerate(model.rows)]
+    lines += ["BOUNDS", *(f" UP bound item_{index} {model.upper_bounds[index]}" for index in order)]
+    return "\n".join([*lines, "ENDATA", ""])
+
+
+def evaluate_solution(model: Model, text: str) -> int:
+    """Returns the objective of a solution file. Raises ValueError if it is not exactly feasible."""
+    stated_objective, values = None, {}
+    indices = {f"item_{index}": index for index in range(len(model.profits))}
+    for line in text.splitlines():
+        if not line.strip() or line.startswith("#"):
+            continue
+        name, value = line.split()
+        if name == "=obj=":
+            stated_objective = float(value)
+        elif name not in indices or float(value) not in range(
+            model.upper_bounds[indices[name]] + 1
+        ):
+            raise ValueError(f"{name} = {value} is outside the model's domain")
+        else:
+            values[indices[name]] = int(float(value))
+    for row_index, row in enumerate(model.rows):
+        activity = sum(weight * values.get(index, 0) for index, weight in row.weights.items())
+        if activity > row.capacity:
+            raise ValueError(f"row_{row_index} has activity {activity} > {row.capacity}")
+    objective = model.to_objective(sum(model.profits[i] * value for i, value in values.items()))
+    if stated_objective != objective:
+        raise ValueError(f"=obj= is {stated_objective}, but the values give {objective}")
+    return objective
+
+
+def count_points(model: Model) -> int:
+    """Counts the feasible points of a `count` or `count_cutoff` model.
+
+    `table[a]` packs one counter per activity of the second row into one integer, so that a shift
+    advances all of them. A profit cutoff is a capacity on the profit that is left out.
+    """
+    first_row = model.rows[0]
+    if model.minimum_profit is None:
+        second_capacity = model.rows[1].capacity
+    else:
+        total_profit = sum(p * u for p, u in zip(model.profits, model.upper_bounds, strict=True))
+        second_capacity = total_profit - model.minimum_profit
+    mask = (1 << (COUNTER_BITS * (second_capacity + 1))) - 1
+    table = [1] + [0] * first_row.capacity
+    for index, upper_bound in enumerate(model.upper_bounds):
+        next_table = [0] * len(table)
+        for value in range(upper_bound + 1):
+            first_step = value * first_row.weights[index]
+            if model.minimum_profit is None:
+                second_step = value * model.rows[1].weights[index]
+            else:
+                second_step = (upper_bound - value) * model.profits[index]
+            for activity in range(first_step, len(table)):
+                next_table[activity] += table[activity - first_step] << (COUNTER_BITS * second_step)
+        table = [counters & mask for counters in next_table]
+    # The remainder modulo (base - 1) is the sum of the digits.
+    return sum(table) % ((1 << COUNTER_BITS) - 1)
+
+
+def maximize_profit(model: Model) -> int:
+    """Solves a `blocks` model: enumerates each block, then combines them by linking activity."""
+    linking_row = model.rows[0]
+    best_profits = {0: 0}
+    for block in _split_into_blocks(len(model.profits)):
+        rows = [linking_row, *(row for row in model.rows[1:] if block[0] in row.weights)]
+        subsets = [(0, [0] * len(rows))]
+        for index in block:
+            for profit, activities in list(subsets):
+                extended = [a + row.weights[index] for a, row in zip(activities, rows, strict=True)]
+                if all(a <= row.capacity for a, row in zip(extended, rows, strict=True)):
+                    subsets.append((profit + model.profits[index], extended))
+        # The sort leaves the highest profit of each linking activity in the dictionary.
+        block_profits = {activities[0]: profit for profit, activities in sorted(subsets)}
+        combined: dict[int, int] = {}
+        for activity, profit in best_profits.items():
+            for block_activity, block_profit in block_profits.items():
+                total = activity + block_activity
+                if total <= linking_row.capacity:
+                    combined[total] = max(combined.get(total, 0), profit + block_profit)
+        best_profits = combined
+    return max(best_profits.values())
+
+
+def get_answer(spec: ModelSpec) -> int:
+    """Returns the highest profit of a `blocks` model, and the point count of any other."""
+    return _get_answer(spec.family, spec.item_count, spec.seed)
+
+
+@lru_cache(maxsize=1024)
+def _get_answer(family: str, item_count: int, seed: int) -> int:
+    model = _create_model(family, item_count, seed)
+    return maximize_profit(model) if family == "blocks" else count_points(model)

@@ -1,0 +1,98 @@
+"""Faults of the workers. They run at the same time as the faults of the replicas.
+
+A worker that is paused or cut off for long loses its leaves to others, and returns as a duplicate
+with old results.
+"""
+
+import random
+import threading
+
+from .cluster import LocalCluster, Node
+from .disk_faults import corrupt_file
+from .history import Recorder
+from .network import Rule, list_links, list_two_way_links
+
+#: The methods of WorkerFaults that a schedule draws from, with their weights.
+WORKER_FAULT_WEIGHTS = {
+    "kill_worker": 3,
+    "terminate_worker": 2,
+    "pause_worker": 3,
+    "cut_worker": 4,
+    "reset_worker_connection": 2,
+}
+
+
+class WorkerFaults:
+    """Injects faults into one worker."""
+
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        worker: Node,
+        recorder: Recorder,
+        seed: int,
+        pause_seconds: float | None,
+    ) -> None:
+        self._cluster = cluster
+        self._worker = worker
+        self._recorder = recorder
+        self._generator = random.Random(f"{worker.name}-{seed}")
+        self._pause_seconds = pause_seconds
+        self._is_stopped = threading.Event()
+
+    def run(self) -> None:
+        names, weights = zip(*WORKER_FAULT_WEIGHTS.items(), strict=True)
+        while not self._is_stopped.wait(self._generator.uniform(0.5, 8.0)):
+            name = self._generator.choices(names, weights)[0]
+            with self._recorder.record_interval("fault", [self._worker.name], name):
+                getattr(self, name)()
+
+    def stop(self) -> None:
+        self._is_stopped.set()
+
+    def kill_worker(self) -> None:
+        self._worker.kill()
+        cache_fault = self._generator.choice(["none", "none", "empty", "corrupt"])
+        file_generator = random.Random(self._generator.random())
+        if cache_fault == "empty":
+            self._worker.empty_disk()
+        elif cache_fault == "corrupt":
+            for path in self._worker.data_directory.rglob("*"):
+                if path.is_file():
+                    corrupt_file(path, file_generator)
+        self._is_stopped.wait(self._generator.uniform(0.0, 2.0))
+        self._worker.start()
+
+    def terminate_worker(self) -> None:
+        self._worker.terminate()
+        self._is_stopped.wait(self._generator.uniform(0.0, 1.0))
+        self._worker.start()
+
+    def pause_worker(self) -> None:
+        with self._worker.pause():
+            self._is_stopped.wait(self._pause_seconds or self._draw_outage_seconds())
+
+    def cut_worker(self) -> None:
+        worker, replicas = [self._worker.name], self._list_replica_names()
+        directions = [
+            list_links(worker, replicas),
+            list_links(replicas, worker),
+            list_two_way_links(worker, replicas),
+        ]
+        with self._cluster.network.apply_rule(Rule("hold", self._generator.choice(directions))):
+            self._is_stopped.wait(self._draw_outage_seconds())
+
+    def reset_worker_connection(self) -> None:
+        """Loses the acknowledgements of committed results, so that the worker sends them again."""
+        worker, replicas = [self._worker.name], self._list_replica_names()
+        network = self._cluster.network
+        with network.apply_rule(Rule("drop", list_links(replicas, worker))):
+            self._is_stopped.wait(self._generator.uniform(0.3, 1.5))
+        with network.apply_rule(Rule("reset", list_links(worker, replicas))):
+            self._is_stopped.wait(self._generator.uniform(0.3, 1.0))
+
+    def _list_replica_names(self) -> list[str]:
+        return [node.name for node in self._cluster.nodes if node.replica_id]
+
+    def _draw_outage_seconds(self) -> float:
+        return self._generator.choice([1.0, 3.0, 6.0, 12.0]) * self._generator.uniform(0.7, 1.3)

@@ -1,0 +1,314 @@
+"""Concurrent clients that keep a cluster busy and record everything that they send and receive.
+
+Two clients each own one long job at a time, so that one job runs while the other is queued. Each
+adapts its model size until a job takes `job_search_seconds` of thread time, on any machine and
+build. The other clients read, update, cancel, resume, submit and delete.
+"""
+
+import itertools
+import math
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import asdict, dataclass
+from functools import partial
+from pathlib import Path
+
+from .client import CommandClient, Credentials, HttpClient
+from .history import WRITE_KINDS, Expectation, JsonObject, Operation, Recorder, get_time
+from .models import ModelSpec, create_model, get_answer
+
+ACTIVE_STATUSES = ("queued", "running")
+#: How long the cluster may take to do something that it promises to do by itself.
+LIVENESS_TIMEOUT_SECONDS = 60.0
+#: After this long without faults, jobs that are still making progress are cancelled.
+DRAIN_SECONDS = 120.0
+#: Writers give up early, which leaves requests in flight while they send the next.
+WRITER_TIMEOUT_SECONDS = 3.0
+#: Per family: the first item count, and the items that roughly double the search time.
+MODEL_SIZES = {"count": (18, 1), "count_cutoff": (18, 1), "blocks": (30, 3)}
+
+
+class LivenessError(Exception):
+    """The cluster did not meet an expectation in time. The history has the details."""
+
+
+@dataclass(frozen=True)
+class WorkloadOptions:
+    seed: int
+    credentials: Credentials
+    output_directory: Path
+    job_search_seconds: float
+    command_client: CommandClient | None = None
+
+
+class Workload:
+    def __init__(self, options: WorkloadOptions, recorder: Recorder) -> None:
+        self._options = options
+        self._recorder = recorder
+        self._addresses: list[str] = []
+        self._threads: list[threading.Thread] = []
+        self._owner_threads: list[threading.Thread] = []
+        self._long_job_ids: dict[str, str] = {}
+        self._short_job_ids: list[str] = []
+        self._unique_numbers = itertools.count(1)
+        # The prefix keeps request ids unique if a cluster serves several runs.
+        self._request_prefix = f"{options.seed}-{time.time_ns():x}"
+        self._is_draining = threading.Event()
+        self._should_cancel = threading.Event()
+        self._is_stopped = threading.Event()
+        self._lock = threading.Lock()
+        self._progress: dict[str, tuple[bool, int]] = {}
+        self._last_write_start = 0.0
+        self._progress_count = 0
+
+    def start(self, addresses: list[str]) -> None:
+        for address in addresses:
+            self.add_address(address)
+        count_family = "count_cutoff" if self._options.seed % 3 == 0 else "count"
+        for family in (count_family, "blocks"):
+            thread = self._start_client(family, partial(self._own_jobs, family))
+            self._owner_threads.append(thread)
+        for index in range(2):
+            self._start_loop(f"updater-{index}", self._update_job, 0.1)
+        self._start_loop("submitter", self._submit_short_job, 0.6)
+        self._start_loop("operator", self._interrupt_job, 10.0)
+        self._start_loop("auditor", self._export_running_audit, 4.0)
+        if self._options.command_client:
+            self._start_loop("command", self._run_command, 0.7)
+            self._start_loop("waiter", self._wait_for_job, 0.5)
+
+    def add_address(self, address: str) -> None:
+        """Starts a reader for `address` alone, so that a cut-off replica is always being asked."""
+        self._addresses.append(address)
+        self._start_client(f"reader-{address}", partial(self._read_replica, address))
+
+    def expect(self, promise: str, description: str, condition: Callable[[], bool]) -> None:
+        """Waits for `condition`, records the result, and raises LivenessError on a timeout."""
+        start = get_time()
+        while not (is_met := condition()) and get_time() - start < LIVENESS_TIMEOUT_SECONDS:
+            time.sleep(0.05)
+        self._recorder.append(Expectation(promise, description, is_met, start, get_time()))
+        if not is_met:
+            raise LivenessError(description)
+
+    def expect_write(self, situation: str) -> None:
+        now = get_time()
+        description = f"a write is acknowledged {situation}"
+        self.expect("availability", description, lambda: self._last_write_start > now)
+
+    def expect_progress(self, situation: str) -> None:
+        count = self._progress_count
+        description = f"the search commits progress {situation}"
+        self.expect("resumption", description, lambda: self._progress_count > count)
+
+    def drain(self) -> None:
+        """Waits until all jobs have ended, and reads the final state. The faults must be over."""
+        self._is_draining.set()
+        cancel_time, client = get_time() + DRAIN_SECONDS, HttpClient(self._options.credentials)
+        generator = random.Random(self._options.seed)
+
+        def is_finished() -> bool:
+            if any(thread.is_alive() for thread in self._owner_threads):
+                return False
+            operation = self._send(generator, client, "list")
+            statuses = {job["status"] for job in operation.jobs}
+            return operation.outcome == "ok" and statuses.isdisjoint(ACTIVE_STATUSES)
+
+        def has_advanced(count: int) -> bool:
+            return self._progress_count > count or is_finished()
+
+        while not is_finished():
+            if get_time() > cancel_time:
+                self._should_cancel.set()
+            condition = partial(has_advanced, self._progress_count)
+            self.expect("resumption", "the jobs advance to their end after the faults", condition)
+            time.sleep(0.1)
+        self._recorder.record_check("resumption", "all jobs have ended", True)
+        client.close()
+
+    def stop(self) -> None:
+        self._is_draining.set()
+        self._is_stopped.set()
+        if self._options.command_client:
+            self._options.command_client.close()
+        for thread in self._threads:
+            thread.join()
+
+    def _start_client(
+        self, name: str, run: Callable[[random.Random, HttpClient], None]
+    ) -> threading.Thread:
+        def run_client() -> None:
+            credentials = self._options.credentials
+            is_writer = name.startswith(("updater", "submitter", "operator"))
+            client = HttpClient(credentials, *([WRITER_TIMEOUT_SECONDS] if is_writer else []))
+            try:
+                run(random.Random(f"{self._options.seed}-{name}"), client)
+            except Exception:
+                self._recorder.record_check("harness", traceback.format_exc(), False)
+            finally:
+                client.close()
+
+        thread = threading.Thread(target=run_client, name=name, daemon=True)
+        self._threads.append(thread)
+        thread.start()
+        return thread
+
+    def _start_loop(
+        self, name: str, step: Callable[[random.Random, HttpClient], None], mean_gap_seconds: float
+    ) -> None:
+        def run_loop(generator: random.Random, client: HttpClient) -> None:
+            while not self._is_draining.wait(generator.uniform(0, 2 * mean_gap_seconds)):
+                step(generator, client)
+
+        self._start_client(name, run_loop)
+
+    def _record(self, operation: Operation) -> Operation:
+        if operation.kind == "audit" and operation.outcome == "ok" and operation.text:
+            name = f"audit-{operation.job_id}-{next(self._unique_numbers)}.jsonl"
+            (self._options.output_directory / name).write_text(operation.text)
+            operation.text = name
+        self._recorder.append(operation)
+        with self._lock:
+            if operation.outcome == "ok" and operation.kind in WRITE_KINDS:
+                self._last_write_start = max(self._last_write_start, operation.start)
+            for job in operation.jobs:
+                progress = (job["status"] not in (*ACTIVE_STATUSES, "cancelled"), job["node_count"])
+                if progress > self._progress.get(job["job_id"], (False, 0)):
+                    self._progress[job["job_id"]] = progress
+                    self._progress_count += 1
+        return operation
+
+    def _send(
+        self,
+        generator: random.Random,
+        client: HttpClient,
+        kind: str,
+        job_id: str | None = None,
+        request: JsonObject | None = None,
+    ) -> Operation:
+        return self._record(client.send(generator.choice(self._addresses), kind, job_id, request))
+
+    def _send_until_answered(self, send: Callable[[], Operation]) -> Operation | None:
+        while not self._is_stopped.is_set():
+            operation = send()
+            if operation.outcome in ("ok", "no_solution", "unknown_job"):
+                return operation
+            self._is_stopped.wait(0.1)
+        return None
+
+    def _choose_long_job(self, generator: random.Random) -> str | None:
+        job_ids = list(self._long_job_ids.values())
+        return generator.choice(job_ids) if job_ids else None
+
+    def _create_request(self, spec: ModelSpec, **options: object) -> JsonObject:
+        request_id = f"{self._request_prefix}-{next(self._unique_numbers)}"
+        return {"model": asdict(spec), "options": {"request_id": request_id, **options}}
+
+    def _create_long_request(self, generator: random.Random, spec: ModelSpec) -> JsonObject:
+        request = self._create_request(spec, audit=True, seed=generator.randrange(1000))
+        model = create_model(spec)
+        if spec.family != "blocks":
+            request["options"]["count"] = True
+        elif generator.random() < 0.2:
+            request["options"]["gap"] = 0.001
+        if model.minimum_profit is not None:
+            request["options"]["cutoff"] = model.to_objective(model.minimum_profit)
+        return request
+
+    def _own_jobs(self, family: str, generator: random.Random, client: HttpClient) -> None:
+        item_count, doubling_item_count = MODEL_SIZES[family]
+        send = partial(self._send, generator, client)
+        while not self._is_draining.is_set():
+            # Few distinct orders make some jobs repeat the exact model of an earlier one.
+            spec = ModelSpec(family, item_count, self._options.seed, generator.randrange(6))
+            request = self._create_long_request(generator, spec)
+            submit = self._send_until_answered(partial(send, "submit", None, request))
+            if submit is None:
+                return
+            job_id = self._long_job_ids[family] = submit.jobs[0]["job_id"]
+            job = self._follow_job(job_id, send)
+            if job is None:
+                continue
+            self._send_until_answered(partial(send, "solution", job_id))
+            self._send_until_answered(partial(send, "audit", job_id))
+            ratio = self._options.job_search_seconds / max(job["search_seconds"], 0.001)
+            doubling_count = max(-2, min(3, int(math.log2(ratio))))
+            item_count = max(
+                MODEL_SIZES[family][0], item_count + doubling_count * doubling_item_count
+            )
+
+    def _follow_job(self, job_id: str, send: Callable[..., Operation]) -> JsonObject | None:
+        """Returns the job's last status, or None if the job is lost or the run has stopped."""
+        while True:
+            operation = self._send_until_answered(partial(send, "status", job_id))
+            if operation is None or not operation.jobs:
+                return None
+            job = operation.jobs[0]
+            if job["status"] == "cancelled" and not self._should_cancel.is_set():
+                send("resume", job_id)
+            elif job["status"] not in ACTIVE_STATUSES:
+                return job
+            elif self._should_cancel.is_set():
+                send("cancel", job_id)
+            self._is_stopped.wait(0.05)
+
+    def _read_replica(self, address: str, generator: random.Random, client: HttpClient) -> None:
+        while not self._is_stopped.wait(generator.uniform(0, 0.12)):
+            kind = generator.choices(["status", "solution", "list"], [30, 10, 1])[0]
+            job_id = self._choose_long_job(generator)
+            if self._short_job_ids and generator.random() < 0.25:
+                job_id = generator.choice(self._short_job_ids[-3:])
+            if kind == "list" or job_id is None:
+                kind, job_id = "list", None
+            self._record(client.send(address, kind, job_id))
+
+    def _update_job(self, generator: random.Random, client: HttpClient) -> None:
+        """Uses the time limit as a register. Each value is written once and never expires."""
+        if job_id := self._choose_long_job(generator):
+            request = {"time_limit": 1_000_000 + next(self._unique_numbers)}
+            self._send(generator, client, "update", job_id, request)
+
+    def _interrupt_job(self, generator: random.Random, client: HttpClient) -> None:
+        """Cancels a long job, which its owner then resumes."""
+        if job_id := self._choose_long_job(generator):
+            self._send(generator, client, "cancel", job_id)
+
+    def _export_running_audit(self, generator: random.Random, client: HttpClient) -> None:
+        if job_id := self._choose_long_job(generator):
+            self._send(generator, client, "audit", job_id)
+
+    def _submit_short_job(self, generator: random.Random, client: HttpClient) -> None:
+        spec = ModelSpec("blocks", 14, generator.randrange(1 << 30))
+        model, request = create_model(spec), self._create_request(spec)
+        if generator.random() < 0.5:
+            request["start"] = f"=obj= {model.constant}\n"
+        else:
+            excess = generator.choice([-50, 0, 1])
+            request["options"]["cutoff"] = model.to_objective(get_answer(spec) + excess)
+        # A refused request is never repeated here, so that its job must never appear.
+        for _ in range(generator.randint(1, 3)):
+            operation = self._send(generator, client, "submit", None, request)
+            if not operation.may_take_effect:
+                return
+        if operation.jobs:
+            job_id = operation.jobs[0]["job_id"]
+            self._short_job_ids.append(job_id)
+            for kind in ["cancel", "delete"][: generator.choice([0, 1, 2, 2])]:
+                self._send(generator, client, kind, job_id)
+
+    def _run_command(self, generator: random.Random, client: HttpClient) -> None:
+        assert self._options.command_client
+        kind = generator.choice(["submit", "status", "solution"])
+        if kind == "submit":
+            request = self._create_request(ModelSpec("blocks", 14, generator.randrange(1 << 30)))
+            self._record(self._options.command_client.send(kind, None, request))
+        elif job_id := self._choose_long_job(generator):
+            self._record(self._options.command_client.send(kind, job_id))
+
+    def _wait_for_job(self, generator: random.Random, client: HttpClient) -> None:
+        assert self._options.command_client
+        if job_id := self._choose_long_job(generator):
+            self._record(self._options.command_client.send("wait", job_id))

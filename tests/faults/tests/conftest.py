@@ -1,0 +1,28 @@
+import os
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from faultcheck.cluster import LocalCluster
+from faultcheck.history import Recorder
+from faultcheck.local_run import bootstrap_cluster
+
+
+@pytest.fixture(scope="session")
+def binary():
+    if "SHUNTER_BINARY" not in os.environ:
+        pytest.fail("set SHUNTER_BINARY to the shunter executable")
+    return Path(os.environ["SHUNTER_BINARY"]).resolve()
+
+
+@pytest.fixture
+def cluster(binary, tmp_path):
+    """Three replicas with a leader, and one worker."""
+    with (
+        closing(Recorder(tmp_path / "history.jsonl")) as recorder,
+        closing(LocalCluster(binary, tmp_path / "cluster", recorder)) as cluster,
+    ):
+        cluster.start(3, [1])
+        bootstrap_cluster(cluster)
+        yield cluster

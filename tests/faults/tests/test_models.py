@@ -1,0 +1,46 @@
+"""The oracles agree with plain enumeration."""
+
+import itertools
+
+import pytest
+
+from faultcheck.models import ModelSpec, create_model, evaluate_solution, get_answer
+
+
+def list_feasible_profits(model):
+    for values in itertools.product(*(range(upper + 1) for upper in model.upper_bounds)):
+        if all(
+            sum(weight * values[index] for index, weight in row.weights.items()) <= row.capacity
+            for row in model.rows
+        ):
+            yield sum(profit * value for profit, value in zip(model.profits, values, strict=True))
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("family", ["count", "count_cutoff"])
+def test_count_matches_enumeration(family, seed):
+    spec = ModelSpec(family, 12, seed)
+    model = create_model(spec)
+    profits = list_feasible_profits(model)
+    assert get_answer(spec) == sum(profit >= (model.minimum_profit or 0) for profit in profits) > 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_optimum_matches_enumeration(seed):
+    spec = ModelSpec("blocks", 16, seed)
+    assert get_answer(spec) == max(list_feasible_profits(create_model(spec)))
+
+
+@pytest.mark.parametrize(
+    "text, message",
+    [
+        ("item_0 2", "domain"),
+        ("item_0 0.5", "domain"),
+        ("item_99 1", "domain"),
+        ("\n".join(f"item_{index} 1" for index in range(10)), "activity"),
+        ("=obj= 0.5", "=obj="),
+    ],
+)
+def test_bad_solution_is_rejected(text, message):
+    with pytest.raises(ValueError, match=message):
+        evaluate_solution(create_model(ModelSpec("blocks", 10, 1)), text)
