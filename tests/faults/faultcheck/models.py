@@ -1,12 +1,14 @@
-"""Integer models that are hard for branch and bound and easy for dynamic programming.
+"""Models that are hard for branch and bound and easy for dynamic programming.
 
 | Family | Model | Oracle |
 |---|---|---|
 | `count` | Knapsack with two rows | Number of feasible points |
 | `count_cutoff` | Knapsack with one row, and an objective cutoff | Number of feasible points |
 | `blocks` | Small multi-row knapsacks joined by one row | Optimum |
+| `mixed` | The same, with a continuous variable that buys capacity in that row | Optimum |
 """
 
+import math
 import random
 from dataclasses import dataclass
 from functools import lru_cache
@@ -14,6 +16,9 @@ from functools import lru_cache
 BLOCK_ITEM_COUNT = 10
 BLOCK_ROW_COUNT = 4
 COUNTER_BITS = 128
+#: The capacity and the cost of one unit of the continuous variable `overtime`.
+OVERTIME_CAPACITY, OVERTIME_COST = 0.7, 53
+FEASIBILITY_TOLERANCE = 1e-6
 
 
 @dataclass(frozen=True)
@@ -42,12 +47,22 @@ class Model:
     sign: int
     constant: int
     minimum_profit: int | None = None
+    has_overtime: bool = False
 
-    def to_objective(self, profit: int) -> int:
+    @property
+    def tolerance(self) -> float:
+        """How far the feasibility tolerance can move the objective. Integer models are exact."""
+        return 2 * FEASIBILITY_TOLERANCE * OVERTIME_COST if self.has_overtime else 0.0
+
+    def to_objective(self, profit: float) -> float:
         return self.constant + self.sign * profit
 
     def to_profit(self, objective: float) -> float:
         return self.sign * (objective - self.constant)
+
+
+def is_counting(family: str) -> bool:
+    return family.startswith("count")
 
 
 def create_model(spec: ModelSpec) -> Model:
@@ -59,9 +74,10 @@ def _create_model(family: str, item_count: int, seed: int) -> Model:
     # Items are drawn one by one, so that a larger model extends the smaller one with the same seed.
     generator = random.Random(f"{family}-{seed}")
     sign, constant = generator.choice([1, -1]), generator.choice([0, 17, -1000])
-    if family == "blocks":
+    if not is_counting(family):
         profits, rows = _draw_blocks(generator, item_count)
-        return Model(profits, [1] * item_count, rows, sign, constant)
+        has_overtime = family == "mixed"
+        return Model(profits, [1] * item_count, rows, sign, constant, has_overtime=has_overtime)
     items = [(generator.randint(1, 60), generator.randint(1, 60)) for _ in range(item_count)]
     upper_bounds = [3 if index % 8 == 3 else 1 for index in range(item_count)]
     first, second = [item[0] for item in items], [item[1] for item in items]
@@ -110,15 +126,18 @@ def format_mps(spec: ModelSpec) -> str:
         for row_index, row in enumerate(model.rows):
             if index in row.weights:
                 lines.append(f" item_{index} row_{row_index} {row.weights[index]}")
-    lines += [" MARKER 'MARKER' 'INTEND'", "RHS", f" rhs profit {-model.constant}"]
+    lines.append(" MARKER 'MARKER' 'INTEND'")
+    if model.has_overtime:
+        lines.append(f" overtime profit {-model.sign * OVERTIME_COST} row_0 {-OVERTIME_CAPACITY}")
+    lines += ["RHS", f" rhs profit {-model.constant}"]
     lines += [f" rhs row_{index} {row.capacity}" for index, row in enumerate(model.rows)]
     lines += ["BOUNDS", *(f" UP bound item_{index} {model.upper_bounds[index]}" for index in order)]
     return "\n".join([*lines, "ENDATA", ""])
 
 
-def evaluate_solution(model: Model, text: str) -> int:
-    """Returns the objective of a solution file. Raises ValueError if it is not exactly feasible."""
-    stated_objective, values = None, {}
+def evaluate_solution(model: Model, text: str) -> float:
+    """Returns the objective of a solution file. Raises ValueError if it is not feasible."""
+    stated_objective, overtime, values = math.inf, 0.0, {}
     indices = {f"item_{index}": index for index in range(len(model.profits))}
     for line in text.splitlines():
         if not line.strip() or line.startswith("#"):
@@ -126,6 +145,8 @@ def evaluate_solution(model: Model, text: str) -> int:
         name, value = line.split()
         if name == "=obj=":
             stated_objective = float(value)
+        elif name == "overtime" and model.has_overtime and float(value) >= -FEASIBILITY_TOLERANCE:
+            overtime = float(value)
         elif name not in indices or float(value) not in range(
             model.upper_bounds[indices[name]] + 1
         ):
@@ -134,10 +155,14 @@ def evaluate_solution(model: Model, text: str) -> int:
             values[indices[name]] = int(float(value))
     for row_index, row in enumerate(model.rows):
         activity = sum(weight * values.get(index, 0) for index, weight in row.weights.items())
-        if activity > row.capacity:
-            raise ValueError(f"row_{row_index} has activity {activity} > {row.capacity}")
-    objective = model.to_objective(sum(model.profits[i] * value for i, value in values.items()))
-    if stated_objective != objective:
+        capacity: float = row.capacity
+        if model.has_overtime and row_index == 0:
+            capacity += OVERTIME_CAPACITY * overtime + FEASIBILITY_TOLERANCE
+        if activity > capacity:
+            raise ValueError(f"row_{row_index} has activity {activity} > {capacity}")
+    profit = sum(model.profits[index] * value for index, value in values.items())
+    objective = model.to_objective(profit - OVERTIME_COST * overtime)
+    if not abs(stated_objective - objective) <= model.tolerance:
         raise ValueError(f"=obj= is {stated_objective}, but the values give {objective}")
     return objective
 
@@ -171,8 +196,8 @@ def count_points(model: Model) -> int:
     return sum(table) % ((1 << COUNTER_BITS) - 1)
 
 
-def maximize_profit(model: Model) -> int:
-    """Solves a `blocks` model: enumerates each block, then combines them by linking activity."""
+def maximize_profit(model: Model) -> float:
+    """Enumerates each block, then combines the blocks by their activity in the linking row."""
     linking_row = model.rows[0]
     best_profits = {0: 0}
     for block in _split_into_blocks(len(model.profits)):
@@ -181,7 +206,7 @@ def maximize_profit(model: Model) -> int:
         for index in block:
             for profit, activities in list(subsets):
                 extended = [a + row.weights[index] for a, row in zip(activities, rows, strict=True)]
-                if all(a <= row.capacity for a, row in zip(extended, rows, strict=True)):
+                if all(extended[i] <= rows[i].capacity for i in range(1, len(rows))):
                     subsets.append((profit + model.profits[index], extended))
         # The sort leaves the highest profit of each linking activity in the dictionary.
         block_profits = {activities[0]: profit for profit, activities in sorted(subsets)}
@@ -189,18 +214,21 @@ def maximize_profit(model: Model) -> int:
         for activity, profit in best_profits.items():
             for block_activity, block_profit in block_profits.items():
                 total = activity + block_activity
-                if total <= linking_row.capacity:
+                if total <= linking_row.capacity or model.has_overtime:
                     combined[total] = max(combined.get(total, 0), profit + block_profit)
         best_profits = combined
-    return max(best_profits.values())
+    return max(
+        profit - OVERTIME_COST * max(0, activity - linking_row.capacity) / OVERTIME_CAPACITY
+        for activity, profit in best_profits.items()
+    )
 
 
-def get_answer(spec: ModelSpec) -> int:
-    """Returns the highest profit of a `blocks` model, and the point count of any other."""
+def get_answer(spec: ModelSpec) -> float:
+    """Returns the point count, as an exact integer, or the highest profit."""
     return _get_answer(spec.family, spec.item_count, spec.seed)
 
 
 @lru_cache(maxsize=1024)
-def _get_answer(family: str, item_count: int, seed: int) -> int:
+def _get_answer(family: str, item_count: int, seed: int) -> float:
     model = _create_model(family, item_count, seed)
-    return maximize_profit(model) if family == "blocks" else count_points(model)
+    return count_points(model) if is_counting(family) else maximize_profit(model)

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from .client import CommandClient, Credentials, HttpClient
 from .history import WRITE_KINDS, Expectation, JsonObject, Operation, Recorder, get_time
-from .models import ModelSpec, create_model, get_answer
+from .models import ModelSpec, create_model, get_answer, is_counting
 
 ACTIVE_STATUSES = ("queued", "running")
 #: How long the cluster may take to do something that it promises to do by itself.
@@ -28,7 +28,7 @@ DRAIN_SECONDS = 120.0
 #: Writers give up early, which leaves requests in flight while they send the next.
 WRITER_TIMEOUT_SECONDS = 3.0
 #: Per family: the first item count, and the items that roughly double the search time.
-MODEL_SIZES = {"count": (18, 1), "count_cutoff": (18, 1), "blocks": (30, 3)}
+MODEL_SIZES = {"count": (18, 1), "count_cutoff": (18, 1), "blocks": (30, 3), "mixed": (30, 3)}
 
 
 class LivenessError(Exception):
@@ -68,7 +68,7 @@ class Workload:
         for address in addresses:
             self.add_address(address)
         count_family = "count_cutoff" if self._options.seed % 3 == 0 else "count"
-        for family in (count_family, "blocks"):
+        for family in (count_family, "mixed" if self._options.seed % 4 < 2 else "blocks"):
             thread = self._start_client(family, partial(self._own_jobs, family))
             self._owner_threads.append(thread)
         for index in range(2):
@@ -210,7 +210,7 @@ class Workload:
     def _create_long_request(self, generator: random.Random, spec: ModelSpec) -> JsonObject:
         request = self._create_request(spec, audit=True, seed=generator.randrange(1000))
         model = create_model(spec)
-        if spec.family != "blocks":
+        if is_counting(spec.family):
             request["options"]["count"] = True
         elif generator.random() < 0.2:
             request["options"]["gap"] = 0.001

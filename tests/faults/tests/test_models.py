@@ -1,10 +1,19 @@
 """The oracles agree with plain enumeration."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 
-from faultcheck.models import ModelSpec, create_model, evaluate_solution, get_answer
+from faultcheck.models import (
+    OVERTIME_CAPACITY,
+    OVERTIME_COST,
+    ModelSpec,
+    create_model,
+    evaluate_solution,
+    get_answer,
+    maximize_profit,
+)
 
 
 def list_feasible_profits(model):
@@ -44,3 +53,16 @@ def test_optimum_matches_enumeration(seed):
 def test_bad_solution_is_rejected(text, message):
     with pytest.raises(ValueError, match=message):
         evaluate_solution(create_model(ModelSpec("blocks", 10, 1)), text)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mixed_optimum_matches_the_best_fixed_overtime(seed):
+    spec = ModelSpec("mixed", 14, seed)
+    model = create_model(spec)
+    linking_row = model.rows[0]
+    profits = []
+    for excess in range(linking_row.capacity * 2):
+        rows = [replace(linking_row, capacity=linking_row.capacity + excess), *model.rows[1:]]
+        profit = maximize_profit(replace(model, rows=rows, has_overtime=False))
+        profits.append(profit - excess * OVERTIME_COST / OVERTIME_CAPACITY)
+    assert get_answer(spec) == pytest.approx(max(profits))

@@ -35,14 +35,15 @@ def list_count_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
 
 def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
     model, options, best_profit = job.model, job.request["options"], get_answer(job.spec)
-    optimum = model.to_objective(best_profit)
+    optimum, tolerance = model.to_objective(best_profit), model.tolerance
     objective, bound = status["objective"], status["bound"]
     minimum_profit = model.to_profit(options["cutoff"]) if "cutoff" in options else -math.inf
     if objective is not None:
-        is_attainable = minimum_profit <= model.to_profit(objective) <= best_profit
+        is_attainable = minimum_profit <= model.to_profit(objective) <= best_profit + tolerance
         yield "P1", is_attainable, f"the objective must lie between the cutoff and {optimum}"
     if bound is not None:
-        yield "P3", model.to_profit(bound) >= best_profit, f"the bound must admit {optimum}"
+        is_valid = model.to_profit(bound) >= best_profit - tolerance
+        yield "P3", is_valid, f"the bound must admit {optimum}"
     gap = None
     if objective is not None and bound is not None:
         gap = abs(objective - bound) / max(abs(objective), 1e-10)
@@ -56,7 +57,9 @@ def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condi
         is_within_gap = gap is not None and 0 < gap <= options.get("gap", 0) * (1 + 1e-9)
         yield "P1", is_within_gap, "gap_limit must have a positive gap within the requested one"
     else:
-        is_optimal = status["status"] == "optimal" and objective == bound == optimum
+        is_optimal = status["status"] == "optimal" and all(
+            value is not None and abs(value - optimum) <= tolerance for value in (objective, bound)
+        )
         yield "P1", is_optimal, f"the job must end as optimal with {optimum}"
 
 
@@ -66,14 +69,16 @@ def check_solutions(index: HistoryIndex) -> Iterator[Violation]:
             operation = seen.operation
             if operation.kind not in ("solution", "wait"):
                 continue
+            text, reported = operation.text, seen.job["objective"]
             try:
-                text = operation.text
                 objective = None if text is None else evaluate_solution(job.model, text)
             except ValueError as error:
                 yield Violation("P1", f"{operation.describe()} returned a bad solution: {error}")
                 continue
-            if objective != seen.job["objective"]:
-                message = f"has objective {objective}, but its status has {seen.job['objective']}"
+            if objective != reported and (
+                None in (objective, reported) or abs(objective - reported) > job.model.tolerance
+            ):
+                message = f"has objective {objective}, but its status has {reported}"
                 yield Violation("P1", f"the solution of {operation.describe()} {message}")
         solved = [seen for seen in job.observations if seen.job["objective"] is not None]
         solved_time = min((seen.operation.end for seen in solved), default=math.inf)
