@@ -24,7 +24,7 @@ class RunOptions:
     output_directory: Path
     replica_count: int = 3
     fault_seconds: float = 30.0
-    job_search_seconds: float = 8.0
+    job_search_seconds: float = 20.0
     fault_names: tuple[str, ...] = ()
     pause_seconds: float | None = None
 
@@ -63,7 +63,7 @@ def record_local_run(options: RunOptions) -> None:
         stack.callback(workload.stop)
         workload.start([replica.address for replica in cluster.replicas])
         with suppress(LivenessError):
-            workload.expect_progress("before the first fault")
+            workload.warm_up()
             inject_faults(options, cluster, workload, recorder)
             workload.drain()
 

@@ -52,7 +52,10 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=float, default=30.0, help="how long faults go on")
         command.add_argument(
-            "--job-seconds", type=float, default=8.0, help="thread time that a long job should take"
+            "--job-seconds",
+            type=float,
+            default=20.0,
+            help="thread time that a long job should take",
         )
     for command in (run, check):
         command.add_argument("--audit-sample", type=int, default=3, help="regions per export")

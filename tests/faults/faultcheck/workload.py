@@ -25,6 +25,7 @@ ACTIVE_STATUSES = ("queued", "running")
 LIVENESS_TIMEOUT_SECONDS = 60.0
 #: After this long without faults, jobs that are still making progress are cancelled.
 DRAIN_SECONDS = 120.0
+WARM_UP_TIMEOUT_SECONDS = 15.0
 #: Writers give up early, which leaves requests in flight while they send the next.
 WRITER_TIMEOUT_SECONDS = 3.0
 #: Per family: the first item count, and the items that roughly double the search time.
@@ -53,6 +54,7 @@ class Workload:
         self._owner_threads: list[threading.Thread] = []
         self._long_job_ids: dict[str, str] = {}
         self._short_job_ids: list[str] = []
+        self._warm_families: set[str] = set()
         self._unique_numbers = itertools.count(1)
         # The prefix keeps request ids unique if a cluster serves several runs.
         self._request_prefix = f"{options.seed}-{time.time_ns():x}"
@@ -103,6 +105,13 @@ class Workload:
         count = self._progress_count
         description = f"the search commits progress {situation}"
         self.expect("resumption", description, lambda: self._progress_count > count)
+
+    def warm_up(self) -> None:
+        """Waits until both owners have a long job, so that the faults do not hit trivial ones."""
+        self.expect_progress("before the first fault")
+        deadline = get_time() + WARM_UP_TIMEOUT_SECONDS
+        while len(self._warm_families) < len(self._owner_threads) and get_time() < deadline:
+            time.sleep(0.05)
 
     def drain(self) -> None:
         """Waits until all jobs have ended, and reads the final state. The faults must be over."""
@@ -235,6 +244,8 @@ class Workload:
             self._send_until_answered(partial(send, "solution", job_id))
             self._send_until_answered(partial(send, "audit", job_id))
             ratio = self._options.job_search_seconds / max(job["search_seconds"], 0.001)
+            if ratio < 16:
+                self._warm_families.add(family)
             doubling_count = max(-2, min(3, int(math.log2(ratio))))
             item_count = max(
                 MODEL_SIZES[family][0], item_count + doubling_count * doubling_item_count
