@@ -30,9 +30,21 @@ pub fn prepare(original: &Problem, options: &PrepareOptions, stop: &AtomicBool) 
     let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
     Prepared(match presolve(original, &options, stop) {
-        Ok(presolved) => Outcome::Reduced(Arc::new(presolved)),
+        Ok(presolved) => Outcome::Reduced(Arc::new(declare_slacks_integer(presolved))),
         Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
     })
+}
+
+/// Lets the search branch on implied integers that measure the excess of one row, such as leased
+/// vehicles. That is a branch on the row's sum, which no other column offers.
+fn declare_slacks_integer(mut presolved: Presolved) -> Presolved {
+    let Presolved { problem, is_implied_integer, .. } = &mut presolved;
+    let is_integer = |column: usize| {
+        problem.is_integer[column]
+            || (is_implied_integer[column] && problem.get_column(column).len() == 1)
+    };
+    problem.is_integer = (0..problem.column_count()).map(is_integer).collect();
+    presolved
 }
 
 impl From<Presolved> for Prepared {

@@ -56,13 +56,18 @@ pub(crate) struct Relaxation {
 
 impl Relaxation {
     pub fn new(problem: &Problem) -> Self {
+        Self::from_parts(problem, Simplex::new(problem), Domain::new(problem))
+    }
+
+    /// `lp` and `domain` have the columns of `problem`, and equal bounds on the integer ones.
+    pub fn from_parts(problem: &Problem, lp: Simplex, domain: Domain) -> Self {
         Self {
             problem: problem.clone(),
-            lp: Simplex::new(problem),
-            domain: Domain::new(problem),
+            domain,
+            accounted_iteration_count: lp.get_iteration_count(),
+            lp,
             has_continuous_column: problem.is_integer.contains(&false),
             solve_count: 0,
-            accounted_iteration_count: 0,
         }
     }
 

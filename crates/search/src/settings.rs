@@ -34,11 +34,11 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            heuristic_share: 0.1,
+            heuristic_share: 0.06,
             cut_round_limit: 100,
             races_cuts: true,
             reliability: 4,
-            plunge_gap_fraction: 0.25,
+            plunge_gap_fraction: 0.5,
             uses_special_engines: true,
             uses_restarts: true,
             uses_passes: true,

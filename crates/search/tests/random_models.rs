@@ -8,6 +8,7 @@ use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
 use shunter_model::Problem;
+use shunter_presolve::{Mode, Options, presolve};
 use shunter_search::{
     PrepareOptions, Settings, SolveOptions, SolveStatus, Witness, prepare, solve,
 };
@@ -29,10 +30,13 @@ fn create_options(seed: u64) -> SolveOptions {
     }
 }
 
+/// The oracle gets the problem before `prepare` declares unbounded slack columns integer.
 fn find_witness(problem: &Problem) -> Option<Witness> {
-    let prepared = prepare(problem, &PrepareOptions::default(), &AtomicBool::new(false));
-    let optimum = solve_by_enumeration(prepared.get_problem()).into_optimum()?;
-    Witness::new(prepared.get_problem(), optimum.values)
+    let stop = AtomicBool::new(false);
+    let options = Options { add_cardinality_column: true, ..Options::new(Mode::Full) };
+    let optimum =
+        solve_by_enumeration(&presolve(problem, &options, &stop).ok()?.problem).into_optimum()?;
+    Witness::new(prepare(problem, &PrepareOptions::default(), &stop).get_problem(), optimum.values)
 }
 
 #[test]

@@ -18,11 +18,12 @@ use crate::{
 };
 
 /// Strong branching ends after this many candidates without a better one.
-const LOOKAHEAD: usize = 8;
+const LOOKAHEAD: usize = 6;
 /// The strong branching iterations that each node iteration earns.
 const STRONG_ITERATION_RATIO: f64 = 0.5;
 /// The strong branching iterations that a pool may spend in advance.
-const INITIAL_STRONG_ITERATION_COUNT: f64 = 100_000.0;
+const INITIAL_STRONG_ITERATION_COUNT: f64 = 30_000.0;
+const MAX_PROBE_ITERATION_COUNT: f64 = 100.0;
 /// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
 const MIN_SHARED_WORK: f64 = 1000.0;
 
@@ -123,7 +124,8 @@ impl Brancher {
         let prober = Prober {
             history: self.history.clone(),
             objective: relaxation.lp.get_objective_value(),
-            iteration_limit: (2.0 * self.mean_node_iteration_count).clamp(10.0, 500.0) as u64,
+            iteration_limit: (2.0 * self.mean_node_iteration_count)
+                .clamp(10.0, MAX_PROBE_ITERATION_COUNT) as u64,
         };
         let mut candidates = self.ranking.iter().map(|&(_, fractional)| fractional);
         let work = (candidates.len().min(LOOKAHEAD) as u64 * prober.iteration_limit) as f64

@@ -39,19 +39,13 @@ pub(crate) fn create_formulation(root: Arc<RootModel>) -> Formulation {
 #[derive(Clone, Copy)]
 struct NodeEntry {
     is_infeasible: bool,
-    /// The node is the second child of its parent in this task.
-    follows_backtrack: bool,
     bound: CertifiedBound,
     origin: Option<(BranchingPoint, Side)>,
 }
 
 impl NodeEntry {
-    const UNKNOWN: Self = Self {
-        is_infeasible: false,
-        follows_backtrack: false,
-        bound: CertifiedBound::TRIVIAL,
-        origin: None,
-    };
+    const UNKNOWN: Self =
+        Self { is_infeasible: false, bound: CertifiedBound::TRIVIAL, origin: None };
 }
 
 pub(crate) struct GeneralEngine {
@@ -122,7 +116,7 @@ impl GeneralEngine {
     /// Returns whether a queued node is so much better than the current one that the task ends.
     fn should_end_plunge(&self, threshold: f64) -> bool {
         let queued_bound = self.signals.queued_bound.load();
-        self.entry.follows_backtrack
+        self.stack.get_depth() > 0
             && threshold < f64::MAX
             && self.entry.bound.get_value()
                 > queued_bound + self.plunge_gap_fraction * (threshold - queued_bound)
@@ -209,11 +203,11 @@ impl NodeEngine for GeneralEngine {
     }
 
     fn enter_child(&mut self, parent_depth: usize, decision: Decision, _is_last_child: bool) {
-        let follows_backtrack = self.stack.return_to_frame(parent_depth, &mut self.relaxation);
+        self.stack.return_to_frame(parent_depth, &mut self.relaxation);
         let frame = self.stack.get_frame(parent_depth);
         self.entry = NodeEntry {
             is_infeasible: self.relaxation.domain.tighten_bound(decision.into()).is_err(),
-            follows_backtrack,
+
             bound: frame.child_bounds[decision.side as usize],
             origin: frame.point.map(|point| (point, decision.side)),
         };

@@ -79,10 +79,10 @@ impl NodeStack {
         self.is_lp_at_top = true;
     }
 
-    /// Restores the node at `depth` and drops the deeper ones. Returns whether that is a backtrack.
-    pub fn return_to_frame(&mut self, depth: usize, relaxation: &mut Relaxation) -> bool {
+    /// Restores the node at `depth` and drops the deeper ones.
+    pub fn return_to_frame(&mut self, depth: usize, relaxation: &mut Relaxation) {
         if std::mem::take(&mut self.is_lp_at_top) && depth + 1 == self.frames.len() {
-            return false;
+            return;
         }
         self.frames.truncate(depth + 1);
         relaxation.domain.backtrack(self.frames[depth].trail_length);
@@ -90,7 +90,6 @@ impl NodeStack {
             (owner, state) if *owner == depth => relaxation.lp.restore_state(state),
             _ => relaxation.lp.set_basis(&self.frames[depth].basis),
         }
-        true
     }
 
     pub fn export_hint(&mut self, depth: usize, relaxation: &Relaxation) -> Arc<NodeHint> {

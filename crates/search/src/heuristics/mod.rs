@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use shunter_model::Problem;
 
+pub(crate) use self::neighbourhood::NeighbourhoodSizes;
 use self::{
     diving::{DiveRule, Diving, Locks},
     jump::JumpSearch,
@@ -26,7 +27,7 @@ pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
         |rule| Arc::new(Diving { root: root.clone(), locks: locks.clone(), rule }) as _;
     let mut heuristics: Vec<Arc<dyn Heuristic>> = DiveRule::ALL.map(create_dive).into();
     if shared.settings.sub_mip_depth == 0 {
-        let create_search = |kind| Arc::new(NeighbourhoodSearch::new(root.clone(), kind)) as _;
+        let create_search = |kind| Arc::new(NeighbourhoodSearch { root: root.clone(), kind }) as _;
         heuristics.splice(1..1, Neighbourhood::ALL.map(create_search));
     }
     shared.update_state(|state| {

@@ -18,7 +18,8 @@ use crate::{
 };
 
 /// The work limit of a sub-MIP, in simplex iterations on the full problem.
-const ITERATION_BUDGET: f64 = 3000.0;
+const ITERATION_BUDGET: f64 = 2000.0;
+const MIN_FREE_COUNT: f64 = 10.0;
 const MAX_FREE_FRACTION: f64 = 0.8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,11 +38,14 @@ impl Neighbourhood {
     pub const ALL: [Self; 4] = [Self::Rens, Self::Rins, Self::Connected, Self::Mutation];
 }
 
+/// The number of integer columns that each [`Neighbourhood`] leaves free, or 0 before its first
+/// call. It outlives restarts, which only remove columns that would have been fixed.
+#[derive(Default)]
+pub(crate) struct NeighbourhoodSizes([AtomicFloat; Neighbourhood::ALL.len()]);
+
 pub(super) struct NeighbourhoodSearch {
-    root: Arc<RootModel>,
-    kind: Neighbourhood,
-    /// The fraction of the unfixed integer columns that stays free.
-    free_fraction: AtomicFloat,
+    pub root: Arc<RootModel>,
+    pub kind: Neighbourhood,
 }
 
 impl Heuristic for NeighbourhoodSearch {
@@ -65,9 +69,11 @@ impl Heuristic for NeighbourhoodSearch {
         if apply_reduced_costs(&mut domain, &root.reduced_costs, context.get_threshold()).is_err() {
             return;
         }
-        let free_fraction = self.free_fraction.load();
+        let size = &context.shared.neighbourhood_sizes.0[self.kind as usize];
+        let free_count =
+            if size.load() > 0.0 { size.load() } else { self.get_initial_free_count() };
         let (reference, priorities) = self.rank_columns(context, call_index);
-        self.fix_columns(&mut domain, &reference, &priorities, free_fraction);
+        let free_count = self.fix_columns(&mut domain, &reference, &priorities, free_count);
         let (lower, upper) = domain.get_integer_bounds();
         let growth = (1.0 + call_index as f64 / 4.0).sqrt();
         let work_limit = growth * ITERATION_BUDGET * root.relaxation.get_iteration_work();
@@ -76,18 +82,17 @@ impl Heuristic for NeighbourhoodSearch {
             .solve(context, move |values| _ = submit_solution(values));
         if !context.should_stop() {
             let factor = if end == SubMipEnd::Exhausted { 1.25 } else { 0.75 };
-            self.free_fraction.store((factor * free_fraction).min(MAX_FREE_FRACTION));
+            size.store((factor * free_count).max(MIN_FREE_COUNT));
         }
     }
 }
 
 impl NeighbourhoodSearch {
-    pub fn new(root: Arc<RootModel>, kind: Neighbourhood) -> Self {
-        let problem = &root.relaxation.problem;
+    fn get_initial_free_count(&self) -> f64 {
+        let problem = &self.root.relaxation.problem;
+        let integer_count = problem.is_integer.iter().filter(|&&is_integer| is_integer).count();
         // A basis has one column per row, so a wide problem needs few of its columns.
-        let basic_fraction = problem.row_count() as f64 / problem.column_count().max(1) as f64;
-        let free_fraction = AtomicFloat::new((3.0 * basic_fraction).clamp(0.01, 0.3));
-        Self { root, kind, free_fraction }
+        (3.0 * problem.row_count() as f64).min(0.3 * integer_count as f64)
     }
 
     /// Returns the point to fix at, and each column's priority for being fixed.
@@ -180,25 +185,28 @@ impl NeighbourhoodSearch {
         (0..problem.column_count()).map(rank_column).collect()
     }
 
-    /// Fixes columns by descending priority, with propagation, until `free_fraction` is left.
+    /// Fixes columns by descending priority, with propagation, until about `free_count` are left.
+    /// Returns the count that it aimed for.
     fn fix_columns(
         &self,
         domain: &mut Domain,
         reference: &[f64],
         priorities: &[f64],
-        free_fraction: f64,
-    ) {
+        free_count: f64,
+    ) -> f64 {
         let problem = &self.root.relaxation.problem;
         let is_free = |&column: &usize| problem.is_integer[column] && !domain.is_fixed(column);
         let mut columns: Vec<_> = (0..problem.column_count()).filter(is_free).collect();
         columns
             .sort_unstable_by(|&first, &second| priorities[second].total_cmp(&priorities[first]));
-        let fixed_count = ((1.0 - free_fraction) * columns.len() as f64) as usize;
+        let free_count = free_count.min(MAX_FREE_FRACTION * columns.len() as f64);
+        let fixed_count = columns.len() - free_count as usize;
         for &column in &columns[..fixed_count] {
             if self.kind == Neighbourhood::Rens && priorities[column] < 0.0 {
                 break;
             }
             domain.try_fix_column(column, reference[column].round());
         }
+        free_count
     }
 }

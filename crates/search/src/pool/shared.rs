@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
-    pseudocosts::Pseudocosts, root,
+    heuristics::NeighbourhoodSizes, pseudocosts::Pseudocosts, root,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -153,6 +153,7 @@ pub(crate) struct Shared {
     pub seed: u64,
     pub thread_count: usize,
     pub pseudocosts: Arc<Pseudocosts>,
+    pub neighbourhood_sizes: NeighbourhoodSizes,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
     state: Mutex<State>,
@@ -207,6 +208,7 @@ impl Shared {
             settings: config.settings,
             seed: config.seed,
             thread_count: config.thread_count,
+            neighbourhood_sizes: NeighbourhoodSizes::default(),
             signals: Arc::new(signals),
             wakeup: Condvar::new(),
             state: Mutex::new(state),

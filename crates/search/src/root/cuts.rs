@@ -7,7 +7,7 @@ use shunter_relax::{LpStatus, Simplex};
 
 use super::RootInput;
 use crate::{
-    domain::Infeasible,
+    domain::{Domain, Infeasible},
     pool::ThreadContext,
     relaxation::{Relaxation, apply_reduced_costs},
 };
@@ -16,12 +16,12 @@ use crate::{
 const SUB_MIP_ITERATION_COUNT: f64 = 500.0;
 
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
-/// `should_end` receives the LP objective after each round.
+/// `on_round` sees the solution of each round, and returns whether to go on.
 pub(super) fn separate_cuts(
     context: &mut ThreadContext,
     input: &RootInput,
     relaxation: &mut Relaxation,
-    should_end: &dyn Fn(f64) -> bool,
+    on_round: &mut dyn FnMut(&mut Simplex, &Domain) -> bool,
 ) -> Result<(), Infeasible> {
     let Presolved { problem, cliques, implications, is_implied_integer, .. } = &*input.presolved;
     // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
@@ -47,11 +47,12 @@ pub(super) fn separate_cuts(
         if !certificate.uses_tolerance {
             context.shared.raise_root_bound(certificate.bound.get_value());
         }
+        let should_continue = on_round(lp, domain);
         fixing = apply_reduced_costs(domain, lp.get_reduced_costs(), threshold);
         domain.drain_changed_columns(|column, lower, upper| {
             lp.set_column_bounds(column, lower, upper)
         });
-        fixing.is_ok() && !should_end(lp.get_objective_value())
+        fixing.is_ok() && should_continue
     };
     let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
         .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);

@@ -13,7 +13,10 @@ mod special;
 
 mod unbounded;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    cell::Cell,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 pub(crate) use model::RootModel;
 
@@ -35,6 +38,8 @@ use crate::{
 /// The estimated microseconds of one node of [`CountEngine`].
 const COUNT_NODE_WORK: f64 = 0.5;
 
+/// The root LP polls this often, about every 16 iterations, before a new incumbent interrupts it.
+const MIN_UNINTERRUPTED_POLL_COUNT: u32 = 100;
 const MIN_ROOT_ATTEMPT_COUNT: usize = 2;
 
 /// Why the root ended without a formulation.
@@ -145,33 +150,42 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
         return Ok(result);
     }
     let start_work = context.get_work();
-    let race = CutRace::start(shared, &root);
-    let with_cuts = add_cuts(context, input, relaxation, &race);
-    let with_cuts = with_cuts.map(|root| root.filter(|root| race.are_cuts_worthwhile(root)));
-    if !matches!(with_cuts, Ok(Some(_))) {
-        root.should_separate.store(false, Relaxed);
+    let mut race = CutRace::start(shared, &root);
+    let with_cuts = add_cuts(context, input, relaxation, &mut race);
+    let have_cuts_won = matches!(with_cuts, Ok(Some(_)));
+    if shared.settings.sub_mip_depth == 0 {
+        tracing::debug!(have_cuts_won, "cuts");
     }
-    let is_tree_kept = race.finish(!matches!(with_cuts, Ok(Some(_))));
+    if !have_cuts_won {
+        race.root.should_separate.store(false, Relaxed);
+    }
+    let is_tree_kept = race.finish(!have_cuts_won);
     match with_cuts? {
         Some(root) => improve_incumbent(context, root, start_work),
         None if is_tree_kept => Err(RootEnd::Abandoned),
-        None => check_restart(context, root),
+        None => check_restart(context, race.root),
     }
 }
 
-/// Returns the root with cuts, unless its LP failed.
+/// Returns the root with cuts, unless its LP failed or the cuts lost the race.
 fn add_cuts(
     context: &mut ThreadContext,
     input: &RootInput,
     mut relaxation: Relaxation,
-    race: &CutRace,
+    race: &mut CutRace,
 ) -> Result<Option<Arc<RootModel>>, RootEnd> {
     relaxation.fix_by_reduced_costs(context.get_threshold())?;
-    cuts::separate_cuts(context, input, &mut relaxation, &|objective| {
-        race.is_tree_ahead(objective)
+    cuts::separate_cuts(context, input, &mut relaxation, &mut |lp, domain| {
+        race.finish_round(lp, |lp| {
+            RootModel::new(
+                input,
+                &mut Relaxation::from_parts(&input.presolved.problem, lp.clone(), domain.clone()),
+            )
+        })
     })?;
     let is_optimal = solve_root_lp(context, &mut relaxation)? == LpStatus::Optimal;
-    Ok(is_optimal.then(|| Arc::new(RootModel::new(input, &mut relaxation))))
+    let is_adopted = is_optimal && race.are_cuts_worthwhile(&relaxation.lp);
+    Ok(is_adopted.then(|| Arc::new(RootModel::new(input, &mut relaxation))))
 }
 
 fn improve_incumbent(
@@ -208,7 +222,13 @@ fn solve_root_lp(
             witness.check_rows(relaxation.lp.get_problem(), "the root LP");
         }
         let threshold = context.get_threshold();
-        let should_stop = || context.should_stop() || context.get_threshold() < threshold;
+        let poll_count = Cell::new(0);
+        let should_stop = || {
+            poll_count.set(poll_count.get() + 1);
+            context.should_stop()
+                || (poll_count.get() > MIN_UNINTERRUPTED_POLL_COUNT
+                    && context.get_threshold() < threshold)
+        };
         let status = relaxation.solve_root_lp(threshold, &should_stop);
         context.add_work(relaxation.take_work());
         match status {

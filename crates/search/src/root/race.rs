@@ -1,101 +1,144 @@
 //! Decides whether the root's cuts are worth their cost.
 //!
 //! The cut loop is sequential. In a pool with several threads the others meanwhile search a
-//! provisional tree without the cuts, and whichever raises the bound more is kept.
+//! provisional tree. While the cuts pay, that tree starts again on the stronger LP after ever more
+//! rounds. Once they do not, the tree is kept and no time was lost.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use shunter_relax::Simplex;
+use shunter_tree::LeafId;
+
 use super::RootModel;
-use crate::{general, pool::Shared};
+use crate::{general, heuristics, pool::Shared};
 
 /// With fewer threads, the heuristics need the ones that the cut loop leaves.
 pub(super) const MIN_THREAD_COUNT: usize = 3;
-/// The cuts lose when the tree has raised the bound by this multiple of their gain.
-const TREE_GAIN_FACTOR: f64 = 1.0;
 /// The assumed logarithm of the tree size. Cuts that close a fraction `g` of the gap then shrink
 /// the tree by `exp(g * LOG_TREE_SIZE)`.
 const LOG_TREE_SIZE: f64 = 5.0;
 /// An early incumbent overstates the gap, so it is capped at this fraction of the objective.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
+/// A tree that has closed this fraction of the gap, and more than the cuts, is not given up.
+const DECISIVE_GAP_FRACTION: f64 = 0.3;
 /// A provisional tree may be discarded, so heuristics get this multiple of their share.
 const HEURISTIC_SHARE_FACTOR: f64 = 4.0;
+const FIRST_STAGE_ROUND_COUNT: usize = 3;
 
 pub(super) struct CutRace<'a> {
     shared: &'a Shared,
-    root: Arc<RootModel>,
-    has_tree: bool,
+    /// What the search goes on from if the later cuts lose.
+    pub root: Arc<RootModel>,
+    /// The root leaf of the job, if a provisional tree runs below it.
+    tree_leaf: Option<LeafId>,
+    round_count: usize,
+    next_stage_round_count: usize,
 }
 
 impl<'a> CutRace<'a> {
     /// `root` is the relaxation before the cuts. A tree starts only if the pool holds the root leaf
     /// of the job and has no formulation yet, because other bounds are not comparable.
     pub fn start(shared: &'a Shared, root: &Arc<RootModel>) -> Self {
-        let has_tree = shared.thread_count >= MIN_THREAD_COUNT
-            && shared.settings.races_cuts
-            && shared.update_state(|state| {
-                let holds_root = state.frontier.iter_queued_nodes().any(|node| node.depth == 0);
-                let can_start = holds_root && state.formulation.is_none() && !state.is_stopped;
-                if can_start {
-                    root.is_superseded.store(true, Relaxed);
-                    state.frontier.begin_provisional_search();
-                    state.formulation = Some(Arc::new(general::create_formulation(root.clone())));
-                    state.heuristics.base_share *= HEURISTIC_SHARE_FACTOR;
-                }
-                can_start
-            });
-        Self { shared, root: root.clone(), has_tree }
+        let is_allowed = shared.thread_count >= MIN_THREAD_COUNT && shared.settings.races_cuts;
+        let tree_leaf = shared.update_state(|state| {
+            let holds_root = state.frontier.iter_queued_nodes().any(|node| node.depth == 0);
+            if !is_allowed || !holds_root || state.formulation.is_some() || state.is_stopped {
+                return None;
+            }
+            state.heuristics.base_share *= HEURISTIC_SHARE_FACTOR;
+            state.frontier.iter_held_leaves().next()
+        });
+        let next_stage_round_count = FIRST_STAGE_ROUND_COUNT;
+        let race =
+            Self { shared, root: root.clone(), tree_leaf, round_count: 0, next_stage_round_count };
+        race.restart_tree();
+        race
     }
 
-    /// Returns whether the tree has outrun cuts that give the LP objective `objective`.
-    pub fn is_tree_ahead(&self, objective: f64) -> bool {
-        let start = self.root.relaxation.lp.get_objective_value();
-        self.has_tree && {
-            let state = self.shared.lock_state();
-            let tree_gain =
-                state.frontier.get_lowest_bound() - state.cutoff_rule.round_bound(start);
-            tree_gain > TREE_GAIN_FACTOR * (objective - start) + 1e-6 * (1.0 + start.abs())
+    /// Returns whether the cut loop goes on after a round that ended with `lp`.
+    pub fn finish_round(
+        &mut self,
+        lp: &mut Simplex,
+        create_root: impl FnOnce(&mut Simplex) -> RootModel,
+    ) -> bool {
+        self.round_count += 1;
+        if self.is_tree_ahead(lp) {
+            return false;
         }
+        if self.shared.thread_count >= MIN_THREAD_COUNT
+            && self.round_count >= self.next_stage_round_count
+            && self.are_cuts_worthwhile(lp)
+        {
+            self.next_stage_round_count = 2 * self.round_count;
+            self.root = Arc::new(create_root(lp));
+            heuristics::register_lp_heuristics(self.shared, &self.root);
+            self.restart_tree();
+        }
+        true
     }
 
-    /// Returns whether the search should go on from `with_cuts`.
-    pub fn are_cuts_worthwhile(&self, with_cuts: &RootModel) -> bool {
-        let (before, after) = (&self.root.relaxation.lp, &with_cuts.relaxation.lp);
-        let gain = after.get_objective_value() - before.get_objective_value();
-        let threshold = self.shared.signals.threshold.load();
-        let plausible_gap =
-            (PLAUSIBLE_RELATIVE_GAP * before.get_objective_value().abs()).max(2.0 * gain);
-        let gap = plausible_gap.min(threshold - before.get_objective_value());
-        let [old_size, new_size] =
-            [before, after].map(|lp| 1.0 + lp.get_problem().nonzero_count() as f64);
-        let is_too_dense = (new_size / old_size).ln() * gap > LOG_TREE_SIZE * gain;
-        if self.shared.settings.sub_mip_depth == 0 {
-            tracing::debug!(
-                gain,
-                gap,
-                old_size,
-                new_size,
-                tree = self.shared.lock_state().frontier.get_lowest_bound(),
-                "cuts"
-            );
-        }
-        !is_too_dense && !self.is_tree_ahead(after.get_objective_value())
+    /// Returns whether the search should go on from `lp` rather than from [`Self::root`].
+    pub fn are_cuts_worthwhile(&self, lp: &Simplex) -> bool {
+        !self.are_cuts_too_dense(lp) && !self.is_tree_ahead(lp)
     }
 
     /// Ends the race. Returns whether a tree was kept, whose formulation is then published.
-    pub fn finish(self, keeps_tree: bool) -> bool {
-        if self.has_tree {
-            self.shared.update_state(|state| {
+    pub fn finish(&self, keeps_tree: bool) -> bool {
+        self.tree_leaf.is_some()
+            && self.shared.update_state(|state| {
                 state.heuristics.base_share /= HEURISTIC_SHARE_FACTOR;
                 // Stopping the pool has already kept the tree.
-                if keeps_tree || !state.frontier.is_provisional() {
+                if keeps_tree || state.is_stopped {
                     state.frontier.keep_provisional_subtrees();
                     self.root.is_superseded.store(false, Relaxed);
                 } else {
                     state.frontier.discard_provisional_subtrees();
                     state.formulation = None;
                 }
-            });
+                keeps_tree
+            })
+    }
+
+    fn restart_tree(&self) {
+        if self.tree_leaf.is_none() {
+            return;
         }
-        self.has_tree && keeps_tree
+        self.root.is_superseded.store(true, Relaxed);
+        let formulation = Arc::new(general::create_formulation(self.root.clone()));
+        self.shared.update_state(|state| {
+            if !state.is_stopped {
+                state.frontier.discard_provisional_subtrees();
+                state.frontier.begin_provisional_search();
+                state.formulation = Some(formulation);
+            }
+        });
+    }
+
+    /// Returns by how much `lp` raises the bound of [`Self::root`], and the gap of that root.
+    fn measure_progress(&self, lp: &Simplex) -> (f64, f64) {
+        let start = self.root.relaxation.lp.get_objective_value();
+        let gain = lp.get_objective_value() - start;
+        let plausible_gap = (PLAUSIBLE_RELATIVE_GAP * start.abs()).max(2.0 * gain);
+        (gain, plausible_gap.min(self.shared.signals.threshold.load() - start))
+    }
+
+    fn are_cuts_too_dense(&self, lp: &Simplex) -> bool {
+        let (gain, gap) = self.measure_progress(lp);
+        let [old_size, new_size] =
+            [&self.root.relaxation.lp, lp].map(|lp| 1.0 + lp.get_problem().nonzero_count() as f64);
+        (new_size / old_size).ln() * gap > LOG_TREE_SIZE * gain
+    }
+
+    fn is_tree_ahead(&self, lp: &Simplex) -> bool {
+        let (gain, gap) = self.measure_progress(lp);
+        let start = self.root.relaxation.lp.get_objective_value();
+        let state = self.shared.lock_state();
+        // Another process may have won the root leaf.
+        if !state.frontier.iter_held_leaves().any(|leaf| Some(leaf) == self.tree_leaf) {
+            return false;
+        }
+        let tree_gain = state.frontier.get_lowest_bound() - state.cutoff_rule.round_bound(start);
+        tree_gain > gain + 1e-6 * (1.0 + start.abs())
+            && (tree_gain > DECISIVE_GAP_FRACTION * gap || self.are_cuts_too_dense(lp))
     }
 }
