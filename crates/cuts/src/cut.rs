@@ -10,6 +10,8 @@ use crate::{
 
 /// The largest ratio between two coefficients of a cut.
 const DYNAMISM_LIMIT: f64 = 1e6;
+/// Relative to the largest coefficient.
+const MINIMUM_VIOLATION: f64 = 1e-5;
 
 /// `values * x <= upper`, with ascending `indices`.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,7 +43,7 @@ impl Cut {
                 if value > 0.0 { state.value - state.lower } else { state.upper - state.value };
             norm += if room > TOLERANCE { value * value } else { 0.0 };
         }
-        if violation > 10.0 * point.slack_tolerance * largest.max(1.0) {
+        if violation > MINIMUM_VIOLATION * largest.max(1.0) {
             violation / norm.sqrt().max(1e-3 * largest)
         } else {
             0.0

@@ -8,28 +8,31 @@ use shunter_relax::{CertifiedBound, ReducedCosts};
 
 use crate::{ApproximateSolution, Cut, Separator};
 
-/// A cut returns to the pool after this many consecutive rounds with a zero dual.
-const IDLE_ROUND_LIMIT: u32 = 2;
-const FIRST_ITERATION_LIMIT: u64 = 10_000;
-const ITERATION_LIMIT: u64 = 3000;
-const LP_TOLERANCE: f64 = 1e-5;
-/// The assumed error of the primal values.
-const NOISE: f64 = 2e-3;
-const STALL_ROUND_COUNT: usize = 4;
-/// The relative gain of the bound in `STALL_ROUND_COUNT` rounds below which the loop has stalled.
-const STALL_THRESHOLD: f64 = 5e-5;
+/// A cut with at most this dual returns to the pool.
+const IDLE_DUAL: f64 = 1e-6;
+const FIRST_ITERATION_LIMIT: u64 = 2000;
+/// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
+/// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
+const SHORT_ITERATION_LIMIT: u64 = 400;
+const LONG_ITERATION_LIMIT: u64 = 8000;
+const SLOW_GAIN: f64 = 1e-4;
+const GROWTH: f64 = 1.25;
+const LP_TOLERANCE: f64 = 2e-6;
+const SLACK_TOLERANCE: f64 = 0.05;
+/// The loop has stalled when this many long rounds together have gained less than `SLOW_GAIN`.
+const STALL_ROUND_COUNT: usize = 3;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
     model: Problem,
     separator: Separator<'static>,
-    /// The rows of `problem` after the model's, each with its count of consecutive idle rounds.
-    cuts: Vec<(Cut, u32)>,
-    problem: Problem,
+    /// The solver's rows after the model's.
+    cuts: Vec<Cut>,
     solver: FirstOrderSolver,
     bound: CertifiedBound,
     /// The bound after each completed round.
     history: Vec<f64>,
+    iteration_limit: u64,
     is_separation_due: bool,
 }
 
@@ -41,10 +44,10 @@ impl FirstOrderRoot {
             separator: Separator::new(problem, cliques, implications, is_implied_integer)
                 .into_owned(),
             cuts: Vec::new(),
-            problem: problem.clone(),
             solver: FirstOrderSolver::new(problem),
             bound: CertifiedBound::TRIVIAL,
             history: Vec::new(),
+            iteration_limit: SHORT_ITERATION_LIMIT,
             is_separation_due: false,
         }
     }
@@ -61,7 +64,7 @@ impl FirstOrderRoot {
             self.update_cuts(thread_count, should_stop);
         }
         let iteration_limit =
-            if self.history.is_empty() { FIRST_ITERATION_LIMIT } else { ITERATION_LIMIT };
+            if self.history.is_empty() { FIRST_ITERATION_LIMIT } else { self.iteration_limit };
         let options = RunOptions {
             thread_count,
             iteration_limit,
@@ -79,6 +82,10 @@ impl FirstOrderRoot {
         if matches!(status, RunStatus::Converged | RunStatus::IterationLimit) {
             self.history.push(self.bound.get_value());
             self.is_separation_due = true;
+            if self.is_gain_slow(1) {
+                self.iteration_limit =
+                    LONG_ITERATION_LIMIT.min((self.iteration_limit as f64 * GROWTH) as u64);
+            }
         }
         status
     }
@@ -90,7 +97,7 @@ impl FirstOrderRoot {
 
     /// Returns the presolved problem with the current cuts as its last rows.
     pub fn get_problem(&self) -> &Problem {
-        &self.problem
+        self.solver.get_problem()
     }
 
     /// Gives the iterates and the progress.
@@ -108,46 +115,41 @@ impl FirstOrderRoot {
 
     /// Returns whether further rounds are unlikely to raise the bound.
     pub fn has_stalled(&self) -> bool {
-        let Some(earlier) = self.history.len().checked_sub(1 + STALL_ROUND_COUNT) else {
-            return false;
-        };
+        self.iteration_limit == LONG_ITERATION_LIMIT && self.is_gain_slow(STALL_ROUND_COUNT)
+    }
+
+    fn is_gain_slow(&self, round_count: usize) -> bool {
+        let Some(earlier) = self.history.len().checked_sub(1 + round_count) else { return false };
         let gain = self.bound.get_value() - self.history[earlier];
-        gain.is_nan() || gain <= STALL_THRESHOLD * self.history[earlier].abs()
+        gain.is_nan() || gain.is_finite() && gain <= SLOW_GAIN * self.history[earlier].abs()
     }
 
     fn update_cuts(&mut self, thread_count: usize, should_stop: &(dyn Fn() -> bool + Sync)) {
-        let (values, duals) =
-            (self.solver.get_primal_values().to_vec(), self.solver.get_row_duals().to_vec());
+        let (values, row_duals) = (self.solver.get_primal_values(), self.solver.get_row_duals());
         let solution = ApproximateSolution {
-            problem: &self.problem,
-            values: &values,
-            row_duals: &duals,
-            tolerance: NOISE,
+            problem: self.solver.get_problem(),
+            values,
+            row_duals,
+            tolerance: SLACK_TOLERANCE,
         };
         let new_cuts = self.separator.separate_solution(&solution, thread_count, should_stop);
-        let (model_duals, cut_duals) = duals.split_at(self.model.row_count());
-        let mut new_duals = model_duals.to_vec();
-        for ((cut, idle_count), &dual) in std::mem::take(&mut self.cuts).into_iter().zip(cut_duals)
-        {
-            let idle_count = if dual.abs() <= 1e-6 { idle_count + 1 } else { 0 };
-            if idle_count < IDLE_ROUND_LIMIT {
-                self.cuts.push((cut, idle_count));
-                new_duals.push(dual);
+        let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
+        for (row, cut) in (self.model.row_count()..).zip(std::mem::take(&mut self.cuts)) {
+            if row_duals[row].abs() > IDLE_DUAL {
+                self.cuts.push(cut);
+                old_rows.push(Some(row));
             } else {
                 self.separator.pool.add_cut(cut);
             }
         }
-        self.cuts.extend(new_cuts.into_iter().map(|cut| (cut, 0)));
-        self.problem = append_cuts(&self.model, self.cuts.iter().map(|entry| &entry.0));
-        new_duals.resize(self.problem.row_count(), 0.0);
-        let primal_weight = self.solver.get_primal_weight();
-        self.solver = FirstOrderSolver::new(&self.problem);
-        self.solver.set_iterate(&values, &new_duals);
-        self.solver.set_primal_weight(primal_weight);
+        self.cuts.extend(new_cuts);
+        let problem = append_cuts(&self.model, &self.cuts);
+        old_rows.resize(problem.row_count(), None);
+        self.solver.replace_rows(&problem, &old_rows);
     }
 }
 
-fn append_cuts<'a>(model: &Problem, cuts: impl Iterator<Item = &'a Cut>) -> Problem {
+fn append_cuts(model: &Problem, cuts: &[Cut]) -> Problem {
     let mut builder = ProblemBuilder::default();
     builder.objective_offset = model.objective_offset;
     for column in 0..model.column_count() {

@@ -9,7 +9,7 @@ use crate::{Cut, point::Point};
 /// A cut is dropped after this many rounds without being selected.
 const AGE_LIMIT: u32 = 8;
 /// The largest cosine between two cuts that are selected together.
-const PARALLELISM_LIMIT: f32 = 0.7;
+const PARALLELISM_LIMIT: f32 = 0.5;
 /// The score of a cut is its efficacy over this power of its length.
 const LENGTH_EXPONENT: f64 = 0.25;
 

@@ -19,11 +19,14 @@ use crate::{
 const BASE_WORK: u64 = 60_000;
 const WORK_PER_NONZERO: u64 = 20;
 
+/// The nonzeros that one round may add, relative to those of the model.
+const NONZERO_SHARE: f64 = 0.25;
+
+const APPROXIMATE_LENGTH_LIMIT: usize = 1000;
+
 const MICROSECONDS_PER_WORK: f64 = 0.004;
 /// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
 const APPROXIMATE_WORK_FACTOR: u64 = 5;
-/// Long rows slow the convergence of first-order methods as well as each iteration.
-const APPROXIMATE_LENGTH_LIMIT: usize = 300;
 
 /// An approximate optimum of a relaxation, such as an iterate of a first-order method.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +36,7 @@ pub struct ApproximateSolution<'a> {
     pub values: &'a [f64],
     /// Only orders the lifting of cliques, and may be empty.
     pub row_duals: &'a [f64],
-    /// The noise in `values`, such as 1e-3. A cut must be violated by 10 times as much.
+    /// The slack up to which a row counts as tight, such as 0.05.
     pub tolerance: f64,
 }
 
@@ -89,17 +92,11 @@ impl<'a> Separator<'a> {
         should_stop: &(dyn Fn() -> bool + Sync),
     ) -> Vec<Cut> {
         let &ApproximateSolution { problem, values, row_duals, tolerance } = solution;
-        let remove_noise = |(column, &value): (usize, &f64)| {
-            let is_near_integer =
-                self.is_integral[column] && (value - value.round()).abs() <= tolerance;
-            if is_near_integer { value.round() } else { value }
-        };
-        let values: Vec<f64> = values.iter().enumerate().map(remove_noise).collect();
         let mut point = Point::new(
             problem,
             &problem.column_lower,
             &problem.column_upper,
-            &values,
+            values,
             &self.is_integral,
         );
         point.slack_tolerance = tolerance.max(TOLERANCE);
@@ -114,7 +111,7 @@ impl<'a> Separator<'a> {
                 should_stop,
             );
             generator.shard = Shard { index, count: thread_count };
-            generator.length_limit = APPROXIMATE_LENGTH_LIMIT;
+            generator.length_limit = generator.length_limit.min(APPROXIMATE_LENGTH_LIMIT);
             self.run_row_separators(&mut generator, row_duals);
             generator.separate_eliminated_rows(self.round_count);
             generator.cuts
@@ -180,7 +177,7 @@ impl<'a> Separator<'a> {
         let (point, kinds) = (generator.point, generator.kinds);
         if kinds.contains(CutKind::ImpliedBound) {
             let bounds = generator.shard.select_items(self.variable_bounds.iter());
-            for bound in bounds.filter(|bound| bound.get_slack(point) < -point.slack_tolerance) {
+            for bound in bounds.filter(|bound| bound.get_slack(point) < -TOLERANCE) {
                 generator.add_inequality(&bound.to_inequality(), CutKind::ImpliedBound);
             }
         }
@@ -202,7 +199,7 @@ impl<'a> Separator<'a> {
         self.pool.select_cuts(
             point,
             200 + self.model_row_count / 4,
-            2000 + self.model_nonzero_count / 4,
+            2000 + (NONZERO_SHARE * self.model_nonzero_count as f64) as usize,
         )
     }
 }
