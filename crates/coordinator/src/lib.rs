@@ -14,6 +14,7 @@ mod term;
 
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, WallClock};
 pub use machine::{LedgerMachine, LedgerReplica};
+pub use shunter_protocol::Heaviness;
 pub use shunter_scheduler::{
     ClusterSummary, LiveJob, Phase, RampUp, SchedulerConfig, SchedulerMetrics, WorkerSummary,
 };

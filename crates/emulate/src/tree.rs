@@ -87,7 +87,7 @@ impl Region {
         (self.start..self.end).contains(&point)
     }
 
-    pub(crate) fn split_at(self, point: u64) -> [Self; 2] {
+    pub fn split_at(self, point: u64) -> [Self; 2] {
         [Self { end: point, ..self }, Self { start: point, ..self }]
     }
 }
@@ -192,7 +192,7 @@ impl SyntheticTree {
     }
 
     /// Returns a valid bound that falls with the size of `region`, with noise.
-    pub(crate) fn get_bound(&self, region: Region) -> f64 {
+    pub fn get_bound(&self, region: Region) -> f64 {
         let noise = 0.75 + 0.5 * draw_uniform(self.parameters.seed, [4, region.start, region.end]);
         let slack = (SLACK_PER_DOUBLING * noise * (region.count_points() as f64).log2()).floor();
         match self.find_best_point(region) {

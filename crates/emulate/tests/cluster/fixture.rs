@@ -21,7 +21,7 @@ pub struct Worker {
 }
 
 pub struct Cluster {
-    directory: TempDir,
+    pub directory: TempDir,
     network: Arc<MemoryNetwork>,
     started_at: Instant,
     members: Vec<Member>,

@@ -4,3 +4,4 @@
 mod faults;
 mod fixture;
 mod jobs;
+mod scheduling;

@@ -1,0 +1,83 @@
+//! Whether the threads get work, in emulated time.
+
+use std::time::Duration;
+
+use shunter_coordinator::{RampUp, SchedulerConfig};
+use shunter_emulate::TreeParameters;
+use shunter_ledger::{JobOptions, JobStatus};
+
+use crate::fixture::{Cluster, create_counting_options, create_parameters, sleep_seconds};
+
+#[tokio::test(start_paused = true)]
+async fn slow_and_fast_workers_stay_busy() {
+    for thread_count in [1, 8] {
+        let mut cluster = Cluster::start(1, SchedulerConfig::default()).await;
+        for index in 0..64 / thread_count {
+            cluster
+                .add_worker([0.25, 1.75][index % 2], |config| config.thread_count = thread_count);
+        }
+        let (job_id, tree) =
+            cluster.submit_tree(create_parameters(1, 640), JobOptions::default()).await;
+        let record = cluster.wait_for_end(job_id).await;
+        assert_eq!(
+            (record.status, record.statistics.node_count),
+            (JobStatus::Optimal, tree.count_nodes())
+        );
+        let seconds = record.statistics.thread_seconds;
+        assert!(seconds.search > 0.95 * seconds.get_total(), "{seconds:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn race_shortens_an_expensive_root() {
+    let mut running_seconds = Vec::new();
+    for ramp_up in [RampUp::Doubling, RampUp::Automatic] {
+        let mut cluster =
+            Cluster::start(1, SchedulerConfig { ramp_up, ..SchedulerConfig::default() }).await;
+        cluster.add_workers(16, 1);
+        let parameters =
+            TreeParameters { root_time: Duration::from_secs(30), ..create_parameters(2, 2) };
+        let (job_id, tree) = cluster.submit_tree(parameters, JobOptions::default()).await;
+        let record = cluster.wait_for_end(job_id).await;
+        assert_eq!(
+            (record.status, record.get_objective()),
+            (JobStatus::Optimal, Some(tree.get_optimum()))
+        );
+        running_seconds.push(record.running_seconds);
+    }
+    assert!(running_seconds[1] < 0.7 * running_seconds[0], "{running_seconds:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn straggler_is_backed_up() {
+    let mut cluster = Cluster::start(1, SchedulerConfig::default()).await;
+    cluster.add_worker(1e-7, |_| {});
+    let (job_id, tree) =
+        cluster.submit_tree(create_parameters(3, 4), create_counting_options()).await;
+    sleep_seconds(0.5).await;
+    cluster.add_workers(2, 1);
+    let record = cluster.wait_for_end(job_id).await;
+    assert_eq!(record.solution_count, tree.parameters.point_count.into());
+    assert!(record.running_seconds < 9.0, "{}", record.running_seconds);
+    assert!(cluster.get_summary().await.metrics.backup_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_blob_reaches_all_workers_although_sources_fail() {
+    let mut cluster = Cluster::start(1, SchedulerConfig::default()).await;
+    let directory = cluster.directory.path().to_owned();
+    for index in 0..24 {
+        cluster.add_worker(1.0, |config| {
+            config.cache_directory = Some(directory.join(format!("cache{}", index / 2)));
+            config.peer_listen = Some(format!("worker{index}:1"));
+            config.peer_advertise = (index % 3 == 0).then(|| "unreachable:1".into());
+        });
+    }
+    let parameters = TreeParameters { presolved_bytes: 300_000, ..create_parameters(4, 48) };
+    let (job_id, tree) = cluster.submit_tree(parameters, create_counting_options()).await;
+    assert_eq!(
+        cluster.wait_for_end(job_id).await.solution_count,
+        tree.parameters.point_count.into()
+    );
+    assert_eq!(cluster.backend.monitor.get_search_count(), 24);
+}
