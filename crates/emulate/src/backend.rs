@@ -125,6 +125,10 @@ impl Search for EmulatedSearch {
         })
     }
 
+    fn is_root_solved(&self) -> bool {
+        Instant::now() >= self.threads.lock().root_ends_at
+    }
+
     fn set_incumbent(&self, objective: f64, _: Option<Arc<[f64]>>) {
         self.update_threads(|threads| threads.set_objective(objective));
     }

@@ -100,6 +100,9 @@ impl Threads {
     /// Replays the events up to `time`, in order.
     pub fn advance_to(&mut self, time: Instant) {
         while let Some(event_time) = self.get_next_event_time().filter(|&next| next <= time) {
+            if self.now < event_time && event_time == self.root_ends_at {
+                self.send_event(SearchEvent::FrontierChanged);
+            }
             self.account_time(event_time);
             if let Some(index) = self.slices.iter().position(|slice| slice.ends_at == event_time) {
                 self.finish_slice(index);

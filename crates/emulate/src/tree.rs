@@ -209,7 +209,7 @@ impl SyntheticTree {
         }
     }
 
-    pub(crate) fn get_root_time(&self, settings_variant: u32) -> Duration {
+    pub fn get_root_time(&self, settings_variant: u32) -> Duration {
         let draw = draw_uniform(self.parameters.seed, [5, settings_variant.into(), 0]);
         self.parameters.root_time.mul_f64(if settings_variant == 0 {
             1.0

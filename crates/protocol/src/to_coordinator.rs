@@ -67,6 +67,8 @@ pub struct Load {
     pub assignment_count: u32,
     /// The latest release request that the worker has answered or dropped.
     pub finished_release_serial: u32,
+    /// Until then, the worker can search no leaf but the root.
+    pub is_root_solved: bool,
     /// Running and queued nodes.
     pub open_node_count: u32,
     /// Threads for which the worker has no node.

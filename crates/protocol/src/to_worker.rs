@@ -27,6 +27,7 @@ pub enum ToWorker {
         is_race: bool,
     },
     /// An assignment of a leaf that crashes workers: branch without solving, and release both sides.
+    /// A leaf without an unfixed integer column is searched as usual.
     Split(Leaf),
     WinRace,
     /// Forget these leaves and their descendants, and report an inventory.

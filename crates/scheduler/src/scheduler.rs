@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use shunter_ledger::{
     Action, BlobHash, Job, JobClock, Ledger, Outage, Preparation, RefinementOutcome, StartOutcome,
 };
-use shunter_protocol::{JobDescription, Registration, RunId, ToCoordinator, ToWorker};
+use shunter_protocol::{
+    JobDescription, Registration, RunId, ToCoordinator, ToWorker, WorkerDescription,
+};
 
 use crate::{
     ClusterSummary, ConnectionId, Departure, LiveJob, Output, Phase, SchedulerConfig,
@@ -94,11 +96,13 @@ impl Scheduler {
         for hash in stored_blobs {
             self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
         }
-        let thread_count = description.thread_count;
+        let WorkerDescription { thread_count, process_id, .. } = description;
         let worker = Worker { description, last_message_at: self.now, pacing };
         self.workers.insert_worker(connection, worker);
         if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
             active.description.objective = job.record.get_objective();
+            active.presolve.withdraw_crash(process_id);
+            active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
             if presolving_job == Some(job.record.id) {
                 active.presolve.assignee.get_or_insert(connection);
             }
@@ -172,7 +176,7 @@ impl Scheduler {
                 if Some(id) == run_id {
                     self.record_search_failure(message);
                 }
-                self.handle_departure(connection, Departure::Crash, ledger);
+                self.handle_departure(connection, Departure::Failure, ledger);
                 self.outbox.push_output(Output::Close(connection));
             }
             ToCoordinator::LocateBlob(hash) => {
@@ -201,11 +205,11 @@ impl Scheduler {
         self.metrics.lost_worker_count += 1;
         self.blobs.remove_worker(connection, description.cache_id);
         if let Some(active) = &mut self.job {
-            active.presolve.handle_departure(connection, departure);
+            active.presolve.handle_departure(connection, departure, description.process_id);
             active.start_assignees.retain(|_, assignee| *assignee != connection);
         }
         self.update_run(None, ledger, |run, context| {
-            run.remove_worker(connection, departure, context)
+            run.remove_worker(connection, (departure, description.process_id), context)
         });
     }
 

@@ -11,8 +11,11 @@ pub struct ConnectionId(pub u32);
 /// Why a worker's connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
-    /// The peer closed the connection without a goodbye, as a crashed process does.
+    /// The peer closed the connection without a goodbye, as a crashed process does. If the process
+    /// registers again, it was a network fault.
     Crash,
+    /// The worker reported that its search failed.
+    Failure,
     /// A goodbye, a timeout, an overflow or a newer connection of the same process.
     Other,
 }

@@ -65,6 +65,10 @@ pub trait Search: Send + 'static {
     /// Afterwards, threads take up added leaves and abandon revoked ones.
     fn with_frontier<R>(&self, access: impl FnOnce(&mut Frontier) -> R) -> R;
 
+    /// Returns whether the threads can take up a leaf at once. [`SearchEvent::FrontierChanged`]
+    /// announces it.
+    fn is_root_solved(&self) -> bool;
+
     /// Prunes with a committed solution. Its `values` may follow in a later call.
     fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>);
 

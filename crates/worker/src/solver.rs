@@ -74,6 +74,10 @@ impl Search for SolverSearch {
         self.pool.with_frontier(access)
     }
 
+    fn is_root_solved(&self) -> bool {
+        self.pool.is_root_solved()
+    }
+
     fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
         self.pool.set_incumbent(objective, values);
     }

@@ -2,6 +2,7 @@
 //! mutual TLS on loopback and real disks. It prints one JSON object, and fails on a wrong answer.
 
 mod cluster;
+mod delayed_disk;
 mod replica;
 mod report;
 mod scenario;
@@ -10,6 +11,7 @@ use std::{path::PathBuf, time::Duration};
 
 use clap::{Parser, ValueEnum};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Builder;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 enum Event {
@@ -72,6 +74,10 @@ struct Arguments {
     /// Stops the job after this time instead of finishing the tree.
     #[arg(long)]
     time_limit: Option<f64>,
+    /// Runs everything on one thread and on paused time, without TLS. Computation then takes no
+    /// time, and each synced write takes this long, so the result shows the algorithm alone.
+    #[arg(long, value_name = "SYNC_SECONDS", conflicts_with = "peer_blobs")]
+    paused_time: Option<f64>,
     /// Writes the samples for `bench/scale/plot.py` to this file.
     #[arg(long)]
     timeline: Option<PathBuf>,
@@ -108,12 +114,13 @@ fn main() -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism()?.get();
     // A replica gets the I/O threads that `shunter coordinator` has.
     let thread_count = core_count.min(if arguments.replica_id.is_some() { 8 } else { 16 });
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .enable_all()
-        .build()?;
+    let runtime = match arguments.paused_time {
+        Some(_) => Builder::new_current_thread().enable_all().start_paused(true).build()?,
+        None => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
+    };
+    shunter_transport::set_inline_blocking(arguments.paused_time.is_some());
     let result = match arguments.replica_id {
-        Some(id) => runtime.block_on(replica::run_replica(id, arguments)),
+        Some(id) => runtime.block_on(replica::run_child_process(id, arguments)),
         None => runtime.block_on(scenario::run_scenario(arguments)),
     };
     runtime.shutdown_background();

@@ -14,12 +14,12 @@ use shunter_emulate::{Region, SyntheticTree};
 use shunter_ledger::{
     Action, JobId, JobOptions, JobSpec, JobStatus, Preparation, RefinementBatch, Reply, WorkerId,
 };
-use shunter_replication::{FileDisk, ReplicaError, ReplicaOptions};
+use shunter_replication::{Disk, FileDisk, ReplicaError, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, Role};
 use shunter_tree::{
     Branch, LeafId, ObjectiveLattice, Refinement, Statistics, Subtree, SubtreeNode,
 };
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 
 use crate::Arguments;
 
@@ -51,12 +51,24 @@ pub struct JobProgress {
     pub snapshot_bytes: usize,
 }
 
-pub async fn run_replica(id: u64, arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run_child_process(id: u64, arguments: Arguments) -> anyhow::Result<()> {
     let directory = arguments.directory.clone().context("--directory is missing")?;
     let cluster = ClusterConfig::load(&directory.join("cluster.toml"))?;
-    let address = &cluster.find_member(id).context("unknown replica id")?.address;
     let disk = Arc::new(FileDisk::open(directory.join(id.to_string()))?);
     let endpoint = Endpoint::new(&cluster, Role::Coordinator)?;
+    let pipes = (tokio::io::stdin(), tokio::io::stdout());
+    run_replica(id, arguments, cluster, endpoint, disk, pipes).await
+}
+
+pub async fn run_replica(
+    id: u64,
+    arguments: Arguments,
+    cluster: ClusterConfig,
+    endpoint: Endpoint,
+    disk: Arc<dyn Disk>,
+    (input, output): (impl AsyncRead + Unpin, impl AsyncWrite + Send + Unpin + 'static),
+) -> anyhow::Result<()> {
+    let address = &cluster.find_member(id).context("unknown replica id")?.address;
     let mut config = CoordinatorConfig::new(ReplicaOptions::new(id, address, endpoint, disk));
     config.scheduler.heaviness =
         if arguments.heavy_by_depth { Heaviness::Depth } else { Heaviness::Bound };
@@ -69,8 +81,8 @@ pub async fn run_replica(id: u64, arguments: Arguments) -> anyhow::Result<()> {
     if id == 1 {
         tokio::spawn(bootstrap_cluster(coordinator.clone(), cluster));
     }
-    tokio::spawn(print_statuses(id, coordinator.clone()));
-    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    tokio::spawn(write_statuses(id, coordinator.clone(), output));
+    let mut lines = BufReader::new(input).lines();
     while lines.next_line().await?.is_some() {
         submit_job(&coordinator, &arguments).await?;
     }
@@ -85,7 +97,11 @@ async fn bootstrap_cluster(coordinator: Coordinator, cluster: ClusterConfig) {
     }
 }
 
-async fn print_statuses(replica_id: u64, coordinator: Coordinator) {
+async fn write_statuses(
+    replica_id: u64,
+    coordinator: Coordinator,
+    mut output: impl AsyncWrite + Unpin,
+) -> anyhow::Result<()> {
     loop {
         tokio::time::sleep(STATUS_INTERVAL).await;
         let read_job = |ledger: &shunter_ledger::Ledger| {
@@ -114,7 +130,8 @@ async fn print_statuses(replica_id: u64, coordinator: Coordinator) {
             peak_resident_bytes,
             job,
         };
-        println!("{}", serde_json::to_string(&status).expect("the status is plain data"));
+        output.write_all((serde_json::to_string(&status)? + "\n").as_bytes()).await?;
+        output.flush().await?;
     }
 }
 

@@ -20,7 +20,7 @@ const BURST_INTERVAL: Duration = Duration::from_millis(10);
 
 pub async fn run_scenario(arguments: Arguments) -> anyhow::Result<()> {
     let tree = SyntheticTree::new(arguments.create_tree_parameters());
-    let mut cluster = Cluster::start_replicas()?;
+    let mut cluster = Cluster::start_replicas(&arguments)?;
     cluster.wait_for_status(|status| status.replica_id != 0).await?;
     if arguments.open_nodes > 0 {
         cluster.submit_job().await?;

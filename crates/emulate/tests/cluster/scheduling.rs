@@ -29,8 +29,7 @@ async fn slow_and_fast_workers_stay_busy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn race_shortens_an_expensive_root() {
-    let mut running_seconds = Vec::new();
+async fn race_takes_as_long_as_its_fastest_root() {
     for ramp_up in [RampUp::Doubling, RampUp::Automatic] {
         let mut cluster =
             Cluster::start(1, SchedulerConfig { ramp_up, ..SchedulerConfig::default() }).await;
@@ -43,9 +42,12 @@ async fn race_shortens_an_expensive_root() {
             (record.status, record.get_objective()),
             (JobStatus::Optimal, Some(tree.get_optimum()))
         );
-        running_seconds.push(record.running_seconds);
+        let variant_count = if ramp_up == RampUp::Doubling { 1 } else { 16 };
+        let root_time =
+            (0..variant_count).map(|variant| tree.get_root_time(variant)).min().unwrap();
+        let expected_seconds = root_time.as_secs_f64()..root_time.as_secs_f64() + 2.5;
+        assert!(expected_seconds.contains(&record.running_seconds), "{}", record.running_seconds);
     }
-    assert!(running_seconds[1] < 0.7 * running_seconds[0], "{running_seconds:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -92,8 +92,6 @@ impl Run {
             self.enqueue_checkpoint(connection, report, 0, context);
         }
         let dropped_leaves = self.apply_inventory(connection, &resumption.held_leaves, 0);
-        // The worker is alive, so the end of its last connection was no crash.
-        resumption.held_leaves.iter().for_each(|&id| self.suspects.clear_suspicion(id));
         match self.commits.unproposed.back_mut().filter(|_| has_checkpoints) {
             Some((.., pending)) => {
                 pending.pinned_leaves.extend(dropped_leaves);

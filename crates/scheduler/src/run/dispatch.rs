@@ -16,6 +16,7 @@ impl Run {
             // Prefetching must not take the reserve for workers that run out of work.
             let share = match demand {
                 Demand::Prefetch => self.pool.leaf_count().saturating_sub(self.get_reserve_count()),
+                Demand::RootOnly => usize::from(context.tree.is_open(context.tree.root_id())),
                 _ => self.pool.leaf_count().div_ceil(self.searchers.starved_count()),
             };
             let leaf_count = share.min((load.idle_thread_count + load.prefetch_count) as usize);
@@ -36,7 +37,10 @@ impl Run {
     /// would hold the global bound down until some worker runs out of work.
     pub(super) fn assign_better_leaves(&mut self, connection: ConnectionId, context: &mut Context) {
         let Some(searcher) = self.searchers.get_searcher(connection) else { return };
-        if !searcher.is_racing && searcher.load.lowest_bound.is_finite() {
+        if !searcher.is_racing
+            && searcher.load.is_root_solved
+            && searcher.load.lowest_bound.is_finite()
+        {
             let (leaf_count, bound) = (searcher.thread_count as usize, searcher.load.lowest_bound);
             let leaves = self.take_leaves(leaf_count, bound.next_down(), context);
             if !leaves.is_empty() {
@@ -50,11 +54,13 @@ impl Run {
         if self.searchers.find_empty_worker().is_none() {
             return;
         }
-        let is_overdue = |sent_at| context.now >= sent_at + context.config.backup_delay;
         let stragglers: Vec<_> = (self.searchers.iter_searchers())
             .filter(|(_, searcher)| {
-                (searcher.release_request)
-                    .is_some_and(|request| !request.has_backup && is_overdue(request.sent_at))
+                let delay =
+                    context.config.backup_delay / if searcher.is_straggler { 16 } else { 1 };
+                (searcher.release_request).is_some_and(|request| {
+                    !request.has_backup && context.now >= request.sent_at + delay
+                })
             })
             .map(|(connection, _)| connection)
             .collect();
@@ -62,6 +68,7 @@ impl Run {
             let Some(backup) = self.searchers.find_empty_worker() else { return };
             self.searchers.update_searcher(straggler, |searcher| {
                 searcher.release_request.iter_mut().for_each(|request| request.has_backup = true);
+                searcher.is_straggler = true;
             });
             let leaves: Vec<_> = (self.holdings.iter_leaves(straggler))
                 .filter(|&(id, _)| self.holdings.get_holders(id).len() == 1)

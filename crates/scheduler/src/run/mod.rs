@@ -101,7 +101,9 @@ impl Run {
             // A request that is still in transit reaches a worker without work, which drops it.
             let is_finished = load.finished_release_serial == searcher.release_serial
                 || (is_current && load.open_node_count == 0);
-            searcher.release_request.take_if(|_| is_finished)
+            let request = searcher.release_request.take_if(|_| is_finished)?;
+            searcher.is_straggler &= request.has_backup || load.open_node_count == 0;
+            Some(request)
         });
         if let Some(request) = answered_request.flatten() {
             self.collector.record_reply(context.now - request.sent_at);
@@ -112,22 +114,34 @@ impl Run {
     pub fn remove_worker(
         &mut self,
         connection: ConnectionId,
-        departure: Departure,
+        (departure, process_id): (Departure, u64),
         context: &mut Context,
     ) {
+        // A worker solves the root relaxation whatever it holds, so no leaf causes a crash in it.
+        let is_suspicious = departure != Departure::Other
+            && self
+                .searchers
+                .get_searcher(connection)
+                .is_some_and(|searcher| searcher.load.is_root_solved);
+        let unconfirmed_process = (departure == Departure::Crash).then_some(process_id);
         self.searchers.remove_searcher(connection);
         self.relay.remove_worker(connection);
         self.remove_racer(connection);
         for id in self.holdings.remove_worker(connection) {
             // Another holder that is still alive shows that the leaf is not the cause.
-            if departure == Departure::Crash
+            if is_suspicious
                 && !self.holdings.is_claimed(id)
                 && let Some(bound) = context.tree.get_leaf_bound(id)
             {
-                self.suspects.record_crash(id, bound);
+                self.suspects.record_crash(id, bound, unconfirmed_process);
             }
             self.pool_leaf(id, context);
         }
+    }
+
+    /// The process is alive, so the end of its last connection was no crash.
+    pub fn withdraw_crash(&mut self, process_id: u64) {
+        self.suspects.withdraw_crash(process_id);
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -158,7 +172,7 @@ impl Run {
     /// Returns a ready worker, preferably one without work.
     pub fn find_searcher(&self) -> Option<ConnectionId> {
         let find_any = || self.searchers.iter_searchers().next().map(|(connection, _)| connection);
-        self.searchers.find_empty_worker().or_else(find_any)
+        self.searchers.find_worker_for_root().or_else(find_any)
     }
 
     pub fn searcher_count(&self) -> usize {

@@ -93,7 +93,7 @@ impl Run {
         let Some(race) = &mut self.race else { return };
         let is_contested = race.racers.len() > 1;
         let Some(racer) = race.racers.get_mut(&connection) else { return };
-        if load.open_node_count > 1 {
+        if load.is_root_solved && load.open_node_count > 1 {
             (racer.bound, racer.has_branched) = (load.lowest_bound, true);
             let overtime_fraction = if is_contested { OVERTIME_FRACTION } else { 0.0 };
             let end_at = now + (now - race.started_at).mul_f64(overtime_fraction);
@@ -124,7 +124,7 @@ impl Run {
         race.entry_at.take_if(|entry_at| context.now >= *entry_at);
         let is_open = |race: &Race| race.entry_at.is_none() && race.racers.len() < MAX_RACER_COUNT;
         while self.race.as_ref().is_some_and(is_open)
-            && let Some(connection) = self.searchers.find_empty_worker()
+            && let Some(connection) = self.searchers.find_worker_for_root()
             && let Some(root) = context.tree.get_leaf(root_id)
         {
             self.enter_racer(connection, root, context);

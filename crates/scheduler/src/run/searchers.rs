@@ -14,6 +14,8 @@ pub(super) enum Demand {
     NoWork,
     IdleThreads,
     Prefetch,
+    /// No work, but the worker is still solving the root relaxation.
+    RootOnly,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +35,8 @@ pub(super) struct Searcher {
     pub release_serial: u32,
     pub release_request: Option<ReleaseRequest>,
     pub is_racing: bool,
+    /// The worker needed a backup, and has not answered a release request in time since.
+    pub is_straggler: bool,
     /// When the worker last received leaves.
     pub assigned_at: Duration,
 }
@@ -48,6 +52,10 @@ impl Searcher {
     fn get_demand(&self) -> Option<Demand> {
         match self.load {
             _ if self.is_racing => None,
+            Load { is_root_solved: false, idle_thread_count: 1.., open_node_count: 0, .. } => {
+                Some(Demand::RootOnly)
+            }
+            Load { is_root_solved: false, .. } => None,
             Load { idle_thread_count: 1.., open_node_count: 0, .. } => Some(Demand::NoWork),
             Load { idle_thread_count: 1.., .. } => Some(Demand::IdleThreads),
             Load { prefetch_count: 1.., .. } => Some(Demand::Prefetch),
@@ -56,8 +64,10 @@ impl Searcher {
     }
 
     fn get_donor_key(&self, connection: ConnectionId, heaviness: Heaviness) -> Option<DonorKey> {
-        let is_donor =
-            self.load.open_node_count > 0 && self.release_request.is_none() && !self.is_racing;
+        let is_donor = self.load.is_root_solved
+            && self.load.open_node_count > 0
+            && self.release_request.is_none()
+            && !self.is_racing;
         let (bound, depth) =
             (self.load.lowest_bound.into(), f64::from(self.load.lowest_depth).into());
         is_donor.then_some(match heaviness {
@@ -145,6 +155,13 @@ impl Searchers {
     pub fn find_empty_worker(&self) -> Option<ConnectionId> {
         let (demand, connection) = self.find_most_urgent()?;
         (demand == Demand::NoWork).then_some(connection)
+    }
+
+    /// Returns a worker without work, which need not have solved the root relaxation.
+    pub fn find_worker_for_root(&self) -> Option<ConnectionId> {
+        let mut unready =
+            self.by_demand.range((Demand::RootOnly, Duration::ZERO, ConnectionId(0))..);
+        self.find_empty_worker().or_else(|| unready.next().map(|&(.., connection)| connection))
     }
 
     pub fn find_heaviest_donor(&self) -> Option<ConnectionId> {

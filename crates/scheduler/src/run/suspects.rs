@@ -6,7 +6,8 @@ use shunter_tree::LeafId;
 /// A machine fault explains one crash, and so does any other leaf of the same worker.
 const ISOLATION_CRASH_COUNT: u32 = 2;
 const SPLIT_CRASH_COUNT: u32 = 3;
-const QUARANTINE_CRASH_COUNT: u32 = 6;
+/// High, because machines that are preempted one after another look the same.
+const QUARANTINE_CRASH_COUNT: u32 = 8;
 
 /// How to hand out a leaf.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,34 +29,50 @@ struct Suspicion {
 }
 
 #[derive(Default)]
-pub(super) struct Suspects(FxHashMap<LeafId, Suspicion>);
+pub(super) struct Suspects {
+    by_leaf: FxHashMap<LeafId, Suspicion>,
+    /// The leaves that were blamed for each process that may turn out to be alive.
+    by_process: FxHashMap<u64, Vec<LeafId>>,
+}
 
 impl Suspects {
-    pub fn record_crash(&mut self, id: LeafId, bound: f64) {
-        let previous = self.0.get(&id).filter(|suspicion| suspicion.bound >= bound);
+    pub fn record_crash(&mut self, id: LeafId, bound: f64, unconfirmed_process: Option<u64>) {
+        if let Some(process_id) = unconfirmed_process {
+            self.by_process.entry(process_id).or_default().push(id);
+        }
+        let previous = self.by_leaf.get(&id).filter(|suspicion| suspicion.bound >= bound);
         let crash_count = previous.map_or(0, |suspicion| suspicion.crash_count) + 1;
-        self.0.insert(id, Suspicion { crash_count, bound, has_crashed: true });
+        self.by_leaf.insert(id, Suspicion { crash_count, bound, has_crashed: true });
+    }
+
+    pub fn withdraw_crash(&mut self, process_id: u64) {
+        for id in self.by_process.remove(&process_id).unwrap_or_default() {
+            if let Some(suspicion) = self.by_leaf.get_mut(&id) {
+                suspicion.crash_count = suspicion.crash_count.saturating_sub(1);
+            }
+        }
     }
 
     /// Passes the crash count of `parent` on to `child`, if `parent` was split without a search.
     pub fn inherit_suspicion(&mut self, parent: LeafId, child: LeafId) {
-        if self.get_treatment(parent) == Treatment::Split {
-            self.0.insert(child, Suspicion { has_crashed: false, ..self.0[&parent] });
+        if child != parent && self.get_treatment(parent) == Treatment::Split {
+            self.by_leaf.insert(child, Suspicion { has_crashed: false, ..self.by_leaf[&parent] });
         }
     }
 
     pub fn clear_suspicion(&mut self, id: LeafId) {
-        if !self.0.is_empty() {
-            self.0.remove(&id);
+        if !self.by_leaf.is_empty() {
+            self.by_leaf.remove(&id);
         }
     }
 
     pub fn retain_leaves(&mut self, is_open: impl Fn(LeafId) -> bool) {
-        self.0.retain(|&id, _| is_open(id));
+        self.by_leaf.retain(|&id, _| is_open(id));
+        self.by_process.retain(|_, ids| ids.iter().any(|&id| is_open(id)));
     }
 
     pub fn get_treatment(&self, id: LeafId) -> Treatment {
-        let Some(suspicion) = self.0.get(&id) else { return Treatment::Normal };
+        let Some(suspicion) = self.by_leaf.get(&id) else { return Treatment::Normal };
         match suspicion.crash_count {
             QUARANTINE_CRASH_COUNT.. => Treatment::Quarantine,
             SPLIT_CRASH_COUNT.. if suspicion.has_crashed => Treatment::Split,

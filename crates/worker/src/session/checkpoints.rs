@@ -7,7 +7,7 @@ use shunter_defects::{Defect, is_enabled};
 use shunter_ledger::RefinementBatch;
 use shunter_protocol::{CheckpointReport, Heaviness, Load, ToCoordinator};
 use shunter_tree::{
-    Checkpoint, Frontier, Leaf, LeafId, QueuedNode, Refinement, Subtree, SubtreeNode,
+    Branch, Checkpoint, Frontier, Leaf, LeafId, QueuedNode, Refinement, Subtree, SubtreeNode,
 };
 use tokio::time::Instant;
 
@@ -41,6 +41,7 @@ impl<S: Search> Session<S> {
         self.release_request.take_if(|_| has_released || is_drained);
         load.finished_release_serial =
             self.release_serial - u32::from(self.release_request.is_some());
+        load.is_root_solved = self.search.is_root_solved();
         if self.shutdown_flush_limit.is_some() {
             (load.idle_thread_count, load.prefetch_count) = (0, 0);
         }
@@ -56,14 +57,15 @@ impl<S: Search> Session<S> {
         }
 
         let release_at = self.get_release_time();
-        let needs_surplus =
-            release_at.is_some_and(|time| now >= time) || (is_racing && load.open_node_count == 1);
+        let needs_surplus = load.is_root_solved
+            && (release_at.is_some_and(|time| now >= time)
+                || (is_racing && load.open_node_count == 1));
         if needs_surplus && has_only_running_nodes {
             self.search.request_surplus();
         }
         // The surplus request wakes the session, so it polls only where no event would.
         let needs_polling = (needs_surplus && !has_only_running_nodes && !is_blocked)
-            || (is_racing && load.open_node_count > 1)
+            || (is_racing && load.is_root_solved && load.open_node_count > 1)
             || self.demand.needs_polling(load, now);
         let poll_at = needs_polling.then(|| {
             let received_at = self.release_request.as_ref().map(|request| request.received_at);
@@ -86,7 +88,8 @@ impl<S: Search> Session<S> {
         // A counting job can end with any checkpoint, and its best solution has to commit first.
         let awaits_solution = frontier.get_cutoff().value < justified_cutoff.value
             || (is_drained && self.findings.has_candidate());
-        let is_blocked = awaits_solution || self.unacknowledged.len() >= MAX_UNACKNOWLEDGED_COUNT;
+        let is_blocked = (awaits_solution && !is_enabled(Defect::AcceptUncommittedCutoff))
+            || self.unacknowledged.len() >= MAX_UNACKNOWLEDGED_COUNT;
         let release_count = self.count_releasable_leaves(frontier, now);
         let is_due = release_count > 0
             || now >= self.checkpoint_at
@@ -140,8 +143,8 @@ impl<S: Search> Session<S> {
         load: Load,
         now: Instant,
     ) {
-        for leaf in std::mem::take(&mut self.leaves_to_split) {
-            self.split_leaf(leaf, &mut checkpoint);
+        for (leaf, branch) in std::mem::take(&mut self.leaves_to_split) {
+            split_leaf(&leaf, branch, &mut checkpoint);
         }
         let Checkpoint { mut refinements, released_leaves, unsolvable_leaves } = checkpoint;
         let released_leaves: Vec<_> = released_leaves.into_iter().map(|(id, _)| id).collect();
@@ -188,22 +191,15 @@ impl<S: Search> Session<S> {
         self.checkpoint_at =
             now + self.checkpoint_interval.mul_f64(self.random.random_range(0.75..1.0));
     }
+}
 
-    fn split_leaf(&self, leaf: Leaf, checkpoint: &mut Checkpoint) {
-        let Some(branch) = self.search.choose_split(&leaf.path) else {
-            return checkpoint.unsolvable_leaves.push(leaf.id);
-        };
-        let child = SubtreeNode::Open { bound: leaf.bound };
-        let subtree = Subtree::try_from(vec![SubtreeNode::Branch(branch), child, child])
-            .expect("a branch with two leaves is a full tree");
-        let children = subtree.list_open_leaves(leaf.id);
-        checkpoint.released_leaves.extend(children.into_iter().map(|(id, _)| (id, None)));
-        checkpoint.refinements.push(Refinement {
-            leaf_id: leaf.id,
-            subtree,
-            cutoff: f64::INFINITY,
-        });
-    }
+fn split_leaf(leaf: &Leaf, branch: Branch, checkpoint: &mut Checkpoint) {
+    let child = SubtreeNode::Open { bound: leaf.bound };
+    let subtree = Subtree::try_from(vec![SubtreeNode::Branch(branch), child, child])
+        .expect("a branch with two leaves is a full tree");
+    let children = subtree.list_open_leaves(leaf.id);
+    checkpoint.released_leaves.extend(children.into_iter().map(|(id, _)| (id, None)));
+    checkpoint.refinements.push(Refinement { leaf_id: leaf.id, subtree, cutoff: f64::INFINITY });
 }
 
 /// Returns a checkpoint that raises the bound of `root` to that of the racer's private tree.

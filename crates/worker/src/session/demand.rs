@@ -59,7 +59,8 @@ impl DemandTracker {
         (self.assigned_at, self.reported_at, self.assigned_count) = (now, now, leaves.len() as u32);
         self.assigned_depth = leaves.iter().map(|leaf| leaf.path.len() as u32).min().unwrap_or(0);
         // The leader assumes that an assignment meets the demand.
-        self.believed = Some(Load { open_node_count: 1, ..Load::default() });
+        let is_root_solved = self.believed.is_some_and(|load| load.is_root_solved);
+        self.believed = Some(Load { open_node_count: 1, is_root_solved, ..Load::default() });
     }
 
     pub fn measure_load(&self, frontier: &Frontier, thread_count: u32, now: Instant) -> Load {
@@ -69,6 +70,7 @@ impl DemandTracker {
         Load {
             assignment_count: self.assignment_count,
             finished_release_serial: 0,
+            is_root_solved: false,
             open_node_count,
             idle_thread_count: thread_count.saturating_sub(open_node_count),
             prefetch_count: if is_low { self.prefetch_target - queued_count } else { 0 },
@@ -84,15 +86,16 @@ impl DemandTracker {
     /// Returns when to report `load`, if the leader's belief is wrong in a way that matters.
     pub fn get_report_time(&self, load: Load, is_racing: bool, pacing: &Pacing) -> Option<Instant> {
         let Some(believed) = self.believed else { return Some(self.reported_at) };
-        let classify = |load: Load| {
-            let needs_leaves =
-                !is_racing && (load.idle_thread_count > 0 || load.prefetch_count > 0);
-            (load.open_node_count == 0, is_racing && load.open_node_count > 1, needs_leaves)
-        };
-        let (actual, assumed) = (classify(load), classify(believed));
-        if (actual.0, actual.1) != (assumed.0, assumed.1) {
+        let has_branched =
+            |load: Load| is_racing && load.is_root_solved && load.open_node_count > 1;
+        let get_state =
+            |load: Load| (load.open_node_count == 0, load.is_root_solved, has_branched(load));
+        let needs_leaves =
+            |load: Load| !is_racing && load.idle_thread_count + load.prefetch_count > 0;
+        let has_raised_race_bound = has_branched(load) && load.lowest_bound > believed.lowest_bound;
+        if get_state(load) != get_state(believed) {
             Some(self.reported_at)
-        } else if actual != assumed || (actual.1 && load.lowest_bound > believed.lowest_bound) {
+        } else if needs_leaves(load) != needs_leaves(believed) || has_raised_race_bound {
             Some(self.reported_at + pacing.load_interval)
         } else {
             None
@@ -101,7 +104,9 @@ impl DemandTracker {
 
     /// Returns whether the demand can change without an event from the search.
     pub fn needs_polling(&self, load: Load, now: Instant) -> bool {
-        load.open_node_count > 0 && (load.idle_thread_count > 0 || self.is_prefetching(now))
+        load.is_root_solved
+            && load.open_node_count > 0
+            && (load.idle_thread_count > 0 || self.is_prefetching(now))
     }
 
     fn is_prefetching(&self, now: Instant) -> bool {

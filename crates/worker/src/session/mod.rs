@@ -13,7 +13,7 @@ use shunter_ledger::{BlobHash, WorkerId};
 use shunter_protocol::{
     CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, ToCoordinator, ToWorker,
 };
-use shunter_tree::{Leaf, LeafId, Statistics};
+use shunter_tree::{Branch, Leaf, LeafId, Statistics};
 use tokio::time::Instant;
 
 use crate::{Search, SearchEvent, WorkerConfig};
@@ -51,7 +51,7 @@ pub(crate) struct Session<S> {
     release_serial: u32,
     /// The root, while the worker races it.
     raced_leaf: Option<LeafId>,
-    leaves_to_split: Vec<Leaf>,
+    leaves_to_split: Vec<(Leaf, Branch)>,
     next_sequence: u64,
     unacknowledged: VecDeque<CheckpointReport>,
     /// Work that no checkpoint has reported yet.
@@ -171,10 +171,13 @@ impl<S: Search> Session<S> {
             ToWorker::Assign { leaves, settings_variant, is_race } => {
                 self.accept_leaves(leaves, settings_variant, is_race, now);
             }
-            ToWorker::Split(leaf) => {
-                self.demand.record_assignment(std::slice::from_ref(&leaf), true, now);
-                self.leaves_to_split.push(leaf);
-            }
+            ToWorker::Split(leaf) => match self.search.choose_split(&leaf.path) {
+                Some(branch) => {
+                    self.demand.record_assignment(std::slice::from_ref(&leaf), true, now);
+                    self.leaves_to_split.push((leaf, branch));
+                }
+                None => self.accept_leaves(vec![leaf], None, false, now),
+            },
             ToWorker::WinRace => (self.raced_leaf, self.checkpoint_at) = (None, now),
             ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
             ToWorker::Release { serial, leaf_count, heaviness } => {
@@ -316,7 +319,7 @@ impl<S: Search> Session<S> {
             frontier.revoke_leaves(ids);
             (previous_count, frontier.iter_held_leaves().len())
         });
-        self.leaves_to_split.retain(|leaf| !ids.contains(&leaf.id));
+        self.leaves_to_split.retain(|(leaf, _)| !ids.contains(&leaf.id));
         if remaining_count < previous_count {
             self.statistics += self.search.take_statistics();
             let revoked_fraction = 1.0 - remaining_count as f64 / previous_count as f64;
