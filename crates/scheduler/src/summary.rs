@@ -32,7 +32,7 @@ pub struct LiveJob {
     pub phase: Phase,
     pub waiting_reason: Option<String>,
     pub elapsed_seconds: f64,
-    /// Leaves that wait for a worker.
+    /// Bundles of leaves that wait for a worker.
     pub pool_size: usize,
     pub nodes_per_second: f64,
 }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An admitted control connection.
@@ -104,6 +105,12 @@ impl LeaderSearch {
         }
         let mut attempts = FuturesUnordered::new();
         let mut retry_delay = MIN_RETRY_DELAY;
+        // A new worker cannot tell a dead replica from one that thousands of workers are joining.
+        let mut hedge_delay = if self.previous_leader.is_some() {
+            self.pacing.heartbeat_interval
+        } else {
+            MAX_HEDGE_DELAY
+        };
         // The jitter spreads the handshakes of a large cluster.
         let spread = self.pacing.load_interval
             - Pacing::default().load_interval.min(self.pacing.load_interval);
@@ -139,7 +146,8 @@ impl LeaderSearch {
                             (address, result)
                         });
                     }
-                    dial_at = Instant::now() + self.pacing.heartbeat_interval;
+                    dial_at = Instant::now() + hedge_delay;
+                    hedge_delay = (2 * hedge_delay).min(MAX_HEDGE_DELAY);
                 }
             }
         }

@@ -34,7 +34,9 @@ struct PendingCheckpoint {
     pinned_leaves: Vec<LeafId>,
     /// The worker holds these, but they exist only if the refinements apply.
     opened_leaves: Vec<LeafId>,
-    released_count: usize,
+    /// Pinned too, and heaviest first.
+    released_leaves: Vec<LeafId>,
+    bundle_count: usize,
     /// What a returning worker claims to hold after this checkpoint.
     reclaimed_leaves: Vec<LeafId>,
 }
@@ -46,8 +48,8 @@ pub(super) struct CommitQueue {
     proposed: VecDeque<Vec<PendingCheckpoint>>,
     /// Whether a worker or the end of the job may be waiting for an unproposed checkpoint.
     is_urgent: bool,
-    /// Released leaves that reach the pool with their commit.
-    pub released_count: usize,
+    /// Released bundles that reach the pool with their commit.
+    pub bundle_count: usize,
 }
 
 impl CommitQueue {
@@ -188,15 +190,20 @@ impl Run {
                 opened_leaves.push(id);
             }
         }
+        pinned_leaves.extend(&unsolvable_leaves);
         for &id in released_leaves.iter().chain(&unsolvable_leaves) {
-            pinned_leaves.push(id);
             self.holdings.pin_leaf(id);
             self.holdings.remove_holder(id, connection);
         }
         if let Some(inventory) = inventory {
             pinned_leaves.extend(self.apply_inventory(connection, &inventory, assignment_count));
         }
-        self.commits.released_count += released_leaves.len();
+        let request =
+            self.searchers.get_searcher(connection).and_then(|searcher| searcher.release_request);
+        let bundle_count = request
+            .map_or(usize::MAX, |request| request.bundle_count as usize)
+            .min(released_leaves.len());
+        self.commits.bundle_count += bundle_count;
         context.metrics.released_leaf_count += released_leaves.len() as u64;
         context.metrics.checkpoint_count += 1;
         context.metrics.checkpoint_queue_depth += 1;
@@ -206,7 +213,8 @@ impl Run {
             arrived_at: context.now,
             pinned_leaves,
             opened_leaves,
-            released_count: released_leaves.len(),
+            released_leaves,
+            bundle_count,
             reclaimed_leaves: Vec::new(),
         };
         self.commits.unproposed.push_back((batch, unsolvable_leaves, pending));
@@ -240,25 +248,30 @@ impl Run {
         context: &mut Context,
     ) {
         let PendingCheckpoint { connection, sequence, .. } = pending;
-        self.commits.released_count -= pending.released_count;
+        self.commits.bundle_count -= pending.bundle_count;
         let mut revoked = self.list_stale_claims(connection, &pending.reclaimed_leaves, context);
         let is_fully_applied = matches!(&outcome, RefinementOutcome::Applied { superseded, rejected }
             if superseded.is_empty() && rejected.is_empty());
         if !is_fully_applied {
             revoked.extend(self.list_stale_claims(connection, &pending.opened_leaves, context));
         }
-        for id in pending.pinned_leaves {
+        for &id in pending.pinned_leaves.iter().chain(&pending.released_leaves) {
             self.holdings.unpin_leaf(id);
-            if context.tree.is_open(id) {
-                self.pool_leaf(id, context);
-            } else {
+            if !context.tree.is_open(id) {
                 self.suspects.clear_suspicion(id);
                 revoked.extend(self.holdings.get_holders(id).iter().map(|&holder| (holder, id)));
             }
         }
+        self.pool_leaves(pending.pinned_leaves, context);
+        for index in 0..pending.bundle_count {
+            self.pool_leaves(
+                pending.released_leaves[index..].iter().copied().step_by(pending.bundle_count),
+                context,
+            );
+        }
         if self.searchers.get_searcher(connection).is_none() {
             // The worker left before its new leaves existed, so its departure could not pool them.
-            pending.opened_leaves.into_iter().for_each(|id| self.pool_leaf(id, context));
+            self.pool_leaves(pending.opened_leaves, context);
         } else if let RefinementOutcome::NotYetApplicable { expected_sequence } = outcome {
             tracing::warn!(sequence, expected_sequence, "a checkpoint is missing");
             context.outbox.push_output(Output::Close(connection));

@@ -7,8 +7,13 @@ use shunter_protocol::ToWorker;
 use super::{Context, Run, searchers::ReleaseRequest};
 use crate::ConnectionId;
 
-/// The pool keeps one leaf for this many workers, whatever the recent demand.
-const WORKERS_PER_RESERVE_LEAF: usize = 64;
+/// The pool keeps one bundle for this many workers, whatever the recent demand.
+const WORKERS_PER_RESERVE_BUNDLE: usize = 64;
+/// Demand comes in bursts, so the reserve covers several refill times.
+const RESERVE_FACTOR: usize = 4;
+/// A donor releases half of its surplus, up to this limit. See `journal/collecting.md`.
+const RELEASED_LEAVES_PER_THREAD: u32 = 16;
+const MAX_BUNDLES_PER_RELEASE: u32 = 4;
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(5);
 /// A donor in a long node says nothing about the next donor, so it must not stretch the timeout.
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
@@ -19,7 +24,7 @@ pub(super) struct Collector {
     reply_timeouts: BinaryHeap<Reverse<(Duration, ConnectionId, u32)>>,
     /// Moving averages.
     reply_time: Duration,
-    leaves_per_second: f64,
+    assignments_per_second: f64,
     assigned_count: usize,
 }
 
@@ -28,13 +33,13 @@ impl Collector {
         self.reply_time = (self.reply_time * 15 + reply_time.min(MAX_REPLY_TIMEOUT)) / 16;
     }
 
-    pub fn record_assignment(&mut self, leaf_count: usize) {
-        self.assigned_count += leaf_count;
+    pub fn record_assignment(&mut self) {
+        self.assigned_count += 1;
     }
 
     pub fn update_rate(&mut self, interval: Duration) {
         let rate = std::mem::take(&mut self.assigned_count) as f64 / interval.as_secs_f64();
-        self.leaves_per_second = 0.5 * (self.leaves_per_second + rate);
+        self.assignments_per_second = 0.5 * (self.assignments_per_second + rate);
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
@@ -50,8 +55,9 @@ impl Run {
             return 0;
         }
         let refill_seconds = (self.collector.reply_time + MIN_REPLY_TIMEOUT).as_secs_f64();
-        let refill_demand = (self.collector.leaves_per_second * refill_seconds) as usize;
-        1 + searcher_count / WORKERS_PER_RESERVE_LEAF + refill_demand.min(searcher_count / 2)
+        let refill_demand = (self.collector.assignments_per_second * refill_seconds) as usize;
+        1 + searcher_count / WORKERS_PER_RESERVE_BUNDLE
+            + (RESERVE_FACTOR * refill_demand).min(searcher_count / 2)
     }
 
     pub(super) fn request_releases(&mut self, context: &mut Context) {
@@ -59,9 +65,9 @@ impl Run {
         if self.searchers.searcher_count() < 2 {
             return;
         }
-        let supply = self.pool.leaf_count()
-            + self.commits.released_count
-            + self.searchers.expected_leaf_count();
+        let supply = self.pool.bundle_count()
+            + self.commits.bundle_count
+            + self.searchers.expected_bundle_count();
         let demand = self.searchers.starved_count() + self.get_reserve_count();
         let mut deficit = demand.saturating_sub(supply);
         let reply_timeout = context.pacing.release_delay
@@ -69,20 +75,21 @@ impl Run {
         while deficit > 0
             && let Some(donor) = self.searchers.find_heaviest_donor()
         {
-            // Many donors give one leaf each, because the second leaf of a donor is much lighter.
             let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
+            let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
             let request = self.searchers.update_searcher(donor, |searcher| {
-                let leaf_count = share.min(4 * searcher.thread_count).max(1);
+                let leaf_count = RELEASED_LEAVES_PER_THREAD * searcher.thread_count;
                 searcher.release_serial += 1;
                 searcher.release_request = Some(ReleaseRequest {
                     sent_at: context.now,
-                    expected_count: leaf_count,
+                    bundle_count,
+                    is_overdue: false,
                     has_backup: false,
                 });
                 (searcher.release_serial, leaf_count)
             });
             let (serial, leaf_count) = request.expect("a donor is a searcher");
-            deficit = deficit.saturating_sub(leaf_count as usize);
+            deficit = deficit.saturating_sub(bundle_count as usize);
             self.collector.reply_timeouts.push(Reverse((
                 context.now + reply_timeout,
                 donor,
@@ -103,7 +110,7 @@ impl Run {
                 if let Some(request) = &mut searcher.release_request
                     && searcher.release_serial == serial
                 {
-                    request.expected_count = 0;
+                    request.is_overdue = true;
                 }
             });
         }

@@ -15,12 +15,14 @@ impl Run {
             let load = self.searchers.get_searcher(connection).expect("it has a demand").load;
             // Prefetching must not take the reserve for workers that run out of work.
             let share = match demand {
-                Demand::Prefetch => self.pool.leaf_count().saturating_sub(self.get_reserve_count()),
+                Demand::Prefetch => {
+                    self.pool.bundle_count().saturating_sub(self.get_reserve_count())
+                }
                 Demand::RootOnly => usize::from(context.tree.is_open(context.tree.root_id())),
-                _ => self.pool.leaf_count().div_ceil(self.searchers.starved_count()),
+                _ => self.pool.bundle_count().div_ceil(self.searchers.starved_count()),
             };
-            let leaf_count = share.min((load.idle_thread_count + load.prefetch_count) as usize);
-            let leaves = self.take_leaves(leaf_count, f64::INFINITY, context);
+            let leaf_count = (load.idle_thread_count + load.prefetch_count) as usize;
+            let leaves = self.take_leaves(leaf_count, share, f64::INFINITY, context);
             if leaves.is_empty() {
                 if demand == Demand::NoWork && !self.isolated_leaves.is_empty() {
                     continue;
@@ -42,7 +44,7 @@ impl Run {
             && searcher.load.lowest_bound.is_finite()
         {
             let (leaf_count, bound) = (searcher.thread_count as usize, searcher.load.lowest_bound);
-            let leaves = self.take_leaves(leaf_count, bound.next_down(), context);
+            let leaves = self.take_leaves(leaf_count, leaf_count, bound.next_down(), context);
             if !leaves.is_empty() {
                 self.assign_leaves(connection, leaves, context);
             }
@@ -121,29 +123,36 @@ impl Run {
         for leaf in leaves {
             self.holdings.add_holder(leaf.id, connection, assignment_number);
         }
-        self.collector.record_assignment(leaves.len());
+        self.collector.record_assignment();
         context.metrics.assigned_leaf_count += leaves.len() as u64;
         self.relay.update_worker(connection, context.now, context.outbox);
     }
 
-    /// Takes up to `leaf_count` leaves with a bound up to `max_bound`, and sets suspects aside.
+    /// Takes bundles with a bound up to `max_bound`, until it has `leaf_count` leaves or
+    /// `bundle_count` bundles. It sets suspects aside.
     fn take_leaves(
         &mut self,
         leaf_count: usize,
+        mut bundle_count: usize,
         max_bound: f64,
         context: &mut Context,
     ) -> Vec<Leaf> {
         let mut leaves: Vec<Leaf> = Vec::new();
         while leaves.len() < leaf_count
+            && bundle_count > 0
             && self.pool.get_lowest_bound().is_some_and(|bound| bound <= max_bound)
-            && let Some(id) = self.pool.pop_leaf()
+            && let Some(bundle) = self.pool.pop_bundle()
         {
-            let Some(leaf) = self.get_available_leaf(id, context) else { continue };
-            match self.suspects.get_treatment(id) {
-                Treatment::Normal => leaves.push(leaf),
-                Treatment::Isolate | Treatment::Split => _ = self.isolated_leaves.insert(id),
-                Treatment::Quarantine => self.quarantine_leaves(vec![id], context),
+            let previous_count = leaves.len();
+            for id in bundle {
+                let Some(leaf) = self.get_available_leaf(id, context) else { continue };
+                match self.suspects.get_treatment(id) {
+                    Treatment::Normal => leaves.push(leaf),
+                    Treatment::Isolate | Treatment::Split => _ = self.isolated_leaves.insert(id),
+                    Treatment::Quarantine => self.quarantine_leaves(vec![id], context),
+                }
             }
+            bundle_count -= usize::from(leaves.len() > previous_count);
         }
         leaves
     }

@@ -22,11 +22,13 @@ use crate::{
 use checkpoints::CommitQueue;
 use collecting::Collector;
 use holdings::Holdings;
-use pool::Pool;
+use pool::{Bundle, Pool};
 use racing::Race;
 use searchers::Searchers;
 use suspects::Suspects;
 
+/// The leaves of a lost worker are spread over many others, which also narrows down a suspect.
+const ORPHAN_BUNDLE_SIZE: usize = 8;
 const MIN_RECONCILIATION_INTERVAL: Duration = Duration::from_secs(10);
 /// Keeps reconciliation under 1% of the leader's time.
 const RECONCILIATION_INTERVAL_PER_LEAF: Duration = Duration::from_micros(20);
@@ -127,7 +129,8 @@ impl Run {
         self.searchers.remove_searcher(connection);
         self.relay.remove_worker(connection);
         self.remove_racer(connection);
-        for id in self.holdings.remove_worker(connection) {
+        let leaves = self.holdings.remove_worker(connection);
+        for &id in &leaves {
             // Another holder that is still alive shows that the leaf is not the cause.
             if is_suspicious
                 && !self.holdings.is_claimed(id)
@@ -135,8 +138,10 @@ impl Run {
             {
                 self.suspects.record_crash(id, bound, unconfirmed_process);
             }
-            self.pool_leaf(id, context);
         }
+        leaves
+            .chunks(ORPHAN_BUNDLE_SIZE)
+            .for_each(|ids| self.pool_leaves(ids.iter().copied(), context));
     }
 
     /// The process is alive, so the end of its last connection was no crash.
@@ -180,7 +185,7 @@ impl Run {
     }
 
     pub fn pool_size(&self) -> usize {
-        self.pool.leaf_count()
+        self.pool.bundle_count()
     }
 
     pub fn get_phase(&self, tree: &OpenTree) -> Phase {
@@ -205,22 +210,28 @@ impl Run {
             && !job.quarantined_leaves.contains(&id)
     }
 
-    fn pool_leaf(&mut self, id: LeafId, context: &Context) {
-        if self.is_available(id, context.job)
-            && let Some(bound) = context.tree.get_leaf_bound(id)
-        {
-            self.pool.push_leaf(id, bound);
+    /// Pools those of `ids` that are open and unclaimed, as one bundle.
+    fn pool_leaves(&mut self, ids: impl IntoIterator<Item = LeafId>, context: &Context) {
+        let (mut bundle, mut lowest_bound) = (Bundle::new(), f64::INFINITY);
+        for id in ids.into_iter().filter(|&id| self.is_available(id, context.job)) {
+            if let Some(bound) = context.tree.get_leaf_bound(id) {
+                bundle.push(id);
+                lowest_bound = lowest_bound.min(bound);
+            }
+        }
+        if !bundle.is_empty() {
+            self.pool.push_bundle(bundle, lowest_bound);
         }
     }
 
-    /// Rebuilds the pool from the ledger, which finds every open leaf that nobody holds.
+    /// Finds every open leaf that nobody holds.
     fn reconcile_pool(&mut self, context: &Context) {
         let mut pool = std::mem::take(&mut self.pool);
-        pool.rebuild_pool(context.tree, |id| self.is_available(id, context.job));
+        pool.reconcile_pool(context.tree, |id| self.is_available(id, context.job));
         self.pool = pool;
         self.suspects.retain_leaves(|id| context.tree.is_open(id));
         self.reclaim_limit = None;
-        let scanned_count = self.holdings.claimed_count() + self.pool.leaf_count();
+        let scanned_count = self.holdings.claimed_count() + self.pool.bundle_count();
         self.reconcile_at = context.now
             + MIN_RECONCILIATION_INTERVAL
                 .max(RECONCILIATION_INTERVAL_PER_LEAF * scanned_count as u32);

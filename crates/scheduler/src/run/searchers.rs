@@ -21,8 +21,10 @@ pub(super) enum Demand {
 #[derive(Clone, Copy)]
 pub(super) struct ReleaseRequest {
     pub sent_at: Duration,
-    /// The leaves that the pool still expects from it: 0 once the reply is overdue.
-    pub expected_count: u32,
+    /// Into how many bundles the released leaves are divided.
+    pub bundle_count: u32,
+    /// The pool no longer counts on the reply.
+    pub is_overdue: bool,
     pub has_backup: bool,
 }
 
@@ -85,7 +87,7 @@ pub(super) struct Searchers {
     donors: BTreeSet<DonorKey>,
     /// Workers with idle threads.
     starved_count: usize,
-    expected_leaf_count: u64,
+    expected_bundle_count: u64,
 }
 
 impl Searchers {
@@ -96,7 +98,7 @@ impl Searchers {
             by_demand: BTreeSet::new(),
             donors: BTreeSet::new(),
             starved_count: 0,
-            expected_leaf_count: 0,
+            expected_bundle_count: 0,
         }
     }
 
@@ -122,7 +124,8 @@ impl Searchers {
             (
                 searcher.get_demand().map(|demand| (demand, searcher.assigned_at, connection)),
                 searcher.get_donor_key(connection, self.heaviness),
-                searcher.release_request.map_or(0, |request| u64::from(request.expected_count)),
+                (searcher.release_request.filter(|request| !request.is_overdue))
+                    .map_or(0, |request| u64::from(request.bundle_count)),
             )
         };
         let (old_demand, old_donor, old_expected_count) = get_keys(searcher);
@@ -133,8 +136,8 @@ impl Searchers {
         };
         self.starved_count =
             self.starved_count + count_starved(new_demand) - count_starved(old_demand);
-        self.expected_leaf_count =
-            self.expected_leaf_count + new_expected_count - old_expected_count;
+        self.expected_bundle_count =
+            self.expected_bundle_count + new_expected_count - old_expected_count;
         replace_key(&mut self.by_demand, old_demand, new_demand);
         replace_key(&mut self.donors, old_donor, new_donor);
         Some(result)
@@ -180,8 +183,8 @@ impl Searchers {
         self.starved_count
     }
 
-    pub fn expected_leaf_count(&self) -> usize {
-        self.expected_leaf_count as usize
+    pub fn expected_bundle_count(&self) -> usize {
+        self.expected_bundle_count as usize
     }
 }
 

@@ -11,12 +11,16 @@ use shunter_tree::{
 };
 use tokio::time::Instant;
 
-use super::Session;
+use super::{ReleaseRequest, Session};
 use crate::Search;
 
 pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_secs(60);
 /// Bounds what one worker can queue at the leader.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 4;
+/// How long a release waits for threads that are inside a node.
+const RELEASE_FLUSH_TIMEOUT: Duration = Duration::from_millis(10);
+/// The lowest depth is taken from this many nodes of the lowest bounds, to keep the lock short.
+const DEPTH_SAMPLE_COUNT: usize = 256;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,6 +37,7 @@ struct Inspection {
 
 impl<S: Search> Session<S> {
     pub(super) fn inspect_frontier(&mut self, now: Instant) {
+        self.flush_for_release(now);
         let inspection = self.search.with_frontier(|frontier| self.take_inspection(frontier, now));
         let Inspection { checkpoint, mut load, is_blocked, has_only_running_nodes } = inspection;
         let has_released =
@@ -109,7 +114,8 @@ impl<S: Search> Session<S> {
         });
         let mut load = self.demand.measure_load(frontier, self.thread_count, now);
         if checkpoint.is_some() {
-            let depths = frontier.iter_queued_nodes().map(|node| node.depth as u32);
+            let depths =
+                frontier.iter_queued_nodes().take(DEPTH_SAMPLE_COUNT).map(|node| node.depth as u32);
             load.lowest_depth = depths.min().unwrap_or(load.lowest_depth);
         }
         let has_only_running_nodes = frontier.queued_count() == 0 && !is_drained;
@@ -123,8 +129,19 @@ impl<S: Search> Session<S> {
     }
 
     fn get_release_time(&self) -> Option<Instant> {
-        let is_requested = self.release_request.is_some() && self.raced_leaf.is_none();
-        is_requested.then(|| self.demand.started_at + self.pacing.release_delay)
+        let request = self.release_request.as_ref().filter(|_| self.raced_leaf.is_none())?;
+        Some(request.flush_limit.unwrap_or(self.demand.started_at + self.pacing.release_delay))
+    }
+
+    /// The heaviest nodes are running, so a release without their stacks would be light.
+    fn flush_for_release(&mut self, now: Instant) {
+        if self.get_release_time().is_some_and(|time| now >= time)
+            && let Some(request @ ReleaseRequest { flush_limit: None, .. }) =
+                &mut self.release_request
+        {
+            request.flush_limit = Some(now + RELEASE_FLUSH_TIMEOUT);
+            self.search.request_flush();
+        }
     }
 
     /// The worker keeps a node for each thread, and half of the rest.

@@ -32,6 +32,8 @@ struct ReleaseRequest {
     leaf_count: u32,
     heaviness: Heaviness,
     received_at: Instant,
+    /// Set when the flush is requested: when to release without waiting for it any longer.
+    flush_limit: Option<Instant>,
 }
 
 pub(crate) struct Session<S> {
@@ -182,8 +184,12 @@ impl<S: Search> Session<S> {
             ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
             ToWorker::Release { serial, leaf_count, heaviness } => {
                 self.release_serial = serial;
-                self.release_request =
-                    Some(ReleaseRequest { leaf_count, heaviness, received_at: now });
+                self.release_request = Some(ReleaseRequest {
+                    leaf_count,
+                    heaviness,
+                    received_at: now,
+                    flush_limit: None,
+                });
             }
             ToWorker::RequestCheckpoint => {
                 self.search.request_flush();
@@ -224,6 +230,11 @@ impl<S: Search> Session<S> {
             }
             SearchEvent::FrontierChanged => {
                 self.inspect_at = now;
+                if let Some(ReleaseRequest { flush_limit: Some(limit), .. }) =
+                    &mut self.release_request
+                {
+                    *limit = now;
+                }
                 if std::mem::take(&mut self.is_awaiting_flush) {
                     self.checkpoint_at = now;
                 }
