@@ -12,6 +12,7 @@
 
 mod branch;
 mod cutoff;
+mod encoding;
 mod exploration;
 mod frontier;
 mod path;
@@ -20,6 +21,7 @@ mod subtree;
 
 pub use branch::{Branch, Decision, Leaf, LeafId, Side};
 pub use cutoff::{Cutoff, CutoffRule, ObjectiveLattice, get_optimality_tolerance};
+pub use encoding::{decode_nodes, encode_nodes};
 pub use exploration::{Exploration, Hint, OpenLeaf};
 pub use frontier::{Checkpoint, Frontier, QueuedNode, Selection, Task, TaskId};
 pub use statistics::{Statistics, ThreadSeconds};

@@ -1,11 +1,12 @@
 //! Full binary subtrees in preorder, and the refinement that carries one to the ledger.
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Branch, Decision, LeafId, Side};
+use crate::{Branch, Decision, LeafId, Side, decode_nodes, encode_nodes};
 
 /// One node of a [`Subtree`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SubtreeNode {
     /// Followed by the subtree of its down child and then that of its up child.
     Branch(Branch),
@@ -20,8 +21,7 @@ pub enum SubtreeNode {
 }
 
 /// A full binary tree in preorder. Construction and deserialization validate the shape.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<SubtreeNode>")]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Subtree(Vec<SubtreeNode>);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +32,8 @@ pub enum SubtreeError {
     TrailingNode { index: usize },
     #[error("bound of subtree node {index} is NaN")]
     InvalidBound { index: usize },
+    #[error("subtree has an invalid node at byte {offset}")]
+    InvalidEncoding { offset: usize },
 }
 
 impl TryFrom<Vec<SubtreeNode>> for Subtree {
@@ -53,6 +55,19 @@ impl TryFrom<Vec<SubtreeNode>> for Subtree {
             return Err(SubtreeError::Incomplete { missing_count });
         }
         Ok(Self(nodes))
+    }
+}
+
+impl Serialize for Subtree {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&encode_nodes(self.0.iter().copied()))
+    }
+}
+
+impl<'de> Deserialize<'de> for Subtree {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let nodes: Result<Vec<_>, _> = decode_nodes(&Bytes::deserialize(deserializer)?).collect();
+        nodes.and_then(Self::try_from).map_err(D::Error::custom)
     }
 }
 

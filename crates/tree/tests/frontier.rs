@@ -94,7 +94,8 @@ proptest! {
     }
 
     #[test]
-    fn decoding_accepts_only_full_binary_trees(bytes in prop::collection::vec(0..6u8, 0..40)) {
+    fn decoding_accepts_only_full_binary_trees(bytes in prop::collection::vec(prop::sample::select(&[0_u8, 1, 2, 3, 128, 192]), 0..12)) {
+        let bytes = postcard::to_stdvec(&bytes).unwrap();
         if let Ok(subtree) = postcard::from_bytes::<Subtree>(&bytes) {
             let is_branch = |node: &&SubtreeNode| matches!(node, SubtreeNode::Branch(_));
             let branch_count = subtree.nodes().iter().filter(is_branch).count();

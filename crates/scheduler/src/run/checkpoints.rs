@@ -24,7 +24,7 @@ const BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_PROPOSAL_BYTES: usize = 1 << 20;
 const BATCH_HEADER_BYTES: usize = 56;
 const REFINEMENT_HEADER_BYTES: usize = 25;
-const SUBTREE_NODE_BYTES: usize = 5;
+const SUBTREE_NODE_BYTES: usize = 4;
 
 /// What remains to be done for a checkpoint once it is committed.
 struct PendingCheckpoint {
