@@ -135,7 +135,7 @@ async fn serve_worker(
                 message = reader.receive() => match answer_locally(coordinator, message?).await {
                     Ok(reply) => writer.enqueue(&reply)?,
                     Err(message) => {
-                        term.send_event(id, WorkerEvent::Message(message)).await?;
+                        term.send_event(id, WorkerEvent::Message(Box::new(message))).await?;
                         continue;
                     }
                 },

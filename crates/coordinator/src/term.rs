@@ -35,7 +35,7 @@ const SUMMARY_INTERVAL_PER_WORKER: Duration = Duration::from_micros(50);
 
 pub(crate) enum WorkerEvent {
     Registration(Box<Registration>, mpsc::Sender<ToWorker>),
-    Message(ToCoordinator),
+    Message(Box<ToCoordinator>),
     Departure(Departure),
 }
 
@@ -57,7 +57,7 @@ impl TermHandle {
     }
 
     pub async fn send_event(&self, connection: ConnectionId, event: WorkerEvent) -> io::Result<()> {
-        let is_offer = matches!(event, WorkerEvent::Message(ToCoordinator::OfferSolution { .. }));
+        let is_offer = matches!(&event, WorkerEvent::Message(message) if matches!(**message, ToCoordinator::OfferSolution { .. }));
         let queue = if is_offer { &self.offers } else { &self.events };
         queue.send((connection, event)).await.map_err(|_| io::Error::other("the term has ended"))
     }
@@ -195,7 +195,7 @@ impl<'a> Term<'a> {
                     self.scheduler.handle_registration(connection, *registration, ledger);
                 }
                 WorkerEvent::Message(message) => {
-                    self.scheduler.handle_message(connection, message, ledger)
+                    self.scheduler.handle_message(connection, *message, ledger)
                 }
                 WorkerEvent::Departure(departure) => {
                     self.connections.remove(&connection);

@@ -34,7 +34,7 @@ struct ActiveJob {
     run: Option<Run>,
     /// The worker that repairs each starting solution.
     start_assignees: BTreeMap<BlobHash, ConnectionId>,
-    /// Failed searches since the node count last rose.
+    /// Searches that failed without a leaf, since the node count last rose.
     failure_count: u32,
     sampled_node_count: u64,
     nodes_per_second: f64,
@@ -173,7 +173,9 @@ impl Scheduler {
             }
             ToCoordinator::SearchFailed { run_id: id, message } => {
                 tracing::warn!(name = description.name, message, "the search of a worker failed");
-                if Some(id) == run_id {
+                if Some(id) == run_id
+                    && !self.get_run().is_some_and(|run| run.holds_leaves(connection))
+                {
                     self.record_search_failure(message);
                 }
                 self.handle_departure(connection, Departure::Failure, ledger);

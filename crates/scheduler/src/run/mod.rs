@@ -119,23 +119,22 @@ impl Run {
         (departure, process_id): (Departure, u64),
         context: &mut Context,
     ) {
-        // A worker solves the root relaxation whatever it holds, so no leaf causes a crash in it.
-        let is_suspicious = departure != Departure::Other
-            && self
-                .searchers
-                .get_searcher(connection)
-                .is_some_and(|searcher| searcher.load.is_root_solved);
+        let searcher = self.searchers.get_searcher(connection);
+        let is_root_solved = searcher.is_some_and(|searcher| searcher.load.is_root_solved);
         let unconfirmed_process = (departure == Departure::Crash).then_some(process_id);
         self.searchers.remove_searcher(connection);
         self.relay.remove_worker(connection);
         self.remove_racer(connection);
         let leaves = self.holdings.remove_worker(connection);
         for &id in &leaves {
-            // Another holder that is still alive shows that the leaf is not the cause.
-            if is_suspicious
-                && !self.holdings.is_claimed(id)
-                && let Some(bound) = context.tree.get_leaf_bound(id)
-            {
+            // A worker solves the root relaxation whatever it holds, so no leaf explains a crash in
+            // it. Nor does a leaf that has another holder, which is still alive.
+            let is_suspicious = match departure {
+                Departure::Crash => is_root_solved && !self.holdings.is_claimed(id),
+                Departure::Failure => true,
+                Departure::Other => false,
+            };
+            if is_suspicious && let Some(bound) = context.tree.get_leaf_bound(id) {
                 self.suspects.record_crash(id, bound, unconfirmed_process);
             }
         }
@@ -178,6 +177,10 @@ impl Run {
     pub fn find_searcher(&self) -> Option<ConnectionId> {
         let find_any = || self.searchers.iter_searchers().next().map(|(connection, _)| connection);
         self.searchers.find_worker_for_root().or_else(find_any)
+    }
+
+    pub fn holds_leaves(&self, connection: ConnectionId) -> bool {
+        self.holdings.count_leaves(connection) > 0
     }
 
     pub fn searcher_count(&self) -> usize {

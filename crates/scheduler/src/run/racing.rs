@@ -9,7 +9,7 @@ use shunter_tree::Leaf;
 use super::{Context, Run};
 use crate::{ConnectionId, RampUp};
 
-const MAX_RACER_COUNT: usize = 32;
+const MAX_RACER_COUNT: u32 = 32;
 /// A root that branches within this time is cheap, and nobody races it.
 const AUTOMATIC_ENTRY_DELAY: Duration = Duration::from_millis(200);
 const FORCED_RACE_DURATION: Duration = Duration::from_secs(1);
@@ -102,8 +102,11 @@ impl Run {
     }
 
     pub(super) fn remove_racer(&mut self, connection: ConnectionId) {
-        if let Some(race) = &mut self.race {
-            race.racers.remove(&connection);
+        if let Some(race) = &mut self.race
+            && race.racers.remove(&connection).is_some()
+        {
+            // The root may be what crashed the racer, so no further worker is risked.
+            race.entry_count = MAX_RACER_COUNT;
             race.end_at = race.end_at.filter(|_| race.find_winner().is_some());
         }
     }
@@ -122,7 +125,7 @@ impl Run {
             return;
         }
         race.entry_at.take_if(|entry_at| context.now >= *entry_at);
-        let is_open = |race: &Race| race.entry_at.is_none() && race.racers.len() < MAX_RACER_COUNT;
+        let is_open = |race: &Race| race.entry_at.is_none() && race.entry_count < MAX_RACER_COUNT;
         while self.race.as_ref().is_some_and(is_open)
             && let Some(connection) = self.searchers.find_worker_for_root()
             && let Some(root) = context.tree.get_leaf(root_id)
