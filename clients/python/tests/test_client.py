@@ -48,6 +48,13 @@ def test_wrong_token_and_unknown_job(shared_cluster, tmp_path):
         shunter.Client(tmp_path / "cluster.toml").list_jobs()
 
 
+def test_credentials_of_another_cluster(shared_cluster, cluster):
+    shutil.copy(shared_cluster.file, cluster.file)
+    with pytest.raises(shunter.ShunterError, match="certificate verify failed") as raised:
+        shunter.Client(cluster.file).list_jobs()
+    assert raised.value.code == "bad_input"
+
+
 def test_job_is_updated_resumed_and_deleted(shared_cluster, endless_model, small_model):
     client = shared_cluster.client
     job_id = client.submit_job(endless_model, request_id="lifecycle", time_limit=1000).job_id

@@ -83,7 +83,6 @@ pub async fn solve_on_cluster(
     solve: SolveArguments,
     output: Output,
 ) -> CommandResult {
-    solve.result.solution.as_deref().map(check_output_path).transpose()?;
     let client = create_client(cluster_file)?;
     let job = submit_job(&client, &solve.job).await?;
     output.print_progress(&format!("Submitted job {} to {}", job.job_id, cluster_file.display()));

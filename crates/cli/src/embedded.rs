@@ -13,7 +13,7 @@ use std::{
 use shunter_api::{Service, Submission};
 use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
-use shunter_replication::{FileDisk, ReplicaOptions};
+use shunter_replication::ReplicaOptions;
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
 use shunter_worker::{SolverBackend, WorkerConfig, run_worker};
 use tokio_util::sync::CancellationToken;
@@ -22,8 +22,8 @@ use crate::{
     CommandResult,
     arguments::SolveArguments,
     client_commands::{build_options, decode_start, read_start_and_fix},
-    file_commands::{check_output_path, parse_model_file},
-    node::count_cores,
+    file_commands::parse_model_file,
+    node::{count_cores, open_data_directory},
     output::{Output, print_notice, print_warnings, quote_path},
     watch::JobWatcher,
 };
@@ -32,11 +32,12 @@ use crate::{
 const CLUSTER_ID: ClusterId = ClusterId(0);
 const REPLICA_ID: u64 = 1;
 const ADDRESS: &str = "embedded:1";
+/// A solve that ends sooner never needs its temporary directory on disk.
+const SYNC_DELAY: Duration = Duration::from_secs(1);
 /// Only a stalled disk delays the only replica from becoming the leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
-    arguments.result.solution.as_deref().map(check_output_path).transpose()?;
     let (start, fix) = read_start_and_fix(&arguments.job)?;
     let mut directory = DataDirectory::create(arguments.data_dir.clone())?;
     let model_file = arguments.job.model.clone();
@@ -44,7 +45,7 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let network = Arc::new(MemoryNetwork::default());
     let startup = async {
         let model = run_blocking(move || parse_model_file(&model_file));
-        tokio::try_join!(model, start_coordinator(&directory.path, network.clone()))
+        tokio::try_join!(model, start_coordinator(&directory, network.clone()))
     };
     let (model, (coordinator, service)) = (stop.run_until_cancelled(startup).await)
         .ok_or_else(|| ApiError::failed("interrupted before the solve started"))??;
@@ -64,7 +65,8 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         }
     };
     directory.is_removable = directory.is_temporary && !job.is_resumable;
-    if job.is_resumable {
+    // The only copy of a temporary directory's name must not depend on `--quiet`.
+    if job.is_resumable && (directory.is_temporary || !output.is_quiet) {
         print_notice(&format!("Stopped with the status {}. {resume_hint}", job.status));
     }
     let exit_code = output.print_outcome(&job, arguments.result.require_solution);
@@ -104,17 +106,20 @@ impl Drop for DataDirectory {
 }
 
 async fn start_coordinator(
-    directory: &Path,
+    directory: &DataDirectory,
     network: Arc<MemoryNetwork>,
 ) -> Result<(Coordinator, Service), ApiError> {
-    let disk = Arc::new(FileDisk::open(directory).map_err(ApiError::bad_input)?);
+    let disk = open_data_directory(&directory.path)?;
+    if directory.is_temporary {
+        disk.defer_syncs(SYNC_DELAY);
+    }
     let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Coordinator);
     let mut replica = ReplicaOptions::new(REPLICA_ID, ADDRESS, endpoint, disk);
     replica.is_standalone = true;
     let mut config = CoordinatorConfig::new(replica);
     config.scheduler.reclaim_delay = Duration::ZERO;
     let coordinator = Coordinator::start(config).await.map_err(|error| {
-        let directory = directory.display();
+        let directory = directory.path.display();
         ApiError::bad_input(format!("cannot use {directory}: {error}; pass another --data-dir"))
     })?;
     let members = vec![Member { id: REPLICA_ID, address: ADDRESS.to_owned() }];
@@ -196,7 +201,8 @@ async fn run_job(
     };
     let mut watcher = JobWatcher::new(job_id, arguments.result.solution.as_deref(), output);
     tokio::select! {
-        result = watcher.wait_for_end(service) => result,
+        // The worker is part of this process, also when it has just stopped.
+        result = watcher.wait_for_end(service) => Ok(JobStatus { worker_count: 1, thread_count, ..result? }),
         result = work_until_stopped => result,
     }
 }

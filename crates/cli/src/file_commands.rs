@@ -136,6 +136,18 @@ pub fn check_output_path(path: &Path) -> Result<(), ApiError> {
     Err(ApiError::bad_input(format!("cannot write {}: {cause}", path.display())))
 }
 
+/// As [`check_output_path`], and refuses to replace the model with its solution.
+pub fn check_solution_path(path: &Path, model_path: &Path) -> Result<(), ApiError> {
+    if path
+        .canonicalize()
+        .is_ok_and(|path| model_path.canonicalize().is_ok_and(|model| path == model))
+    {
+        let message = format!("--solution {} is the model file; give another path", path.display());
+        return Err(ApiError::bad_input(message));
+    }
+    check_output_path(path)
+}
+
 pub fn write_file(path: &Path, content: &[u8]) -> Result<(), ApiError> {
     check_output_path(path)?;
     write_file_atomically(path, |file| file.write_all(content)).map_err(ApiError::failed)

@@ -66,8 +66,12 @@ pub async fn change_membership(command: ReplicaCommand, output: Output) -> Comma
         config.replicas.sort_by_key(|member| member.id);
         format!("Replica {id} is a voter.")
     } else {
+        let is_member = client.get_cluster().await?.replicas.iter().any(|replica| replica.id == id);
         client.remove_replica(id).await?;
-        format!("Replica {id} is removed. Stop its process.")
+        match is_member {
+            true => format!("Replica {id} is removed. Stop its process."),
+            false => format!("Replica {id} was not a member. `shunter status` lists the members."),
+        }
     };
     match config.save() {
         Ok(()) => output.print_progress("Updated cluster.toml. Copy it to the other machines."),

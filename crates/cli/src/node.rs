@@ -1,6 +1,13 @@
 //! `shunter coordinator` and `shunter worker`: one node of a cluster.
 
-use std::{io, net::IpAddr, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::IpAddr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
@@ -17,6 +24,9 @@ use crate::{
     arguments::{CoordinatorArguments, WorkerArguments},
     output::Output,
 };
+
+/// Lets workers that got the same signal, as from Ctrl-C on `shunter up`, commit their open nodes.
+const STOP_DELAY: Duration = Duration::from_millis(300);
 
 /// Returns the cores that the affinity mask and the cgroup's CPU quota allow.
 pub fn count_cores() -> usize {
@@ -41,7 +51,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
 
     let mut endpoint = Endpoint::new(&config, Role::Coordinator)?;
     let server = ApiServer::attach(&mut endpoint, host_name, &config.get_credentials())?;
-    let disk = Arc::new(FileDisk::open(&data_dir).map_err(ApiError::failed)?);
+    let disk = open_data_directory(&data_dir)?;
     let replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
     let coordinator = Coordinator::start(CoordinatorConfig::new(replica));
     let coordinator = coordinator.await.map_err(explain_startup_error)?;
@@ -68,6 +78,9 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
         return Err(ApiError::failed(format!(
             "{error}; repair or empty {data_dir}, then start the replica again"
         )));
+    }
+    if coordinator.get_replica().with_state(|state| state.0.get_running_job().is_some()) {
+        tokio::time::sleep(STOP_DELAY).await;
     }
     coordinator.shutdown().await;
     report_stop("coordinator", output)
@@ -133,6 +146,14 @@ fn choose_peer_address(
     Ok(Some(address))
 }
 
+/// Creates `path` if necessary, and locks it.
+pub fn open_data_directory(path: &Path) -> Result<Arc<FileDisk>, ApiError> {
+    FileDisk::open(path).map(Arc::new).map_err(|error| {
+        let remedy = if error.kind() == io::ErrorKind::ResourceBusy { "stop it, or " } else { "" };
+        ApiError::bad_input(format!("{error}; {remedy}pass another --data-dir"))
+    })
+}
+
 /// Returns the host of `address`.
 fn parse_address(address: &str) -> Result<&str, ApiError> {
     let describe =
@@ -147,6 +168,9 @@ fn explain_startup_error(error: io::Error) -> ApiError {
         }
         io::ErrorKind::AddrNotAvailable => {
             "; pass an address of this machine with --listen, such as 0.0.0.0:PORT"
+        }
+        io::ErrorKind::InvalidData | io::ErrorKind::InvalidInput => {
+            "; check --id, --data-dir and the version of shunter"
         }
         _ => "",
     };

@@ -13,10 +13,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     ApiError, ClusterStatus, ErrorCode, HttpTransport, JobHistory, JobList, JobOptions,
-    JobSolution, JobStatus, JobUpdate, NewReplica,
+    JobSolution, JobStatus, JobUpdate, MAX_UPLOAD_BYTES, NewReplica,
     failover::{LeaderRouter, build_base_url, send_request},
 };
 
+/// Covers the options, the file names and the part headers of a submit.
+const FORM_OVERHEAD_BYTES: usize = 64 << 10;
 const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A coordinator that was started just before the call may not listen yet.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -63,6 +65,13 @@ impl Client {
         let request_id = (options.request_id.as_deref())
             .ok_or_else(|| ApiError::bad_input("options.request_id is missing"))?;
         let options_json = serde_json::to_string(options).map_err(ApiError::bad_input)?;
+        // The server's refusal would break the connection, which looks like a lost leader.
+        let uploads = [Some(model), start, fix].into_iter().flatten();
+        if uploads.map(|upload| upload.content.len()).sum::<usize>() + FORM_OVERHEAD_BYTES
+            > MAX_UPLOAD_BYTES
+        {
+            return Err(ApiError::too_large(MAX_UPLOAD_BYTES));
+        }
         let attach_form = |request: RequestBuilder| {
             let mut form = Form::new().text("options", options_json.clone());
             for (field, upload) in [("model", Some(model)), ("start", start), ("fix", fix)] {

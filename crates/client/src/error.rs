@@ -66,6 +66,12 @@ impl ApiError {
         Self::new(ErrorCode::Failed, message)
     }
 
+    pub fn too_large(limit_bytes: usize) -> Self {
+        let limit_mib = limit_bytes >> 20;
+        let message = format!("the request exceeds {limit_mib} MiB; compress the model with gzip");
+        Self::new(ErrorCode::TooLarge, message)
+    }
+
     pub fn unknown_job(job_id: &str) -> Self {
         let message = format!("there is no job {job_id:?}; `shunter jobs` lists the job ids");
         Self::new(ErrorCode::UnknownJob, message)

@@ -3,7 +3,7 @@
 //! A request has no timeout of its own, because uploads and long polls take any amount of time.
 //! Instead, the client probes the leader while the request is in flight.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, error::Error, io, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -76,12 +76,25 @@ pub fn build_base_url(member: &Member) -> String {
 
 /// Classifies a transport failure by whether the server may have received the request.
 pub fn convert_transport_error(error: reqwest::Error) -> ApiError {
+    if is_certificate_error(&error) {
+        let cause = format_error_chain(&error.without_url());
+        let remedy =
+            "use the cluster.toml and credentials/ that the coordinators were started with";
+        return ApiError::bad_input(format!("{cause}; {remedy}"));
+    }
     let code = match () {
         () if error.is_builder() => ErrorCode::BadInput,
         () if error.is_connect() => ErrorCode::NoQuorum,
         () => ErrorCode::OutcomeUnknown,
     };
     ApiError::new(code, format_error_chain(&error.without_url()))
+}
+
+fn is_certificate_error(error: &(dyn Error + 'static)) -> bool {
+    // `io::Error::source` skips the error that it wraps.
+    let wrapped = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    matches!(error.downcast_ref(), Some(rustls::Error::InvalidCertificate(_)))
+        || wrapped.map(|error| error as _).or(error.source()).is_some_and(is_certificate_error)
 }
 
 /// Sends `request` once, and returns the body of a successful response.
@@ -213,6 +226,11 @@ impl LeaderRouter {
             let error = match result {
                 Ok(()) => return Ok(url),
                 Err(error) if error.is_transient() => error,
+                // One address may have passed to another cluster. All of them is a wrong setup.
+                Err(error) if error.code == ErrorCode::BadInput && !probes.is_empty() => {
+                    causes.insert(url, error.message);
+                    continue;
+                }
                 Err(error) => return Err(error),
             };
             if let Some(leader_url) = error.leader_url.filter(|url| !causes.contains_key(url)) {

@@ -22,5 +22,8 @@ pub use job::{
     Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, ThreadSeconds, UtilizationPoint,
 };
 
+/// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.
+pub const MAX_UPLOAD_BYTES: usize = 2 << 30;
+
 /// With this request header, a follower answers `not_leader` instead of forwarding the request.
 pub const NO_FORWARD_HEADER: &str = "shunter-no-forward";

@@ -28,6 +28,7 @@ LIVENESS_INTERVAL_SECONDS = 0.75
 # Later attempts do not extend the deadline, so that every call ends.
 MAX_EXTENDING_ATTEMPT_COUNT = 5
 CONFIG_FORMAT_VERSION = 1
+MAX_UPLOAD_BYTES = 2 << 30
 
 
 @dataclasses.dataclass(frozen=True)
@@ -73,6 +74,12 @@ class LeaderRouter:
 
         The error `accepted_retry_code` counts as success if an earlier attempt may have committed.
         """
+        # The server's refusal would break the connection, which looks like a lost leader.
+        if sum(map(len, request.body_chunks)) > MAX_UPLOAD_BYTES:
+            message = (
+                f"the request exceeds {MAX_UPLOAD_BYTES >> 20} MiB; compress the model with gzip"
+            )
+            raise ShunterError("too_large", message)
         deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
         has_unknown_attempt = False
         attempt_count = 0
@@ -123,6 +130,7 @@ class LeaderRouter:
         """Probe all replicas concurrently, so that an unresponsive one delays nothing."""
         completed: queue.SimpleQueue[tuple[str, Future[bytes]]] = queue.SimpleQueue()
         causes: dict[str, str] = {}
+        foreign_addresses: set[str] = set()
 
         def start_probe(address: str, delay_seconds: float) -> None:
             def probe_after_delay() -> bytes:
@@ -145,6 +153,12 @@ class LeaderRouter:
             except (NoQuorumError, OutcomeUnknownError) as error:
                 causes[address] = error.message
                 start_probe(address, PROBE_RETRY_SECONDS)
+            except ShunterError as error:
+                # One address may have passed to another cluster. All of them is a wrong setup.
+                foreign_addresses.add(address)
+                if error.code != "bad_input" or foreign_addresses == causes.keys():
+                    raise
+                causes[address] = error.message
         details = "".join(f"\n  {address}: {cause}" for address, cause in sorted(causes.items()))
         raise NoQuorumError(
             "no_quorum",
@@ -174,6 +188,9 @@ class LeaderRouter:
         with contextlib.closing(connection):
             try:
                 connection.connect()
+            except ssl.SSLCertVerificationError as error:
+                remedy = "use the cluster.toml and credentials/ that the coordinators use"
+                raise ShunterError("bad_input", f"{error}; {remedy}") from error
             except OSError as error:
                 raise NoQuorumError("no_quorum", str(error)) from error
             try:

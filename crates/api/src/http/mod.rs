@@ -17,7 +17,7 @@ use axum::{
     routing::get,
 };
 pub use server::ApiServer;
-use shunter_client::{ApiError, ErrorCode, HttpTransport};
+use shunter_client::{ApiError, ErrorCode, HttpTransport, MAX_UPLOAD_BYTES};
 use utoipa::{
     OpenApi,
     openapi::{
@@ -30,8 +30,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use self::middleware::ErrorResponse;
 use crate::{Service, pages};
 
-/// Ten times the MPS file of the largest model that Shunter is designed for.
-pub const MAX_UPLOAD_BYTES: usize = 2 << 30;
 /// The limit for a JSON body, which may hold a solution file.
 const MAX_JSON_BYTES: usize = 256 << 20;
 

@@ -9,13 +9,13 @@ use axum::{
 use bytes::Bytes;
 use clap::ValueEnum;
 use serde::de::DeserializeOwned;
-use shunter_client::{ApiError, ErrorCode, JobOptions, Upload};
+use shunter_client::{ApiError, JobOptions, MAX_UPLOAD_BYTES, Upload};
 use shunter_model::{Format, parse_model};
 use shunter_transport::run_blocking;
 use tokio::{sync::Semaphore, time::timeout};
 use utoipa::ToSchema;
 
-use super::{MAX_JSON_BYTES, MAX_UPLOAD_BYTES, middleware::ErrorResponse};
+use super::{MAX_JSON_BYTES, middleware::ErrorResponse};
 use crate::Submission;
 
 /// Bounds the memory that uploads occupy. Further submits wait.
@@ -104,22 +104,16 @@ fn parse_format(name: &str) -> Result<Format, ApiError> {
 fn reject_declared_length(request: &Request, limit_bytes: usize) -> Result<(), ApiError> {
     let length = request.headers().get(header::CONTENT_LENGTH);
     match length.and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) {
-        Some(length) if length > limit_bytes as u64 => Err(describe_excess(limit_bytes)),
+        Some(length) if length > limit_bytes as u64 => Err(ApiError::too_large(limit_bytes)),
         _ => Ok(()),
     }
 }
 
 fn convert_body_error(status: StatusCode, cause: String, limit_bytes: usize) -> ApiError {
     match status {
-        StatusCode::PAYLOAD_TOO_LARGE => describe_excess(limit_bytes),
+        StatusCode::PAYLOAD_TOO_LARGE => ApiError::too_large(limit_bytes),
         _ => ApiError::bad_input(format!("cannot read the request body: {cause}")),
     }
-}
-
-fn describe_excess(limit_bytes: usize) -> ApiError {
-    let limit_mib = limit_bytes >> 20;
-    let message = format!("the request body exceeds {limit_mib} MiB; compress a model with gzip");
-    ApiError::new(ErrorCode::TooLarge, message)
 }
 
 /// An empty body counts as `{}`.

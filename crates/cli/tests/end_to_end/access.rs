@@ -7,7 +7,11 @@ use reqwest::{
 use serde_json::Value;
 use shunter_transport::ClusterConfig;
 
-use crate::{cluster::Cluster, models::SMALL_MODEL, process::assert_contains};
+use crate::{
+    cluster::Cluster,
+    models::SMALL_MODEL,
+    process::{assert_contains, wait_until},
+};
 
 /// An HTTP client of one replica.
 struct Replica {
@@ -131,14 +135,11 @@ fn bad_requests_get_json_errors() {
         let form = Form::new().text("model", SMALL_MODEL).text("options", options);
         replica.build_request(Method::POST, "/v1/jobs").multipart(form)
     };
-    let oversized =
-        replica.build_request(Method::POST, "/v1/jobs").header("content-length", 3u64 << 30);
     for (request, status, error, expected) in [
         (submit(r#"{"gapp": 1}"#), 400, "bad_input", "gapp"),
         (submit(r#"{"gap": -1}"#), 400, "bad_input", "gap is -1"),
         (submit(r#"{"format": "csv"}"#), 400, "bad_input", "mknap"),
         (submit(r#"{"replace": true}"#), 400, "bad_input", "start_job"),
-        (oversized, 413, "too_large", "2048 MiB"),
         (replica.build_request(Method::POST, "/v1/jobs").body("x"), 400, "bad_input", "multipart"),
         (replica.build_request(Method::GET, "/v1/jobs/1?timeout=x"), 400, "bad_input", "timeout"),
         (replica.build_request(Method::GET, "/v2/jobs"), 404, "version_mismatch", "/v1"),
@@ -149,4 +150,41 @@ fn bad_requests_get_json_errors() {
         assert_contains(body["message"].as_str().unwrap(), expected);
     }
     assert_eq!(cluster.run_json("jobs")["jobs"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn oversized_upload_is_refused_before_its_transfer() {
+    let cluster = Cluster::start(1, 0);
+    let Replica { address, token, .. } = Replica::new(&cluster, 0);
+    let mut curl = cluster.build_command("curl");
+    curl.args(["--noproxy", "*", "--cacert", "cluster/credentials/ca.pem", "--request", "POST"]);
+    curl.args(["--oauth2-bearer", &token, "--header", "Content-Length: 3000000000"]);
+    let output = curl.arg(format!("https://{address}/v1/jobs")).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), r#""error":"too_large""#);
+}
+
+#[test]
+fn credentials_of_another_cluster_are_refused() {
+    let cluster = Cluster::start(1, 0);
+    let address = Replica::new(&cluster, 0).address;
+    cluster.run_json(&format!("init --coordinators {address} --output other"));
+    let message = cluster.expect_error("jobs --cluster other/cluster.toml", 2, "bad_input");
+    assert_contains(&message, "invalid peer certificate");
+
+    // This worker trusts the coordinator, but the coordinator's authority has not signed its key.
+    cluster.write_file("small.lp", SMALL_MODEL);
+    cluster.run_json("submit small.lp");
+    copy_credentials(&cluster, "foreign", &["ca.pem"]);
+    cluster.write_file(
+        "foreign/credentials/worker.pem",
+        &cluster.read_file("other/credentials/worker.pem"),
+    );
+    let _worker = cluster.spawn_node("worker --threads 1 --cluster foreign/cluster.toml");
+    let has_refused = || {
+        let log = cluster.read_file("cluster/coordinator-1.log");
+        log.contains("invalid peer certificate").then_some(())
+    };
+    wait_until("the refusal of the worker", has_refused);
+    let job = cluster.run_json("status 1");
+    assert_eq!((&job["worker_count"], &job["objective"]), (&0.into(), &Value::Null));
 }

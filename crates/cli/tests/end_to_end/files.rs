@@ -32,6 +32,7 @@ fn usage_errors_are_json_with_exit_code_2() {
         ("solve small.lp --deadline tomorrow", "bad_input", "--deadline"),
         ("solve small.lp --count", "bad_input", "overtime is continuous"),
         ("solve small.lp --solution absent/best.sol", "bad_input", "directory does not exist"),
+        ("solve small.lp --solution ./small.lp", "bad_input", "is the model file"),
         ("status", "bad_input", "--cluster"),
         ("status --cluster absent.toml", "bad_input", "shunter init"),
         ("generate knapsack --seed 1", "bad_input", "--output"),
@@ -66,6 +67,21 @@ fn generated_and_converted_models_keep_their_content() {
     let summary = sandbox.run_json("inspect b.mps");
     assert_eq!((&summary["binary_count"], &summary["row_count"]), (&20.into(), &2.into()));
     assert_eq!(sandbox.run_json("inspect a.mps.gz"), summary);
+}
+
+#[test]
+fn output_to_a_redirected_stream_keeps_the_file() {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("small.lp", SMALL_MODEL);
+    sandbox.write_file("log", "earlier line\n");
+    let mut shell = sandbox.build_command("sh");
+    shell.args([
+        "-c",
+        r#""$0" convert small.lp /dev/stdout >> log"#,
+        env!("CARGO_BIN_EXE_shunter"),
+    ]);
+    assert!(shell.output().unwrap().status.success());
+    assert_contains(&sandbox.read_file("log"), "earlier line\nNAME");
 }
 
 #[test]

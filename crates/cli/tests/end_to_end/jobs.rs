@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::{
     cluster::Cluster,
     models::{Knapsack, SMALL_MODEL, format_endless_model},
-    process::{assert_contains, wait_until},
+    process::{Sandbox, assert_contains, wait_until},
 };
 
 #[test]
@@ -30,6 +30,15 @@ fn cluster_solves_a_job_and_keeps_it_through_a_restart() {
     cluster.run_up("--workers 0");
     assert_eq!(cluster.run_json("solution 1 --solution again.sol")["status"], "optimal");
     assert_eq!(cluster.read_file("again.sol"), cluster.read_file("best.sol"));
+}
+
+#[test]
+fn cluster_file_appears_only_when_the_cluster_is_ready() {
+    let sandbox = Sandbox::new();
+    let _up = sandbox.spawn_node("up --data-dir cluster --workers 3 --threads 1");
+    wait_until("cluster.toml", || sandbox.get_path("cluster/cluster.toml").exists().then_some(()));
+    assert_eq!(sandbox.run_json("status --cluster cluster/cluster.toml")["worker_count"], 3);
+    assert_contains(&sandbox.expect_error("up --data-dir cluster", 2, "bad_input"), "in use");
 }
 
 #[test]

@@ -12,8 +12,8 @@ use flate2::{Compression, write::GzEncoder};
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// Replaces `path` with what `write_content` writes, compressed if `path` ends in `.gz`. A reader,
-/// also after a crash, sees the old or the new content in full. A device or a pipe is written
-/// directly. The error names `path`.
+/// also after a crash, sees the old or the new content in full. A device, a pipe or a standard
+/// stream is written directly. The error names `path`.
 pub fn write_file_atomically(
     path: &Path,
     write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
@@ -40,6 +40,13 @@ fn write_buffered<W: Write>(
 }
 
 fn replace_file(path: &Path, write: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+    // These name a stream of this process even if it is redirected to a file, which has to stay.
+    if ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd"]
+        .iter()
+        .any(|name| path.starts_with(name))
+    {
+        return write(&File::options().append(true).open(path)?);
+    }
     let (path, permissions) = match fs::metadata(path) {
         Ok(metadata) if !metadata.is_file() => return write(&File::create(path)?),
         // Resolving a symbolic link keeps the link and replaces its target.

@@ -1,0 +1,112 @@
+//! The child processes of `shunter up`.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
+
+use futures::future::select_all;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use shunter_client::ApiError;
+use shunter_transport::ClusterConfig;
+use tokio::process::{Child, Command};
+
+/// Time for a node to commit its state after SIGTERM, before it is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Coordinator,
+    Worker,
+}
+
+/// An entry of `processes.json`.
+#[derive(Serialize)]
+pub struct Node {
+    role: Role,
+    pid: Option<u32>,
+    argv: Vec<String>,
+    data_dir: PathBuf,
+    log_file: PathBuf,
+    #[serde(skip)]
+    child: Child,
+}
+
+/// Starts `shunter OPTIONS DATA_DIR --cluster FILE`. The last option names the data directory.
+pub fn spawn_node(
+    role: Role,
+    number: u64,
+    options: &[&str],
+    config: &ClusterConfig,
+) -> Result<Node, ApiError> {
+    let name = format!("{}-{number}", options[0]);
+    let data_dir = config.get_path().with_file_name(&name);
+    let log_file = data_dir.with_extension("log");
+    let describe = |error| ApiError::failed(format!("cannot start {name}: {error}"));
+    let format_path = |path: &Path| path.to_string_lossy().into_owned();
+    let mut argv = vec![format_path(&std::env::current_exe().map_err(describe)?)];
+    argv.extend(options.iter().map(ToString::to_string));
+    argv.extend([format_path(&data_dir), "--cluster".to_owned(), format_path(config.get_path())]);
+    std::fs::create_dir_all(&data_dir).map_err(describe)?;
+    let log = File::options().create(true).append(true).open(&log_file).map_err(describe)?;
+    let child = Command::new(&argv[0])
+        .args(&argv[1..])
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(log)
+        .kill_on_drop(true)
+        .spawn()
+        .map_err(describe)?;
+    Ok(Node { role, pid: child.id(), argv, data_dir, log_file, child })
+}
+
+pub async fn run_unless_node_exits(
+    nodes: &mut [Node],
+    step: impl Future<Output = Result<(), ApiError>>,
+) -> Result<(), ApiError> {
+    tokio::select! {
+        result = step => result,
+        message = wait_for_exit(nodes) => Err(ApiError::failed(message)),
+    }
+}
+
+/// Waits until one of the running nodes exits, and describes the exit.
+pub async fn wait_for_exit(nodes: &mut [Node]) -> String {
+    let running_nodes = nodes.iter_mut().filter(|node| node.child.id().is_some());
+    let exits: Vec<_> = running_nodes
+        .map(|node| Box::pin(async { (node.child.wait().await, &node.data_dir, &node.log_file) }))
+        .collect();
+    if exits.is_empty() {
+        return std::future::pending().await;
+    }
+    let ((status, data_dir, log_file), ..) = select_all(exits).await;
+    let name = data_dir.file_name().unwrap_or_default().display();
+    let cause = match status {
+        Ok(status) if status.code().is_some_and(|code| code != 0) => {
+            let log = std::fs::read_to_string(log_file).unwrap_or_default();
+            format!("{status}; {}", log.lines().last().unwrap_or_default())
+        }
+        Ok(status) => status.to_string(),
+        Err(error) => error.to_string(),
+    };
+    format!("{name} exited ({cause}). Its log is {}", log_file.display())
+}
+
+pub async fn stop_nodes(nodes: &mut [Node], role: Role) {
+    let mut children: Vec<_> =
+        nodes.iter_mut().filter(|node| node.role == role).map(|node| &mut node.child).collect();
+    // An unreaped child keeps its process id, so the signals cannot reach another process.
+    for pid in children.iter().filter_map(|child| Pid::from_raw(child.id()? as i32)) {
+        let _ = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
+    }
+    let deadline = tokio::time::Instant::now() + STOP_TIMEOUT;
+    for child in &mut children {
+        if tokio::time::timeout_at(deadline, child.wait()).await.is_err() {
+            let _ = child.kill().await;
+        }
+    }
+}

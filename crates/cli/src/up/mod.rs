@@ -1,0 +1,208 @@
+//! `shunter up`: a cluster of child processes on loopback.
+//!
+//! The nodes of a new cluster start from `nodes.toml`, because `cluster.toml` tells scripts that the
+//! cluster is ready. A directory that has `cluster.toml` is never bootstrapped.
+
+mod children;
+
+use std::{fs, net::TcpListener, path::Path, time::Duration};
+
+use serde_json::json;
+use shunter_client::{ApiError, Client, ErrorCode};
+use shunter_transport::ClusterConfig;
+
+use self::children::{Node, Role, run_unless_node_exits, spawn_node, stop_nodes, wait_for_exit};
+use crate::{
+    CommandResult,
+    arguments::UpArguments,
+    file_commands::write_file,
+    membership::create_config,
+    node::{count_cores, open_data_directory},
+    output::{Output, print_notice, quote_path},
+};
+
+const CLUSTER_FILE_NAME: &str = "cluster.toml";
+const NODES_FILE_NAME: &str = "nodes.toml";
+const DEFAULT_REPLICA_COUNT: u8 = 3;
+/// Below the kernel's default range for outgoing connections, so that the port of a stopped
+/// replica is still free when it returns.
+const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
+const PORT_ATTEMPT_COUNT: usize = 1000;
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Another process can take a free port before the coordinator binds it.
+const START_ATTEMPT_COUNT: usize = 3;
+
+pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResult {
+    let stop = crate::watch_stop_signals()?;
+    let directory = std::path::absolute(&arguments.data_dir).map_err(ApiError::bad_input)?;
+    let _lock = open_data_directory(&directory)?;
+    let _ = fs::remove_file(directory.join("processes.json"));
+    let mut nodes = Vec::new();
+    let run = async {
+        let config = start_coordinators(&directory, arguments.replicas, &mut nodes).await?;
+        start_workers(&arguments, &config, &mut nodes).await?;
+        publish_config(&directory, &config).map_err(ApiError::failed)?;
+        announce_cluster(&directory, &config, &nodes, output)?;
+        loop {
+            // Reaps the children, so that their process ids disappear. None is restarted.
+            print_notice(&wait_for_exit(&mut nodes).await);
+        }
+    };
+    let result = stop.run_until_cancelled(run).await;
+    for role in [Role::Worker, Role::Coordinator] {
+        stop_nodes(&mut nodes, role).await;
+    }
+    result.unwrap_or(Ok(std::process::ExitCode::SUCCESS))
+}
+
+async fn start_coordinators(
+    directory: &Path,
+    replica_count: Option<u8>,
+    nodes: &mut Vec<Node>,
+) -> Result<ClusterConfig, ApiError> {
+    let paths = [CLUSTER_FILE_NAME, NODES_FILE_NAME].map(|name| directory.join(name));
+    if let Some(path) = paths.iter().find(|path| path.exists()) {
+        let config = ClusterConfig::load(path)?;
+        if let Some(count) =
+            replica_count.filter(|&count| config.replicas.len() != usize::from(count))
+        {
+            return Err(ApiError::bad_input(format!(
+                "{} has {} replicas, not {count}; omit --replicas, or use another --data-dir",
+                path.display(),
+                config.replicas.len()
+            )));
+        }
+        return spawn_coordinators(&config, nodes).await.map(|()| config);
+    }
+    let replica_count = replica_count.unwrap_or(DEFAULT_REPLICA_COUNT).into();
+    let mut config = create_unpublished_config(directory, replica_count)?;
+    for _ in 1..START_ATTEMPT_COUNT {
+        match spawn_coordinators(&config, nodes).await {
+            // The bootstrap, which fixes the addresses, waits until all replicas listen.
+            Err(error) if error.code == ErrorCode::Failed => {}
+            result => return result.map(|()| config),
+        }
+        stop_nodes(&mut std::mem::take(nodes), Role::Coordinator).await;
+        let addresses = find_free_addresses(replica_count)?;
+        config
+            .replicas
+            .iter_mut()
+            .zip(addresses)
+            .for_each(|(member, address)| member.address = address);
+        config.save()?;
+    }
+    spawn_coordinators(&config, nodes).await.map(|()| config)
+}
+
+async fn spawn_coordinators(config: &ClusterConfig, nodes: &mut Vec<Node>) -> Result<(), ApiError> {
+    for member in &config.replicas {
+        let options = ["coordinator", "--id", &member.id.to_string(), "--data-dir"];
+        nodes.push(spawn_node(Role::Coordinator, member.id, &options, config)?);
+    }
+    if config.get_path().ends_with(CLUSTER_FILE_NAME) {
+        return Ok(());
+    }
+    let client = Client::new(config)?;
+    match run_unless_node_exits(nodes, client.bootstrap_cluster(&config.replicas)).await {
+        // An earlier run was interrupted after its bootstrap.
+        Err(error) if error.code == ErrorCode::Conflict => Ok(()),
+        result => result,
+    }
+}
+
+fn create_unpublished_config(
+    directory: &Path,
+    replica_count: usize,
+) -> Result<ClusterConfig, ApiError> {
+    let staging = tempfile::tempdir_in(directory).map_err(ApiError::failed)?;
+    create_config(find_free_addresses(replica_count)?, staging.path())?;
+    for (source, target) in [("credentials", "credentials"), (CLUSTER_FILE_NAME, NODES_FILE_NAME)] {
+        let target = directory.join(target);
+        fs::rename(staging.path().join(source), &target).map_err(|error| {
+            ApiError::bad_input(format!(
+                "cannot create {}: {error}; use an empty --data-dir",
+                target.display()
+            ))
+        })?;
+    }
+    Ok(ClusterConfig::load(&directory.join(NODES_FILE_NAME))?)
+}
+
+/// Renames `nodes.toml` to `cluster.toml`, and leaves a link for the nodes' `argv`.
+fn publish_config(directory: &Path, config: &ClusterConfig) -> std::io::Result<()> {
+    if config.get_path().ends_with(NODES_FILE_NAME) {
+        fs::rename(config.get_path(), directory.join(CLUSTER_FILE_NAME))?;
+        std::os::unix::fs::symlink(CLUSTER_FILE_NAME, config.get_path())?;
+    }
+    Ok(())
+}
+
+fn find_free_addresses(count: usize) -> Result<Vec<String>, ApiError> {
+    let listeners: Vec<_> = (0..PORT_ATTEMPT_COUNT)
+        .map(|_| format!("127.0.0.1:{}", rand::random_range(PORT_RANGE)))
+        .filter_map(|address| Some((TcpListener::bind(&address).ok()?, address)))
+        .take(count)
+        .collect();
+    if listeners.len() < count {
+        return Err(ApiError::failed(format!(
+            "found no {count} free loopback ports in {PORT_RANGE:?}"
+        )));
+    }
+    Ok(listeners.into_iter().map(|(_, address)| address).collect())
+}
+
+/// Returns when the cluster has a leader, and all replicas and workers are connected to it.
+async fn start_workers(
+    arguments: &UpArguments,
+    config: &ClusterConfig,
+    nodes: &mut Vec<Node>,
+) -> Result<(), ApiError> {
+    let client = Client::new(config)?;
+    let shared_cores = (count_cores() / arguments.workers.max(1)).max(1);
+    let threads = arguments.threads.map_or(shared_cores, Into::into).to_string();
+    for index in 1..=arguments.workers as u64 {
+        let options = ["worker", "--threads", &threads, "--cache-dir"];
+        nodes.push(spawn_node(Role::Worker, index, &options, config)?);
+    }
+    let wait_until_ready = async {
+        loop {
+            match client.get_cluster().await {
+                Ok(cluster)
+                    if cluster.worker_count >= arguments.workers
+                        && cluster.replicas.iter().all(|replica| replica.is_healthy) =>
+                {
+                    return Ok(());
+                }
+                Err(error) if !error.is_transient() => return Err(error),
+                Err(error) => print_notice(&format!("Waiting: {error}")),
+                Ok(_) => tokio::time::sleep(READINESS_POLL_INTERVAL).await,
+            }
+        }
+    };
+    run_unless_node_exits(nodes, wait_until_ready).await
+}
+
+fn announce_cluster(
+    directory: &Path,
+    config: &ClusterConfig,
+    nodes: &[Node],
+    output: Output,
+) -> CommandResult {
+    let processes_file = directory.join("processes.json");
+    write_file(&processes_file, &serde_json::to_vec_pretty(nodes).map_err(ApiError::failed)?)?;
+    let dashboard_url = format!("https://{}/", config.replicas[0].address);
+    let text = format!(
+        "The cluster is ready: {} replicas, {} workers. Ctrl-C stops it.\n  \
+         export SHUNTER_CLUSTER={}\n  Dashboard: {dashboard_url} (token: {})",
+        config.replicas.len(),
+        nodes.len() - config.replicas.len(),
+        quote_path(&directory.join(CLUSTER_FILE_NAME)),
+        quote_path(&directory.join("credentials/api.token")),
+    );
+    let result = json!({
+        "cluster": directory.join(CLUSTER_FILE_NAME).to_string_lossy(),
+        "dashboard_url": dashboard_url,
+        "processes": nodes,
+    });
+    output.print_result(&result, &text)
+}
