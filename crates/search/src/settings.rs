@@ -22,6 +22,8 @@ pub struct Settings {
     pub uses_restarts: bool,
     /// Whether passes under an artificial cutoff raise the bound of a full frontier.
     pub uses_passes: bool,
+    /// Whether the duals of pruned nodes propagate at other nodes.
+    pub uses_dual_proofs: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it
@@ -42,6 +44,7 @@ impl Default for Settings {
             uses_special_engines: true,
             uses_restarts: true,
             uses_passes: true,
+            uses_dual_proofs: true,
             sub_mip_depth: 0,
             witness: None,
         }

@@ -5,6 +5,7 @@ mod hint;
 mod history;
 mod node;
 mod probing;
+mod proofs;
 mod stack;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -14,7 +15,10 @@ use shunter_relax::CertifiedBound;
 use shunter_tree::{Decision, Exploration, Hint, Side, Subtree};
 
 pub(crate) use self::hint::NodeHint;
-use self::{branching::Brancher, hint::BranchingPoint, history::History, stack::NodeStack};
+use self::{
+    branching::Brancher, hint::BranchingPoint, history::History, proofs::ProofPool,
+    stack::NodeStack,
+};
 use crate::{
     Witness,
     domain::Infeasible,
@@ -53,6 +57,7 @@ pub(crate) struct GeneralEngine {
     signals: Arc<Signals>,
     relaxation: Relaxation,
     brancher: Brancher,
+    proofs: Option<ProofPool>,
     stack: NodeStack,
     entry: NodeEntry,
     task_hint: Option<Hint>,
@@ -77,6 +82,11 @@ impl GeneralEngine {
                 History::new(context.shared.pseudocosts.clone(), root.columns.clone()),
                 context,
             ),
+            proofs: context
+                .shared
+                .settings
+                .uses_dual_proofs
+                .then(|| ProofPool::new(&relaxation.domain)),
             stack: NodeStack::new(&relaxation),
             entry: NodeEntry::UNKNOWN,
             task_hint: None,

@@ -17,6 +17,9 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<NodeResult, Infeasible> {
         self.propagate_entry()?;
+        if let Some(proofs) = &mut self.proofs {
+            proofs.propagate(&mut self.relaxation.domain, context.get_threshold())?;
+        }
         let mut origin = self.entry.origin;
         loop {
             let status = self.solve_node_lp(context, origin.take())?;
@@ -71,7 +74,11 @@ impl GeneralEngine {
         if status == LpStatus::Interrupted {
             return Ok(status);
         }
-        self.certify_node(context)?;
+        self.certify_node(context).inspect_err(|_| {
+            if let Some(proofs) = &mut self.proofs {
+                proofs.analyze_conflict(&mut self.relaxation, status, context.get_threshold());
+            }
+        })?;
         if status != LpStatus::ObjectiveLimit {
             return Ok(status);
         }

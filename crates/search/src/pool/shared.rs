@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
-    heuristics::NeighbourhoodSizes, pseudocosts::Pseudocosts, root,
+    heuristics::NeighbourhoodSizes, polish::Polisher, pseudocosts::Pseudocosts, root,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -156,6 +156,7 @@ pub(crate) struct Shared {
     pub neighbourhood_sizes: NeighbourhoodSizes,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
+    polisher: Polisher,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
 }
@@ -211,6 +212,7 @@ impl Shared {
             neighbourhood_sizes: NeighbourhoodSizes::default(),
             signals: Arc::new(signals),
             wakeup: Condvar::new(),
+            polisher: Polisher::default(),
             state: Mutex::new(state),
             on_event,
         });
@@ -317,9 +319,13 @@ impl Shared {
 
     /// Verifies a point in the original columns, and makes it the incumbent if it is better.
     pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
-        let Ok(objective) = self.original.verify_solution(&mut values) else {
-            return Submission::Rejected;
-        };
+        match self.original.verify_solution(&mut values) {
+            Ok(objective) => self.accept_solution(objective, values),
+            Err(_) => Submission::Rejected,
+        }
+    }
+
+    fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
         let values: Arc<[f64]> = values.into();
         self.update_state(|state| {
             // A gain within the optimality tolerance is not worth a commit.
@@ -338,7 +344,18 @@ impl Shared {
 
     /// As [`Self::submit_original_solution`], for a point in the presolved columns.
     pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
-        self.submit_original_solution(self.prepared.restore_solution(values))
+        let mut values = self.prepared.restore_solution(values);
+        let solution = match self.original.verify_solution(&mut values) {
+            Ok(objective) => Some((objective, values)),
+            Err(_) if self.settings.sub_mip_depth > 0 => None,
+            Err(violations) => {
+                let should_stop = || self.signals.is_finished.load(Relaxed);
+                self.polisher.polish_solution(&self.original, &values, &violations, &should_stop)
+            }
+        };
+        solution.map_or(Submission::Rejected, |(objective, values)| {
+            self.accept_solution(objective, values)
+        })
     }
 
     pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
