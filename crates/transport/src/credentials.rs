@@ -103,7 +103,7 @@ impl Credentials {
 
     pub(crate) fn generate_files(&self) -> Result<(), ConfigError> {
         let files = self.attribute_error("", || {
-            let key = KeyPair::generate()?;
+            let key = generate_key()?;
             let certificate = describe_authority().self_signed(&key)?;
             let token = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
             let mut files = vec![
@@ -158,6 +158,11 @@ fn describe_authority() -> CertificateParams {
     parameters
 }
 
+/// P-256, for which ring has assembly. Every worker makes a handshake after a failover.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn get_identity_file_name(role: Role) -> String {
     format!("{}.pem", role.get_name())
 }
@@ -176,7 +181,7 @@ fn issue_identity(
     // Python 3.13 verifies strictly and requires both key identifiers.
     parameters.use_authority_key_identifier_extension = true;
     parameters.is_ca = IsCa::ExplicitNoCa;
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     Ok(parameters.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
 }
 
