@@ -33,7 +33,7 @@ impl Generator<'_> {
         let is_interior = |column: usize| {
             let state = &point.variables[column];
             if point.problem.is_integer[column] {
-                state.get_fractionality() > TOLERANCE
+                point.is_fractional[column]
             } else {
                 state.get_bound_distance() > TOLERANCE
             }

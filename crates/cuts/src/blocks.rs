@@ -1,10 +1,6 @@
 //! Divides the rows into blocks for the separators that eliminate columns.
 
-use crate::{
-    accumulator::Accumulator,
-    generator::Generator,
-    point::{Point, TOLERANCE},
-};
+use crate::{accumulator::Accumulator, generator::Generator, point::Point};
 
 const BLOCK_ROW_LIMIT: usize = 500;
 const NEIGHBOR_LIMIT: usize = 12;
@@ -19,10 +15,9 @@ impl Generator<'_> {
         separate: impl Fn(&mut Self, Vec<usize>, &mut Accumulator),
     ) {
         let point = self.point;
-        let is_fractional =
-            |(column, _): (usize, f64)| point.variables[column].get_fractionality() > TOLERANCE;
+
         let is_pending = (0..point.problem.row_count())
-            .map(|row| is_candidate(row) && point.problem.get_row(row).iter().any(is_fractional));
+            .map(|row| point.has_fractional_column[row] && is_candidate(row));
         let blocks = partition_rows(point, is_pending.collect(), rotation);
         let blocks: Vec<_> = self.shard.select_items(blocks.into_iter()).collect();
         let (total_budget, total_count) =
@@ -44,14 +39,16 @@ impl Generator<'_> {
 fn partition_rows(point: &Point, mut is_pending: Vec<bool>, rotation: usize) -> Vec<Vec<usize>> {
     let (mut blocks, mut block, mut head) = (Vec::new(), Vec::new(), 0);
     let row_count = is_pending.len();
+    let mut is_expanded = vec![false; point.problem.column_count()];
     for start in
         (0..row_count).map(|index| (index + rotation * (row_count * 5 / 13 + 1)) % row_count)
     {
         block.extend(std::mem::take(&mut is_pending[start]).then_some(start));
         while head < block.len() && block.len() < BLOCK_ROW_LIMIT {
             let entries = point.problem.get_row(block[head]).iter();
-            let support =
-                entries.filter(|entry| point.variables[entry.0].get_fractionality() > TOLERANCE);
+            let support = entries.filter(|entry| {
+                point.is_fractional[entry.0] && !std::mem::replace(&mut is_expanded[entry.0], true)
+            });
             // A row with a large support, such as a fleet limit, connects distant parts.
             for (column, _) in support.take(NEIGHBOR_LIMIT) {
                 let rows = point.problem.get_column(column).iter().map(|entry| entry.0);

@@ -60,9 +60,10 @@ impl FirstOrderRoot {
         should_stop: &(dyn Fn() -> bool + Sync),
         on_bound: &mut dyn FnMut(CertifiedBound),
     ) -> RunStatus {
-        if std::mem::take(&mut self.is_separation_due) {
-            self.update_cuts(thread_count, should_stop);
+        if self.is_separation_due && !self.update_cuts(thread_count, should_stop) {
+            return RunStatus::Interrupted;
         }
+        self.is_separation_due = false;
         let iteration_limit =
             if self.history.is_empty() { FIRST_ITERATION_LIMIT } else { self.iteration_limit };
         let options = RunOptions {
@@ -124,7 +125,12 @@ impl FirstOrderRoot {
         gain.is_nan() || gain.is_finite() && gain <= SLOW_GAIN * self.history[earlier].abs()
     }
 
-    fn update_cuts(&mut self, thread_count: usize, should_stop: &(dyn Fn() -> bool + Sync)) {
+    /// Returns false, with the relaxation unchanged, if `should_stop` ended the separation.
+    fn update_cuts(
+        &mut self,
+        thread_count: usize,
+        should_stop: &(dyn Fn() -> bool + Sync),
+    ) -> bool {
         let (values, row_duals) = (self.solver.get_primal_values(), self.solver.get_row_duals());
         let solution = ApproximateSolution {
             problem: self.solver.get_problem(),
@@ -133,6 +139,10 @@ impl FirstOrderRoot {
             tolerance: SLACK_TOLERANCE,
         };
         let new_cuts = self.separator.separate_solution(&solution, thread_count, should_stop);
+        if should_stop() {
+            new_cuts.into_iter().for_each(|cut| self.separator.pool.add_cut(cut));
+            return false;
+        }
         let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
         for (row, cut) in (self.model.row_count()..).zip(std::mem::take(&mut self.cuts)) {
             if row_duals[row].abs() > IDLE_DUAL {
@@ -146,6 +156,7 @@ impl FirstOrderRoot {
         let problem = append_cuts(&self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);
+        true
     }
 }
 

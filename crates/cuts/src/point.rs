@@ -37,6 +37,10 @@ pub struct Point<'a> {
     pub problem: &'a Problem,
     /// The columns, followed by the activity of each row.
     pub variables: Vec<Variable>,
+    /// By column: whether the value is not an integer.
+    pub is_fractional: Vec<bool>,
+    /// By row: whether it has a fractional column.
+    pub has_fractional_column: Vec<bool>,
     /// A row with at most this slack counts as tight.
     pub slack_tolerance: f64,
 }
@@ -64,10 +68,14 @@ impl<'a> Point<'a> {
                 && [lower, upper].into_iter().all(|bound| bound.is_infinite() || is_integer(bound));
             variables.push(Variable { lower, upper, value, magnitude, is_integral });
         }
+        let is_fractional: Vec<bool> =
+            variables.iter().map(|state| state.get_fractionality() > TOLERANCE).collect();
+        let mut has_fractional_column = vec![false; problem.row_count()];
         for row in 0..problem.row_count() {
             let (mut lower, mut upper) = (problem.row_lower[row], problem.row_upper[row]);
             let (mut value, mut magnitude, mut is_integral) = (0.0, 0.0, true);
             for (column, coefficient) in problem.get_row(row).iter() {
+                has_fractional_column[row] |= is_fractional[column];
                 value += coefficient * variables[column].value;
                 magnitude += coefficient.abs() * variables[column].magnitude;
                 is_integral &= variables[column].is_integral && is_integer(coefficient);
@@ -77,7 +85,13 @@ impl<'a> Point<'a> {
             }
             variables.push(Variable { lower, upper, value, magnitude, is_integral });
         }
-        Self { problem, variables, slack_tolerance: TOLERANCE }
+        Self {
+            problem,
+            variables,
+            is_fractional,
+            has_fractional_column,
+            slack_tolerance: TOLERANCE,
+        }
     }
 
     pub fn get_row_variable(&self, row: usize) -> &Variable {

@@ -137,9 +137,8 @@ impl<'a> Separator<'a> {
         let problem = simplex.get_problem().clone();
         let point = self.create_point(&problem, simplex);
         self.round_count += 1;
-        let is_fractional = |column: usize| {
-            problem.is_integer[column] && point.variables[column].get_fractionality() > TOLERANCE
-        };
+        let is_fractional =
+            |column: usize| problem.is_integer[column] && point.is_fractional[column];
         if !(0..problem.column_count()).any(is_fractional) {
             return Vec::new();
         }
