@@ -5,6 +5,7 @@ from datetime import datetime, timedelta
 import pytest
 
 import shunter
+from shunter.failover import LeaderRouter
 
 
 def test_solve_returns_status_and_values(small_model, location):
@@ -92,3 +93,20 @@ def test_submit_without_quorum_creates_no_job(cluster, small_model):
         cluster.client.submit_job(small_model)
     cluster.signal_nodes(follower_indices, signal.SIGCONT)
     assert cluster.client.list_jobs() == []
+
+
+def test_lost_reply_names_the_request_id_of_the_job(cluster, small_model, monkeypatch):
+    send_request, follower_indices = LeaderRouter._send_request, set()
+
+    def lose_reply_and_quorum(router, connection, request, timeout):
+        body = send_request(router, connection, request, timeout)
+        if request.method == "POST":
+            follower_indices.update(cluster.pause_followers())
+            raise shunter.OutcomeUnknownError("outcome_unknown", "the connection broke")
+        return body
+
+    with monkeypatch.context() as patch, pytest.raises(shunter.OutcomeUnknownError) as raised:
+        patch.setattr(LeaderRouter, "_send_request", lose_reply_and_quorum)
+        cluster.client.submit_job(small_model)
+    cluster.signal_nodes(follower_indices, signal.SIGCONT)
+    assert cluster.client.submit_job(small_model, request_id=raised.value.request_id).job_id == "1"

@@ -12,4 +12,5 @@ mod pages;
 mod service;
 
 pub use http::ApiServer;
+pub use pages::render_report;
 pub use service::{Service, Submission, describe_job, format_solution};

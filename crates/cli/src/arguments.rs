@@ -40,6 +40,8 @@ pub enum Command {
     #[command(flatten)]
     Cluster(ClusterCommand),
     #[command(flatten)]
+    Export(ExportCommand),
+    #[command(flatten)]
     File(FileCommand),
     /// Run a cluster of separate processes on this machine, until Ctrl-C
     Up(UpArguments),
@@ -103,10 +105,14 @@ pub enum ClusterCommand {
     Resume(UpdateArguments),
     /// Remove a job that is not queued or running
     Delete(JobTarget),
+}
+
+#[derive(Subcommand)]
+pub enum ExportCommand {
     /// Write a self-contained HTML record of a job
     Report {
         #[command(flatten)]
-        target: JobTarget,
+        target: ExportTarget,
         /// [default: job-JOB.html]
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -114,7 +120,7 @@ pub enum ClusterCommand {
     /// Export the committed refinements of a job that was submitted with --audit
     Audit {
         #[command(flatten)]
-        target: JobTarget,
+        target: ExportTarget,
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
@@ -182,6 +188,18 @@ pub struct JobTarget {
     pub job: String,
     #[command(flatten)]
     pub cluster: ClusterFile,
+}
+
+#[derive(Args)]
+pub struct ExportTarget {
+    /// The job id
+    pub job: String,
+    /// The cluster.toml of the cluster
+    #[arg(long, value_name = "FILE", env = CLUSTER_VARIABLE, required_unless_present = "data_dir")]
+    pub cluster: Option<PathBuf>,
+    /// Read the job from the data directory of a local solve instead
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
 }
 
 #[derive(Args, Clone)]

@@ -1,6 +1,6 @@
 //! The commands that call the HTTP API of a cluster.
 
-use std::{path::Path, process::ExitCode};
+use std::path::Path;
 
 use clap::ValueEnum;
 use serde_json::json;
@@ -65,15 +65,6 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             create_client(&target.cluster.path)?.delete_job(&target.job).await?;
             let result = json!({ "job_id": target.job, "deleted": true });
             output.print_result(&result, &format!("Deleted job {}.", target.job))
-        }
-        ClusterCommand::Report { target, output: path } => {
-            let html = create_client(&target.cluster.path)?.get_report(&target.job).await?;
-            let path = path.unwrap_or_else(|| format!("job-{}.html", target.job).into());
-            save_export(&target.job, &path, &html, output)
-        }
-        ClusterCommand::Audit { target, output: path } => {
-            let export = create_client(&target.cluster.path)?.get_audit(&target.job).await?;
-            save_export(&target.job, &path, &export, output)
         }
     }
 }
@@ -164,15 +155,4 @@ pub fn decode_start(start: &Upload) -> Result<String, ApiError> {
         let file_name = &start.file_name;
         ApiError::bad_file(format!("{file_name}: {error}; an added solution must be plain UTF-8"))
     })
-}
-
-fn save_export(
-    job_id: &str,
-    path: &Path,
-    content: &[u8],
-    output: Output,
-) -> Result<ExitCode, ApiError> {
-    write_file(path, content)?;
-    let result = json!({ "job_id": job_id, "output": path.to_string_lossy() });
-    output.print_result(&result, &format!("Wrote {}", path.display()))
 }

@@ -52,6 +52,11 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let submission = Submission { model, options: build_options(&arguments.job), start, fix };
     let job = submit_or_resume(&service, submission, &directory.path, output).await?;
     print_warnings(&job.warnings);
+    if job.options.audit && directory.is_temporary {
+        print_notice(
+            "warning: `shunter audit` can export a finished solve only from its --data-dir",
+        );
+    }
     directory.is_removable = false;
     let resume_hint =
         format!("To resume, repeat the command with --data-dir {}", quote_path(&directory.path));
@@ -72,6 +77,17 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let exit_code = output.print_outcome(&job, arguments.result.require_solution);
     coordinator.shutdown().await;
     exit_code
+}
+
+/// Opens the data directory of an earlier solve, without a worker.
+pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
+    if !path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        let message =
+            format!("{} is missing or empty; give the --data-dir of a solve", path.display());
+        return Err(ApiError::bad_input(message));
+    }
+    let directory = DataDirectory::create(Some(path.to_owned()))?;
+    Ok(start_coordinator(&directory, Arc::default()).await?.1)
 }
 
 /// The state of a solve. Dropping it removes the directory if `is_removable`.

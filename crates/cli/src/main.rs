@@ -8,6 +8,7 @@
 mod arguments;
 mod client_commands;
 mod embedded;
+mod export;
 mod file_commands;
 mod membership;
 mod node;
@@ -82,6 +83,7 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
             }
         }
         Command::Cluster(command) => client_commands::run_command(command, output).await,
+        Command::Export(command) => export::run_command(command, output).await,
         Command::File(command) => file_commands::run_command(command, output),
         Command::Up(arguments) => up::run_cluster(arguments, output).await,
         Command::Init { coordinators, output: directory } => {

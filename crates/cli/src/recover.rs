@@ -2,9 +2,9 @@
 
 use std::{path::Path, sync::Arc};
 
-use serde_json::{Value, json};
+use serde::Serialize;
 use shunter_api::{describe_job, format_solution};
-use shunter_client::{ApiError, ErrorCode, format_objective};
+use shunter_client::{ApiError, ErrorCode, JobStatus, format_objective};
 use shunter_coordinator::LedgerMachine;
 use shunter_ledger::{BlobHash, JobRecord};
 use shunter_model::{Array, Model};
@@ -26,6 +26,17 @@ const FORCE_WARNING: &str = "at its next start this replica overrides the recove
     replicas hold is lost for good, acknowledged jobs and solutions included. Empty their data \
     directories before you start them again";
 
+#[derive(Serialize)]
+struct Recovery {
+    /// The job of the extracted solution.
+    #[serde(flatten)]
+    job: Option<JobStatus>,
+    jobs: Vec<JobStatus>,
+    possibly_not_latest: bool,
+    forced: bool,
+    notices: Vec<String>,
+}
+
 pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> CommandResult {
     let directory = &arguments.data_dir;
     let describe = |error| {
@@ -41,22 +52,27 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
         read_offline_state(disk.clone(), LedgerMachine::default()).await.map_err(describe)?;
     let mut warnings = vec![STALENESS_WARNING.to_owned()];
     warnings.extend(offline.is_damaged.then(|| DAMAGE_WARNING.to_owned()));
-    let (mut result, text) = match &arguments.solution {
-        Some(path) => extract_solution(&offline, arguments.job.as_deref(), path).await?,
-        None => {
-            let jobs = offline.state.0.iter_jobs().map(|job| describe_job(&job.record));
-            let jobs = jobs.collect::<Result<Vec<_>, _>>()?;
-            (json!({ "jobs": jobs }), describe_jobs(&jobs))
+    let jobs = offline.state.0.iter_jobs().map(|job| describe_job(&job.record));
+    let jobs = jobs.collect::<Result<Vec<_>, _>>()?;
+    let (job, text) = match &arguments.solution {
+        Some(path) => {
+            let (job, text) = extract_solution(&offline, arguments.job.as_deref(), path).await?;
+            (Some(job), text)
         }
+        None => (None, describe_jobs(&jobs)),
     };
     if arguments.force {
         force_recovery(disk).await.map_err(ApiError::failed)?;
         warnings.push(FORCE_WARNING.to_owned());
     }
     print_warnings(&warnings);
-    result["possibly_not_latest"] = json!(true);
-    result["forced"] = json!(arguments.force);
-    result["warnings"] = json!(warnings);
+    let result = Recovery {
+        job,
+        jobs,
+        possibly_not_latest: true,
+        forced: arguments.force,
+        notices: warnings,
+    };
     output.print_result(&result, &text)
 }
 
@@ -64,7 +80,7 @@ async fn extract_solution(
     offline: &OfflineState<LedgerMachine>,
     job_id: Option<&str>,
     path: &Path,
-) -> Result<(Value, String), ApiError> {
+) -> Result<(JobStatus, String), ApiError> {
     let is_selected = |record: &&JobRecord| job_id.is_none_or(|id| id == record.id.to_string());
     let (record, incumbent) = (offline.state.0.iter_jobs().rev().map(|job| &job.record))
         .filter(is_selected)
@@ -90,5 +106,5 @@ async fn extract_solution(
         job.job_id,
         format_objective(job.objective)
     );
-    Ok((json!(job), text))
+    Ok((job, text))
 }

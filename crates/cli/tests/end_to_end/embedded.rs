@@ -125,6 +125,33 @@ fn smaller_gap_continues_to_the_optimum() {
 }
 
 #[test]
+fn report_and_audit_read_the_directory_of_a_solve() {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("small.lp", SMALL_MODEL);
+    sandbox.expect_error("report 1 --data-dir state", 2, "bad_input");
+    let job = sandbox.run_json("solve small.lp --audit --data-dir state");
+    sandbox.run_json("report 1 --data-dir state");
+    assert_contains(&sandbox.read_file("job-1.html"), job["model"]["hash"].as_str().unwrap());
+    sandbox.run_json("audit 1 --data-dir state --output audit.jsonl");
+    assert_contains(&sandbox.read_file("audit.jsonl"), r#""objective":-18.0"#);
+}
+
+#[test]
+fn count_above_64_bits_is_printed_exactly() {
+    let sandbox = Sandbox::new();
+    let bounds = "Bounds\n x <= 9999999\n y <= 9999999\n z <= 9999999\nGeneral\n x y z\nEnd\n";
+    sandbox.write_file("box.lp", &format!("Minimize\n x + y + z\nSubject To\n{bounds}"));
+    for command in
+        ["solve box.lp --count --data-dir state --json", "recover --data-dir state --json"]
+    {
+        assert_contains(
+            &sandbox.run_command(command).stdout,
+            r#""solution_count":1000000000000000000000,"#,
+        );
+    }
+}
+
+#[test]
 fn solve_opens_no_network_socket() {
     let sandbox = Sandbox::new();
     let process = start_endless_solve(&sandbox, "");

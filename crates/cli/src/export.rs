@@ -1,0 +1,66 @@
+//! `shunter report` and `shunter audit`, from a cluster or from the directory of a local solve.
+
+use std::path::Path;
+
+use serde_json::json;
+use shunter_client::ApiError;
+
+use crate::{
+    CommandResult,
+    arguments::{ExportCommand, ExportTarget},
+    client_commands::create_client,
+    embedded::open_solve,
+    file_commands::{check_output_path, write_file},
+    output::Output,
+};
+
+#[derive(Clone, Copy)]
+enum Export {
+    Report,
+    Audit,
+}
+
+pub async fn run_command(command: ExportCommand, output: Output) -> CommandResult {
+    let (export, target, path) = match command {
+        ExportCommand::Report { target, output: path } => {
+            let path = path.unwrap_or_else(|| format!("job-{}.html", target.job).into());
+            (Export::Report, target, path)
+        }
+        ExportCommand::Audit { target, output: path } => (Export::Audit, target, path),
+    };
+    check_output_path(&path)?;
+    let ExportTarget { job, cluster, data_dir } = target;
+    let content = match data_dir {
+        Some(directory) => create_export(export, &directory, &job).await?,
+        None => {
+            download_export(export, &cluster.expect("clap requires one of the two"), &job).await?
+        }
+    };
+    write_file(&path, &content)?;
+    let result = json!({ "job_id": job, "output": path.to_string_lossy() });
+    output.print_result(&result, &format!("Wrote {}", path.display()))
+}
+
+async fn download_export(
+    export: Export,
+    cluster_file: &Path,
+    job_id: &str,
+) -> Result<Vec<u8>, ApiError> {
+    let client = create_client(cluster_file)?;
+    match export {
+        Export::Report => client.get_report(job_id).await.map(Into::into),
+        Export::Audit => client.get_audit(job_id).await.map(Into::into),
+    }
+}
+
+async fn create_export(
+    export: Export,
+    directory: &Path,
+    job_id: &str,
+) -> Result<Vec<u8>, ApiError> {
+    let service = open_solve(directory).await?;
+    match export {
+        Export::Report => shunter_api::render_report(&service, job_id).await.map(Into::into),
+        Export::Audit => service.export_audit(job_id).await,
+    }
+}

@@ -1,0 +1,88 @@
+//! The client against a scripted replica, which loses replies at exact points.
+
+use shunter_client::{ApiError, Client, ErrorCode, JobOptions, Upload};
+use shunter_transport::{ApiClient, ClusterConfig, Endpoint, Member, Role};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+
+#[derive(Clone, Copy)]
+enum Reply {
+    Lost,
+    Error(ErrorCode),
+}
+
+/// Starts a replica that leads until it has answered one write with each of `replies`.
+async fn start_replica(replies: &[Reply]) -> (Client, tempfile::TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let member = Member { id: 1, address: "127.0.0.1:0".into() };
+    let mut config = ClusterConfig::create(directory.path(), vec![member]).unwrap();
+    let mut endpoint = Endpoint::new(&config, Role::Coordinator).unwrap();
+    let tls = config.get_credentials().create_api_server_config(&[]).unwrap();
+    let mut clients = endpoint.divert_api_clients(tls);
+    let acceptor = endpoint.listen("127.0.0.1:0").await.unwrap();
+    config.replicas[0].address = acceptor.get_local_address().to_owned();
+    let mut replies = Vec::from_iter(replies.iter().rev().copied());
+    tokio::spawn(async move {
+        let _acceptor = acceptor;
+        while let Some(client) = clients.recv().await {
+            let _ = answer_request(client, &mut replies).await;
+        }
+    });
+    (Client::new(&config).unwrap(), directory)
+}
+
+async fn answer_request(client: ApiClient, replies: &mut Vec<Reply>) -> std::io::Result<()> {
+    let (mut stream, mut head) = (BufReader::new(client.stream), String::new());
+    while stream.read_line(&mut head).await? > 2 {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    stream.read_exact(&mut vec![0; length.unwrap_or(0)]).await?;
+    let code = match head.starts_with("GET /v1/leader") {
+        true => replies.is_empty().then_some(ErrorCode::NoQuorum),
+        false => match replies.pop().expect("a write followed a failed probe") {
+            Reply::Lost => return Ok(()),
+            Reply::Error(code) => Some(code),
+        },
+    };
+    let (status, body) = match code {
+        Some(code) => (503, serde_json::to_string(&ApiError::new(code, "scripted"))?),
+        None => (200, String::new()),
+    };
+    let response = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}");
+    stream.write_all(response.as_bytes()).await?;
+    stream.shutdown().await
+}
+
+async fn submit_job(replies: &[Reply]) -> ApiError {
+    let (client, _directory) = start_replica(replies).await;
+    let model = Upload { file_name: "model.mps".into(), content: "NAME".into() };
+    let options = JobOptions { request_id: Some("monday".into()), ..JobOptions::default() };
+    client.submit_job(&model, &options, None, None).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn lost_reply_makes_the_outcome_unknown_whatever_later_attempts_say() {
+    let error = submit_job(&[Reply::Lost, Reply::Error(ErrorCode::NoQuorum)]).await;
+    assert_eq!(
+        (error.code, error.request_id.as_deref()),
+        (ErrorCode::OutcomeUnknown, Some("monday"))
+    );
+}
+
+#[tokio::test]
+async fn unknown_outcome_on_the_leader_reaches_the_caller() {
+    let error = submit_job(&[Reply::Error(ErrorCode::OutcomeUnknown)]).await;
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+}
+
+#[tokio::test]
+async fn refused_attempts_are_no_quorum() {
+    let error = submit_job(&[ErrorCode::NotLeader, ErrorCode::NoQuorum].map(Reply::Error)).await;
+    assert_eq!((error.code, error.request_id), (ErrorCode::NoQuorum, None));
+}
+
+#[tokio::test]
+async fn unknown_job_is_a_success_only_after_a_lost_reply_to_the_delete() {
+    let unknown_job = Reply::Error(ErrorCode::UnknownJob);
+    let (client, _directory) = start_replica(&[unknown_job, Reply::Lost, unknown_job]).await;
+    assert_eq!(client.delete_job("1").await.unwrap_err().code, ErrorCode::UnknownJob);
+    assert_eq!(client.delete_job("1").await, Ok(()));
+}
