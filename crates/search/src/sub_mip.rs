@@ -3,7 +3,7 @@
 //! A sub-MIP is a one-thread pool with its own presolve, root and engine. Nothing that it proves
 //! reaches the job's tree: its only output is solutions.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
 
 use rand::Rng;
 use shunter_engine::SearchContext;
@@ -54,9 +54,13 @@ impl<'a> SubMip<'a> {
         let Self { problem, lower, upper, .. } = *self;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
         let options = Options::new(Mode::Fast);
-        let Ok(presolved) =
-            presolve_with_bounds(problem, lower, upper, &options, &AtomicBool::new(false))
-        else {
+        let Ok(presolved) = presolve_with_bounds(
+            problem,
+            lower,
+            upper,
+            &options,
+            &context.shared.signals.is_finished,
+        ) else {
             return SubMipEnd::Exhausted;
         };
         let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);

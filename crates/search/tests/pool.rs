@@ -241,3 +241,12 @@ fn passes_keep_the_optimum_of_a_search_with_a_full_frontier() {
         }
     }
 }
+
+#[test]
+fn one_thread_solve_is_reproducible() {
+    let problem = generate_problem("rail --variables 1000 --seed 3");
+    let [first, second] =
+        [(); 2].map(|()| solve(&problem, &SolveOptions { seed: 5, ..Default::default() }));
+    assert_eq!(first.status, SolveStatus::Optimal);
+    assert_eq!(first.values, second.values);
+}

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rand::Rng;
 use shunter_engine::{SearchContext, Submission};
-use shunter_model::Problem;
 use shunter_relax::{LpStatus, State};
 use shunter_tree::Side;
 
+use super::locks::Locks;
 use crate::{
     pool::{Heuristic, ThreadContext},
     relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation, apply_reduced_costs},
@@ -18,28 +18,6 @@ use crate::{
 const MAX_BACKTRACK_COUNT: usize = 30;
 /// With more fractional columns than this, one LP solve follows several roundings.
 const FRACTIONAL_COUNT_PER_ROUNDING: usize = 50;
-
-/// The number of rows that a move of each column can violate, by [`Side`].
-pub(super) struct Locks(Vec<[u32; 2]>);
-
-impl Locks {
-    pub fn new(problem: &Problem) -> Self {
-        let count_locks = |column| {
-            let mut locks = [0; 2];
-            for (row, value) in problem.get_column(column).iter() {
-                locks[usize::from(value < 0.0)] += u32::from(problem.row_lower[row].is_finite());
-                locks[usize::from(value > 0.0)] += u32::from(problem.row_upper[row].is_finite());
-            }
-            locks
-        };
-        Self((0..problem.column_count()).map(count_locks).collect())
-    }
-
-    /// Returns a side to which `column` can move without violating any row.
-    fn get_free_side(&self, column: usize) -> Option<Side> {
-        Side::BOTH.into_iter().find(|&side| self.0[column][side as usize] == 0)
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DiveRule {
@@ -212,7 +190,7 @@ impl Diving {
             DiveRule::RoundUp => with_distance(Side::Up),
             DiveRule::Guided => with_distance(pick_side(incumbent[column] > fractional.value)),
             DiveRule::Coefficient => {
-                let [down, up] = self.locks.0[column];
+                let [down, up] = self.locks.get_counts(column);
                 let side =
                     if down == up { fractional.get_nearest_side() } else { pick_side(up < down) };
                 (side, (1.0 + f64::from(down.min(up))) * fractional.get_distance(side))

@@ -2,7 +2,9 @@
 
 mod diving;
 mod jump;
+mod locks;
 mod neighbourhood;
+mod propagation;
 
 use std::sync::Arc;
 
@@ -10,9 +12,11 @@ use shunter_model::Problem;
 
 pub(crate) use self::neighbourhood::NeighbourhoodSizes;
 use self::{
-    diving::{DiveRule, Diving, Locks},
+    diving::{DiveRule, Diving},
     jump::JumpSearch,
+    locks::Locks,
     neighbourhood::{Neighbourhood, NeighbourhoodSearch},
+    propagation::FixAndPropagate,
 };
 use crate::{
     pool::{Heuristic, Shared},
@@ -35,13 +39,18 @@ pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
     });
 }
 
-pub(crate) fn register_feasibility_jump(
+pub(crate) fn register_lp_free_heuristics(
     shared: &Shared,
     problem: &Problem,
     columns: &Arc<Restriction>,
 ) {
     if shared.settings.sub_mip_depth == 0 && problem.is_integer.contains(&true) {
         let search = Arc::new(JumpSearch { problem: problem.clone(), columns: columns.clone() });
-        shared.update_state(|state| state.heuristics.register_heuristic(search));
+        let propagation =
+            Arc::new(FixAndPropagate { problem: problem.clone(), columns: columns.clone() });
+        shared.update_state(|state| {
+            state.heuristics.register_heuristic(search);
+            state.heuristics.register_heuristic(propagation);
+        });
     }
 }

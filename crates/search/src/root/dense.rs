@@ -46,7 +46,7 @@ pub(super) fn select_without_lp(
     } else if is_suitable_without_cuts(problem) {
         // The sparse root decides whether a problem without a finite bound is unbounded.
         attempt_proof(context, problem, 0.0)?;
-        heuristics::register_feasibility_jump(context.shared, problem, &input.columns);
+        heuristics::register_lp_free_heuristics(context.shared, problem, &input.columns);
         return Some(start_dense_search(context, problem, input, None));
     } else if !is_applicable(problem) {
         return None;

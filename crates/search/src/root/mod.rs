@@ -139,7 +139,7 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     let start_work = context.get_work();
     let mut relaxation = input.create_relaxation();
     relaxation.domain.propagate()?;
-    heuristics::register_feasibility_jump(shared, problem, &input.columns);
+    heuristics::register_lp_free_heuristics(shared, problem, &input.columns);
     let status = solve_root_lp(context, &mut relaxation)?;
     let root = Arc::new(RootModel::new(input, &mut relaxation));
     if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
