@@ -261,6 +261,11 @@ DOCTORED_HISTORIES = {
         "status",
         [SUBMIT, create_operation("list", 1, create_status(), create_status(job_id="2"))],
     ),
+    "queue out of order": (
+        "check_queue",
+        "status",
+        [SUBMIT, create_operation("list", 1, create_status("queued"), create_status(job_id="2"))],
+    ),
     "internal error": (
         "check_outcomes",
         "status",

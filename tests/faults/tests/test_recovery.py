@@ -43,6 +43,31 @@ def test_wiped_majority_pauses_until_the_override(cluster, tmp_path):
     assert run_json(cluster, "wait", job_id)["objective"] == OPTIMUM
 
 
+def test_blob_corrupted_while_running_is_never_served(cluster, tmp_path):
+    job_id = solve_small_model(cluster, tmp_path)
+    leader = wait_until(cluster.find_leader)
+    for path in leader.data_directory.glob("blob-*"):
+        path.write_bytes(bytes(byte ^ 1 for byte in path.read_bytes()))
+    solution_path = tmp_path / "best.sol"
+    arguments = ["solution", job_id, "--solution", str(solution_path)]
+    wait_until(lambda: cluster.commands.run(*arguments).returncode == 0)
+    assert evaluate_solution(create_model(SMALL_MODEL), solution_path.read_text()) == OPTIMUM
+
+
+def test_removal_that_would_lose_the_quorum_is_refused(cluster):
+    leader = wait_until(cluster.find_leader)
+    dead, live = (replica for replica in cluster.replicas if replica is not leader)
+    dead.kill()
+
+    def is_death_known():
+        replicas = run_json(cluster, "status").get("replicas", [])
+        return any(r["id"] == dead.replica_id and not r["is_healthy"] for r in replicas)
+
+    wait_until(is_death_known)
+    assert "error" in run_json(cluster, "replica", "remove", "--id", str(live.replica_id))
+    assert len(run_json(cluster, "status")["replicas"]) == 3
+
+
 def test_directory_of_another_replica_is_refused(cluster):
     first, second = cluster.replicas[:2]
     first.kill()

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from ..history import COMMAND_LINE, INDETERMINATE_OUTCOMES, REFUSAL_OUTCOMES
 from .index import HistoryIndex, Job, Violation
@@ -47,10 +47,18 @@ def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_queue(index: HistoryIndex) -> Iterator[Violation]:
+    """Checks that one job runs at a time, and that it overtakes only jobs that were resumed."""
+    resumed_ids = {job.job_id for job in index.jobs if job.list_writes("resume")}
+    own_ids = {job.job_id for job in index.jobs}
     for operation in index.operations:
         running_ids = [job["job_id"] for job in operation.jobs if job["status"] == "running"]
         if len(running_ids) > 1:
             yield Violation("status", f"jobs {running_ids} all run in {operation.describe()}")
+        older_jobs = takewhile(lambda job: job["status"] != "running", operation.jobs)
+        queued_ids = {job["job_id"] for job in older_jobs if job["status"] == "queued"}
+        if running_ids and (overtaken_ids := (queued_ids & own_ids) - resumed_ids):
+            message = f"job {running_ids[0]} overtook {overtaken_ids} in {operation.describe()}"
+            yield Violation("status", message)
 
 
 def check_outcomes(index: HistoryIndex) -> Iterator[Violation]:

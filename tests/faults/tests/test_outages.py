@@ -1,0 +1,68 @@
+"""What jobs and workers do while there is no quorum, or while workers keep dying."""
+
+import time
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from helpers import run_json, wait_until, write_model
+
+from faultcheck.models import ModelSpec, get_answer
+
+#: Far too many points to enumerate during a test.
+ENDLESS_MODEL = ModelSpec("count", 70, 1)
+
+
+def get_cpu_ticks(node):
+    fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
+def is_idle(node):
+    ticks = get_cpu_ticks(node)
+    time.sleep(1)
+    return get_cpu_ticks(node) - ticks <= 3
+
+
+def get_status(cluster, job_id):
+    return wait_until(
+        lambda: "error" not in (reply := run_json(cluster, "status", job_id)) and reply
+    )
+
+
+def submit_count(cluster, directory, spec, *options):
+    return run_json(cluster, "submit", write_model(directory, spec), "--count", *options)["job_id"]
+
+
+def test_outage_suspends_workers_and_counts_for_the_deadline_only(cluster, tmp_path):
+    job_id = submit_count(cluster, tmp_path, ENDLESS_MODEL, "--time-limit", "100000")
+    deadline = datetime.now(UTC) + timedelta(seconds=8)
+    queued_id = submit_count(cluster, tmp_path, ENDLESS_MODEL, "--deadline", deadline.isoformat())
+    wait_until(lambda: get_status(cluster, job_id)["node_count"] > 0)
+    start_time = time.monotonic()
+    before = get_status(cluster, job_id)
+    for replica in cluster.replicas[:2]:
+        replica.kill()
+    outage_start_time = time.monotonic()
+    wait_until(lambda: datetime.now(UTC) > deadline and is_idle(cluster.workers[0]))
+    outage_seconds = time.monotonic() - outage_start_time
+    for replica in cluster.replicas[:2]:
+        replica.start()
+
+    after = get_status(cluster, job_id)
+    available_seconds = time.monotonic() - start_time - outage_seconds
+    # A leader needs up to 1.5 s to notice that it has lost its majority.
+    assert after["elapsed_seconds"] - before["elapsed_seconds"] <= available_seconds + 1.5
+    wait_until(lambda: get_status(cluster, job_id)["node_count"] > after["node_count"])
+    wait_until(lambda: get_status(cluster, queued_id)["status"] == "time_limit")
+
+
+def test_repeated_worker_kills_do_not_fail_the_job(cluster, tmp_path):
+    """Preemptions that keep hitting the holder of a leaf must not pass for a poisonous leaf."""
+    spec, worker = ModelSpec("count", 24, 1), cluster.workers[0]
+    job_id = submit_count(cluster, tmp_path, spec)
+    for _ in range(25):
+        time.sleep(0.15)
+        worker.kill()
+        worker.start()
+    status = run_json(cluster, "wait", job_id)
+    assert (status["status"], status["solution_count"]) == ("counted", get_answer(spec)), status
