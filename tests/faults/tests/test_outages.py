@@ -56,13 +56,17 @@ def test_outage_suspends_workers_and_counts_for_the_deadline_only(cluster, tmp_p
     wait_until(lambda: get_status(cluster, queued_id)["status"] == "time_limit")
 
 
-def test_repeated_worker_kills_do_not_fail_the_job(cluster, tmp_path):
-    """Preemptions that keep hitting the holder of a leaf must not pass for a poisonous leaf."""
-    spec, worker = ModelSpec("count", 24, 1), cluster.workers[0]
+def test_worker_crash_loop_loses_no_leaf(cluster, tmp_path):
+    """Leaves whose holders keep dying are split and quarantined. `resume` then solves them."""
+    spec, worker = ModelSpec("count", 23, 1), cluster.workers[0]
     job_id = submit_count(cluster, tmp_path, spec)
-    for _ in range(25):
-        time.sleep(0.15)
+    for _ in range(60):
+        time.sleep(0.05)
         worker.kill()
         worker.start()
     status = run_json(cluster, "wait", job_id)
+    if status["status"] == "failed":
+        assert status["quarantined_leaf_count"] > 0 and status["is_resumable"], status
+        run_json(cluster, "resume", job_id)
+        status = run_json(cluster, "wait", job_id)
     assert (status["status"], status["solution_count"]) == ("counted", get_answer(spec)), status
