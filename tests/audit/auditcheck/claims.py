@@ -42,3 +42,17 @@ def check_counted_region(export: Export, model: Model, claim: Claim, time_limit:
     message = f"{claim.description} claims {claim.point_count} points, but has {count}"
     require(count == claim.point_count, message)
     return True
+
+
+def check_unboundedness(model: Model, status: str, time_limit: float) -> bool:
+    result = model.solve_box(model.box, math.inf, time_limit)
+    is_infeasible = result.bound == math.inf
+    require(
+        not math.isfinite(result.bound),
+        f"the status is {status}, but HiGHS proves the bound {result.bound}",
+    )
+    require(
+        not is_infeasible or status != "unbounded",
+        "the status is unbounded, but HiGHS finds no feasible point",
+    )
+    return is_infeasible or result.is_unbounded

@@ -3,6 +3,7 @@
 import json
 import math
 from dataclasses import dataclass
+from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
@@ -56,8 +57,11 @@ class Export:
         lattice = self.header["objective_lattice"]
         if not lattice or not math.isfinite(value):
             return value
-        step_count = (value - self.get_tolerance(value) - lattice["offset"]) / lattice["step"]
-        return float(lattice["offset"] + math.ceil(step_count) * lattice["step"])
+        step, offset = Fraction(lattice["step"]), Fraction(lattice["offset"])
+        # Only a lattice with fractional points has rounding errors to allow for.
+        is_exact = step.denominator == offset.denominator == 1
+        slack = Fraction(0 if is_exact else 1e-12 * max(abs(value), abs(lattice["offset"]), 1))
+        return float(offset + math.ceil((Fraction(value) - slack - offset) / step) * step)
 
 
 def read_export(path: Path) -> Export:

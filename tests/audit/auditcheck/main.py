@@ -9,10 +9,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import conclusions
-from .claims import check_counted_region, check_empty_region
+from .claims import check_counted_region, check_empty_region, check_unboundedness
 from .export import AuditError, Export, read_export, require
 from .model import Model
 from .replay import Claim, replay_refinements
+
+#: These statuses claim no bound, and the ledger discards their trees.
+UNBOUNDED_STATUSES = ("unbounded", "infeasible_or_unbounded")
 
 
 @dataclass(frozen=True)
@@ -32,7 +35,7 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     conclusions.check_status(export)
     if export.header["presolved_mps"] is None:
         require(not export.refinements and not export.open_leaves, "a tree has no presolved model")
-    else:
+    elif export.job["status"] not in UNBOUNDED_STATUSES:
         counts += check_tree(export, options)
     if not options.is_original_skipped:
         is_decided = check_original(export, original, options.time_limit_seconds)
@@ -70,8 +73,8 @@ def check_original(export: Export, original: Model, time_limit_seconds: float) -
     if status == "counted":
         claim = Claim("the job", None, limit_threshold, export.job["solution_count"])
         return check_counted_region(export, original, claim, time_limit_seconds)
-    if status in ("unbounded", "infeasible_or_unbounded"):
-        return False
+    if status in UNBOUNDED_STATUSES:
+        return check_unboundedness(original, status, time_limit_seconds)
     threshold = export.get_value("bound", -math.inf)
     if status in ("infeasible", "cutoff"):
         threshold = limit_threshold

@@ -28,6 +28,7 @@ class SolveResult:
 
     bound: float
     values: list[float] | None
+    is_unbounded: bool = False
 
 
 class Model:
@@ -127,5 +128,7 @@ class Model:
             highspy.HighsModelStatus.kObjectiveBound,
         ):
             return SolveResult(cutoff, None)
+        if "Unbounded" in status.name:
+            return SolveResult(-math.inf, values, is_unbounded=True)
         has_bound = status == highspy.HighsModelStatus.kTimeLimit and any(self.is_integer)
         return SolveResult(min(cutoff, info.mip_dual_bound) if has_bound else -math.inf, values)

@@ -8,6 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
+from random_models import create_job
+
+from auditcheck.export import read_export
+from auditcheck.main import Options, check_export
 
 CHECKER = Path(__file__).parents[1] / "check_audit.py"
 KNAPSACK = "knapsack --rows 3 --items 30"
@@ -56,3 +60,14 @@ def test_export_is_confirmed(run_command, tmp_path, generator, options, statuses
     )
     assert result.returncode == 0, result.stdout + result.stderr
     assert "original models confirmed: 1" in result.stdout
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_random_model_is_confirmed(run_command, tmp_path, seed):
+    model_path, export_path = tmp_path / "model.mps", tmp_path / "audit.jsonl"
+    text, options = create_job(seed)
+    model_path.write_text(text)
+    job = run_command("solve", model_path, "--audit", *options)
+    run_command("audit", job["job_id"], "--output", export_path)
+    counts = check_export(read_export(export_path), Options(time_limit_seconds=300))
+    assert counts["original models confirmed"] == 1

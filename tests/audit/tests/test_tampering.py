@@ -138,6 +138,7 @@ TAMPERINGS = [
     ("optimal", lambda p: p.set_fields(solution=None), "is null"),
     ("optimal", lambda p: p.set_fields(bound=-9), "the status is optimal"),
     ("optimal", lambda p: p.set_fields(status="infeasible"), "there is a solution"),
+    ("optimal", lambda p: p.set_fields(status="unbounded"), "HiGHS proves the bound -8"),
     ("optimal", lambda p: p.lattice.update(step=2.0), "off the lattice"),
     ("optimal", lambda p: p.options.update(cutoff=-9), "exceeds the limit"),
     ("optimal", hide_optimum, "closed node 1 of refinement 2 .* objective -8"),
