@@ -13,8 +13,15 @@ const STALL_ROUND_COUNT: usize = 3;
 const INITIAL_STALL_SHARE: f64 = 0.001;
 const STALL_SHARE_LIMIT: f64 = 0.03;
 const STALL_WORK: f64 = 10_000.0;
-/// An early incumbent overstates the gap, so at most this multiple of the gain so far counts.
+/// When rounds take this many microseconds on average, one slow round ends the loop.
+const EXPENSIVE_WORK: f64 = 20_000.0;
+/// An early incumbent overstates the gap, so it counts only up to this multiple of the gain so far,
+/// or up to the relative `TYPICAL_GAP`.
 const GAP_MULTIPLE_LIMIT: f64 = 2.0;
+const TYPICAL_GAP: f64 = 0.01;
+/// Cuts that gain a multiple of `TYPICAL_GAP` get that multiple of the work, up to this limit.
+const EFFORT_LIMIT: f64 = 8.0;
+
 /// Changing the rows and refactorizing costs about as much as this many iterations.
 const ROUND_ITERATION_COUNT: u64 = 30;
 
@@ -73,7 +80,11 @@ impl Separator<'_> {
         let mut objectives = vec![simplex.get_objective_value()];
         let mut status = LpStatus::Optimal;
         while objectives.len() <= options.round_limit
-            && !has_stalled(&objectives, options.objective_limit, self.work - start_work)
+            && !has_stalled(
+                &objectives,
+                options.objective_limit,
+                (self.work - start_work) / self.effort,
+            )
             && self.work - start_work < options.work_limit
         {
             let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
@@ -90,6 +101,7 @@ impl Separator<'_> {
                 as f64
                 * estimate_iteration_work(simplex.get_problem());
             objectives.push(simplex.get_objective_value());
+            self.effort = choose_effort(objectives[0], simplex.get_objective_value());
             if status != LpStatus::Optimal || !on_round(simplex) {
                 break;
             }
@@ -151,10 +163,19 @@ fn estimate_iteration_work(problem: &Problem) -> f64 {
     2.0 + 0.02 * problem.row_count() as f64 + 0.001 * problem.nonzero_count() as f64
 }
 
+fn choose_effort(first_objective: f64, objective: f64) -> f64 {
+    let multiple = (objective - first_objective) / (TYPICAL_GAP * objective.abs());
+    if multiple > 1.0 { multiple.min(EFFORT_LIMIT) } else { 1.0 }
+}
+
 fn has_stalled(objectives: &[f64], objective_limit: f64, work: f64) -> bool {
-    let Some(earlier) = objectives.len().checked_sub(1 + STALL_ROUND_COUNT) else { return false };
+    let round_count =
+        if work > EXPENSIVE_WORK * objectives.len() as f64 { 1 } else { STALL_ROUND_COUNT };
+    let Some(earlier) = objectives.len().checked_sub(1 + round_count) else { return false };
     let last = objectives[objectives.len() - 1];
-    let gap = (objective_limit - last).min(GAP_MULTIPLE_LIMIT * (last - objectives[0]));
+    let gap = (objective_limit - last)
+        .min((GAP_MULTIPLE_LIMIT * (last - objectives[0])).max(TYPICAL_GAP * last.abs()));
     let share = STALL_SHARE_LIMIT.min(INITIAL_STALL_SHARE * (1.0 + work / STALL_WORK));
-    last - objectives[earlier] <= share * gap + 1e-9 * (1.0 + last.abs())
+    last - objectives[earlier]
+        <= share * gap * round_count as f64 / STALL_ROUND_COUNT as f64 + 1e-9 * (1.0 + last.abs())
 }

@@ -18,6 +18,7 @@ use crate::{
 /// The work of one phase of one separator in one round, in terms visited.
 const BASE_WORK: u64 = 60_000;
 const WORK_PER_NONZERO: u64 = 20;
+const WORK_PER_ROW: u64 = 2000;
 
 /// The nonzeros that one round may add, relative to those of the model.
 const NONZERO_SHARE: f64 = 0.25;
@@ -50,6 +51,8 @@ pub struct Separator<'a> {
     pub(crate) round_count: usize,
     /// An estimate of the time spent so far, in microseconds.
     pub(crate) work: f64,
+    /// Multiplies the work budget of the row paths.
+    pub(crate) effort: f64,
     model_nonzero_count: usize,
     cliques: Cow<'a, CliqueTable>,
     variable_bounds: Vec<VariableBound>,
@@ -73,6 +76,7 @@ impl<'a> Separator<'a> {
             lp_cuts: Vec::new(),
             round_count: 0,
             work: 0.0,
+            effort: 1.0,
             model_nonzero_count: problem.nonzero_count(),
             cliques: Cow::Borrowed(cliques),
             variable_bounds: collect_variable_bounds(problem, implications),
@@ -158,7 +162,11 @@ impl<'a> Separator<'a> {
     }
 
     fn get_work_budget(&self) -> u64 {
-        BASE_WORK + WORK_PER_NONZERO * self.model_nonzero_count as u64
+        // With few rows and many columns the LP is cheap, and every cut is dense.
+        let nonzero_count = self.model_nonzero_count as u64;
+        BASE_WORK
+            + (WORK_PER_NONZERO * nonzero_count)
+                .min(2 * nonzero_count + WORK_PER_ROW * self.model_row_count as u64)
     }
 
     pub(crate) fn create_point<'p>(&self, problem: &'p Problem, simplex: &Simplex) -> Point<'p> {
@@ -185,7 +193,10 @@ impl<'a> Separator<'a> {
         }
         let row_kinds = [CutKind::MixedIntegerRounding, CutKind::KnapsackCover, CutKind::FlowCover];
         if row_kinds.into_iter().any(|kind| kinds.contains(kind)) {
+            let work_budget = generator.work_budget;
+            generator.work_budget = (self.effort * work_budget as f64) as u64;
             generator.separate_row_paths(self.model_row_count, self.round_count);
+            generator.work_budget = work_budget;
         }
         if kinds.contains(CutKind::ZeroHalf) {
             generator.separate_zero_half(self.round_count);
