@@ -28,6 +28,9 @@ pub struct KernelCounters {
     /// Nodes that were solved again because the tableau had drifted.
     pub recovery_count: u64,
     pub abandoned_count: u64,
+    /// Subtrees that were enumerated without the simplex, and how many of them that closed.
+    pub enumeration_count: u64,
+    pub closed_enumeration_count: u64,
 }
 
 /// A [`NodeEngine`] for problems that pass [`crate::is_applicable`]. It is correct on any problem,
@@ -80,7 +83,12 @@ impl DenseEngine {
     }
 
     pub fn get_counters(&self) -> KernelCounters {
-        KernelCounters { pivot_count: self.solver.get_pivot_count(), ..self.counters }
+        KernelCounters {
+            pivot_count: self.solver.get_pivot_count(),
+            enumeration_count: self.solver.enumeration.attempt_count,
+            closed_enumeration_count: self.solver.enumeration.success_count,
+            ..self.counters
+        }
     }
 
     #[inline(always)]

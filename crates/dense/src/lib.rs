@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The single-precision tableau is never trusted. Every prune and every reduced-cost fixing
 //!   follows from duals that are certified in double precision against the model data.
+//! - Enumeration closes a node only if no assignment passes a test that is relaxed for rounding.
 //! - A node whose tableau has drifted is solved again from the model data. If that fails too, the
 //!   node is abandoned, which leaves it open for another engine.
 //! - A node allocates nothing once the stack has reached its depth.
@@ -11,6 +12,7 @@ mod branching;
 mod certificate;
 mod core_search;
 mod engine;
+mod enumeration;
 mod frame;
 mod local_model;
 mod node;
@@ -19,6 +21,7 @@ mod private_search;
 mod scaling;
 mod simd;
 mod simplex;
+mod subset_table;
 mod suitability;
 mod tableau;
 

@@ -7,6 +7,7 @@ use shunter_relax::CertifiedBound;
 use crate::{
     branching::{select_branch, select_fallback_branch},
     certificate::Certificate,
+    enumeration::{EnumeratedNode, Enumeration},
     frame::Frame,
     local_model::LocalModel,
     primal::refine_primal_values,
@@ -22,6 +23,12 @@ const REFINEMENT_STEP_LIMIT: usize = 2;
 
 /// The primal tolerance for a basis whose solution is a candidate with continuous columns.
 const CANDIDATE_PRIMAL_TOLERANCE: f32 = 1e-9;
+
+/// Heuristic passes below this fixing fraction find many solutions, each of which fails enumerations.
+const MIN_ENUMERATION_FRACTION: f64 = 0.1;
+
+/// A heuristic pass enumerates the flips whose total is within this many times its fixing limit.
+const ENUMERATION_GAP_FACTOR: f64 = 2.5;
 
 #[derive(Clone, Copy, Debug)]
 pub enum NodeOutcome {
@@ -62,6 +69,7 @@ impl Default for Strategy {
 pub struct NodeSolver {
     simplex: DualSimplex,
     certificate: Certificate,
+    pub enumeration: Enumeration,
     pub strategy: Strategy,
     local_values: Vec<f64>,
     candidate: Vec<f64>,
@@ -147,26 +155,42 @@ impl NodeSolver {
         if matches!(termination, Termination::Optimal)
             && gap > REFINEMENT_DISTANCE
             && !has_drifted(frame, model, bound, threshold)
-            && self.branch_on_fraction(simd, frame, model, gap)
+            && let Some(outcome) = self.split_node(simd, frame, model, bound, threshold)
         {
-            return NodeOutcome::Branched(bound);
+            return outcome;
         }
         self.solve_carefully(simd, frame, model, context)
     }
 
-    /// Fixes columns by the last certificate, and stores a branch in `frame` if there is one.
+    /// Fixes columns by the last certificate, which gave `bound`. Then enumerates the node, or stores
+    /// a branch in `frame`. Returns `None` if the basic solution is integral.
     #[inline(always)]
-    fn branch_on_fraction<S: Simd>(
+    fn split_node<S: Simd>(
         &mut self,
         simd: S,
         frame: &mut Frame,
         model: &LocalModel,
-        gap: f64,
-    ) -> bool {
-        self.fix_by_reduced_cost(simd, frame, model, gap * self.strategy.fixing_fraction);
-        let branch =
-            select_branch(simd, &frame.tableau, &frame.bounds, self.strategy.rounding_point);
-        branch.inspect(|&branch| frame.branch = branch).is_some()
+        bound: CertifiedBound,
+        threshold: f64,
+    ) -> Option<NodeOutcome> {
+        let Strategy { fixing_fraction, rounding_point } = self.strategy;
+        let gap = (threshold - bound.get_value()) * model.objective_factor;
+        self.fix_by_reduced_cost(simd, frame, model, gap * fixing_fraction);
+        frame.branch = select_branch(simd, &frame.tableau, &frame.bounds, rounding_point)?;
+        let gap = gap * (ENUMERATION_GAP_FACTOR * fixing_fraction).min(1.0);
+        let is_empty = fixing_fraction > MIN_ENUMERATION_FRACTION
+            && self.enumeration.is_worthwhile(simd, &frame.tableau, model, gap)
+            && self.enumeration.prove_empty(
+                simd,
+                &EnumeratedNode {
+                    model,
+                    bounds: &frame.bounds,
+                    reduced_costs: &self.certificate.reduced_costs,
+                    gap,
+                    objective_limit: convert_to_local(model, threshold),
+                },
+            );
+        Some(if is_empty { NodeOutcome::PRUNED } else { NodeOutcome::Branched(bound) })
     }
 
     /// Tightens the nonbasic integer columns whose full step costs more than `gap`, which is the
@@ -294,18 +318,17 @@ impl NodeSolver {
                 for tolerance in [PRIMAL_TOLERANCE, CANDIDATE_PRIMAL_TOLERANCE] {
                     let is_optimal;
                     (bound, is_optimal) = self.solve_and_refine(simd, frame, model, tolerance);
-                    let gap =
-                        (context.get_threshold() - bound.get_value()) * model.objective_factor;
-                    if bound.get_value() > context.get_threshold() {
+                    let threshold = context.get_threshold();
+                    if bound.get_value() > threshold {
                         return NodeOutcome::PRUNED;
                     } else if !is_optimal && tolerance == CANDIDATE_PRIMAL_TOLERANCE {
                         break;
-                    } else if !is_optimal
-                        || has_drifted(frame, model, bound, context.get_threshold())
-                    {
+                    } else if !is_optimal || has_drifted(frame, model, bound, threshold) {
                         return NodeOutcome::Failed(bound);
-                    } else if self.branch_on_fraction(simd, frame, model, gap) {
-                        return NodeOutcome::Branched(bound);
+                    } else if let Some(outcome) =
+                        self.split_node(simd, frame, model, bound, threshold)
+                    {
+                        return outcome;
                     }
                     let has_solution = self.submit_candidate(frame, model, context);
                     if bound.get_value() > context.get_threshold() {

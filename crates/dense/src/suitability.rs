@@ -4,7 +4,7 @@
 
 use shunter_model::Problem;
 
-use crate::simd::LANE_COUNT;
+use crate::{enumeration::ENUMERATION_ROW_LIMIT, simd::LANE_COUNT};
 
 /// Returns the vectors of the first tableau, which a pivot takes about a nanosecond each to update.
 fn count_blocks(problem: &Problem) -> usize {
@@ -43,6 +43,10 @@ pub fn is_suitable_without_cuts(problem: &Problem) -> bool {
 
 /// Returns the estimated microseconds of one node of `problem`.
 pub fn estimate_node_microseconds(problem: &Problem) -> f64 {
+    if problem.row_count() <= ENUMERATION_ROW_LIMIT && problem.column_count() > 20 {
+        // Every second node is an enumeration.
+        return 8.0;
+    }
     // Fixing removes most columns of a wide problem, and the pivots grow with the rows.
     let (row_count, column_count) = (problem.row_count() as f64, problem.column_count() as f64);
     0.4 + 6e-5 * row_count.powf(1.4) * column_count.min(8.0 * row_count)

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_dense::{CoreSearch, CoreStep, DenseEngine, InstructionSet};
+use shunter_dense::{CoreSearch, CoreStep, DenseEngine, InstructionSet, KernelCounters};
 use shunter_engine::{Request, SearchContext, Submission, testing::search_to_completion};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_tree::{CutoffRule, Exploration, ObjectiveLattice, Statistics};
@@ -86,9 +86,9 @@ impl Knapsack {
     }
 }
 
-/// Returns the largest number of local models that one uninterrupted search built.
-fn assert_optimum(problem: &Problem, expected_profit: i64, seed: u64) -> u64 {
-    let mut build_count = 0;
+/// Returns the counters of the last uninterrupted search.
+fn assert_optimum(problem: &Problem, expected_profit: i64, seed: u64) -> KernelCounters {
+    let mut counters = KernelCounters::default();
     for instruction_set in InstructionSet::list_supported() {
         for interrupt_seed in [None, Some(seed)] {
             let mut engine = DenseEngine::with_instruction_set(problem, instruction_set);
@@ -100,11 +100,11 @@ fn assert_optimum(problem: &Problem, expected_profit: i64, seed: u64) -> u64 {
                 "seed {seed}, {instruction_set:?}"
             );
             if interrupt_seed.is_none() {
-                build_count = build_count.max(engine.get_counters().build_count);
+                counters = engine.get_counters();
             }
         }
     }
-    build_count
+    counters
 }
 
 #[test]
@@ -122,16 +122,70 @@ fn many_rows_match_enumeration() {
 
 #[test]
 fn many_columns_match_dynamic_programming() {
-    let mut build_count = 0;
     for seed in 0..12 {
         let knapsack = Knapsack::generate(seed, (2, 40 + 4 * seed as usize), 40, 2);
-        build_count = build_count.max(assert_optimum(
-            &knapsack.build_problem(),
-            knapsack.tabulate_profit(),
-            seed,
-        ));
+        assert_optimum(&knapsack.build_problem(), knapsack.tabulate_profit(), seed);
     }
+}
+
+/// Looser copies of the rows change no answer, but are too many for enumeration.
+#[test]
+fn enumeration_and_rebuilds_match_the_simplex_alone() {
+    let (mut enumeration_count, mut build_count) = (0, 0);
+    for seed in 0..24 {
+        let max_weight = [30, 1000, 10_000_000_000][seed as usize % 3];
+        let mut knapsack = Knapsack::generate(seed, (3 + seed as usize % 4, 44), max_weight, 1);
+        let problem = knapsack.build_problem();
+        for row in 0..8 {
+            knapsack.weights.push(knapsack.weights[row].clone());
+            knapsack.capacities.push(knapsack.capacities[row] + 1);
+        }
+        let padded = knapsack.build_problem();
+        let mut engine = DenseEngine::new(&padded);
+        let optimum = search_to_completion(&mut engine, &padded, RULE, None).objective.unwrap();
+        build_count = build_count.max(engine.get_counters().build_count);
+        enumeration_count +=
+            assert_optimum(&problem, -optimum as i64, seed).closed_enumeration_count;
+    }
+    assert!(enumeration_count > 100, "enumeration_count {enumeration_count}");
     assert!(build_count > 1, "no tree was large enough for a rebuild");
+}
+
+/// Every point has to survive enumeration: equalities with a slack, mixed signs, and a general integer.
+#[test]
+fn enumeration_keeps_every_solution_of_equalities() {
+    let mut enumeration_count = 0;
+    for seed in 0..20 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut builder = ProblemBuilder::default();
+        let mut sums = vec![[0i32; 3]];
+        let mut rows = [const { Vec::new() }; 3];
+        for column in 0..18 {
+            builder.add_column(random.random_range(-9..9).into(), 0.0, 1.0, true);
+            let entries: [i32; 3] = std::array::from_fn(|_| random.random_range(-20..40));
+            (0..3).for_each(|row| rows[row].push((column, f64::from(entries[row]))));
+            let add_entries = |sum: [i32; 3]| std::array::from_fn(|row| sum[row] + entries[row]);
+            sums = sums.iter().flat_map(|&sum| [sum, add_entries(sum)]).collect();
+        }
+        let sides = sums[random.random_range(0..sums.len())];
+        rows[0].push((builder.add_column(0.0, -2.0, 3.0, true), 1.0));
+        for (entries, side) in rows.into_iter().zip(sides) {
+            builder.add_row(side.into(), side.into(), entries);
+        }
+        let is_solution =
+            |sum: &&[i32; 3]| (-2..=3).contains(&(sides[0] - sum[0])) && sum[1..] == sides[1..];
+        let problem = builder.build();
+        let mut engine = DenseEngine::new(&problem);
+        let rule = CutoffRule { is_counting: true, ..RULE };
+        let outcome = search_to_completion(&mut engine, &problem, rule, None);
+        assert_eq!(
+            outcome.solution_count,
+            sums.iter().filter(is_solution).count() as u128,
+            "seed {seed}"
+        );
+        enumeration_count += engine.get_counters().closed_enumeration_count;
+    }
+    assert!(enumeration_count > 0);
 }
 
 struct IncumbentContext<'a> {

@@ -148,6 +148,39 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn reduce_sum(self, a: Self::Single) -> f32 {
+        let sums: [f32; 8] = cast(call_intrinsics!(_mm256_add_ps(a[0], a[1])));
+        sums.iter().sum()
+    }
+
+    #[inline(always)]
+    fn and_bits(self, a: Self::Single, b: Self::Single) -> Self::Single {
+        call_intrinsics!([_mm256_and_ps(a[0], b[0]), _mm256_and_ps(a[1], b[1])])
+    }
+
+    #[inline(always)]
+    fn or_bits(self, a: Self::Single, b: Self::Single) -> Self::Single {
+        call_intrinsics!([_mm256_or_ps(a[0], b[0]), _mm256_or_ps(a[1], b[1])])
+    }
+
+    #[inline(always)]
+    fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single {
+        let counts = call_intrinsics!(_mm256_set1_epi64x(bit_count.into()));
+        cast(call_intrinsics!([
+            _mm256_sllv_epi64(cast(a[0]), counts),
+            _mm256_sllv_epi64(cast(a[1]), counts)
+        ]))
+    }
+
+    #[inline(always)]
+    fn has_set_bit(self, a: Self::Single) -> bool {
+        call_intrinsics!({
+            let bits = cast(_mm256_or_ps(a[0], a[1]));
+            _mm256_testz_si256(bits, bits) == 0
+        })
+    }
+
+    #[inline(always)]
     fn splat_double(self, value: f64) -> Self::Double {
         call_intrinsics!([_mm256_set1_pd(value); 2])
     }

@@ -140,6 +140,31 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn reduce_sum(self, a: Self::Single) -> f32 {
+        call_intrinsics!(_mm512_reduce_add_ps(a))
+    }
+
+    #[inline(always)]
+    fn and_bits(self, a: Self::Single, b: Self::Single) -> Self::Single {
+        call_intrinsics!(_mm512_and_ps(a, b))
+    }
+
+    #[inline(always)]
+    fn or_bits(self, a: Self::Single, b: Self::Single) -> Self::Single {
+        call_intrinsics!(_mm512_or_ps(a, b))
+    }
+
+    #[inline(always)]
+    fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single {
+        cast(call_intrinsics!(_mm512_sllv_epi64(cast(a), _mm512_set1_epi64(bit_count.into()))))
+    }
+
+    #[inline(always)]
+    fn has_set_bit(self, a: Self::Single) -> bool {
+        call_intrinsics!(_mm512_test_epi32_mask(cast(a), cast(a))) != 0
+    }
+
+    #[inline(always)]
     fn splat_double(self, value: f64) -> Self::Double {
         call_intrinsics!(_mm512_set1_pd(value))
     }

@@ -66,6 +66,13 @@ pub trait Simd: Copy {
     /// Returns lane `lane` of each of the first 16 `blocks`, padded with zeros.
     fn gather_lane(self, blocks: &[Block], lane: usize) -> Self::Single;
 
+    fn reduce_sum(self, a: Self::Single) -> f32;
+    fn and_bits(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    fn or_bits(self, a: Self::Single, b: Self::Single) -> Self::Single;
+    /// Shifts each pair of lanes left as one 64-bit word.
+    fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single;
+    fn has_set_bit(self, a: Self::Single) -> bool;
+
     fn splat_double(self, value: f64) -> Self::Double;
     fn load_double(self, block: &DoubleBlock) -> Self::Double;
     fn store_double(self, vector: Self::Double) -> DoubleBlock;
@@ -169,6 +176,9 @@ mod tests {
             simd.min(a, b),
             simd.max(a, b),
             simd.floor(a),
+            simd.and_bits(a, b),
+            simd.and_bits(simd.or_bits(a, b), c),
+            simd.and_bits(simd.shift_words(a, lane as u32), c),
             simd.select(mask, a, b),
             simd.tag_lanes(a, 32, 63),
             simd.gather_lane(blocks, lane),
@@ -182,8 +192,13 @@ mod tests {
             simd.abs_double(x),
             simd.select_negative_double(x, y, z),
         ];
-        let mut results =
-            vec![simd.sum_double(x), simd.compare_greater(a, b).into(), simd.reduce_max(a).into()];
+        let mut results = vec![
+            simd.sum_double(x),
+            simd.reduce_sum(a).into(),
+            simd.has_set_bit(simd.select(mask & mask >> 4 & mask >> 8, a, simd.splat(0.0))).into(),
+            simd.compare_greater(a, b).into(),
+            simd.reduce_max(a).into(),
+        ];
         results.extend(singles.iter().flat_map(|&vector| simd.store(vector).0.map(f64::from)));
         results.extend(doubles.iter().flat_map(|&vector| simd.store_double(vector).0));
         results

@@ -2,6 +2,8 @@
 
 use std::array::from_fn;
 
+use bytemuck::cast;
+
 use super::{Block, DOUBLE_LANE_COUNT, DoubleBlock, LANE_COUNT, Mask, Simd};
 
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +98,31 @@ impl Simd for Scalar {
     #[inline(always)]
     fn gather_lane(self, blocks: &[Block], lane: usize) -> Self::Single {
         from_fn(|index| blocks.get(index).map_or(0.0, |block| block.0[lane % LANE_COUNT]))
+    }
+
+    #[inline(always)]
+    fn reduce_sum(self, a: Self::Single) -> f32 {
+        a.iter().sum()
+    }
+
+    #[inline(always)]
+    fn and_bits(self, a: Self::Single, b: Self::Single) -> Self::Single {
+        from_fn(|lane| f32::from_bits(a[lane].to_bits() & b[lane].to_bits()))
+    }
+
+    #[inline(always)]
+    fn or_bits(self, a: Self::Single, b: Self::Single) -> Self::Single {
+        from_fn(|lane| f32::from_bits(a[lane].to_bits() | b[lane].to_bits()))
+    }
+
+    #[inline(always)]
+    fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single {
+        cast(cast::<_, [u64; 8]>(a).map(|word| word << bit_count))
+    }
+
+    #[inline(always)]
+    fn has_set_bit(self, a: Self::Single) -> bool {
+        a.iter().fold(0, |bits, value| bits | value.to_bits()) != 0
     }
 
     #[inline(always)]
