@@ -23,6 +23,7 @@ mod mir;
 mod mixed_knapsack;
 mod point;
 mod pool;
+mod progress;
 mod root_loop;
 mod separator;
 mod variable_bounds;

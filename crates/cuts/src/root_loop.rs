@@ -3,25 +3,10 @@
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
-use crate::{Cut, CutKinds, Separator};
+use crate::{Cut, CutKinds, Separator, progress::Progress};
 
 /// A cut returns to the pool after this many consecutive rounds with a basic slack.
 const SLACK_ROUND_LIMIT: u32 = 2;
-/// The loop ends when the last `STALL_ROUND_COUNT` rounds closed too small a share of the gap. The
-/// share grows by its initial value with each `STALL_WORK` microseconds spent, up to a limit.
-const STALL_ROUND_COUNT: usize = 3;
-const INITIAL_STALL_SHARE: f64 = 0.001;
-const STALL_SHARE_LIMIT: f64 = 0.03;
-const STALL_WORK: f64 = 10_000.0;
-/// When rounds take this many microseconds on average, one slow round ends the loop.
-const EXPENSIVE_WORK: f64 = 20_000.0;
-/// An early incumbent overstates the gap, so it counts only up to this multiple of the gain so far,
-/// or up to the relative `TYPICAL_GAP`.
-const GAP_MULTIPLE_LIMIT: f64 = 2.0;
-const TYPICAL_GAP: f64 = 0.01;
-/// Cuts that gain a multiple of `TYPICAL_GAP` get that multiple of the work, up to this limit.
-const EFFORT_LIMIT: f64 = 8.0;
-
 /// Changing the rows and refactorizing costs about as much as this many iterations.
 const ROUND_ITERATION_COUNT: u64 = 30;
 
@@ -71,61 +56,54 @@ impl Separator<'_> {
         on_round: &mut dyn FnMut(&mut Simplex) -> bool,
     ) -> RootLoopResult {
         assert_eq!(simplex.get_problem().row_count(), self.model_row_count + self.lp_cuts.len());
-        let start_work = self.work;
         let limits = Limits {
             objective_limit: options.objective_limit,
             should_stop: Some(should_stop),
             ..Limits::default()
         };
-        let mut objectives = vec![simplex.get_objective_value()];
-        let mut status = LpStatus::Optimal;
-        while objectives.len() <= options.round_limit
-            && !has_stalled(
-                &objectives,
-                options.objective_limit,
-                (self.work - start_work) / self.effort,
-            )
-            && self.work - start_work < options.work_limit
+        let (mut progress, mut status) =
+            (Progress::new(simplex.get_objective_value()), LpStatus::Optimal);
+        let had_cuts = !self.lp_cuts.is_empty();
+        self.work = 0.0;
+        while progress.get_round_count() < options.round_limit
+            && self.work < options.work_limit
+            && !progress.has_stalled(options.objective_limit, self.work)
         {
+            self.effort = progress.choose_effort();
             let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
             if cuts.is_empty() || should_stop() {
                 break;
             }
-            self.retire_slack_cuts(simplex, SLACK_ROUND_LIMIT);
-            simplex
-                .add_rows(cuts.iter().map(|cut| (f64::NEG_INFINITY, cut.upper, cut.get_vector())));
-            self.lp_cuts.extend(cuts.into_iter().map(|cut| (cut, 0)));
-            let iteration_count = simplex.get_iteration_count();
-            status = simplex.solve(&limits);
-            self.work += (simplex.get_iteration_count() - iteration_count + ROUND_ITERATION_COUNT)
-                as f64
-                * estimate_iteration_work(simplex.get_problem());
-            objectives.push(simplex.get_objective_value());
-            self.effort = choose_effort(objectives[0], simplex.get_objective_value());
+            status = self.apply_cuts(simplex, cuts, &limits);
+            progress.record_round(simplex.get_objective_value());
             if status != LpStatus::Optimal || !on_round(simplex) {
                 break;
             }
         }
-        let gain = objectives[objectives.len() - 1] - objectives[0];
-        let is_futile = status == LpStatus::Optimal
-            && gain <= 1e-9 * (1.0 + objectives[0].abs())
-            && self.round_count <= objectives.len();
-        if is_futile || status == LpStatus::NumericalFailure {
+        if matches!(status, LpStatus::Optimal | LpStatus::NumericalFailure) {
             // Cuts that do not move the bound only slow down every node.
-            self.lp_cuts.iter_mut().for_each(|entry| entry.1 = u32::MAX);
-            self.remove_cuts(simplex, u32::MAX);
-            status = simplex.solve(&limits);
-        } else if status == LpStatus::Optimal {
-            self.retire_slack_cuts(simplex, 1);
-
+            let is_useful = status == LpStatus::Optimal && (had_cuts || progress.has_gained());
+            self.retire_slack_cuts(simplex, u32::from(is_useful));
             status = simplex.solve(&limits);
         }
         RootLoopResult {
             status,
-            round_count: objectives.len() - 1,
+            round_count: progress.get_round_count(),
             cut_count: self.lp_cuts.len(),
-            work: self.work - start_work,
+            work: self.work,
         }
+    }
+
+    fn apply_cuts(&mut self, simplex: &mut Simplex, cuts: Vec<Cut>, limits: &Limits) -> LpStatus {
+        self.retire_slack_cuts(simplex, SLACK_ROUND_LIMIT);
+        simplex.add_rows(cuts.iter().map(|cut| (f64::NEG_INFINITY, cut.upper, cut.get_vector())));
+        self.lp_cuts.extend(cuts.into_iter().map(|cut| (cut, 0)));
+        let first_iteration = simplex.get_iteration_count();
+        let status = simplex.solve(limits);
+        let iteration_count =
+            simplex.get_iteration_count() - first_iteration + ROUND_ITERATION_COUNT;
+        self.work += iteration_count as f64 * estimate_iteration_work(simplex.get_problem());
+        status
     }
 
     fn choose_cuts(
@@ -138,15 +116,13 @@ impl Separator<'_> {
         self.select_cuts(cuts, &self.create_point(simplex.get_problem(), simplex))
     }
 
+    /// Moves the cuts that were slack for `slack_round_limit` rounds, all of them for 0, to the pool.
     fn retire_slack_cuts(&mut self, simplex: &mut Simplex, slack_round_limit: u32) {
         for (index, (_, slack_round_count)) in self.lp_cuts.iter_mut().enumerate() {
             let is_slack = simplex.is_row_basic(self.model_row_count + index);
             *slack_round_count = if is_slack { *slack_round_count + 1 } else { 0 };
         }
-        self.remove_cuts(simplex, slack_round_limit);
-    }
 
-    fn remove_cuts(&mut self, simplex: &mut Simplex, slack_round_limit: u32) {
         let mut is_removed = vec![false; self.model_row_count];
         is_removed.extend(self.lp_cuts.iter().map(|entry| entry.1 >= slack_round_limit));
         if is_removed.contains(&true) {
@@ -161,21 +137,4 @@ impl Separator<'_> {
 /// Returns the microseconds that one simplex iteration takes, roughly.
 fn estimate_iteration_work(problem: &Problem) -> f64 {
     2.0 + 0.02 * problem.row_count() as f64 + 0.001 * problem.nonzero_count() as f64
-}
-
-fn choose_effort(first_objective: f64, objective: f64) -> f64 {
-    let multiple = (objective - first_objective) / (TYPICAL_GAP * objective.abs());
-    if multiple > 1.0 { multiple.min(EFFORT_LIMIT) } else { 1.0 }
-}
-
-fn has_stalled(objectives: &[f64], objective_limit: f64, work: f64) -> bool {
-    let round_count =
-        if work > EXPENSIVE_WORK * objectives.len() as f64 { 1 } else { STALL_ROUND_COUNT };
-    let Some(earlier) = objectives.len().checked_sub(1 + round_count) else { return false };
-    let last = objectives[objectives.len() - 1];
-    let gap = (objective_limit - last)
-        .min((GAP_MULTIPLE_LIMIT * (last - objectives[0])).max(TYPICAL_GAP * last.abs()));
-    let share = STALL_SHARE_LIMIT.min(INITIAL_STALL_SHARE * (1.0 + work / STALL_WORK));
-    last - objectives[earlier]
-        <= share * gap * round_count as f64 / STALL_ROUND_COUNT as f64 + 1e-9 * (1.0 + last.abs())
 }

@@ -49,7 +49,7 @@ pub struct Separator<'a> {
     /// The simplex rows after the model's, each with its count of consecutive slack rounds.
     pub(crate) lp_cuts: Vec<(Cut, u32)>,
     pub(crate) round_count: usize,
-    /// An estimate of the time spent so far, in microseconds.
+    /// An estimate of the time spent in the current root loop, in microseconds.
     pub(crate) work: f64,
     /// Multiplies the work budget of the row paths.
     pub(crate) effort: f64,

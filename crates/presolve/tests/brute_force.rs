@@ -11,14 +11,16 @@ use shunter_generate::random::{
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::{Infeasible, Mode, Options, Presolved, is_integer, presolve};
 
+fn get_seed_count() -> u64 {
+    std::env::var("PRESOLVE_SEED_COUNT").map_or(1500, |text| text.parse().unwrap())
+}
+
 fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, Problem)> {
-    let seed_count =
-        std::env::var("PRESOLVE_SEED_COUNT").map_or(1500, |text| text.parse().unwrap());
     let options = RandomOptions {
         max_continuous_count: 3 * usize::from(allows_continuous),
         ..RandomOptions::default()
     };
-    (0..seed_count).flat_map(move |seed| {
+    (0..get_seed_count()).flat_map(move |seed| {
         [
             (format!("random seed {seed}"), generate_random_model(seed, &options).problem),
             (
@@ -142,6 +144,57 @@ fn optimum_and_status_are_preserved() {
         let expected = solve_by_enumeration(&problem);
         for mode in [Mode::Full, Mode::Fast, Mode::ColumnPreserving] {
             check_optimum(&problem, &expected, mode, &format!("{label}, {mode:?}"));
+        }
+    }
+}
+
+/// The scaled data are inexact, so a tight row is violated or slack by rounding error.
+#[test]
+fn inexact_scaling_does_not_change_the_optimum() {
+    const SCALES: [f64; 7] = [0.1, 1.0 / 3.0, 1.0, 7.3, 0.007, 12345.678, 0.7];
+    for seed in 0..4 * get_seed_count() {
+        let problem = generate_structured_problem(seed, true);
+        let get_scale = |index: usize| SCALES[(3 * index + seed as usize) % SCALES.len()];
+        let get_column_scale = |column: usize| {
+            if problem.is_integer[column] { 1.0 } else { get_scale(column).min(3.0) }
+        };
+        let mut builder = ProblemBuilder::default();
+        for column in 0..problem.column_count() {
+            let scale = get_column_scale(column);
+            let (lower, upper) =
+                (problem.column_lower[column] / scale, problem.column_upper[column] / scale);
+            builder.add_column(
+                problem.objective[column] * scale,
+                lower,
+                upper,
+                problem.is_integer[column],
+            );
+        }
+        for row in 0..problem.row_count() {
+            let scale = get_scale(2 * row + 1);
+            let entries = problem
+                .get_row(row)
+                .iter()
+                .map(|(column, value)| (column, value * scale * get_column_scale(column)));
+            builder.add_row(
+                problem.row_lower[row] * scale,
+                problem.row_upper[row] * scale,
+                entries,
+            );
+        }
+        // With an unbounded feasible set, a rounding error can tilt a flat direction.
+        let is_bounded = problem
+            .column_lower
+            .iter()
+            .chain(problem.column_upper.iter())
+            .all(|bound| bound.is_finite());
+        if is_bounded {
+            check_optimum(
+                &builder.build(),
+                &solve_by_enumeration(&problem),
+                Mode::Full,
+                &format!("seed {seed}"),
+            );
         }
     }
 }
