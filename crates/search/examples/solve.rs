@@ -28,6 +28,9 @@ struct Arguments {
     seed: u64,
     #[arg(long)]
     count: bool,
+    /// The worst objective of interest.
+    #[arg(long, allow_negative_numbers = true)]
+    cutoff: Option<f64>,
     #[arg(long, default_value_t = 1_000_000)]
     max_open_nodes: usize,
     /// The fields of `Settings` that differ from the default, such as '{"reliability": 8}'.
@@ -62,6 +65,7 @@ fn main() -> anyhow::Result<()> {
         seed: arguments.seed,
         gap: arguments.gap,
         is_counting: arguments.count,
+        objective_limit: arguments.cutoff.map(|cutoff| model.sense.convert_objective(cutoff)),
         time_limit: Some(Duration::try_from_secs_f64(arguments.time_limit)?),
         max_open_node_count: arguments.max_open_nodes,
         settings: serde_json::from_str::<Settings>(&arguments.settings)?,

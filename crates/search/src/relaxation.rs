@@ -1,9 +1,10 @@
 //! The LP relaxation of a node, kept in step with its propagated domain.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, sync::atomic::AtomicBool};
 
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_model::Problem;
+use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State};
 use shunter_tree::{Side, Statistics};
 
@@ -185,6 +186,26 @@ impl Relaxation {
         }
         let values = self.lp.get_column_values().to_vec();
         self.complete_solution(context, &values)
+    }
+
+    /// The last resort for a node whose integer columns are all fixed: solves its LP from scratch,
+    /// without cuts and fixed columns, whose coefficients distort the scaling and so the tolerances.
+    /// Submits the solution and returns the bound.
+    pub fn solve_continuous_part(&self, context: &mut dyn SearchContext) -> CertifiedBound {
+        let (lower, upper) = self.domain.get_integer_bounds();
+        let options = Options::new(Mode::ColumnPreserving);
+        let Ok(presolved) =
+            presolve_with_bounds(&self.problem, &lower, &upper, &options, &AtomicBool::new(false))
+        else {
+            return CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound();
+        };
+        let mut reduced = Self::new(&presolved.problem);
+        if reduced.solve_with_limits(context, Limits::default()) == LpStatus::Optimal {
+            context.submit_solution(
+                &presolved.postsolve.restore_solution(reduced.lp.get_column_values()),
+            );
+        }
+        reduced.certify_bound(context)
     }
 
     /// Fixes the integer columns at the rounded `values`, and submits the best continuous

@@ -52,15 +52,15 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Returns the settings of one participant in a race. Variant 0 is the default.
+    /// Returns the settings of one participant in a race. Variant 0 is the default. All variants cut
+    /// alike: a process keeps its LP for the whole job, and a weak one would win by ending its root first.
     pub fn for_racing_variant(variant: u32) -> Self {
         let default = Self::default();
-        match variant % 5 {
+        match variant % 4 {
             0 => default,
-            1 => Self { cut_round_limit: 0, ..default },
-            2 => Self { heuristic_share: 0.5, ..default },
-            3 => Self { reliability: 16, plunge_gap_fraction: 0.1, ..default },
-            _ => Self { cut_round_limit: 5, reliability: 1, ..default },
+            1 => Self { heuristic_share: 0.25, ..default },
+            2 => Self { reliability: 4 * default.reliability, plunge_gap_fraction: 0.1, ..default },
+            _ => Self { reliability: 1, ..default },
         }
     }
 }

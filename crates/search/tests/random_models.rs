@@ -25,7 +25,11 @@ fn create_options(seed: u64) -> SolveOptions {
         thread_count: if seed.is_multiple_of(7) { 3 } else { 1 },
         max_open_node_count: if seed.is_multiple_of(5) { 1 } else { 1000 },
         time_limit: Some(Duration::from_secs(60)),
-        settings: Settings { uses_special_engines: seed.is_multiple_of(4), ..settings },
+        settings: Settings {
+            cut_round_limit: if seed.is_multiple_of(3) { 0 } else { 100 },
+            uses_special_engines: seed.is_multiple_of(4),
+            ..settings
+        },
         ..SolveOptions::default()
     }
 }

@@ -171,9 +171,13 @@ impl GeneralEngine {
                 None => NodeResult::abandon_node(self.entry.bound),
             });
         }
-        let is_decided = !self.relaxation.has_continuous_column
-            && (context.submit_solution(lower) != Submission::Rejected
-                || problem.verify_solution(&mut lower.to_vec()).is_err());
+        let is_decided = if self.relaxation.has_continuous_column {
+            self.entry.bound = self.entry.bound.max(self.relaxation.solve_continuous_part(context));
+            self.entry.bound.get_value() > context.get_threshold()
+        } else {
+            context.submit_solution(lower) != Submission::Rejected
+                || problem.verify_solution(&mut lower.to_vec()).is_err()
+        };
         if is_decided { Err(Infeasible) } else { Ok(NodeResult::abandon_node(self.entry.bound)) }
     }
 

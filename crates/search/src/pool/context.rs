@@ -156,13 +156,12 @@ impl<'a> ThreadContext<'a> {
         }
     }
 
-    /// Runs the heuristic whose turn it is, as part of the current job. Returns false if none applies.
-    pub fn run_next_heuristic(&mut self) -> bool {
-        let Some(attempt) = self.shared.lock_state().start_attempt(Funding::Job) else {
-            return false;
-        };
+    /// Runs the heuristic whose turn it is, as part of the current job. Returns whether it improved the
+    /// incumbent, or `None` if no heuristic applies.
+    pub fn run_next_heuristic(&mut self) -> Option<bool> {
+        let attempt = self.shared.lock_state().start_attempt(Funding::Job)?;
         self.run_attempt(attempt);
-        true
+        Some(self.has_improved.load(Relaxed))
     }
 
     pub(super) fn run_attempt(&mut self, attempt: Attempt) {

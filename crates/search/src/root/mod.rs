@@ -40,6 +40,8 @@ const COUNT_NODE_WORK: f64 = 0.5;
 
 /// The root LP polls this often, about every 16 iterations, before a new incumbent interrupts it.
 const MIN_UNINTERRUPTED_POLL_COUNT: u32 = 100;
+/// Improvements extend the heuristics of the root to at most this many budgets.
+const MAX_ROOT_BUDGET_COUNT: f64 = 3.0;
 const MIN_ROOT_ATTEMPT_COUNT: usize = 2;
 
 /// Why the root ended without a formulation.
@@ -274,15 +276,15 @@ fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), 
         context.shared.update_state(|state| state.heuristics.grant_credit(credit));
         return check_stop(context);
     }
-    let (mut threshold, mut end_work) = (context.get_threshold(), context.get_work() + budget);
+    let (mut end_work, last_end_work) =
+        (context.get_work() + budget, context.get_work() + MAX_ROOT_BUDGET_COUNT * budget);
     let mut attempt_count = 0;
-    while (context.get_work() < end_work || attempt_count < MIN_ROOT_ATTEMPT_COUNT)
-        && context.run_next_heuristic()
-    {
-        attempt_count += 1;
+    while context.get_work() < end_work || attempt_count < MIN_ROOT_ATTEMPT_COUNT {
+        let Some(has_improved) = context.run_next_heuristic() else { break };
         check_stop(context)?;
-        if context.get_threshold() < threshold {
-            (threshold, end_work) = (context.get_threshold(), context.get_work() + budget);
+        attempt_count += 1;
+        if has_improved {
+            end_work = last_end_work.min(context.get_work() + budget);
         }
     }
     check_stop(context)
