@@ -5,4 +5,4 @@
 mod feasibility_jump;
 mod index_set;
 
-pub use feasibility_jump::FeasibilityJump;
+pub use feasibility_jump::{BudgetSearch, FeasibilityJump};

@@ -12,6 +12,7 @@ mod domain;
 mod formulation;
 mod general;
 mod heuristics;
+mod large;
 mod polish;
 mod pool;
 mod prepare;

@@ -24,6 +24,8 @@ pub struct Settings {
     pub uses_passes: bool,
     /// Whether the duals of pruned nodes propagate at other nodes.
     pub uses_dual_proofs: bool,
+    /// Whether the heuristics include those that solve sub-MIPs.
+    pub searches_neighbourhoods: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it
@@ -45,6 +47,7 @@ impl Default for Settings {
             uses_restarts: true,
             uses_passes: true,
             uses_dual_proofs: true,
+            searches_neighbourhoods: true,
             sub_mip_depth: 0,
             witness: None,
         }

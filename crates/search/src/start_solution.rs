@@ -29,6 +29,9 @@ pub(crate) fn process_start_solution(
     {
         return StartOutcome::Accepted;
     }
+    if let Some(improvement) = &shared.improvement {
+        return improvement.repair_start(context, values);
+    }
     let mut domain = Domain::new(&shared.original);
     if domain.propagate().is_err() {
         return StartOutcome::Ignored;

@@ -3,7 +3,7 @@
 //! A sub-MIP is a one-thread pool with its own presolve, root and engine. Nothing that it proves
 //! reaches the job's tree: its only output is solutions.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use rand::Rng;
 use shunter_engine::SearchContext;
@@ -25,6 +25,10 @@ pub(crate) struct SubMip<'a> {
     /// Only solutions up to this objective are of interest.
     pub threshold: f64,
     pub work_limit: f64,
+    /// A feasible point. With one, the sub-MIP runs neighbourhood searches of its own around it.
+    pub start: Option<&'a [f64]>,
+    /// Also ends a root that runs past `work_limit`, at the cost of reproducibility.
+    pub deadline: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +46,15 @@ impl<'a> SubMip<'a> {
         (lower, upper): (&'a [f64], &'a [f64]),
         work_limit: f64,
     ) -> Self {
-        Self { problem, lower, upper, threshold: context.get_threshold(), work_limit }
+        Self {
+            problem,
+            lower,
+            upper,
+            threshold: context.get_threshold(),
+            work_limit,
+            start: None,
+            deadline: None,
+        }
     }
 
     /// Runs the search. `on_solution` receives each improvement in the columns of `problem`.
@@ -79,6 +91,12 @@ impl<'a> SubMip<'a> {
                 cut_round_limit: parent_settings.cut_round_limit.min(5),
                 reliability: 1,
                 witness: None,
+                searches_neighbourhoods: self.start.is_some(),
+                heuristic_share: if self.start.is_some() {
+                    1.0
+                } else {
+                    parent_settings.heuristic_share
+                },
                 plunge_gap_fraction: 0.5,
                 sub_mip_depth: parent_settings.sub_mip_depth + 1,
                 ..parent_settings.clone()
@@ -91,8 +109,12 @@ impl<'a> SubMip<'a> {
             }
         };
         let shared = Shared::new(config, Box::new(forward_solution));
+        if let Some(start) = self.start {
+            shared.set_incumbent(problem.compute_objective(start), Some(start.into()));
+        }
         shared.update_state(|state| add_root_leaf(&mut state.frontier));
-        let work = run_thread(&shared, self.work_limit, &|| context.should_stop());
+        let is_late = || self.deadline.is_some_and(|deadline| Instant::now() > deadline);
+        let work = run_thread(&shared, self.work_limit, &|| context.should_stop() || is_late());
         context.add_work(work);
         let frontier = &mut shared.lock_state().frontier;
         let is_exhausted =

@@ -30,7 +30,7 @@ pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
     let create_dive =
         |rule| Arc::new(Diving { root: root.clone(), locks: locks.clone(), rule }) as _;
     let mut heuristics: Vec<Arc<dyn Heuristic>> = DiveRule::ALL.map(create_dive).into();
-    if shared.settings.sub_mip_depth == 0 {
+    if shared.settings.searches_neighbourhoods {
         let create_search = |kind| Arc::new(NeighbourhoodSearch { root: root.clone(), kind }) as _;
         heuristics.splice(1..1, Neighbourhood::ALL.map(create_search));
     }

@@ -10,7 +10,7 @@ use std::{sync::Arc, thread::JoinHandle};
 
 pub(crate) use context::ThreadContext;
 pub(crate) use schedule::Heuristic;
-pub(crate) use shared::{Shared, SharedStep, Signals};
+pub(crate) use shared::{Activity, Shared, SharedStep, Signals};
 use shunter_model::Problem;
 use shunter_tree::{CutoffRule, Frontier, Statistics};
 pub(crate) use thread::run_thread;

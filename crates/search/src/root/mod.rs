@@ -71,6 +71,7 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         let engine = CountEngine::new(problem, context.get_threshold());
         Ok(Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone()))
     } else {
+        crate::large::start_search(context);
         build_formulation(
             context,
             RootInput {

@@ -1,0 +1,24 @@
+//! Large neighbourhood search for models too large for a tree: it selects neighbourhoods, states
+//! them as small problems, and combines their improvements. The caller solves the problems.
+//!
+//! An improvement is a [`Move`], a sparse vector that is added to the point. It applies to any point
+//! at which it breaks no row or bound, so the moves of many threads and workers combine.
+//!
+//! Invariants:
+//! - A [`WorkingPoint`] satisfies the column bounds and integrality. It may violate rows.
+//! - No move increases the violation of a row, so a feasible point stays feasible.
+//! - The cost of an operation follows the size of the neighbourhood, not that of the model.
+
+mod guide;
+mod point;
+mod selection;
+mod strategy;
+mod structure;
+mod subproblem;
+
+pub use guide::Guide;
+pub use point::{Move, WorkingPoint};
+pub use selection::{Region, Shape, select_columns};
+pub use strategy::{Strategy, StrategyTable, get_work_limit};
+pub use structure::{ClassSet, RowStructure};
+pub use subproblem::Subproblem;

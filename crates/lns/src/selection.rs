@@ -1,0 +1,208 @@
+//! Grows a neighbourhood through the constraint graph, by shortest paths with random lengths.
+//!
+//! The search opens rows. A column that the point uses becomes free when the search crosses it, and
+//! opens all its rows. An unused column becomes free once each row that it would violate is open, so
+//! the neighbourhood spends its size only on columns that can take part in a move.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use ordered_float::OrderedFloat;
+use rand::Rng;
+use rustc_hash::FxHashSet;
+
+use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
+
+const SEED_SAMPLE_COUNT: usize = 12;
+
+/// The lengths of the columns in the shortest-path search.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    /// A column's length grows with its number of rows, which follows network paths far.
+    Paths,
+    /// Columns in which the point differs from the relaxation are short, as in RINS.
+    Disagreement,
+}
+
+impl Shape {
+    pub const ALL: [Self; 2] = [Self::Paths, Self::Disagreement];
+}
+
+/// What kind of neighbourhood to select.
+#[derive(Clone, Copy, Debug)]
+pub struct Region {
+    pub shape: Shape,
+    /// The search crosses only these rows.
+    pub classes: ClassSet,
+    /// The number of matrix entries in the free columns.
+    pub size: usize,
+}
+
+struct Growth<'a, R> {
+    point: &'a WorkingPoint,
+    guide: &'a Guide,
+    structure: &'a RowStructure,
+    region: Region,
+    random: &'a mut R,
+    price_limit: f64,
+    open_rows: FxHashSet<u32>,
+    free_columns: FxHashSet<u32>,
+    crossed_columns: FxHashSet<u32>,
+    queue: BinaryHeap<Reverse<(OrderedFloat<f64>, u32)>>,
+    /// The number of entries of the free columns.
+    size: usize,
+}
+
+/// Returns, in ascending order, the columns of a random `region`. If the point
+/// violates rows, they surround one of those.
+pub fn select_columns(
+    point: &WorkingPoint,
+    guide: &Guide,
+    structure: &RowStructure,
+    region: Region,
+    random: &mut impl Rng,
+) -> Vec<u32> {
+    let target_size = region.size;
+    let is_repairing = !point.violated_rows.is_empty();
+    let mut growth = Growth {
+        point,
+        guide,
+        structure,
+        region,
+        price_limit: if is_repairing {
+            f64::INFINITY
+        } else {
+            guide.price_scale * random.random_range(1.0..4.0)
+        },
+        random,
+        open_rows: FxHashSet::default(),
+        free_columns: FxHashSet::default(),
+        crossed_columns: FxHashSet::default(),
+        queue: BinaryHeap::new(),
+        size: 0,
+    };
+    // A search that runs out of columns, as in a model with small blocks, gets further seeds.
+    for _ in 0..target_size / 16 + 1 {
+        growth.add_seed();
+        while growth.size < target_size
+            && let Some(Reverse((distance, column))) = growth.queue.pop()
+        {
+            growth.cross_column(column as usize, distance.0);
+        }
+        if growth.size >= target_size {
+            break;
+        }
+    }
+    growth.collect_columns()
+}
+
+impl<R: Rng> Growth<'_, R> {
+    fn add_seed(&mut self) {
+        let problem = &self.point.problem;
+        let violated_rows = &self.point.violated_rows;
+        if !violated_rows.is_empty() {
+            let start = self.random.random_range(0..problem.row_count() as u32);
+            let row = violated_rows.range(start..).next().or(violated_rows.first());
+            let row = *row.expect("a row is violated") as usize;
+            // Of a long row, a random part is enough to start from.
+            self.open_rows.insert(row as u32);
+            let columns = problem.get_row(row).indices;
+            let share =
+                (self.structure.max_row_length as f64 / columns.len().max(1) as f64).min(1.0);
+            for &column in columns {
+                if self.random.random_bool(share) {
+                    self.visit_column(column as usize, 0.0);
+                }
+            }
+            return;
+        }
+        // The best of a sample leans toward the parts that lose most against the relaxation.
+        let sample_count = self.random.random_range(3..=SEED_SAMPLE_COUNT);
+        let mut best = (f64::NEG_INFINITY, 0);
+        for _ in 0..sample_count {
+            let column = self.random.random_range(0..problem.column_count());
+            let distance = (self.point.values[column] - self.guide.values[column]).abs();
+            let loss =
+                distance * (self.guide.reduced_costs[column].abs() + 0.05 * self.guide.price_scale);
+            let is_in_classes = |(row, _)| self.structure.is_in_classes(row, self.region.classes);
+            if loss > best.0 && problem.get_column(column).iter().any(is_in_classes) {
+                best = (loss, column);
+            }
+        }
+        self.cross_column(best.1, 0.0);
+    }
+
+    fn is_used(&self, column: usize) -> bool {
+        self.point.values[column] != self.point.problem.column_lower[column]
+    }
+
+    fn cross_column(&mut self, column: usize, distance: f64) {
+        if !self.crossed_columns.insert(column as u32) {
+            return;
+        }
+        self.free_column(column);
+        let problem = &self.point.problem;
+        let rows = problem.get_column(column).indices.iter();
+        let new_rows: Vec<_> = rows.filter(|&&row| self.open_rows.insert(row)).collect();
+        for &row in new_rows {
+            let columns = problem.get_row(row as usize).indices;
+            if self.structure.is_in_classes(row as usize, self.region.classes) {
+                columns.iter().for_each(|&other| self.visit_column(other as usize, distance));
+            }
+        }
+    }
+
+    fn visit_column(&mut self, column: usize, distance: f64) {
+        if self.crossed_columns.contains(&(column as u32)) {
+            return;
+        }
+        let (problem, guide) = (&self.point.problem, self.guide);
+        let is_used = self.is_used(column);
+        let price = if is_used { 0.0 } else { guide.reduced_costs[column].max(0.0) };
+        if price > self.price_limit {
+            return;
+        }
+        if !is_used && !self.free_columns.contains(&(column as u32)) && self.is_unblocked(column) {
+            self.free_column(column);
+        }
+        let row_count = problem.get_column(column).len() as f64;
+        let disagreement = (self.point.values[column] - guide.values[column]).abs().min(1.0);
+        let is_promising = is_used || guide.values[column] > problem.column_lower[column] + 0.01;
+        let price_factor = if is_promising { 1.0 } else { 2.0 + 10.0 * price / guide.price_scale };
+        let length = match self.region.shape {
+            Shape::Paths => price_factor * row_count * row_count,
+            Shape::Disagreement => price_factor * row_count / (0.05 + disagreement),
+        };
+        let length = length * self.random.random_range(0.3..1.7);
+        self.queue.push(Reverse(((distance + length).into(), column as u32)));
+    }
+
+    /// Returns whether each row that a unit increase of `column` would violate is open, or is
+    /// one that the search does not cross.
+    fn is_unblocked(&self, column: usize) -> bool {
+        let (point, problem) = (self.point, &self.point.problem);
+        problem.get_column(column).iter().all(|(row, value)| {
+            point.measure_violation(row, point.activities[row] + value) <= TOLERANCE
+                || self.open_rows.contains(&(row as u32))
+                || !self.structure.is_in_classes(row, self.region.classes)
+        })
+    }
+
+    fn free_column(&mut self, column: usize) {
+        if self.free_columns.insert(column as u32) {
+            self.size += self.point.problem.get_column(column).len();
+        }
+    }
+
+    /// Adds the slack columns of the rows that the free columns touch.
+    fn collect_columns(self) -> Vec<u32> {
+        let problem = &self.point.problem;
+        let list_rows = |&column: &u32| problem.get_column(column as usize).indices;
+        let rows: FxHashSet<_> = self.free_columns.iter().flat_map(list_rows).collect();
+        let row_columns = rows.into_iter().flat_map(|&row| problem.get_row(row as usize).indices);
+        let slack_columns = row_columns.filter(|&column| list_rows(column).len() == 1);
+        let mut columns: Vec<_> = self.free_columns.iter().chain(slack_columns).copied().collect();
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+}

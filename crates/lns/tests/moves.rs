@@ -1,0 +1,59 @@
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_lns::*;
+use shunter_model::{Problem, ProblemBuilder};
+
+/// Three tasks, each done by its column `2 * task` at cost 10 or `2 * task + 1` at cost 3. At most
+/// two cheap columns may be used.
+fn build_problem() -> Problem {
+    let mut builder = ProblemBuilder::default();
+    for _ in 0..3 {
+        let columns = [10.0, 3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
+        builder.add_row(1.0, 1.0, columns.map(|column| (column, 1.0)));
+    }
+    builder.add_row(f64::NEG_INFINITY, 2.0, [1, 3, 5].map(|column| (column, 1.0)));
+    builder.build()
+}
+
+fn create_point(values: [f64; 6]) -> WorkingPoint {
+    WorkingPoint::new(&build_problem(), values.to_vec())
+}
+
+fn switch_task(task: u32) -> Move {
+    Move(vec![(2 * task, -1.0), (2 * task + 1, 1.0)])
+}
+
+#[test]
+fn compatible_moves_combine_and_others_are_refused() {
+    let mut point = create_point([1.0, 0.0, 1.0, 0.0, 1.0, 0.0]);
+    assert_eq!(point.apply_move(&switch_task(0)), Some(7.0));
+    assert_eq!(point.apply_move(&switch_task(0)), None, "breaks the column bounds");
+    assert_eq!(point.apply_move(&Move(vec![(2, -0.5), (3, 0.5)])), None, "is fractional");
+    assert_eq!(point.apply_move(&switch_task(1)), Some(7.0));
+    assert_eq!(point.apply_move(&switch_task(2)), None, "breaks the shared row");
+    assert_eq!((point.get_objective(), point.violated_row_count()), (16.0, 0));
+}
+
+#[test]
+fn own_moves_are_replayed_on_another_solution() {
+    let mut point = create_point([1.0, 0.0, 1.0, 0.0, 1.0, 0.0]);
+    point.apply_move(&switch_task(0));
+    assert!(point.merge_point(create_point([1.0, 0.0, 1.0, 0.0, 0.0, 1.0])));
+    assert_eq!(point.get_values(), [0.0, 1.0, 1.0, 0.0, 0.0, 1.0]);
+}
+
+#[test]
+fn a_violated_row_is_selected_and_its_repair_lowers_the_subproblem_objective() {
+    let (problem, mut point) = (build_problem(), create_point([1.0, 0.0, 0.0, 0.0, 1.0, 0.0]));
+    let guide = Guide::from_point(&problem, point.get_values().to_vec());
+    let region = Region { shape: Shape::Paths, classes: ClassSet::ALL, size: 1 };
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(0);
+    let columns = select_columns(&point, &guide, &RowStructure::new(&problem), region, &mut random);
+    assert_eq!(columns, [2, 3]);
+    let subproblem = Subproblem::new(&point, columns, 100.0);
+    assert_eq!(subproblem.problem.verify_solution(&mut [0.0, 0.0, 1.0]).unwrap(), 0.0);
+    let mut repaired = [0.0, 1.0, 0.0];
+    assert_eq!(subproblem.problem.verify_solution(&mut repaired).unwrap(), -97.0);
+    assert_eq!(point.apply_move(&subproblem.convert_to_move(&repaired)), Some(-3.0));
+    assert_eq!(point.violated_row_count(), 0);
+}

@@ -1,0 +1,114 @@
+//! The pool threads that work for the large search. Each runs neighbourhoods, or parks and so lends
+//! its core to the first-order solver, whose threads spin at barriers and must not share a core.
+
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+
+use super::Improvement;
+use crate::pool::{Activity, Heuristic, Shared, ThreadContext};
+
+/// The last thread leaves for the tree after this many attempts in a row without a gain.
+pub(super) const FUTILE_ATTEMPT_LIMIT: u32 = 300;
+
+#[derive(Default)]
+struct LoanState {
+    /// The threads with a lower index park. `None` once the bound needs no more threads.
+    parked_count: Mutex<Option<usize>>,
+    changed: Condvar,
+}
+
+/// Dropping it ends the loan, but not the neighbourhood search.
+pub(super) struct ThreadLoan {
+    state: Arc<LoanState>,
+    job_count: usize,
+}
+
+impl ThreadLoan {
+    /// Occupies `job_count` threads of the pool, all parked at first.
+    pub fn start_jobs(shared: &Shared, improvement: &Arc<Improvement>, job_count: usize) -> Self {
+        let state = Arc::new(LoanState {
+            parked_count: Mutex::new(Some(job_count)),
+            ..LoanState::default()
+        });
+        for index in 0..job_count {
+            let (state, improvement) = (state.clone(), improvement.clone());
+            let futile_limit = FUTILE_ATTEMPT_LIMIT * (index as u32 + 1) / (job_count as u32 + 1);
+            let job = move |context: &mut ThreadContext| {
+                while state.wait_for_turn(context, &improvement, index) {
+                    improvement.run_attempt(context, 0);
+                }
+                improve_until_futile(context, &improvement, futile_limit);
+            };
+            shared.update_state(|state| state.jobs.push_back(Box::new(job)));
+        }
+        Self { state, job_count }
+    }
+
+    /// Returns the threads that the borrower may run, its own included: at most `thread_count`.
+    pub fn borrow_threads(&self, thread_count: usize) -> usize {
+        let parked_count = thread_count.saturating_sub(1).min(self.job_count);
+        self.state.set_parked_count(Some(parked_count));
+        parked_count + 1
+    }
+}
+
+impl Drop for ThreadLoan {
+    fn drop(&mut self) {
+        self.state.set_parked_count(None);
+    }
+}
+
+impl LoanState {
+    fn set_parked_count(&self, parked_count: Option<usize>) {
+        *self.parked_count.lock() = parked_count;
+        self.changed.notify_all();
+    }
+
+    /// Returns true when thread `index` should run a neighbourhood, and false when the loan is over.
+    fn wait_for_turn(
+        &self,
+        context: &mut ThreadContext,
+        improvement: &Improvement,
+        index: usize,
+    ) -> bool {
+        while !context.should_stop() {
+            let has_point = improvement.can_run(context.shared);
+            let mut guard = self.parked_count.lock();
+            let Some(parked_count) = *guard else { break };
+            let is_running = index >= parked_count && has_point;
+            context.set_activity(match is_running {
+                true => Activity::Heuristics,
+                false if index < parked_count => Activity::Search,
+                false => Activity::Waiting,
+            });
+            if is_running {
+                return true;
+            }
+            self.changed.wait_for(&mut guard, std::time::Duration::from_millis(50));
+        }
+        false
+    }
+}
+
+/// Runs neighbourhoods until `futile_limit` in a row have gained nothing. The pool's schedule of
+/// heuristics then takes over.
+pub(super) fn improve_until_futile(
+    context: &mut ThreadContext,
+    improvement: &Improvement,
+    futile_limit: u32,
+) {
+    context.set_activity(Activity::Heuristics);
+    // Without a tree to search, the thread has nothing better to do for much longer.
+    let get_limit = |shared: &Shared| {
+        futile_limit * if shared.lock_state().formulation.is_some() { 1 } else { 10 }
+    };
+    while improvement.get_futile_count() < get_limit(context.shared)
+        && improvement.can_run(context.shared)
+        && !context.should_stop()
+    {
+        improvement.run_attempt(context, 0);
+    }
+    improvement.exchange_solutions(context);
+    context.set_activity(Activity::Search);
+}
