@@ -5,8 +5,6 @@
 //! survives a fraction at which the tree is a thousand times smaller (journal/dense-core-search.md).
 //! Nothing that this module closes is proven, so only solutions leave it.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use parking_lot::Mutex;
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
@@ -20,6 +18,9 @@ use crate::{
 const FIXING_FRACTIONS: [f64; 11] =
     [0.001, 0.0025, 0.006, 0.016, 0.04, 0.056, 0.08, 0.11, 0.155, 0.22, 0.3];
 
+/// After these passes the incumbent is good enough for an idle thread to start the next pass early.
+const SEQUENTIAL_PASS_COUNT: usize = 3;
+
 /// Without an incumbent there is no gap, so dives round toward the side with fewer locks, to the
 /// nearest integer, and toward the other side.
 const DIVE_ROUNDING_BIASES: [f32; 3] = [0.5, 0.0, -0.5];
@@ -29,8 +30,6 @@ const DIVE_COUNT: usize = 9;
 const STEP_MICROSECONDS: f64 = 1000.0;
 /// A step starts by solving its node from the slack basis, which costs as much as dozens of nodes.
 const MIN_STEP_NODE_LIMIT: u64 = 200;
-/// The nodes after which a step returns its open nodes for a waiting thread.
-const MIN_STEP_NODE_COUNT: u64 = 40;
 
 /// Beyond this many open nodes, those with the worst bounds are discarded.
 const OPEN_PATH_LIMIT: usize = 4000;
@@ -54,15 +53,14 @@ pub struct CoreSearch {
     lock_sign: f32,
     step_node_limit: u64,
     state: Mutex<State>,
-    has_blocked_thread: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
     started_dive_count: usize,
     started_pass_count: usize,
-    /// With their bounds, the best last.
-    open_paths: Vec<(f64, Vec<Decision>)>,
+    /// With their pass and their bound. The last one is the best of the earliest pass.
+    open_paths: Vec<((usize, f64), Vec<Decision>)>,
     running_count: usize,
     idle_engines: Vec<DenseEngine>,
 }
@@ -71,7 +69,8 @@ struct Step {
     path: Vec<Decision>,
     strategy: Strategy,
     node_limit: u64,
-    is_dive: bool,
+    /// `None` for a dive.
+    pass: Option<usize>,
 }
 
 impl State {
@@ -92,37 +91,42 @@ impl State {
             }
             self.started_dive_count += 1;
             let rounding_point = 0.5 + lock_sign * DIVE_ROUNDING_BIASES[index % kind_count];
-            let strategy = Strategy { rounding_point, ..Strategy::EXACT };
-            let node_limit = (node_limit / 4) << (2 * (index / kind_count));
-            return Ok(Step { path: Vec::new(), strategy, node_limit, is_dive: true });
+            let strategy = Strategy { rounding_point, fixing_fraction: FIXING_FRACTIONS[0] };
+            let node_limit = (3 * node_limit / 2) << (2 * (index / kind_count));
+            return Ok(Step { path: Vec::new(), strategy, node_limit, pass: None });
         }
         if self.open_paths.is_empty() {
-            if self.running_count > 0 {
+            let is_last_started = self.started_pass_count == FIXING_FRACTIONS.len();
+            if self.running_count > 0
+                && (is_last_started || self.started_pass_count <= SEQUENTIAL_PASS_COUNT)
+            {
                 return Err(CoreStep::Blocked);
-            } else if self.started_pass_count == FIXING_FRACTIONS.len() {
+            } else if is_last_started {
                 return Err(CoreStep::Finished);
             }
+            self.open_paths.push(((self.started_pass_count, f64::NEG_INFINITY), Vec::new()));
             self.started_pass_count += 1;
         }
-        let fixing_fraction = FIXING_FRACTIONS[self.started_pass_count - 1];
+        let ((pass, _), path) = self.open_paths.pop().expect("a pass is open");
+        let fixing_fraction = FIXING_FRACTIONS[pass];
         let rounding_point = 0.5 + lock_sign * PASS_ROUNDING_BIAS;
         Ok(Step {
-            path: self.open_paths.pop().unwrap_or_default().1,
+            path,
             strategy: Strategy { fixing_fraction, rounding_point },
             node_limit,
-            is_dive: false,
+            pass: Some(pass),
         })
     }
 
-    fn add_open_paths(&mut self, path: Vec<Decision>, exploration: &Exploration) {
+    fn add_open_paths(&mut self, pass: usize, path: Vec<Decision>, exploration: &Exploration) {
         let mut leaves = exploration.open_leaves.iter();
         exploration.subtree.walk_nodes(path, |node, mut path, decision| {
             path.extend(decision);
             if let SubtreeNode::Open { bound } = node
                 && leaves.next().is_some_and(|leaf| !leaf.is_unsolvable)
             {
-                let index = self.open_paths.partition_point(|(other, _)| *other > bound);
-                self.open_paths.insert(index, (bound, path.clone()));
+                let index = self.open_paths.partition_point(|(other, _)| *other > (pass, bound));
+                self.open_paths.insert(index, ((pass, bound), path.clone()));
             }
             path
         });
@@ -146,7 +150,6 @@ impl CoreSearch {
             step_node_limit: MIN_STEP_NODE_LIMIT
                 .max((STEP_MICROSECONDS / estimate_node_microseconds(problem)) as u64),
             state: Mutex::default(),
-            has_blocked_thread: false.into(),
         }
     }
 
@@ -165,16 +168,10 @@ impl CoreSearch {
     /// Searches for about a millisecond, and submits the solutions to `context`.
     pub fn run_step(&self, context: &mut dyn SearchContext) -> CoreStep {
         let mut state = self.state.lock();
-        let step = match state.start_step(
-            context.get_threshold() < f64::MAX,
-            self.lock_sign,
-            self.step_node_limit,
-        ) {
+        let has_incumbent = context.get_threshold() < f64::MAX;
+        let step = match state.start_step(has_incumbent, self.lock_sign, self.step_node_limit) {
             Ok(step) => step,
-            Err(result) => {
-                self.has_blocked_thread.store(true, Relaxed);
-                return result;
-            }
+            Err(result) => return result,
         };
         state.running_count += 1;
         let engine = state.idle_engines.pop();
@@ -183,11 +180,7 @@ impl CoreSearch {
         let mut engine = engine.unwrap_or_else(|| DenseEngine::new(&self.problem));
         engine.set_strategy(step.strategy);
         let should_yield = |node_count: u64, threshold: f64| {
-            let is_interrupted = match step.is_dive {
-                true => threshold < f64::MAX,
-                false => node_count >= MIN_STEP_NODE_COUNT && self.has_blocked_thread.load(Relaxed),
-            };
-            is_interrupted || node_count >= step.node_limit
+            node_count >= step.node_limit || (step.pass.is_none() && threshold < f64::MAX)
         };
         let (exploration, node_count) =
             explore_privately(&mut engine, context, &step.path, should_yield);
@@ -195,9 +188,8 @@ impl CoreSearch {
         let mut state = self.state.lock();
         state.running_count -= 1;
         state.idle_engines.push(engine);
-        if !step.is_dive {
-            state.add_open_paths(step.path, &exploration);
-            self.has_blocked_thread.store(false, Relaxed);
+        if let Some(pass) = step.pass {
+            state.add_open_paths(pass, step.path, &exploration);
         }
         CoreStep::Searched { node_count }
     }

@@ -162,7 +162,7 @@ impl CoreHeuristic {
         while !context.should_stop() && !is_stalled() {
             match self.run_step(context) {
                 CoreStep::Searched { .. } => {}
-                // A running step returns its open nodes within 40 nodes.
+                // A running step returns its open nodes within a millisecond.
                 CoreStep::Blocked => std::thread::yield_now(),
                 CoreStep::Finished => return,
             }
