@@ -91,7 +91,10 @@ impl Chart {
             interpolate_position(PLOT_BOTTOM, PLOT_TOP, fraction)
         };
         let lines = series.iter().filter_map(|&(label, css_class, ref samples)| {
-            let &(first_time, first_value) = samples.first()?;
+            // Early values outside the range are left out, since a clamped line would misstate them.
+            let samples =
+                &samples[samples.iter().position(|(_, value)| (low..=high).contains(value))?..];
+            let (first_time, first_value) = samples[0];
             let steps: String = (samples[1..].iter())
                 .map(|&(time, value)| format!("H{}V{}", convert_time(time), convert_value(value)))
                 .collect();

@@ -56,13 +56,14 @@ pub fn prepare_start(model: &Model, solution: &NamedSolution) -> PreparedStart {
         && name_match.violated_column_count == 0
         && problem.verify_solution(&mut values).is_ok();
     let mut warnings = warn_about_names("start", &matched);
-    let StartMatch { undecided_count, violated_row_count, violated_column_count, .. } = name_match;
-    if undecided_count + violated_row_count + violated_column_count > 0 {
-        warnings.push(format!(
-            "start: {undecided_count} undecided variables, {violated_column_count} values outside \
-             their domain, {violated_row_count} violated rows{}",
-            list_examples(&name_match.violated_rows, violated_row_count)
-        ));
+    let violated_rows = list_examples(&name_match.violated_rows, name_match.violated_row_count);
+    let findings = [
+        ("undecided variables", name_match.undecided_count, ""),
+        ("values outside their domain", name_match.violated_column_count, ""),
+        ("violated rows", name_match.violated_row_count, &violated_rows),
+    ];
+    for (subject, count, examples) in findings.into_iter().filter(|&(_, count, _)| count > 0) {
+        warnings.push(format!("start: {subject}: {count}{examples}"));
     }
     PreparedStart { blob, feasible_values: is_feasible.then_some(values), name_match, warnings }
 }
@@ -127,7 +128,7 @@ fn warn_about_names(option: &str, matched: &MatchedSolution) -> Vec<String> {
     if unknown_count > 0 {
         let examples = list_examples(&matched.unknown_names, unknown_count);
         warnings.push(format!(
-            "{option}: ignored {unknown_count} names that the model lacks{examples}"
+            "{option}: names that the model lacks, ignored: {unknown_count}{examples}"
         ));
     }
     if matched.has_positional_names {
