@@ -53,7 +53,8 @@ class Client:
                 parts[key] = (file_name, encode_assignment(assignment))
         if "deadline" in fields:
             fields["deadline"] = format_deadline(fields["deadline"])
-        parts["options"] = ("options.json", json.dumps(fields).encode())
+        # With the options first, the coordinator parses the model while it arrives.
+        parts = {"options": ("options.json", json.dumps(fields).encode()), **parts}
         try:
             return self._request_status(build_multipart_request("/v1/jobs", parts))
         except OutcomeUnknownError as error:

@@ -1,6 +1,10 @@
 //! Request bodies and query strings. Every rejection is a JSON error that names the cause.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
 
 use axum::{
     extract::{FromRequest, FromRequestParts, Multipart, Query, Request},
@@ -8,11 +12,13 @@ use axum::{
 };
 use bytes::Bytes;
 use clap::ValueEnum;
+use futures::channel::{mpsc, oneshot};
 use serde::de::DeserializeOwned;
 use shunter_client::{ApiError, JobOptions, MAX_UPLOAD_BYTES, Upload};
 use shunter_model::{Format, parse_model};
 use shunter_transport::run_blocking;
 use tokio::{sync::Semaphore, time::timeout};
+use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::ToSchema;
 
 use super::{MAX_JSON_BYTES, middleware::ErrorResponse};
@@ -24,20 +30,25 @@ static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const FIELD_NAMES: [&str; 4] = ["model", "options", "start", "fix"];
 
-/// The fields of a submit.
+/// The file name of a model, and its content as it arrives.
+type ModelStream = (String, mpsc::UnboundedReceiver<io::Result<Bytes>>);
+
+/// The fields of a submit, for the OpenAPI document.
 #[derive(ToSchema)]
+#[expect(dead_code, reason = "the fields are read one by one, as they arrive")]
 pub struct SubmitForm {
-    /// A model file in any supported format, plain or gzip.
-    #[schema(value_type = String, format = Binary)]
-    model: Upload,
+    /// Before `model`, this field lets the model be parsed during its transfer.
     #[schema(required = false)]
     options: JobOptions,
+    /// A model file in any supported format, plain or gzip.
+    #[schema(format = Binary)]
+    model: String,
     /// A starting solution, which may be partial, stale or infeasible.
-    #[schema(value_type = Option<String>, format = Binary)]
-    start: Option<Upload>,
+    #[schema(format = Binary)]
+    start: Option<String>,
     /// A solution file whose listed variables are fixed.
-    #[schema(value_type = Option<String>, format = Binary)]
-    fix: Option<Upload>,
+    #[schema(format = Binary)]
+    fix: Option<String>,
 }
 
 /// Receives and parses the files of a submit.
@@ -47,39 +58,59 @@ pub async fn receive_submission(request: Request) -> Result<Submission, ApiError
         ApiError::bad_input(format!("{rejection}; send multipart/form-data with a `model` field"))
     })?;
     let permit = UPLOAD_PERMITS.acquire().await;
-    let SubmitForm { model, options, start, fix } = receive_form(multipart).await?;
-    let format = options.format.as_deref().map(parse_format).transpose()?;
-    let model = run_blocking(move || {
-        let _permit = permit;
-        parse_model(&model.content[..], &model.file_name, format)
-    });
-    Ok(Submission { model: model.await.map_err(ApiError::bad_file)?, options, start, fix })
+    let (options_sender, options) = oneshot::channel::<Bytes>();
+    let (model_sender, model) = oneshot::channel::<ModelStream>();
+    let parse = async {
+        let options = parse_json::<JobOptions>(&options.await.unwrap_or_default())?;
+        let format = options.format.as_deref().map(parse_format).transpose()?;
+        let describe = |_| ApiError::bad_input("the form has no `model` field");
+        let (file_name, chunks) = model.await.map_err(describe)?;
+        let input = SyncIoBridge::new(StreamReader::new(chunks));
+        let model = run_blocking(move || (parse_model(input, &file_name, format), permit)).await.0;
+        Ok::<_, ApiError>((options, model.map_err(ApiError::bad_file)?))
+    };
+    // The body is read to its end even after a parse error, or the client would miss the reply.
+    let (uploads, parsed) =
+        tokio::join!(receive_fields(multipart, options_sender, model_sender), parse);
+    let (mut uploads, (options, model)) = (uploads?, parsed?);
+    Ok(Submission { model, options, start: uploads.remove("start"), fix: uploads.remove("fix") })
 }
 
-async fn receive_form(mut multipart: Multipart) -> Result<SubmitForm, ApiError> {
-    let mut uploads = BTreeMap::new();
+/// Passes on the options and the model as they arrive, and returns the other fields.
+async fn receive_fields(
+    mut multipart: Multipart,
+    options_sender: oneshot::Sender<Bytes>,
+    model_sender: oneshot::Sender<ModelStream>,
+) -> Result<BTreeMap<String, Upload>, ApiError> {
+    let (mut options_sender, mut model_sender) = (Some(options_sender), Some(model_sender));
+    let (mut uploads, mut missing_names) = (BTreeMap::new(), BTreeSet::from(FIELD_NAMES));
     while let Some(mut field) = await_progress(multipart.next_field()).await? {
         let name = field.name().unwrap_or_default().to_owned();
-        if !FIELD_NAMES.contains(&name.as_str()) || uploads.contains_key(&name) {
+        if !missing_names.remove(name.as_str()) {
             let message =
                 format!("field {name:?} is unknown or repeated; expected {FIELD_NAMES:?}");
             return Err(ApiError::bad_input(message));
         }
         let file_name = field.file_name().unwrap_or(&name).to_owned();
+        if let Some(sender) = model_sender.take_if(|_| name == "model") {
+            // The limit on the body bounds this queue.
+            let (chunk_sender, chunks) = mpsc::unbounded();
+            let _ = sender.send((file_name, chunks));
+            while let Some(chunk) = await_progress(field.chunk()).await? {
+                let _ = chunk_sender.unbounded_send(Ok(chunk));
+            }
+            continue;
+        }
         let mut content = Vec::new();
         while let Some(chunk) = await_progress(field.chunk()).await? {
             content.extend_from_slice(&chunk);
         }
-        uploads.insert(name, Upload { file_name, content: content.into() });
+        match options_sender.take_if(|_| name == "options") {
+            Some(sender) => drop(sender.send(content.into())),
+            None => drop(uploads.insert(name, Upload { file_name, content: content.into() })),
+        }
     }
-    let options = uploads.remove("options").map(|upload| upload.content).unwrap_or_default();
-    Ok(SubmitForm {
-        model: (uploads.remove("model"))
-            .ok_or_else(|| ApiError::bad_input("the form has no `model` field"))?,
-        options: parse_json(&options)?,
-        start: uploads.remove("start"),
-        fix: uploads.remove("fix"),
-    })
+    Ok(uploads)
 }
 
 async fn await_progress<T>(

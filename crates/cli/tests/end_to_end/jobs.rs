@@ -45,8 +45,10 @@ fn cluster_file_appears_only_when_the_cluster_is_ready() {
 fn request_id_creates_one_job_and_status_says_why_it_waits() {
     let cluster = Cluster::start(1, 0);
     cluster.write_file("small.lp", SMALL_MODEL);
+    // The parser fails long before the upload ends.
+    let long_tail = " x <= 1\n".repeat(4_000_000);
     cluster.write_file("other.lp", &SMALL_MODEL.replace("<= 8", "<= 9"));
-    cluster.write_file("bad ü.lp", "Maximize\n x\nSubject To\n c: x <= <=\nEnd\n");
+    cluster.write_file("bad ü.lp", &format!("Maximize\n x\nSubject To\n c: x <= <=\n{long_tail}"));
     for _ in 0..2 {
         let job = cluster.run_json("submit small.lp --request-id monday");
         assert_eq!(job["job_id"], "1");
