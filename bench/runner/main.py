@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--solvers",
         default="shunter",
-        help="comma-separated: shunter[=BINARY], cluster[=BINARY], "
+        help="comma-separated: shunter[=BINARY], cluster[=BINARY], crash[=BINARY], "
         "highs, scip, cbc, cpsat; or peers for those four",
     )
     add("--binary", type=Path, default=REPOSITORY / "target/release/shunter", help="the product")
@@ -73,7 +73,7 @@ def create_settings(arguments: argparse.Namespace) -> Settings:
         if solver in PEER_PACKAGES:
             if importlib.util.find_spec(PEER_PACKAGES[solver]) is None:
                 raise UsageError(f"solver {solver} needs: pip install {PEER_PACKAGES[solver]}")
-        elif mode not in ("shunter", "cluster", "cbc"):
+        elif mode not in ("shunter", "cluster", "crash", "cbc"):
             raise UsageError(f"unknown solver {solver!r}")
         elif (
             shutil.which(program := "cbc" if mode == "cbc" else binary or arguments.binary) is None

@@ -6,9 +6,11 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
 from .readers import read_solution
@@ -84,6 +86,37 @@ def start_cluster(
         yield data_directory / "cluster.toml"
 
 
+@contextlib.contextmanager
+def kill_nodes_at_first_solution(
+    binary: str, cluster_path: Path, solution_path: Path
+) -> Iterator[list[datetime]]:
+    """SIGKILL the leader and two workers when `solution_path` appears; yield the kill time."""
+    command = [binary, "status", "--json", "--cluster", str(cluster_path)]
+    leader_id = json.loads(run_command(command, cluster_path.parent))["leader_id"]
+    nodes = json.loads(cluster_path.with_name("processes.json").read_text())
+    workers = [node for node in nodes if node["role"] == "worker"]
+    if len(workers) < 3:
+        raise RunError(f"crash needs at least 3 workers, not {len(workers)}")
+    kill_times: list[datetime] = []
+    finished = threading.Event()
+
+    def kill_nodes() -> None:
+        while not solution_path.exists():
+            if finished.wait(0.001):
+                return
+        for node in [nodes[leader_id - 1], *workers[:2]]:
+            os.kill(node["pid"], signal.SIGKILL)
+        kill_times.append(datetime.now(UTC))
+
+    thread = threading.Thread(target=kill_nodes)
+    thread.start()
+    try:
+        yield kill_times
+    finally:
+        finished.set()
+        thread.join()
+
+
 def run_product(
     result: Result, model_arguments: list[str], settings: Settings, directory: Path
 ) -> dict[str, float] | None:
@@ -94,7 +127,7 @@ def run_product(
     command += ["--time-limit", str(settings.time_limit_seconds), "--gap", str(settings.gap)]
     command += settings.solve_arguments
     with contextlib.ExitStack() as stack:
-        if mode == "cluster":
+        if mode in ("cluster", "crash"):
             threads_per_worker = settings.thread_count // settings.worker_count
             cluster = start_cluster(binary, settings.worker_count, threads_per_worker, directory)
             cluster_path = stack.enter_context(cluster)
@@ -102,12 +135,20 @@ def run_product(
         else:
             command += ["--threads", str(settings.thread_count)]
             command += ["--data-dir", str(directory / "data")]
+        kill_times: list[datetime] = []
+        if mode == "crash":
+            kill_times = stack.enter_context(
+                kill_nodes_at_first_solution(binary, cluster_path, solution_path)
+            )
         start_time = time.monotonic()
         output = run_command(
             command, directory, settings.time_limit_seconds + TIMEOUT_MARGIN_SECONDS
         )
         result.seconds = time.monotonic() - start_time
     result.details = json.loads(output)
+    if mode == "crash":
+        finished_at = datetime.fromisoformat(result.details["finished_at"])
+        result.details["was_interrupted"] = any(killed_at < finished_at for killed_at in kill_times)
     return read_solution(solution_path) if solution_path.exists() else None
 
 
