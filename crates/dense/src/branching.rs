@@ -5,7 +5,7 @@ use shunter_relax::CertifiedBound;
 use shunter_tree::{Branch, Side};
 
 use crate::{
-    local_model::{LocalBounds, LocalModel},
+    local_model::{INTEGER_LIMIT, LocalBounds, LocalModel},
     simd::{LANE_COUNT, Simd},
     simplex::get_index_mask,
     tableau::{Tableau, split_index},
@@ -36,7 +36,7 @@ impl LocalBranch {
         let local = &model.columns[self.column as usize];
         let is_reversed = local.unit < 0.0;
         let value = local.restore_value(self.value + f64::from(u8::from(is_reversed)));
-        (self.value < 1e15 && value.abs() < 1e15).then_some(Branching {
+        (self.value < INTEGER_LIMIT).then_some(Branching {
             branch: Branch { column: local.column, value: value as i64 },
             first_side: Side::BOTH[usize::from(self.is_up_first != is_reversed)],
             child_bounds: [bound; 2],

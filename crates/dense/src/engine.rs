@@ -145,9 +145,7 @@ impl DenseEngine {
                 }
             }
             Some(Err(BuildError::Infeasible)) => NodeOutcome::PRUNED,
-            Some(Err(BuildError::FreeColumn)) | None => {
-                NodeOutcome::Failed(CertifiedBound::TRIVIAL)
-            }
+            Some(Err(BuildError::NoOrigin)) | None => NodeOutcome::Failed(CertifiedBound::TRIVIAL),
         };
         self.convert_outcome(outcome).unwrap_or_else(|bound| {
             self.counters.abandoned_count += 1;

@@ -12,6 +12,9 @@ use crate::{
     simd::{DOUBLE_LANE_COUNT, DoubleBlock},
 };
 
+/// Origins, bounds and branching values of integer columns stay below this, so their sums are exact.
+pub const INTEGER_LIMIT: f64 = 1e15;
+
 /// The certification kernel keeps this many vectors of reduced costs in registers.
 pub const CHUNK_BLOCK_COUNT: usize = 4;
 pub const CHUNK_COLUMN_COUNT: usize = CHUNK_BLOCK_COUNT * DOUBLE_LANE_COUNT;
@@ -93,7 +96,8 @@ pub struct LocalColumn {
 pub enum BuildError {
     /// Proven by one row or by crossed bounds.
     Infeasible,
-    FreeColumn,
+    /// A column has no finite bound, or none from which its integer values are exact.
+    NoOrigin,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -169,8 +173,10 @@ impl LocalModel {
             let (origin, sign) = if lower.is_finite() { (lower, 1.0) } else { (upper, -1.0) };
             if lower > upper {
                 return Err(BuildError::Infeasible);
-            } else if origin.is_infinite() {
-                return Err(BuildError::FreeColumn);
+            } else if origin.is_infinite()
+                || (problem.is_integer[column] && origin.abs() > INTEGER_LIMIT)
+            {
+                return Err(BuildError::NoOrigin);
             }
             self.origins.push(origin);
             if lower == upper {
@@ -190,8 +196,12 @@ impl LocalModel {
         for (local, upper) in self.columns.iter().zip(bounds.upper.iter_mut()) {
             let column = local.column as usize;
             let range = self.region.upper[column] - self.region.lower[column];
-            let is_exact = local.origin == 0.0 || (local.is_integer && range < 1e15);
-            *upper = if is_exact { range } else { range.next_up() } / local.unit.abs();
+            *upper = match local.is_integer {
+                true if range > INTEGER_LIMIT => f64::INFINITY,
+                true => range,
+                false if local.origin == 0.0 => range / local.unit.abs(),
+                false => range.next_up() / local.unit.abs(),
+            };
         }
         Ok(())
     }
@@ -272,8 +282,9 @@ impl LocalModel {
         {
             let ends =
                 [bounds.lower[index], bounds.upper[index]].map(|end| local.restore_value(end));
-            region.lower[local.column as usize] = ends[0].min(ends[1]);
-            region.upper[local.column as usize] = ends[0].max(ends[1]);
+            let column = local.column as usize;
+            region.lower[column] = region.lower[column].max(ends[0].min(ends[1]));
+            region.upper[column] = region.upper[column].min(ends[0].max(ends[1]));
         }
     }
 

@@ -9,7 +9,7 @@ use crate::{
     certificate::Certificate,
     enumeration::{EnumeratedNode, Enumeration},
     frame::Frame,
-    local_model::LocalModel,
+    local_model::{INTEGER_LIMIT, LocalModel},
     primal::refine_primal_values,
     simd::{LANE_COUNT, Simd},
     simplex::{DualSimplex, PRIMAL_TOLERANCE, Termination},
@@ -230,7 +230,7 @@ impl NodeSolver {
                     continue;
                 }
                 let range = (gap / cost).floor();
-                if cost > 0.0 && range < upper[column] - lower[column] {
+                if cost > 0.0 && range < (upper[column] - lower[column]).min(INTEGER_LIMIT) {
                     // A range of zero would need `cost > gap`.
                     let (low, high) = (lower[column], upper[column]);
                     (lower[column], upper[column]) =

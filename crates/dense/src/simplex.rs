@@ -189,9 +189,8 @@ impl DualSimplex {
             tableau.flip_column(simd, column);
             let (group, lane) = split_index(column);
             for block in [&mut self.pivot_row[group], &mut tableau.columns[group].costs] {
-                let values = simd.load(block);
-                let negated = simd.sub(simd.splat(0.0), values);
-                *block = simd.store(simd.select(1 << lane, negated, values));
+                let negated = simd.sub(simd.splat(0.0), simd.load(block));
+                simd.set_lanes(block, 1 << lane, negated);
             }
         }
         let (group_count, zero) = (tableau.get_group_count(), simd.splat(0.0));
@@ -251,7 +250,7 @@ impl DualSimplex {
             (&mut rows.lower, simd.min(start_vector, end_vector)),
             (&mut rows.upper, simd.max(start_vector, end_vector)),
         ] {
-            *block = simd.store(simd.select(1 << row_lane, value, simd.load(block)));
+            simd.set_lanes(block, 1 << row_lane, value);
         }
         rows.variables[row_lane] = variable;
         let is_integer =

@@ -271,9 +271,15 @@ pub fn grow_to<T: Clone + Default>(values: &mut Vec<T>, length: usize) {
     }
 }
 
-/// Copies one element. The barrier keeps a short loop of copies from becoming a `memcpy` call.
+/// Keeps the compiler from unrolling a loop of a few iterations, or from replacing it with a call.
+#[inline(always)]
+pub fn prevent_unrolling() {
+    std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
+}
+
+/// Copies one element in a loop that is too short for `memcpy`.
 #[inline(always)]
 pub fn copy_inline<T: Copy>(target: &mut T, source: &T) {
     *target = *source;
-    std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
+    prevent_unrolling();
 }

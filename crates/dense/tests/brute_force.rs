@@ -5,7 +5,7 @@ use shunter_engine::{Request, SearchContext, Submission, explore_task};
 use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
-use shunter_model::Problem;
+use shunter_model::{Problem, ProblemBuilder};
 use shunter_tree::{
     CutoffRule, Decision, Exploration, Statistics, SubtreeNode, get_optimality_tolerance,
 };
@@ -110,6 +110,14 @@ fn get_seed_count() -> u64 {
     std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |count| count.parse().unwrap())
 }
 
+/// A verified solution may use the feasibility tolerance to be better than the optimum.
+fn assert_not_worse(actual: f64, expected: f64, seed: u64) {
+    assert!(
+        actual <= expected || actual - expected <= 1.01 * get_optimality_tolerance(expected),
+        "seed {seed}: found {actual}, expected {expected}"
+    );
+}
+
 /// Returns the fraction of the bounded problems in which the engine abandoned a leaf.
 fn check_optima(options: &RandomOptions) -> f64 {
     let mut abandoned_count = 0;
@@ -119,11 +127,7 @@ fn check_optima(options: &RandomOptions) -> f64 {
         let outcome = solve_problem(&problem, CutoffRule::default(), seed);
         let incumbent = outcome.incumbent.unwrap_or(f64::INFINITY);
         let best = outcome.abandoned_regions.iter().map(get_optimum).fold(incumbent, f64::min);
-        // A verified solution may use the feasibility tolerance to be better than the optimum.
-        assert!(
-            best <= expected || best - expected <= 1.01 * get_optimality_tolerance(expected),
-            "seed {seed}: found {best}, expected {expected}"
-        );
+        assert_not_worse(best, expected, seed);
         for (region, bound) in outcome.open_leaves.iter().take(3) {
             assert!(*bound <= get_optimum(region), "seed {seed}: invalid bound {bound}");
         }
@@ -160,5 +164,50 @@ fn pure_integer_problems_are_counted_exactly() {
         assert!(outcome.abandoned_regions.is_empty(), "seed {seed}");
         let expected = enumerate_feasible_points(&problem).len() as u128;
         assert_eq!(outcome.solution_count, expected, "seed {seed}");
+    }
+}
+
+/// `f64` cannot count integers from a bound of 1e18, so these bounds must not become origins.
+#[test]
+fn huge_integer_bounds_never_lose_the_optimum() {
+    let options = RandomOptions { allows_infinite_bounds: false, ..RandomOptions::default() };
+    for seed in 0..get_seed_count() / 3 {
+        let problem = generate_random_model(seed, &options).problem;
+        let mut builder = ProblemBuilder::default();
+        builder.objective_offset = problem.objective_offset;
+        for column in 0..problem.column_count() {
+            let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+            let is_integer = problem.is_integer[column];
+            let (huge_lower, huge_upper) = match (seed + column as u64) % 4 {
+                0 if is_integer => (-1e18, upper),
+                1 if is_integer => (lower, 1e18),
+                _ => (lower, upper),
+            };
+            builder.add_column(problem.objective[column], huge_lower, huge_upper, is_integer);
+            builder.add_row(lower, upper, [(column, 1.0)]);
+        }
+        for row in 0..problem.row_count() {
+            builder.add_row(
+                problem.row_lower[row],
+                problem.row_upper[row],
+                problem.get_row(row).iter(),
+            );
+        }
+        let outcome = solve_problem(&builder.build(), CutoffRule::default(), seed);
+        let get_region_optimum = |region: &Problem| {
+            let lower =
+                region.column_lower.iter().zip(&*problem.column_lower).map(|(a, b)| a.max(*b));
+            let upper =
+                region.column_upper.iter().zip(&*problem.column_upper).map(|(a, b)| a.min(*b));
+            get_optimum(&Problem {
+                column_lower: lower.collect(),
+                column_upper: upper.collect(),
+                ..problem.clone()
+            })
+        };
+        let incumbent = outcome.incumbent.unwrap_or(f64::INFINITY);
+        let best =
+            outcome.abandoned_regions.iter().map(get_region_optimum).fold(incumbent, f64::min);
+        assert_not_worse(best, get_optimum(&problem), seed);
     }
 }

@@ -165,6 +165,22 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn set_lanes(self, block: &mut Block, mask: Mask, values: Self::Single) {
+        /// Keeps the compiler from merging a blend and a store into a masked store, which stalls loads.
+        #[inline]
+        #[target_feature(enable = "avx512f")]
+        fn hide_value(mut vector: __m512) -> __m512 {
+            // SAFETY: the template has no instructions.
+            unsafe {
+                std::arch::asm!("/* {0} */", inout(zmm_reg) vector, options(pure, nomem, nostack, preserves_flags))
+            };
+            vector
+        }
+        *block =
+            self.store(call_intrinsics!(hide_value(self.select(mask, values, self.load(block)))));
+    }
+
+    #[inline(always)]
     fn splat_double(self, value: f64) -> Self::Double {
         call_intrinsics!(_mm512_set1_pd(value))
     }

@@ -88,10 +88,15 @@ pub trait Simd: Copy {
     ) -> Self::Double;
     fn sum_double(self, a: Self::Double) -> f64;
 
-    /// Writes one lane with a full-width store, which a later vector load can forward from.
+    /// Writes the lanes in `mask` with a full-width store, which a later load can forward from.
+    #[inline(always)]
+    fn set_lanes(self, block: &mut Block, mask: Mask, values: Self::Single) {
+        *block = self.store(self.select(mask, values, self.load(block)));
+    }
+
     #[inline(always)]
     fn set_lane(self, block: &mut Block, lane: usize, value: f32) {
-        *block = self.store(self.select(1 << lane, self.splat(value), self.load(block)));
+        self.set_lanes(block, 1 << lane, self.splat(value));
     }
 }
 
