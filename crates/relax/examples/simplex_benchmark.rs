@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use shunter_model::{Format, read_model};
-use shunter_relax::{Limits, LpStatus, Simplex, State};
+use shunter_relax::{Limits, LockstepProber, LpStatus, Simplex, State, Tightening};
 
 #[derive(Parser)]
 struct Arguments {
@@ -18,6 +18,9 @@ struct Arguments {
     /// The search prunes at this relative distance above the root objective.
     #[arg(long, default_value_t = 0.02)]
     gap: f64,
+    /// Compares sequential and lockstep strong branching at the root, with this iteration limit.
+    #[arg(long, value_name = "ITERATIONS")]
+    probe: Option<u64>,
     /// Seconds per model.
     #[arg(long, default_value_t = 60.0)]
     time_limit: f64,
@@ -90,6 +93,88 @@ impl Search<'_> {
     }
 }
 
+/// Prints the time per pivot and the mean gain of both kinds of strong branching, on up to 64 columns.
+fn compare_probes(simplex: &mut Simplex, iteration_limit: u64) {
+    let mut children = Vec::new();
+    for (column, &value) in simplex.get_column_values().iter().enumerate() {
+        if simplex.get_problem().is_integer[column]
+            && (value - value.round()).abs() > 0.1
+            && children.len() < 128
+        {
+            children.push([Tightening {
+                column,
+                lower: simplex.get_column_lower()[column],
+                upper: value.floor(),
+            }]);
+            children.push([Tightening {
+                column,
+                lower: value.ceil(),
+                upper: simplex.get_column_upper()[column],
+            }]);
+        }
+    }
+    let (objective, start) = (simplex.get_objective_value(), Instant::now());
+    let objective_limit = objective + 0.1 * objective.abs().max(1.0);
+    let mut prober = LockstepProber::new().expect("--probe needs AVX-512");
+    prober.prepare(simplex);
+    let children: Vec<&[Tightening]> = children.iter().map(|child| child.as_slice()).collect();
+    let batches = children.chunks(LockstepProber::BATCH_SIZE);
+    let results: Vec<_> = batches
+        .flat_map(|batch| prober.probe(simplex, batch, iteration_limit, objective_limit))
+        .collect();
+    let lockstep_us = 1e6 * start.elapsed().as_secs_f64();
+
+    let (mut state, start, first_iteration) =
+        (State::default(), Instant::now(), simplex.get_iteration_count());
+    simplex.save_state(&mut state);
+    let (mut gain_sum, mut lockstep_gain_sum, mut difference_sum) = (0.0, 0.0, 0.0);
+    for (child, result) in children.iter().zip(&results) {
+        let Tightening { column, lower, upper } = child[0];
+        let (old_lower, old_upper) =
+            (simplex.get_column_lower()[column], simplex.get_column_upper()[column]);
+        simplex.set_column_bounds(column, lower, upper);
+        let status = simplex.solve(&Limits {
+            objective_limit,
+            iteration_limit,
+            is_estimate: true,
+            should_stop: None,
+        });
+        let child_objective = if status == LpStatus::Infeasible {
+            f64::INFINITY
+        } else {
+            simplex.get_objective_value()
+        };
+        let [gain, lockstep_gain] =
+            [child_objective, result.objective].map(|value| value.min(objective_limit) - objective);
+        gain_sum += gain;
+        lockstep_gain_sum += lockstep_gain;
+        difference_sum += (gain - lockstep_gain).abs();
+        simplex.set_column_bounds(column, old_lower, old_upper);
+        simplex.restore_state(&state);
+    }
+    let (sequential_us, count) = (1e6 * start.elapsed().as_secs_f64(), children.len() as f64);
+    let pivot_count = (simplex.get_iteration_count() - first_iteration) as f64;
+    let lockstep_pivot_count =
+        results.iter().map(|result| result.iteration_count).sum::<u64>() as f64;
+    let failure_count =
+        results.iter().filter(|result| result.status == LpStatus::NumericalFailure).count();
+    print!(
+        " | {count} children: sequential {:.0} us {:.1} pivots,",
+        sequential_us / count,
+        pivot_count / count
+    );
+    print!(
+        " lockstep {:.1} us {:.1} pivots {failure_count} failed,",
+        lockstep_us / count,
+        lockstep_pivot_count / count
+    );
+    print!(
+        " gain ratio {:.3} difference {:.3}",
+        lockstep_gain_sum / gain_sum,
+        difference_sum / gain_sum
+    );
+}
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
     for path in &arguments.models {
@@ -115,6 +200,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         print!(
             "{name:22} {status:?} {objective:.10e} {proof} {seconds:.4} s {pivot_count} pivots {pivot_us:.2} us/pivot"
         );
+        if let Some(iteration_limit) = arguments.probe {
+            compare_probes(&mut simplex.clone(), iteration_limit);
+        }
         if arguments.nodes > 0 && status == LpStatus::Optimal {
             let objective_limit = objective + arguments.gap * objective.abs().max(1.0);
             let limits = Limits { objective_limit, ..limits };

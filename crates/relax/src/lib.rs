@@ -17,5 +17,7 @@ pub use bound::{CertifiedBound, get_rounding_error_factor};
 pub use certifier::{Certifier, Precision};
 pub use implied_bounds::ImpliedBounds;
 pub use reduced_costs::{ReducedCosts, Tightening};
-pub use simplex::{Basis, Certificate, Limits, LpStatus, Simplex, State};
+pub use simplex::{
+    Basis, Certificate, Limits, LockstepProber, LpStatus, ProbeResult, Simplex, State,
+};
 pub use summation::{CompensatedSum, PlainSum, ProductSum};

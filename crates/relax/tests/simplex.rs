@@ -4,7 +4,7 @@
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
-use shunter_relax::{Limits, LpStatus, Simplex, State};
+use shunter_relax::{Limits, LockstepProber, LpStatus, Simplex, State, Tightening};
 
 const INFINITY: f64 = f64::INFINITY;
 
@@ -270,4 +270,67 @@ fn crossed_bounds_are_infeasible_until_they_are_restored() {
     assert_eq!(solve_and_verify(&mut simplex), INFINITY);
     simplex.set_column_bounds(0, 0.0, 1.0);
     assert!(solve_and_verify(&mut simplex).is_finite());
+}
+
+/// Returns two children for each of the first fractional columns. Each also fixes one other column.
+fn list_children(simplex: &Simplex, random: &mut Random) -> Vec<[Tightening; 2]> {
+    let values = simplex.get_column_values();
+    let fractional = (0..values.len()).filter(|&column| (0.1..0.9).contains(&values[column]));
+    let mut children = Vec::new();
+    for column in fractional.take(LockstepProber::BATCH_SIZE / 2) {
+        for value in [0.0, 1.0] {
+            let other = (column + random.random_range(1..values.len())) % values.len();
+            children.push(
+                [(column, value), (other, 1.0 - value)].map(|(column, value)| Tightening {
+                    column,
+                    lower: value,
+                    upper: value,
+                }),
+            );
+        }
+    }
+    children
+}
+
+#[test]
+fn lockstep_children_match_sequential_solves() {
+    let Some(mut prober) = LockstepProber::new() else { return };
+    let (mut optimal_count, mut pruned_count) = (0, 0);
+    for seed in 0..60 {
+        let mut random = Random::seed_from_u64(seed);
+        let mut parent = Simplex::new(&generate_crew_problem(&mut random, 40, 400));
+        let objective_limit = solve_and_verify(&mut parent) + [0.3, 5.0][seed as usize % 2];
+        let children = list_children(&parent, &mut random);
+        prober.prepare(&mut parent);
+        let slices: Vec<&[Tightening]> = children.iter().map(|child| child.as_slice()).collect();
+        for (index, result) in
+            prober.probe(&parent, &slices, 200, objective_limit).into_iter().enumerate()
+        {
+            let bound = prober.certify_child(&mut parent, index, &children[index]).get_value();
+            let mut child = parent.clone();
+            children[index]
+                .iter()
+                .for_each(|fix| child.set_column_bounds(fix.column, fix.lower, fix.upper));
+            child.restore_state(&prober.get_child_state(&parent, index));
+            let optimum = solve_and_verify(&mut child);
+            assert!(bound <= optimum, "seed {seed}: bound {bound} exceeds {optimum}");
+            if result.status == LpStatus::Optimal {
+                assert!(
+                    (result.objective - optimum).abs() < 2e-3 && bound > optimum - 2e-3,
+                    "seed {seed}"
+                );
+                assert!(
+                    child.get_iteration_count() <= parent.get_iteration_count() + 8,
+                    "seed {seed}"
+                );
+                optimal_count += 1;
+            }
+            pruned_count +=
+                usize::from(result.status == LpStatus::ObjectiveLimit && bound >= objective_limit);
+        }
+    }
+    assert!(
+        optimal_count > 200 && pruned_count > 100,
+        "{optimal_count} optimal, {pruned_count} pruned"
+    );
 }

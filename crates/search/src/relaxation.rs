@@ -52,6 +52,8 @@ pub(crate) struct Relaxation {
     pub domain: Domain,
     pub has_continuous_column: bool,
     solve_count: u64,
+    /// The estimated microseconds spent outside `lp`.
+    extra_work: f64,
     accounted_iteration_count: u64,
 }
 
@@ -69,6 +71,7 @@ impl Relaxation {
             lp,
             has_continuous_column: problem.is_integer.contains(&false),
             solve_count: 0,
+            extra_work: 0.0,
         }
     }
 
@@ -79,12 +82,22 @@ impl Relaxation {
         0.5 + 0.01 * rows + 0.002 * columns + 0.0005 * problem.nonzero_count() as f64
     }
 
-    /// Returns the estimated microseconds spent since the previous call.
+    pub fn add_work(&mut self, work: f64) {
+        self.extra_work += work;
+    }
+
+    /// Returns the estimated microseconds spent since the last [`Self::take_work`].
+    pub fn get_work(&self) -> f64 {
+        let iteration_count = self.lp.get_iteration_count() - self.accounted_iteration_count;
+        (iteration_count + 3 * self.solve_count) as f64 * self.get_iteration_work()
+            + self.extra_work
+    }
+
     pub fn take_work(&mut self) -> f64 {
-        let iteration_count = self.lp.get_iteration_count();
-        let previous = std::mem::replace(&mut self.accounted_iteration_count, iteration_count);
-        let step_count = iteration_count - previous + 3 * std::mem::take(&mut self.solve_count);
-        step_count as f64 * self.get_iteration_work()
+        let work = self.get_work();
+        self.accounted_iteration_count = self.lp.get_iteration_count();
+        (self.solve_count, self.extra_work) = (0, 0.0);
+        work
     }
 
     pub fn push_bounds_to_lp(&mut self) {

@@ -29,10 +29,10 @@ const SPARSE_DENSITY_LIMIT: f64 = 0.12;
 
 /// The result of the last factorization.
 #[derive(Clone, Debug, Default)]
-struct Triangles {
-    factors: Factors,
-    lower_rows: VectorList,
-    upper_columns: VectorList,
+pub struct Triangles {
+    pub factors: Factors,
+    pub lower_rows: VectorList,
+    pub upper_columns: VectorList,
     estimated_cycles: usize,
 }
 
@@ -58,6 +58,10 @@ pub struct Factorization {
 }
 
 impl Factorization {
+    pub fn get_triangles(&self) -> &Triangles {
+        &self.triangles
+    }
+
     /// Copies `source` without allocating.
     pub fn assign(&mut self, source: &Self) {
         self.triangles.clone_from(&source.triangles);

@@ -54,6 +54,18 @@ impl Basis {
         Self { variable_count, is_basic: empty.clone(), is_at_upper: empty }
     }
 
+    #[inline]
+    pub(super) fn record_exchange(
+        &mut self,
+        entering: usize,
+        leaving: usize,
+        leaves_at_upper: bool,
+    ) {
+        self.is_basic.set(entering, true);
+        self.is_basic.set(leaving, false);
+        self.is_at_upper.set(leaving, leaves_at_upper);
+    }
+
     /// Copies `source` without allocating.
     pub(super) fn assign(&mut self, source: &Self) {
         self.variable_count = source.variable_count;

@@ -211,9 +211,7 @@ impl Simplex {
         set.reduced_costs[set.slots[leaving] as usize] = -dual_step;
 
         self.set_basic_value(position, self.variables[entering].value + length);
-        self.basis.is_basic.set(entering, true);
-        self.basis.is_basic.set(leaving, false);
-        self.basis.is_at_upper.set(leaving, leaves_at_upper);
+        self.basis.record_exchange(entering, leaving, leaves_at_upper);
         self.place_variable(entering);
         self.place_variable(leaving);
         self.solver.replace_column(position, self.entering_column.values[position]);

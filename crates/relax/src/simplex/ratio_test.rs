@@ -10,6 +10,10 @@ const PIVOT_TOLERANCE: f64 = 1e-9;
 /// A step is shortened to avoid a pivot below this fraction of the largest one that it passes.
 const RELATIVE_PIVOT_THRESHOLD: f64 = 0.05;
 
+/// Flips may remove this share of the infeasibility. The longest step, with 1, flips variables for
+/// almost no gain in objective, and later pivots have to undo that.
+const FLIP_SHARE: f64 = 0.4;
+
 /// A nonbasic variable whose reduced cost moves toward 0.
 #[derive(Clone, Copy, Debug)]
 struct Breakpoint {
@@ -26,7 +30,7 @@ struct Breakpoint {
 #[derive(Clone, Debug, Default)]
 pub struct RatioTest {
     breakpoints: Vec<Breakpoint>,
-    /// No step is longer: there, one variable alone removes the whole infeasibility.
+    /// No step is longer: there, one variable alone removes `infeasibility`.
     step_limit: f64,
     infeasibility: f64,
     /// The slots to flip for the selected step.
@@ -46,7 +50,7 @@ impl RatioTest {
     ) -> Option<usize> {
         self.breakpoints.clear();
         self.flips.clear();
-        (self.step_limit, self.infeasibility) = (1e200, infeasibility);
+        (self.step_limit, self.infeasibility) = (1e200, infeasibility * FLIP_SHARE);
         for slot in free_slots {
             if set.pivot_row.entries.values[slot].abs() > PIVOT_TOLERANCE {
                 self.consider(set, variables, slot);

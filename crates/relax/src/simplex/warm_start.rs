@@ -20,7 +20,35 @@ pub struct State {
     is_factorized: bool,
 }
 
+impl State {
+    pub fn get_basis(&self) -> &Basis {
+        &self.basis
+    }
+}
+
 impl Simplex {
+    /// Returns the state, without a factorization, after `exchanges` of `(position, entering
+    /// variable, whether the leaving one is at its upper bound)`.
+    pub(super) fn derive_state(
+        &self,
+        exchanges: &[(usize, usize, bool)],
+        weights: Vec<f64>,
+    ) -> State {
+        let (mut basis, mut basic_variables) = (self.basis.clone(), self.basic_variables.clone());
+        for &(position, entering, leaves_at_upper) in exchanges {
+            let leaving =
+                std::mem::replace(&mut basic_variables[position], entering as u32) as usize;
+            basis.record_exchange(entering, leaving, leaves_at_upper);
+        }
+        State {
+            scaled: Arc::downgrade(&self.scaled),
+            basis,
+            basic_variables,
+            weights,
+            ..State::default()
+        }
+    }
+
     pub fn get_basis(&self) -> Basis {
         self.basis.clone()
     }
@@ -77,7 +105,9 @@ impl Simplex {
         self.assign_statuses(&state.basis);
         self.basic_variables.clone_from(&state.basic_variables);
         self.basic.weights.clone_from(&state.weights);
-        self.solver.factorization.assign(&state.factorization);
+        if state.is_factorized {
+            self.solver.factorization.assign(&state.factorization);
+        }
         self.is_factorized = state.is_factorized;
     }
 

@@ -9,7 +9,8 @@ use shunter_tree::Side;
 
 use super::{
     history::{Forecast, History},
-    probing::{Prober, SharedProbes},
+    lockstep::GroupProber,
+    probing::{Outcome, Prober, SharedProbes, WarmStart},
 };
 use crate::{
     domain::Infeasible,
@@ -19,11 +20,19 @@ use crate::{
 
 /// Strong branching ends after this many candidates without a better one.
 const LOOKAHEAD: usize = 6;
+/// In lockstep, the lookahead grows with the mean iteration count of a node.
+const LOCKSTEP_LOOKAHEAD_PER_ITERATION: f64 = 0.17;
 /// The strong branching iterations that each node iteration earns.
 const STRONG_ITERATION_RATIO: f64 = 0.5;
 /// The strong branching iterations that a pool may spend in advance.
 const INITIAL_STRONG_ITERATION_COUNT: f64 = 30_000.0;
+/// The weight of the latest node in the mean iteration count.
+const MEAN_WEIGHT: f64 = 0.05;
 const MAX_PROBE_ITERATION_COUNT: f64 = 100.0;
+/// Lockstep probes keep every update, so their cost grows with the square of this.
+const MAX_LOCKSTEP_ITERATION_COUNT: f64 = 48.0;
+/// With nodes this expensive, lockstep probing pays at every node, whatever the pseudocosts know.
+const FULL_PROBING_ITERATION_COUNT: f64 = 20.0;
 /// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
 const MIN_SHARED_WORK: f64 = 1000.0;
 
@@ -31,6 +40,7 @@ pub(super) struct Choice {
     pub fractional: Fractional,
     pub first_side: Side,
     pub child_bounds: [CertifiedBound; 2],
+    pub child_starts: [Option<Arc<State>>; 2],
 }
 
 pub(super) struct Brancher {
@@ -42,6 +52,8 @@ pub(super) struct Brancher {
     mean_node_iteration_count: f64,
     /// The candidates for strong branching, by descending score.
     ranking: Vec<(f64, Fractional)>,
+    /// `None` if the processor cannot probe in lockstep.
+    lockstep: Option<GroupProber>,
 }
 
 impl Brancher {
@@ -56,13 +68,14 @@ impl Brancher {
             strong_iteration_credit: credit / (shared.thread_count as f64).sqrt(),
             mean_node_iteration_count: 25.0,
             ranking: Vec::new(),
+            lockstep: GroupProber::new(),
         }
     }
 
     pub fn record_node_lp(&mut self, iteration_count: u64) {
         self.strong_iteration_credit += STRONG_ITERATION_RATIO * (iteration_count + 2) as f64;
         self.mean_node_iteration_count +=
-            0.05 * (iteration_count as f64 - self.mean_node_iteration_count);
+            MEAN_WEIGHT * (iteration_count as f64 - self.mean_node_iteration_count);
     }
 
     /// Chooses among `fractionals`. `state` is the node's LP state, which is restored afterwards.
@@ -74,13 +87,21 @@ impl Brancher {
         fractionals: &[Fractional],
         context: &mut dyn SearchContext,
     ) -> Result<Option<Choice>, Infeasible> {
+        let uses_lockstep = (self.lockstep.as_mut())
+            .is_some_and(|lockstep| lockstep.start_node(relaxation, fractionals.len()));
+        let is_probing_fully =
+            uses_lockstep && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT;
+        let reliability = match (is_probing_fully, self.strong_iteration_credit > 0.0) {
+            (true, _) => u32::MAX,
+            (false, true) => self.shared.settings.reliability,
+            (false, false) => 0,
+        };
         let overall = self.history.get_overall_estimate();
-        let reliability =
-            if self.strong_iteration_credit > 0.0 { self.shared.settings.reliability } else { 0 };
         let mut best = Best {
             score: f64::NEG_INFINITY,
             fractional: fractionals[0],
             child_bounds: [CertifiedBound::TRIVIAL; 2],
+            child_starts: [None, None],
         };
         self.ranking.clear();
         for &fractional in fractionals {
@@ -89,22 +110,33 @@ impl Brancher {
             if forecast.get_sample_count() < reliability {
                 self.ranking.push((score, fractional));
             } else if score > best.score {
-                best = Best { score, fractional, ..best };
+                (best.score, best.fractional) = (score, fractional);
             }
         }
         if !self.ranking.is_empty() {
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
-            let iteration_count = relaxation.lp.get_iteration_count();
-            let is_tightened = self.branch_strongly(relaxation, state, &mut best, context);
-            self.strong_iteration_credit -=
-                (relaxation.lp.get_iteration_count() - iteration_count + 20) as f64;
+            let work = relaxation.get_work();
+            let is_tightened =
+                self.branch_strongly(relaxation, state, uses_lockstep, &mut best, context);
+            if !is_probing_fully {
+                self.strong_iteration_credit -=
+                    (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
+            }
             if is_tightened? {
                 return Ok(None);
             }
         }
-        let Best { fractional, child_bounds, .. } = best;
+        let Best { fractional, child_bounds, child_starts, .. } = best;
+        let child_starts =
+            child_starts.map(|start| start.map(|start| self.adopt_warm_start(start)));
         let first_side = self.history.get_forecast(fractional, overall).choose_first_side();
-        Ok(Some(Choice { fractional, first_side, child_bounds }))
+        Ok(Some(Choice { fractional, first_side, child_bounds, child_starts }))
+    }
+
+    /// Counts the saved pivots toward the mean, which measures how hard a node is.
+    fn adopt_warm_start(&mut self, start: WarmStart) -> Arc<State> {
+        self.mean_node_iteration_count += MEAN_WEIGHT * start.iteration_count as f64;
+        start.state
     }
 
     #[inline]
@@ -115,57 +147,77 @@ impl Brancher {
 
     /// Probes `ranking` and updates `best`. Returns whether it tightened the domain.
     fn branch_strongly(
-        &self,
+        &mut self,
         relaxation: &mut Relaxation,
         state: &State,
+        uses_lockstep: bool,
         best: &mut Best,
         context: &mut dyn SearchContext,
     ) -> Result<bool, Infeasible> {
         let prober = Prober {
             history: self.history.clone(),
             objective: relaxation.lp.get_objective_value(),
-            iteration_limit: (2.0 * self.mean_node_iteration_count)
-                .clamp(10.0, MAX_PROBE_ITERATION_COUNT) as u64,
+            iteration_limit: (2.0 * self.mean_node_iteration_count).clamp(
+                10.0,
+                if uses_lockstep {
+                    MAX_LOCKSTEP_ITERATION_COUNT
+                } else {
+                    MAX_PROBE_ITERATION_COUNT
+                },
+            ) as u64,
+            uses_lockstep,
         };
-        let mut candidates = self.ranking.iter().map(|&(_, fractional)| fractional);
+        let candidates: Vec<Fractional> =
+            self.ranking.iter().map(|&(_, fractional)| fractional).collect();
+        let mut groups = candidates.chunks(prober.get_group_size());
         let work = (candidates.len().min(LOOKAHEAD) as u64 * prober.iteration_limit) as f64
             * relaxation.get_iteration_work();
         let idle_count =
             if work > MIN_SHARED_WORK { self.shared.signals.idle_count.load(Relaxed) } else { 0 };
         let mut shared_probes = (idle_count > 0).then(|| {
-            SharedProbes::offer(
-                &self.shared,
-                &prober,
-                relaxation,
-                state,
-                candidates.by_ref().collect(),
-            )
+            SharedProbes::offer(&self.shared, &prober, relaxation, state, candidates.clone())
         });
         let (mut failure_count, mut node_bound, mut changes) =
             (0, CertifiedBound::TRIVIAL, Vec::new());
-        while failure_count < LOOKAHEAD + idle_count && changes.len() <= idle_count / 2 {
-            let result = match &mut shared_probes {
-                Some(probes) => probes.take_result(relaxation, context),
-                None => (candidates.next())
-                    .map(|candidate| prober.probe_candidate(relaxation, state, candidate, context)),
+        let mut restart = None;
+        let lookahead = if uses_lockstep {
+            (self.mean_node_iteration_count * LOCKSTEP_LOOKAHEAD_PER_ITERATION).clamp(1.0, 32.0)
+                as usize
+        } else {
+            LOOKAHEAD
+        } + idle_count * prober.get_group_size();
+        while failure_count < lookahead && changes.len() <= idle_count / 2 {
+            let lockstep = self.lockstep.as_mut().filter(|_| uses_lockstep);
+            let results = match &mut shared_probes {
+                Some(probes) => probes.take_results(relaxation, lockstep, context),
+                None => groups
+                    .next()
+                    .map(|group| prober.probe_group(relaxation, state, group, lockstep, context)),
             };
-            let Some((fractional, children)) = result else { break };
-            failure_count += 1;
-            match children {
-                Err(side) => changes.push(fractional.get_change(side.get_opposite())),
-                Ok(children) => {
-                    node_bound = node_bound.max(children[0].bound.min(children[1].bound));
-                    let mut forecast =
-                        self.history.get_forecast(fractional, self.history.get_overall_estimate());
-                    forecast.gains = children.map(|child| child.gain);
-                    let score = self.compute_score(fractional, &forecast);
-                    if score > best.score {
-                        *best = Best {
-                            score,
-                            fractional,
-                            child_bounds: children.map(|child| child.bound),
-                        };
-                        failure_count = 0;
+            let Some(results) = results else { break };
+            for (fractional, children) in results {
+                failure_count += 1;
+                match children {
+                    Outcome::Pruned { side, start } => {
+                        changes.push(fractional.get_change(side.get_opposite()));
+                        restart = start.or(restart);
+                    }
+                    Outcome::Open(children) => {
+                        node_bound = node_bound.max(children[0].bound.min(children[1].bound));
+                        let mut forecast = self
+                            .history
+                            .get_forecast(fractional, self.history.get_overall_estimate());
+                        forecast.gains = children.each_ref().map(|child| child.gain);
+                        let score = self.compute_score(fractional, &forecast);
+                        if score > best.score {
+                            *best = Best {
+                                score,
+                                fractional,
+                                child_bounds: children.each_ref().map(|child| child.bound),
+                                child_starts: children.map(|child| child.start),
+                            };
+                            failure_count = 0;
+                        }
                     }
                 }
             }
@@ -175,14 +227,17 @@ impl Brancher {
         }
         best.child_bounds = best.child_bounds.map(|bound| bound.max(node_bound));
         changes.iter().try_for_each(|&change| relaxation.domain.apply_change(change))?;
+        if let Some(state) = restart.map(|start| self.adopt_warm_start(start)) {
+            relaxation.lp.restore_state(&state);
+        }
         Ok(!changes.is_empty())
     }
 }
 
 /// The candidate with the highest score so far.
-#[derive(Clone, Copy)]
 struct Best {
     score: f64,
     fractional: Fractional,
     child_bounds: [CertifiedBound; 2],
+    child_starts: [Option<WarmStart>; 2],
 }

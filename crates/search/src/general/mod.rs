@@ -3,6 +3,7 @@
 mod branching;
 mod hint;
 mod history;
+mod lockstep;
 mod node;
 mod probing;
 mod proofs;
@@ -145,7 +146,11 @@ impl GeneralEngine {
     /// Leaves the current node open, with the hint of its parent.
     fn postpone_node(&mut self) -> NodeResult {
         let hint = match self.stack.get_depth().checked_sub(1) {
-            Some(depth) => Some(self.stack.export_hint(depth, &self.relaxation) as Hint),
+            Some(depth) => Some(self.stack.export_hint(
+                depth,
+                self.entry.origin.map(|(_, side)| side),
+                &self.relaxation,
+            ) as Hint),
             None => self.task_hint.clone(),
         };
         NodeResult::postpone_node(self.entry.bound, hint)
@@ -215,6 +220,9 @@ impl NodeEngine for GeneralEngine {
     fn enter_child(&mut self, parent_depth: usize, decision: Decision, _is_last_child: bool) {
         self.stack.return_to_frame(parent_depth, &mut self.relaxation);
         let frame = self.stack.get_frame(parent_depth);
+        if let Some(state) = &frame.child_starts[decision.side as usize] {
+            self.relaxation.lp.restore_state(state);
+        }
         self.entry = NodeEntry {
             is_infeasible: self.relaxation.domain.tighten_bound(decision.into()).is_err(),
 
@@ -223,7 +231,7 @@ impl NodeEngine for GeneralEngine {
         };
     }
 
-    fn export_hint(&mut self, parent_depth: usize, _decision: Decision) -> Option<Hint> {
-        Some(self.stack.export_hint(parent_depth, &self.relaxation))
+    fn export_hint(&mut self, parent_depth: usize, decision: Decision) -> Option<Hint> {
+        Some(self.stack.export_hint(parent_depth, Some(decision.side), &self.relaxation))
     }
 }

@@ -1,7 +1,9 @@
 //! The evaluation of one node: propagate, solve, certify, fix, and branch.
 
+use std::sync::Arc;
+
 use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
-use shunter_relax::{CertifiedBound, Limits, LpStatus};
+use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
 use shunter_tree::{Branch, Side};
 
 use super::{GeneralEngine, branching::Choice, hint::BranchingPoint};
@@ -112,12 +114,16 @@ impl GeneralEngine {
         let state = self.stack.save_lp_state(&mut self.relaxation);
         let choice =
             self.brancher.select_branch(&mut self.relaxation, state, &self.fractionals, context)?;
-        let Some(Choice { fractional, first_side, child_bounds }) = choice else {
+        let Some(Choice { fractional, first_side, child_bounds, child_starts }) = choice else {
             return Ok(None);
         };
         let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
         let point = Some(BranchingPoint { objective, fractional });
-        Ok(Some(self.push_branch(Branching { branch, first_side, child_bounds }, point)))
+        Ok(Some(self.push_branch(
+            Branching { branch, first_side, child_bounds },
+            point,
+            child_starts,
+        )))
     }
 
     fn process_integral_solution(
@@ -184,16 +190,17 @@ impl GeneralEngine {
     fn push_plain_branch(&mut self, branch: Branch, first_side: Side) -> NodeResult {
         self.stack.save_lp_state(&mut self.relaxation);
         let child_bounds = [CertifiedBound::TRIVIAL; 2];
-        self.push_branch(Branching { branch, first_side, child_bounds }, None)
+        self.push_branch(Branching { branch, first_side, child_bounds }, None, [None, None])
     }
 
     fn push_branch(
         &mut self,
         mut branching: Branching,
         point: Option<BranchingPoint>,
+        child_starts: [Option<Arc<State>>; 2],
     ) -> NodeResult {
         branching.child_bounds = branching.child_bounds.map(|bound| bound.max(self.entry.bound));
-        self.stack.push_frame(&self.relaxation, point, branching.child_bounds);
+        self.stack.push_frame(&self.relaxation, point, branching.child_bounds, child_starts);
         NodeResult::Branched(branching)
     }
 }

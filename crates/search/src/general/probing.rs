@@ -13,9 +13,12 @@ use shunter_engine::{Request, SearchContext};
 use shunter_relax::{CertifiedBound, LpStatus, State};
 use shunter_tree::Side;
 
-use super::history::History;
+use super::{
+    history::History,
+    lockstep::{GROUP_SIZE, GroupProber},
+};
 use crate::{
-    domain::Infeasible,
+    domain::{Domain, Infeasible},
     pool::{Shared, SharedStep, ThreadContext},
     relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
 };
@@ -24,14 +27,31 @@ use crate::{
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The result of strong branching on one child.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Child {
     pub gain: f64,
     pub bound: CertifiedBound,
+    pub start: Option<WarmStart>,
 }
 
-/// Both children of a candidate, or the side that is pruned.
-pub(super) type ProbeResult = (Fractional, Result<[Child; 2], Side>);
+/// The basis that strong branching reached in a child.
+#[derive(Clone)]
+pub(super) struct WarmStart {
+    pub state: Arc<State>,
+    /// The pivots that starting there saves.
+    pub iteration_count: u64,
+}
+
+pub(super) enum Outcome {
+    Open([Child; 2]),
+    /// `start` belongs to the other side.
+    Pruned {
+        side: Side,
+        start: Option<WarmStart>,
+    },
+}
+
+pub(super) type ProbeResult = (Fractional, Outcome);
 
 /// What all probes of one node have in common.
 #[derive(Clone)]
@@ -39,9 +59,46 @@ pub(super) struct Prober {
     pub history: History,
     pub objective: f64,
     pub iteration_limit: u64,
+    pub uses_lockstep: bool,
 }
 
 impl Prober {
+    /// Probes `group`: in lockstep if `lockstep` is given, and else one by one.
+    pub fn probe_group(
+        &self,
+        relaxation: &mut Relaxation,
+        state: &State,
+        group: &[Fractional],
+        lockstep: Option<&mut GroupProber>,
+        context: &mut dyn SearchContext,
+    ) -> Vec<ProbeResult> {
+        match lockstep {
+            Some(lockstep) => lockstep.probe_group(self, relaxation, state, group, context),
+            None => group
+                .iter()
+                .map(|&candidate| self.probe_candidate(relaxation, state, candidate, context))
+                .collect(),
+        }
+    }
+
+    pub fn get_group_size(&self) -> usize {
+        if self.uses_lockstep { GROUP_SIZE } else { 1 }
+    }
+
+    /// Applies the branch to `domain`. The caller backtracks.
+    pub fn propagate_child(
+        &self,
+        domain: &mut Domain,
+        fractional: Fractional,
+        side: Side,
+    ) -> Result<(), Infeasible> {
+        let trail_length = domain.get_trail_length();
+        let propagation = domain.apply_change(fractional.get_change(side));
+        let change_count = domain.get_trail_length() - trail_length;
+        self.history.record_inferences(fractional.column, side, change_count.saturating_sub(1));
+        propagation
+    }
+
     /// `state` is the node's LP state. The bounds and the basis are the same afterwards.
     pub fn probe_candidate(
         &self,
@@ -52,9 +109,7 @@ impl Prober {
     ) -> ProbeResult {
         let mut probe_side = |side| {
             let trail_length = relaxation.domain.get_trail_length();
-            let propagation = relaxation.domain.apply_change(fractional.get_change(side));
-            let change_count = relaxation.domain.get_trail_length() - trail_length;
-            self.history.record_inferences(fractional.column, side, change_count.saturating_sub(1));
+            let propagation = self.propagate_child(&mut relaxation.domain, fractional, side);
             let child = propagation.and_then(|()| {
                 let child = self.solve_child(relaxation, fractional, side, context);
                 relaxation.lp.restore_state(state);
@@ -65,7 +120,11 @@ impl Prober {
             child.or(Err(side))
         };
         // The up child is the one that is more often pruned.
-        (fractional, probe_side(Side::Up).and_then(|up| Ok([probe_side(Side::Down)?, up])))
+        let children = probe_side(Side::Up).and_then(|up| Ok([probe_side(Side::Down)?, up]));
+        (
+            fractional,
+            children.map_or_else(|side| Outcome::Pruned { side, start: None }, Outcome::Open),
+        )
     }
 
     fn solve_child(
@@ -92,7 +151,7 @@ impl Prober {
         if bound.get_value() > context.get_threshold() {
             Err(Infeasible)
         } else {
-            Ok(Child { gain, bound })
+            Ok(Child { gain, bound, start: None })
         }
     }
 }
@@ -104,12 +163,13 @@ struct Batch {
     state: State,
     candidates: Vec<Fractional>,
     claimed_count: AtomicUsize,
-    results: mpsc::Sender<ProbeResult>,
+    results: mpsc::Sender<Vec<ProbeResult>>,
 }
 
 impl Batch {
-    fn claim_candidate(&self) -> Option<Fractional> {
-        self.candidates.get(self.claimed_count.fetch_add(1, Relaxed)).copied()
+    fn claim_group(&self) -> Option<&[Fractional]> {
+        let size = self.prober.get_group_size();
+        self.candidates.get(self.claimed_count.fetch_add(size, Relaxed)..)?.chunks(size).next()
     }
 }
 
@@ -121,15 +181,18 @@ impl SharedStep for Batch {
     fn run_part(&self, context: &mut ThreadContext) {
         context.columns = Some(self.prober.history.get_columns());
         let mut relaxation = self.relaxation.clone();
+        let mut lockstep = GroupProber::new().filter(|_| self.prober.uses_lockstep);
         while !context.has_queued_work()
-            && let Some(candidate) = self.claim_candidate()
+            && let Some(group) = self.claim_group()
         {
-            _ = self.results.send(self.prober.probe_candidate(
+            let results = self.prober.probe_group(
                 &mut relaxation,
                 &self.state,
-                candidate,
+                group,
+                lockstep.as_mut(),
                 context,
-            ));
+            );
+            _ = self.results.send(results);
         }
     }
 }
@@ -138,7 +201,7 @@ impl SharedStep for Batch {
 pub(super) struct SharedProbes {
     shared: Arc<Shared>,
     batch: Arc<Batch>,
-    results: mpsc::Receiver<ProbeResult>,
+    results: mpsc::Receiver<Vec<ProbeResult>>,
     missing_count: usize,
 }
 
@@ -150,7 +213,8 @@ impl SharedProbes {
         state: &State,
         candidates: Vec<Fractional>,
     ) -> Self {
-        let ((sender, results), missing_count) = (mpsc::channel(), candidates.len());
+        let ((sender, results), missing_count) =
+            (mpsc::channel(), candidates.len().div_ceil(prober.get_group_size()));
         let batch = Arc::new(Batch {
             prober: prober.clone(),
             relaxation: relaxation.clone(),
@@ -163,21 +227,23 @@ impl SharedProbes {
         Self { shared: shared.clone(), batch, results, missing_count }
     }
 
-    /// Returns a finished result, or else computes or awaits one. `None` ends the batch.
-    pub fn take_result(
+    /// Returns the results of a finished group, or else computes or awaits one. `None` ends the batch.
+    pub fn take_results(
         &mut self,
         relaxation: &mut Relaxation,
+        lockstep: Option<&mut GroupProber>,
         context: &mut dyn SearchContext,
-    ) -> Option<ProbeResult> {
+    ) -> Option<Vec<ProbeResult>> {
         self.missing_count = self.missing_count.checked_sub(1)?;
-        if let Ok(result) = self.results.try_recv() {
-            return Some(result);
+        if let Ok(results) = self.results.try_recv() {
+            return Some(results);
         }
-        if let Some(candidate) = self.batch.claim_candidate() {
-            return Some(self.batch.prober.probe_candidate(
+        if let Some(group) = self.batch.claim_group() {
+            return Some(self.batch.prober.probe_group(
                 relaxation,
                 &self.batch.state,
-                candidate,
+                group,
+                lockstep,
                 context,
             ));
         }

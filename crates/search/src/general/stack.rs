@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use shunter_relax::{Basis, CertifiedBound, State};
+use shunter_tree::Side;
 
 use super::hint::{BranchingPoint, ChangeChain, NodeHint};
 use crate::relaxation::Relaxation;
@@ -13,6 +14,8 @@ const STATE_BUDGET_BYTES: usize = 32 << 20;
 pub(super) struct Frame {
     pub point: Option<BranchingPoint>,
     pub child_bounds: [CertifiedBound; 2],
+    /// The bases that strong branching reached in the children.
+    pub child_starts: [Option<Arc<State>>; 2],
     trail_length: usize,
     basis: Basis,
     changes: Option<Arc<ChangeChain>>,
@@ -72,10 +75,18 @@ impl NodeStack {
         relaxation: &Relaxation,
         point: Option<BranchingPoint>,
         child_bounds: [CertifiedBound; 2],
+        child_starts: [Option<Arc<State>>; 2],
     ) {
         let (trail_length, basis) =
             (relaxation.domain.get_trail_length(), relaxation.lp.get_basis());
-        self.frames.push(Frame { point, child_bounds, trail_length, basis, changes: None });
+        self.frames.push(Frame {
+            point,
+            child_bounds,
+            child_starts,
+            trail_length,
+            basis,
+            changes: None,
+        });
         self.is_lp_at_top = true;
     }
 
@@ -92,7 +103,12 @@ impl NodeStack {
         }
     }
 
-    pub fn export_hint(&mut self, depth: usize, relaxation: &Relaxation) -> Arc<NodeHint> {
+    pub fn export_hint(
+        &mut self,
+        depth: usize,
+        side: Option<Side>,
+        relaxation: &Relaxation,
+    ) -> Arc<NodeHint> {
         let linked_count = self.frames[..=depth].partition_point(|frame| frame.changes.is_some());
         for index in linked_count..=depth {
             let (start, parent) = match index.checked_sub(1).map(|index| &self.frames[index]) {
@@ -104,7 +120,10 @@ impl NodeStack {
                 .collect();
             self.frames[index].changes = Some(Arc::new(ChangeChain { changes, parent }));
         }
-        let Frame { basis, changes, point, .. } = &self.frames[depth];
+        let Frame { basis, changes, point, child_starts, .. } = &self.frames[depth];
+        let basis = side
+            .and_then(|side| child_starts[side as usize].as_ref())
+            .map_or(basis, |state| state.get_basis());
         let changes = changes.clone().expect("the frames up to `depth` are linked");
         Arc::new(NodeHint { basis: basis.clone(), changes, point: *point })
     }

@@ -1,0 +1,212 @@
+//! Strong branching on a group of candidates at once, in the lanes of a [`LockstepProber`].
+
+use std::sync::Arc;
+
+use shunter_engine::SearchContext;
+use shunter_relax::{CertifiedBound, LockstepProber, LpStatus, State, Tightening};
+use shunter_tree::Side;
+
+use super::probing::{Child, Outcome, ProbeResult, Prober, WarmStart};
+use crate::relaxation::{Fractional, Relaxation};
+
+/// Each candidate has two children.
+pub(super) const GROUP_SIZE: usize = LockstepProber::BATCH_SIZE / 2;
+
+/// Fewer candidates leave too many lanes empty.
+const MIN_CANDIDATE_COUNT: usize = 4;
+
+/// The lanes are dense, so larger LPs leave the cache and lose to hypersparse solves.
+const MAX_ROW_COUNT: usize = 2500;
+
+const MAX_FALLBACK_RATE: f64 = 0.3;
+
+/// A warm start needs a factorization, so it has to save at least this many pivots.
+const MIN_WARM_START_ITERATION_COUNT: u64 = 8;
+
+const CYCLES_PER_MICROSECOND: f64 = 3000.0;
+
+pub(super) struct GroupProber {
+    prober: LockstepProber,
+    /// Whether `prober` holds the current node.
+    is_prepared: bool,
+    /// The propagated bound changes of each child.
+    children: [Vec<Tightening>; LockstepProber::BATCH_SIZE],
+    /// The recent share of children that had to be solved again in double precision.
+    fallback_rate: f64,
+}
+
+impl GroupProber {
+    pub fn new() -> Option<Self> {
+        let prober = LockstepProber::new()?;
+        Some(Self { prober, is_prepared: false, children: Default::default(), fallback_rate: 0.0 })
+    }
+
+    /// Starts a node, and returns whether lockstep probing suits it.
+    pub fn start_node(&mut self, relaxation: &Relaxation, candidate_count: usize) -> bool {
+        self.is_prepared = false;
+        // The decay lets a model that was too ill-conditioned try again.
+        self.fallback_rate *= 0.999;
+        candidate_count >= MIN_CANDIDATE_COUNT
+            && relaxation.lp.get_problem().row_count() <= MAX_ROW_COUNT
+            && self.fallback_rate < MAX_FALLBACK_RATE
+    }
+
+    /// As [`Prober::probe_candidate`], for at most [`GROUP_SIZE`] candidates.
+    pub fn probe_group(
+        &mut self,
+        prober: &Prober,
+        relaxation: &mut Relaxation,
+        state: &State,
+        group: &[Fractional],
+        context: &mut dyn SearchContext,
+    ) -> Vec<ProbeResult> {
+        let mut results = Vec::new();
+        let mut open = Vec::new();
+        for &fractional in group {
+            match self.propagate_children(prober, relaxation, fractional, 2 * open.len()) {
+                Ok(()) => open.push(fractional),
+                Err(side) => results.push((fractional, Outcome::Pruned { side, start: None })),
+            }
+        }
+        let estimates = self.solve_children(prober, relaxation, 2 * open.len(), context);
+        let mut unresolved = Vec::new();
+        for (index, &fractional) in open.iter().enumerate() {
+            let [down, up] =
+                Side::BOTH.map(|side| {
+                    let child = 2 * index + side as usize;
+                    let estimate = estimates[child];
+                    let gain = (estimate.objective - prober.objective).max(0.0);
+                    let is_open =
+                        matches!(estimate.status, LpStatus::Optimal | LpStatus::IterationLimit);
+                    let bound = if is_open {
+                        CertifiedBound::TRIVIAL
+                    } else {
+                        self.certify_child(relaxation, child)
+                    };
+                    let is_pruned = bound.get_value() > context.get_threshold();
+                    if is_open || is_pruned {
+                        prober.history.record_gain(fractional, side, gain);
+                        prober.history.record_outcome(fractional.column, side, is_pruned);
+                    }
+                    let iteration_count = estimate.iteration_count;
+                    let start = (is_open && iteration_count >= MIN_WARM_START_ITERATION_COUNT)
+                        .then(|| WarmStart {
+                            state: Arc::new(self.prober.get_child_state(&relaxation.lp, child)),
+                            iteration_count,
+                        });
+                    (is_open, is_pruned, Child { gain, bound, start })
+                });
+            let outcome = match (down, up) {
+                ((_, true, _), (.., other)) => {
+                    Some(Outcome::Pruned { side: Side::Down, start: other.start })
+                }
+                ((.., other), (_, true, _)) => {
+                    Some(Outcome::Pruned { side: Side::Up, start: other.start })
+                }
+                ((true, _, down), (true, _, up)) => Some(Outcome::Open([down, up])),
+                _ => None,
+            };
+            self.fallback_rate += 0.01 * (f64::from(outcome.is_none()) - self.fallback_rate);
+            match outcome {
+                Some(outcome) => results.push((fractional, outcome)),
+                None => unresolved.push(fractional),
+            }
+        }
+        self.certify_best_candidate(relaxation, &open, &mut results);
+        for fractional in unresolved {
+            self.is_prepared = false;
+            results.push(prober.probe_candidate(relaxation, state, fractional, context));
+        }
+        results
+    }
+
+    /// Stores the changes of both children from `first_child` on, or returns the infeasible side.
+    fn propagate_children(
+        &mut self,
+        prober: &Prober,
+        relaxation: &mut Relaxation,
+        fractional: Fractional,
+        first_child: usize,
+    ) -> Result<(), Side> {
+        let (domain, is_integer) = (&mut relaxation.domain, &relaxation.problem.is_integer);
+        for side in Side::BOTH {
+            let trail_length = domain.get_trail_length();
+            let propagation = prober.propagate_child(domain, fractional, side);
+            let changes = domain.iter_changes(trail_length..domain.get_trail_length());
+            let child = &mut self.children[first_child + side as usize];
+            child.clear();
+            child.extend(changes.filter(|change| is_integer[change.column as usize]).map(
+                |change| {
+                    let (lower, upper) = if change.is_upper {
+                        (f64::NEG_INFINITY, change.value)
+                    } else {
+                        (change.value, f64::INFINITY)
+                    };
+                    Tightening { column: change.column as usize, lower, upper }
+                },
+            ));
+            domain.backtrack(trail_length);
+            if propagation.is_err() {
+                prober.history.record_outcome(fractional.column, side, true);
+                return Err(side);
+            }
+        }
+        Ok(())
+    }
+
+    fn solve_children(
+        &mut self,
+        prober: &Prober,
+        relaxation: &mut Relaxation,
+        child_count: usize,
+        context: &dyn SearchContext,
+    ) -> Vec<shunter_relax::ProbeResult> {
+        let mut pass_count = 0;
+        if !std::mem::replace(&mut self.is_prepared, true) {
+            relaxation.push_bounds_to_lp();
+            self.prober.prepare(&mut relaxation.lp);
+            pass_count += 4;
+        }
+        let children: Vec<&[Tightening]> =
+            self.children[..child_count].iter().map(Vec::as_slice).collect();
+        let results = self.prober.probe(
+            &relaxation.lp,
+            &children,
+            prober.iteration_limit,
+            context.get_threshold(),
+        );
+        let iteration_count =
+            results.iter().map(|result| result.iteration_count).max().unwrap_or(0);
+        pass_count += iteration_count + 4;
+        let cycles = pass_count * self.prober.estimate_iteration_cycles(iteration_count) as u64;
+        relaxation.add_work(cycles as f64 / CYCLES_PER_MICROSECOND);
+        results
+    }
+
+    fn certify_child(&mut self, relaxation: &mut Relaxation, child: usize) -> CertifiedBound {
+        relaxation.add_work(relaxation.get_iteration_work());
+        self.prober.certify_child(&mut relaxation.lp, child, &self.children[child])
+    }
+
+    /// A certificate costs several iterations, so only the likeliest choice gets its child bounds.
+    fn certify_best_candidate(
+        &mut self,
+        relaxation: &mut Relaxation,
+        open: &[Fractional],
+        results: &mut [ProbeResult],
+    ) {
+        let get_product = |children: &[Child; 2]| children[0].gain * children[1].gain;
+        let candidates = results.iter_mut().filter_map(|(fractional, outcome)| match outcome {
+            Outcome::Open(children) => Some((fractional.column, children)),
+            Outcome::Pruned { .. } => None,
+        });
+        if let Some((column, children)) =
+            candidates.max_by(|a, b| get_product(a.1).total_cmp(&get_product(b.1)))
+            && let Some(index) = open.iter().position(|fractional| fractional.column == column)
+        {
+            for (side, child) in children.iter_mut().enumerate() {
+                child.bound = self.certify_child(relaxation, 2 * index + side);
+            }
+        }
+    }
+}
