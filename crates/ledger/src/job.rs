@@ -209,7 +209,10 @@ impl Job {
         match self.find_final_status(unix_ms) {
             Some(JobStatus::Failed) => {
                 let count = self.quarantined_leaves.len();
-                self.fail_job(format!("{count} subproblems could not be solved"), unix_ms);
+                self.fail_job(format!(
+                    "{count} subproblems could not be solved: the solver could not certify them, or \
+                     every worker that held them crashed or was killed; `shunter resume` retries them"
+                ), unix_ms);
             }
             Some(status) => self.finish_job(status, unix_ms),
             None => self.publish_progress(unix_ms),

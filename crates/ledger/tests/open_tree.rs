@@ -22,7 +22,9 @@ fn get_tree(ledger: &Ledger) -> Option<&OpenTree> {
 fn list_leaves(ledger: &Ledger) -> BTreeMap<LeafId, Leaf> {
     let Some(tree) = get_tree(ledger) else { return BTreeMap::new() };
     assert!(tree.iter_leaves().map(|(_, bound)| bound).is_sorted());
-    tree.iter_leaves().map(|(id, _)| (id, tree.get_leaf(id).unwrap())).collect()
+    let ids: Vec<_> = tree.iter_leaves().map(|(id, _)| id).collect();
+    let leaves = ids.chunks(3).flat_map(|ids| tree.extract_leaves(ids).list_leaves(tree.root_id()));
+    leaves.map(|leaf| (leaf.id, leaf)).collect()
 }
 
 fn generate_nodes() -> impl Strategy<Value = Vec<SubtreeNode>> {

@@ -20,7 +20,7 @@ use shunter_ledger::JobId;
 pub use connection::{Admission, Registration, Request, Resumption, WorkerDescription};
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
-pub use to_worker::{BlobSource, Heaviness, JobDescription, Pacing, ToWorker};
+pub use to_worker::{BlobSource, Heaviness, JobDescription, LeafSet, Pacing, ToWorker};
 pub use transfer::{receive_blob, send_blob};
 
 /// One uninterrupted run of a job under one cutoff rule. A worker keeps no state across runs.

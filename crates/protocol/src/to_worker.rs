@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, Incumbent};
-use shunter_tree::{CutoffRule, Leaf, LeafId};
+use shunter_tree::{CutoffRule, Leaf, LeafId, Subtree};
 
 use crate::RunId;
 
@@ -22,13 +22,13 @@ pub enum ToWorker {
     /// With `is_race`, the worker commits only the bound of the leaf, unless it closes the leaf or
     /// receives [`Self::WinRace`]. A worker without leaves switches to `settings_variant`.
     Assign {
-        leaves: Vec<Leaf>,
+        leaves: LeafSet,
         settings_variant: Option<u32>,
         is_race: bool,
     },
     /// An assignment of a leaf that crashes workers: branch without solving, and release both sides.
     /// A leaf without an unfixed integer column is searched as usual.
-    Split(Leaf),
+    Split(LeafSet),
     WinRace,
     /// Forget these leaves and their descendants, and report an inventory.
     Revoke(Vec<LeafId>),
@@ -59,6 +59,20 @@ pub enum ToWorker {
     RequestHints,
     Hints(Bytes),
     BlobSource(BlobHash, BlobSource),
+}
+
+/// Open leaves of the ledger, with their common paths stored once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeafSet {
+    pub root_id: LeafId,
+    /// Its closed nodes stand for the regions that are not in the set.
+    pub subtree: Subtree,
+}
+
+impl LeafSet {
+    pub fn list_leaves(&self) -> Vec<Leaf> {
+        self.subtree.list_leaves(self.root_id)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

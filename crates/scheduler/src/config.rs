@@ -40,7 +40,7 @@ impl Default for SchedulerConfig {
             heaviness: Heaviness::Bound,
             reclaim_delay: Duration::from_secs(1),
             backup_delay: Duration::from_secs(2),
-            open_node_budget: 2_000_000,
+            open_node_budget: 500_000,
             log_bytes_per_second: 10_000_000,
         }
     }

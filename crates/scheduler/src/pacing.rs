@@ -9,13 +9,15 @@ use crate::{SchedulerConfig, SchedulerMetrics, workers::Workers};
 const HEARTBEATS_PER_SECOND: u32 = 8_000;
 const LOAD_REPORTS_PER_SECOND: u32 = 20_000;
 /// Bounds the transfers when every worker is splitting, as in ramp-down.
-const RELEASES_PER_SECOND: u32 = 100_000;
+const RELEASES_PER_SECOND: u32 = 500_000;
+/// A checkpoint carries about one stack for each thread, however long its interval was.
+const CHECKPOINT_INTERVAL_PER_THREAD: Duration = Duration::from_micros(100);
 /// With the flush interval of the search threads, this bounds the work that a crash loses.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_OPEN_NODES_PER_THREAD: u64 = 8;
 const OVERLOAD_COMMIT_SECONDS: f64 = 0.25;
 /// The ledger's size, relative to the open node budget, above which all search is depth-first.
-const LEDGER_CAP_FACTOR: u64 = 5;
+const LEDGER_CAP_FACTOR: u64 = 20;
 const MAX_STRETCH: f64 = 64.0;
 
 pub(crate) struct PacingController {
@@ -49,17 +51,20 @@ impl PacingController {
         let get_interval = |rate: u32| Duration::from_secs(1) * worker_count / rate;
         let base = Pacing::default();
         let heartbeat_interval = base.heartbeat_interval + get_interval(HEARTBEATS_PER_SECOND);
+        let thread_count = workers.thread_count().next_power_of_two();
+        let thread_interval = CHECKPOINT_INTERVAL_PER_THREAD * thread_count as u32;
+        let checkpoint_interval =
+            base.checkpoint_interval.max(heartbeat_interval).max(thread_interval);
         let node_share = if open_node_count > LEDGER_CAP_FACTOR * config.open_node_budget {
             0
         } else {
-            config.open_node_budget / workers.thread_count().next_power_of_two()
+            config.open_node_budget / thread_count
         };
         let node_limit =
             node_share.min(base.open_node_limit_per_thread.into()) / u64::from(stretch);
         self.pacing = Pacing {
             heartbeat_interval,
-            checkpoint_interval: (base.checkpoint_interval.max(heartbeat_interval) * stretch)
-                .min(MAX_CHECKPOINT_INTERVAL),
+            checkpoint_interval: (checkpoint_interval * stretch).min(MAX_CHECKPOINT_INTERVAL),
             load_interval: base.load_interval.max(get_interval(LOAD_REPORTS_PER_SECOND)),
             release_delay: base.release_delay.max(get_interval(RELEASES_PER_SECOND)),
             open_node_limit_per_thread: node_limit.max(MIN_OPEN_NODES_PER_THREAD) as u32,

@@ -62,6 +62,8 @@ pub struct SchedulerMetrics {
     pub assigned_leaf_count: u64,
     pub released_leaf_count: u64,
     pub revoked_leaf_count: u64,
+    /// Open leaves that the periodic reconciliation had to find. It should stay 0.
+    pub recovered_leaf_count: u64,
     pub backup_count: u64,
     pub lost_worker_count: u64,
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Branch, Decision, LeafId, Side, decode_nodes, encode_nodes};
+use crate::{Branch, Decision, Leaf, LeafId, Side, decode_nodes, encode_nodes};
 
 /// One node of a [`Subtree`].
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,6 +117,21 @@ impl Subtree {
                 leaves.push((id, bound));
             }
             id
+        });
+        leaves
+    }
+
+    /// Returns the open leaves with their paths, given that this subtree starts at the job's root.
+    pub fn list_leaves(&self, root_id: LeafId) -> Vec<Leaf> {
+        let (mut leaves, mut path) = (Vec::new(), Vec::new());
+        self.walk_nodes((root_id, 0), |node, (parent_id, parent_depth), decision| {
+            let id = decision.map_or(parent_id, |decision| parent_id.derive_child(decision));
+            path.truncate(parent_depth);
+            path.extend(decision);
+            if let SubtreeNode::Open { bound } = node {
+                leaves.push(Leaf { id, path: path.clone(), bound });
+            }
+            (id, path.len())
         });
         leaves
     }

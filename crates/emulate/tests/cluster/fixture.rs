@@ -168,7 +168,9 @@ impl Cluster {
         let get_final = async || {
             Some(self.get_record(job_id).await).filter(|record| !record.status.is_active())
         };
-        wait_until("the job ends", get_final).await
+        let record = wait_until("the job ends", get_final).await;
+        assert_eq!(self.get_summary().await.metrics.recovered_leaf_count, 0);
+        record
     }
 
     fn create_endpoint(&self, role: Role) -> Endpoint {

@@ -6,11 +6,10 @@ use std::{collections::BTreeSet, sync::OnceLock};
 
 use bytes::Bytes;
 use ordered_float::OrderedFloat;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use shunter_tree::{
-    Branch, Decision, Leaf, LeafId, Side, Subtree, SubtreeError, SubtreeNode, decode_nodes,
-    encode_nodes,
+    Branch, Decision, LeafId, Side, Subtree, SubtreeError, SubtreeNode, decode_nodes, encode_nodes,
 };
 
 use node_store::{NO_NODE, Node, NodeIndex, NodeStore};
@@ -64,21 +63,17 @@ impl OpenTree {
         self.get_index().by_id.get(&id).map(|&index| self.describe_leaf(index).1)
     }
 
-    /// Returns an open leaf with its path.
-    pub fn get_leaf(&self, id: LeafId) -> Option<Leaf> {
-        let mut index = *self.get_index().by_id.get(&id)?;
-        let (mut path, bound) = (Vec::new(), self.describe_leaf(index).1);
-        let mut parent = self.nodes.get_node(index).get_parent();
-        while parent != NO_NODE
-            && let Node::Branch { parent: grandparent, column, value, children } =
-                *self.nodes.get_node(parent)
-        {
-            let side = if children[0] == index { Side::Down } else { Side::Up };
-            path.push(Decision { branch: Branch { column, value }, side });
-            (index, parent) = (parent, grandparent);
+    /// Returns the part of the tree that leads from the root to the open leaves among `ids`. Every
+    /// other region is a closed node of it. The leaves of one worker share most of their paths.
+    pub fn extract_leaves(&self, ids: &[LeafId]) -> Subtree {
+        let mut included = FxHashSet::default();
+        for mut index in ids.iter().filter_map(|id| self.get_index().by_id.get(id).copied()) {
+            while index != NO_NODE && included.insert(index) {
+                index = self.nodes.get_node(index).get_parent();
+            }
         }
-        path.reverse();
-        Some(Leaf { id, path, bound })
+        let nodes: Vec<_> = self.iter_preorder(|index| included.contains(&index)).collect();
+        Subtree::try_from(nodes).expect("each branch has two children")
     }
 
     /// Iterates over the ids and bounds of the open leaves, in ascending order of bound.
@@ -209,26 +204,33 @@ impl OpenTree {
         })
     }
 
-    fn iter_preorder(&self) -> impl Iterator<Item = SubtreeNode> {
+    fn iter_preorder(
+        &self,
+        is_included: impl Fn(NodeIndex) -> bool,
+    ) -> impl Iterator<Item = SubtreeNode> {
         let mut pending = vec![self.root];
         std::iter::from_fn(move || {
             let index = pending.pop()?;
-            Some(match (index != NO_NODE).then(|| *self.nodes.get_node(index)) {
-                Some(Node::Leaf { bound, .. }) => SubtreeNode::Open { bound },
-                Some(Node::Branch { column, value, children, .. }) => {
-                    pending.extend([children[1], children[0]]);
-                    SubtreeNode::Branch(Branch { column, value })
-                }
-                Some(Node::Free { .. }) => unreachable!("free node {index} is linked"),
-                None => SubtreeNode::Closed { solution_count: 0 },
-            })
+            Some(
+                match (index != NO_NODE && is_included(index)).then(|| *self.nodes.get_node(index))
+                {
+                    Some(Node::Leaf { bound, .. }) => SubtreeNode::Open { bound },
+                    Some(Node::Branch { column, value, children, .. }) => {
+                        pending.extend([children[1], children[0]]);
+                        SubtreeNode::Branch(Branch { column, value })
+                    }
+                    Some(Node::Free { .. }) => unreachable!("free node {index} is linked"),
+                    None => SubtreeNode::Closed { solution_count: 0 },
+                },
+            )
         })
     }
 }
 
 impl Serialize for OpenTree {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.root_id, Bytes::from(encode_nodes(self.iter_preorder()))).serialize(serializer)
+        (self.root_id, Bytes::from(encode_nodes(self.iter_preorder(|_| true))))
+            .serialize(serializer)
     }
 }
 

@@ -150,16 +150,12 @@ impl Run {
         }
     }
 
-    /// Takes each leaf from its holder. The holder's inventory then settles the descendants.
-    pub(super) fn revoke_leaves(
-        &mut self,
-        claims: Vec<(ConnectionId, LeafId)>,
-        context: &mut Context,
-    ) {
+    /// Tells each holder to drop its leaf. It stays the holder until its inventory arrives, because a
+    /// leaf that is not open yet may become so with a checkpoint in flight.
+    pub(super) fn revoke_leaves(&self, claims: Vec<(ConnectionId, LeafId)>, context: &mut Context) {
         let mut by_holder: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (holder, id) in claims {
             if self.holdings.get_holders(id).contains(&holder) {
-                self.holdings.remove_holder(id, holder);
                 by_holder.entry(holder).or_default().push(id);
             }
         }

@@ -13,7 +13,12 @@ const WORKERS_PER_RESERVE_BUNDLE: usize = 64;
 const RESERVE_FACTOR: usize = 4;
 /// A donor releases half of its surplus, up to this limit. See `journal/collecting.md`.
 const RELEASED_LEAVES_PER_THREAD: u32 = 16;
+const MAX_RELEASED_LEAVES: u32 = 64;
 const MAX_BUNDLES_PER_RELEASE: u32 = 4;
+/// Bounds the releases under way, whose checkpoints grow with the donor's threads. More would only
+/// queue at the leader, and would come from lighter donors.
+const IN_FLIGHT_THREAD_LIMIT: usize = 2048;
+const MIN_IN_FLIGHT_LIMIT: usize = 32;
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(5);
 /// A donor in a long node says nothing about the next donor, so it must not stretch the timeout.
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
@@ -69,7 +74,13 @@ impl Run {
             + self.commits.bundle_count
             + self.searchers.expected_bundle_count();
         let demand = self.searchers.starved_count() + self.get_reserve_count();
-        let mut deficit = demand.saturating_sub(supply);
+        let in_flight_count = self.commits.bundle_count + self.searchers.expected_bundle_count();
+        let threads_per_worker =
+            self.searchers.thread_count().div_ceil(self.searchers.searcher_count());
+        let in_flight_limit =
+            (IN_FLIGHT_THREAD_LIMIT / threads_per_worker).max(MIN_IN_FLIGHT_LIMIT);
+        let mut deficit =
+            demand.saturating_sub(supply).min(in_flight_limit.saturating_sub(in_flight_count));
         let reply_timeout = context.pacing.release_delay
             + (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
         while deficit > 0
@@ -78,7 +89,8 @@ impl Run {
             let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
             let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
             let request = self.searchers.update_searcher(donor, |searcher| {
-                let leaf_count = RELEASED_LEAVES_PER_THREAD * searcher.thread_count;
+                let leaf_count =
+                    (RELEASED_LEAVES_PER_THREAD * searcher.thread_count).min(MAX_RELEASED_LEAVES);
                 searcher.release_serial += 1;
                 searcher.release_request = Some(ReleaseRequest {
                     sent_at: context.now,

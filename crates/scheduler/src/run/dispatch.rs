@@ -1,10 +1,15 @@
 //! Hands pooled leaves to workers.
 
-use shunter_protocol::ToWorker;
-use shunter_tree::{Leaf, LeafId};
+use std::time::Duration;
+
+use shunter_protocol::{LeafSet, ToWorker};
+use shunter_tree::{LeafId, SubtreeNode};
 
 use super::{Context, Run, searchers::Demand, suspects::Treatment};
 use crate::ConnectionId;
+
+/// While demand takes the best bundles more often than this, pushing them only adds transfers.
+const STALE_POOL_AGE: Duration = Duration::from_millis(500);
 
 impl Run {
     pub(super) fn dispatch_leaves(&mut self, context: &mut Context) {
@@ -29,6 +34,7 @@ impl Run {
                 }
                 return;
             }
+            self.dispatched_at = context.now;
             if !self.start_race(connection, &leaves, context) {
                 self.assign_leaves(connection, leaves, context);
             }
@@ -39,7 +45,8 @@ impl Run {
     /// would hold the global bound down until some worker runs out of work.
     pub(super) fn assign_better_leaves(&mut self, connection: ConnectionId, context: &mut Context) {
         let Some(searcher) = self.searchers.get_searcher(connection) else { return };
-        if !searcher.is_racing
+        if context.now >= self.dispatched_at + STALE_POOL_AGE
+            && !searcher.is_racing
             && searcher.load.is_root_solved
             && searcher.load.lowest_bound.is_finite()
         {
@@ -61,7 +68,8 @@ impl Run {
                 let delay =
                     context.config.backup_delay / if searcher.is_straggler { 16 } else { 1 };
                 (searcher.release_request).is_some_and(|request| {
-                    !request.has_backup && context.now >= request.sent_at + delay
+                    !request.has_backup
+                        && context.now >= request.sent_at + context.pacing.release_delay + delay
                 })
             })
             .map(|(connection, _)| connection)
@@ -75,7 +83,8 @@ impl Run {
             let leaves: Vec<_> = (self.holdings.iter_leaves(straggler))
                 .filter(|&(id, _)| self.holdings.get_holders(id).len() == 1)
                 .filter(|&(id, _)| self.suspects.get_treatment(id) == Treatment::Normal)
-                .filter_map(|(id, _)| context.tree.get_leaf(id))
+                .map(|(id, _)| id)
+                .filter(|&id| context.tree.is_open(id))
                 .collect();
             if !leaves.is_empty() {
                 context.metrics.backup_count += 1;
@@ -87,10 +96,10 @@ impl Run {
     pub(super) fn assign_leaves(
         &mut self,
         connection: ConnectionId,
-        leaves: Vec<Leaf>,
+        leaves: Vec<LeafId>,
         context: &mut Context,
     ) {
-        self.record_assignment(connection, &leaves, context);
+        let leaves = self.record_assignment(connection, &leaves, context);
         let settings_variant = (self.winning_settings)
             .and_then(|(variant, switch_at)| (context.now >= switch_at).then_some(variant));
         let message = ToWorker::Assign { leaves, settings_variant, is_race: false };
@@ -101,31 +110,37 @@ impl Run {
     pub(super) fn record_assignment(
         &mut self,
         connection: ConnectionId,
-        leaves: &[Leaf],
+        ids: &[LeafId],
         context: &mut Context,
-    ) {
+    ) -> LeafSet {
+        let subtree = context.tree.extract_leaves(ids);
         let assignment_number = self.searchers.update_searcher(connection, |searcher| {
             let load = &mut searcher.load;
             if load.open_node_count == 0 {
                 (load.lowest_bound, load.lowest_depth) = (f64::INFINITY, u32::MAX);
             }
-            for leaf in leaves {
-                load.lowest_bound = load.lowest_bound.min(leaf.bound);
-                load.lowest_depth = load.lowest_depth.min(leaf.path.len() as u32);
-                load.open_node_count += 1;
-            }
+            subtree.walk_nodes(0, |node, parent_depth, decision| {
+                let depth = parent_depth + u32::from(decision.is_some());
+                if let SubtreeNode::Open { bound } = node {
+                    load.lowest_bound = load.lowest_bound.min(bound);
+                    load.lowest_depth = load.lowest_depth.min(depth);
+                    load.open_node_count += 1;
+                }
+                depth
+            });
             (load.idle_thread_count, load.prefetch_count) = (0, 0);
             searcher.assigned_at = context.now;
             searcher.assignment_count += 1;
             searcher.assignment_count
         });
         let assignment_number = assignment_number.expect("only searchers receive leaves");
-        for leaf in leaves {
-            self.holdings.add_holder(leaf.id, connection, assignment_number);
+        for &id in ids {
+            self.holdings.add_holder(id, connection, assignment_number);
         }
         self.collector.record_assignment();
-        context.metrics.assigned_leaf_count += leaves.len() as u64;
+        context.metrics.assigned_leaf_count += ids.len() as u64;
         self.relay.update_worker(connection, context.now, context.outbox);
+        LeafSet { root_id: context.tree.root_id(), subtree }
     }
 
     /// Takes bundles with a bound up to `max_bound`, until it has `leaf_count` leaves or
@@ -136,8 +151,8 @@ impl Run {
         mut bundle_count: usize,
         max_bound: f64,
         context: &mut Context,
-    ) -> Vec<Leaf> {
-        let mut leaves: Vec<Leaf> = Vec::new();
+    ) -> Vec<LeafId> {
+        let mut leaves: Vec<LeafId> = Vec::new();
         while leaves.len() < leaf_count
             && bundle_count > 0
             && self.pool.get_lowest_bound().is_some_and(|bound| bound <= max_bound)
@@ -145,9 +160,11 @@ impl Run {
         {
             let previous_count = leaves.len();
             for id in bundle {
-                let Some(leaf) = self.get_available_leaf(id, context) else { continue };
+                if !self.is_assignable(id, context) {
+                    continue;
+                }
                 match self.suspects.get_treatment(id) {
-                    Treatment::Normal => leaves.push(leaf),
+                    Treatment::Normal => leaves.push(id),
                     Treatment::Isolate | Treatment::Split => _ = self.isolated_leaves.insert(id),
                     Treatment::Quarantine => self.quarantine_leaves(vec![id], context),
                 }
@@ -159,20 +176,23 @@ impl Run {
 
     fn assign_suspect(&mut self, connection: ConnectionId, context: &mut Context) -> bool {
         while let Some(id) = self.isolated_leaves.pop_first() {
-            let Some(leaf) = self.get_available_leaf(id, context) else { continue };
+            if !self.is_assignable(id, context) {
+                continue;
+            }
             if self.suspects.get_treatment(id) == Treatment::Split {
                 tracing::warn!(%id, "splitting a leaf whose holders crashed repeatedly");
-                self.record_assignment(connection, std::slice::from_ref(&leaf), context);
+                self.suspects.record_split(id);
+                let leaf = self.record_assignment(connection, &[id], context);
                 context.outbox.send_message(connection, ToWorker::Split(leaf));
             } else {
-                self.assign_leaves(connection, vec![leaf], context);
+                self.assign_leaves(connection, vec![id], context);
             }
             return true;
         }
         false
     }
 
-    fn get_available_leaf(&self, id: LeafId, context: &Context) -> Option<Leaf> {
-        self.is_available(id, context.job).then(|| context.tree.get_leaf(id)).flatten()
+    fn is_assignable(&self, id: LeafId, context: &Context) -> bool {
+        self.is_available(id, context.job) && context.tree.is_open(id)
     }
 }

@@ -64,6 +64,8 @@ pub(crate) struct Run {
     /// Covers the time until the ledger has committed a quarantine.
     quarantined_leaves: BTreeSet<LeafId>,
     pub relay: Relay,
+    /// When the pool last served a demand.
+    dispatched_at: Duration,
     reconcile_at: Duration,
     /// The latest end of the period in which holders reclaim their leaves after a failover.
     reclaim_limit: Option<Duration>,
@@ -85,6 +87,7 @@ impl Run {
             isolated_leaves: BTreeSet::new(),
             quarantined_leaves: BTreeSet::new(),
             relay: Relay::default(),
+            dispatched_at: now,
             reconcile_at: now + reclaim_delay,
             reclaim_limit: Some(now + MAX_RECLAIM_FACTOR * reclaim_delay),
         }
@@ -228,9 +231,16 @@ impl Run {
     }
 
     /// Finds every open leaf that nobody holds.
-    fn reconcile_pool(&mut self, context: &Context) {
+    fn reconcile_pool(&mut self, context: &mut Context) {
         let mut pool = std::mem::take(&mut self.pool);
-        pool.reconcile_pool(context.tree, |id| self.is_available(id, context.job));
+        let was_complete =
+            self.reclaim_limit.is_none() && pool.is_complete() && self.isolated_leaves.is_empty();
+        let added_count =
+            pool.reconcile_pool(context.tree, |id| self.is_available(id, context.job));
+        if was_complete && added_count > 0 {
+            tracing::warn!(added_count, "reconciliation found open leaves that nobody held");
+            context.metrics.recovered_leaf_count += added_count as u64;
+        }
         self.pool = pool;
         self.suspects.retain_leaves(|id| context.tree.is_open(id));
         self.reclaim_limit = None;

@@ -45,6 +45,10 @@ impl Pool {
         self.bundles.len()
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.omitted_bound.is_none()
+    }
+
     /// Returns whether the best leaf that waits for a worker is missing from the pool.
     pub fn lacks_best_leaf(&self) -> bool {
         self.omitted_bound
@@ -52,7 +56,12 @@ impl Pool {
     }
 
     /// Adds the leaves of `tree` that are available and missing, and drops those that are not.
-    pub fn reconcile_pool(&mut self, tree: &OpenTree, is_available: impl Fn(LeafId) -> bool) {
+    /// Returns the number of leaves added.
+    pub fn reconcile_pool(
+        &mut self,
+        tree: &OpenTree,
+        is_available: impl Fn(LeafId) -> bool,
+    ) -> usize {
         let mut pooled_leaves = FxHashSet::default();
         let mut bundles = std::mem::take(&mut self.bundles).into_vec();
         bundles.retain_mut(|Reverse((.., bundle))| {
@@ -60,6 +69,7 @@ impl Pool {
             !bundle.is_empty()
         });
         self.bundles = bundles.into();
+        let previous_count = self.bundles.len();
         let mut leaves = tree.iter_leaves().filter(|&(id, _)| is_available(id));
         for (id, bound) in leaves.by_ref().take(REBUILD_LIMIT) {
             if !pooled_leaves.contains(&id) {
@@ -67,5 +77,6 @@ impl Pool {
             }
         }
         self.omitted_bound = leaves.next().map(|(_, bound)| bound);
+        self.bundles.len() - previous_count
     }
 }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use ordered_float::OrderedFloat;
 use shunter_protocol::{Load, ToWorker};
-use shunter_tree::Leaf;
+use shunter_tree::LeafId;
 
 use super::{Context, Run};
 use crate::{ConnectionId, RampUp};
@@ -58,11 +58,11 @@ impl Run {
     pub(super) fn start_race(
         &mut self,
         connection: ConnectionId,
-        leaves: &[Leaf],
+        leaves: &[LeafId],
         context: &mut Context,
     ) -> bool {
         // A racer commits a bound for the whole root, which a counting job's closed nodes violate.
-        if leaves[0].id != context.tree.root_id() || context.job.record.spec.options.is_counting {
+        if leaves[0] != context.tree.root_id() || context.job.record.spec.options.is_counting {
             return false;
         }
         let (entry_delay, min_duration) = match context.config.ramp_up {
@@ -79,7 +79,7 @@ impl Run {
             min_duration,
             end_at: None,
         });
-        self.enter_racer(connection, leaves[0].clone(), context);
+        self.enter_racer(connection, context);
         self.advance_race(context);
         true
     }
@@ -128,20 +128,18 @@ impl Run {
         let is_open = |race: &Race| race.entry_at.is_none() && race.entry_count < MAX_RACER_COUNT;
         while self.race.as_ref().is_some_and(is_open)
             && let Some(connection) = self.searchers.find_worker_for_root()
-            && let Some(root) = context.tree.get_leaf(root_id)
         {
-            self.enter_racer(connection, root, context);
+            self.enter_racer(connection, context);
         }
     }
 
-    fn enter_racer(&mut self, connection: ConnectionId, root: Leaf, context: &mut Context) {
+    fn enter_racer(&mut self, connection: ConnectionId, context: &mut Context) {
         let race = self.race.as_mut().expect("a race is in progress");
         let settings_variant = race.entry_count;
         race.entry_count += 1;
-        let racer = Racer { settings_variant, bound: root.bound, has_branched: false };
+        let racer = Racer { settings_variant, bound: f64::NEG_INFINITY, has_branched: false };
         race.racers.insert(connection, racer);
-        let leaves = vec![root];
-        self.record_assignment(connection, &leaves, context);
+        let leaves = self.record_assignment(connection, &[context.tree.root_id()], context);
         self.searchers.update_searcher(connection, |searcher| searcher.is_racing = true);
         let message =
             ToWorker::Assign { leaves, settings_variant: Some(settings_variant), is_race: true };

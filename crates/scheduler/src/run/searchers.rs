@@ -87,6 +87,7 @@ pub(super) struct Searchers {
     donors: BTreeSet<DonorKey>,
     /// Workers with idle threads.
     starved_count: usize,
+    thread_count: usize,
     expected_bundle_count: u64,
 }
 
@@ -98,18 +99,22 @@ impl Searchers {
             by_demand: BTreeSet::new(),
             donors: BTreeSet::new(),
             starved_count: 0,
+            thread_count: 0,
             expected_bundle_count: 0,
         }
     }
 
     /// Adds a worker without demand or supply, unless it is present.
     pub fn insert_searcher(&mut self, connection: ConnectionId, thread_count: u32) {
-        (self.by_connection.entry(connection))
-            .or_insert_with(|| Searcher { thread_count, ..Searcher::default() });
+        self.by_connection.entry(connection).or_insert_with(|| {
+            self.thread_count += thread_count as usize;
+            Searcher { thread_count, ..Searcher::default() }
+        });
     }
 
     pub fn remove_searcher(&mut self, connection: ConnectionId) {
-        self.update_searcher(connection, |searcher| *searcher = Searcher::default());
+        let removed = self.update_searcher(connection, std::mem::take);
+        self.thread_count -= removed.map_or(0, |searcher| searcher.thread_count as usize);
         self.by_connection.remove(&connection);
     }
 
@@ -173,6 +178,10 @@ impl Searchers {
 
     pub fn searcher_count(&self) -> usize {
         self.by_connection.len()
+    }
+
+    pub fn thread_count(&self) -> usize {
+        self.thread_count
     }
 
     pub fn donor_count(&self) -> usize {

@@ -26,6 +26,8 @@ struct Suspicion {
     bound: f64,
     /// False for the result of a split, which gets one attempt.
     has_crashed: bool,
+    /// Whether a worker was asked to split this leaf or the one that it was split from.
+    is_split_tried: bool,
 }
 
 #[derive(Default)]
@@ -41,8 +43,17 @@ impl Suspects {
             self.by_process.entry(process_id).or_default().push(id);
         }
         let previous = self.by_leaf.get(&id).filter(|suspicion| suspicion.bound >= bound);
-        let crash_count = previous.map_or(0, |suspicion| suspicion.crash_count) + 1;
-        self.by_leaf.insert(id, Suspicion { crash_count, bound, has_crashed: true });
+        let is_split_tried = previous.is_some_and(|suspicion| suspicion.is_split_tried);
+        // Holders that crash together must not take a leaf past the split.
+        let count_limit = if is_split_tried { u32::MAX } else { SPLIT_CRASH_COUNT };
+        let crash_count =
+            count_limit.min(previous.map_or(0, |suspicion| suspicion.crash_count) + 1);
+        self.by_leaf
+            .insert(id, Suspicion { crash_count, bound, has_crashed: true, is_split_tried });
+    }
+
+    pub fn record_split(&mut self, id: LeafId) {
+        self.by_leaf.entry(id).and_modify(|suspicion| suspicion.is_split_tried = true);
     }
 
     pub fn withdraw_crash(&mut self, process_id: u64) {

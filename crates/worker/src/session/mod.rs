@@ -85,8 +85,9 @@ impl<S: Search> Session<S> {
         let mut statistics = Statistics::default();
         statistics.thread_seconds.waiting = loading_time.as_secs_f64() * config.thread_count as f64;
         // A large cluster starts at longer intervals.
-        let checkpoint_interval =
-            FIRST_CHECKPOINT_INTERVAL.max(4 * pacing.load_interval).min(pacing.checkpoint_interval);
+        let stretch =
+            pacing.checkpoint_interval.saturating_sub(Pacing::default().checkpoint_interval);
+        let checkpoint_interval = FIRST_CHECKPOINT_INTERVAL + stretch;
         let checkpoint_at = now + checkpoint_interval.mul_f64(random.random_range(0.5..1.0));
         let session = Self {
             search,
@@ -171,15 +172,9 @@ impl<S: Search> Session<S> {
                 self.configure_search();
             }
             ToWorker::Assign { leaves, settings_variant, is_race } => {
-                self.accept_leaves(leaves, settings_variant, is_race, now);
+                self.accept_leaves(leaves.list_leaves(), settings_variant, is_race, now);
             }
-            ToWorker::Split(leaf) => match self.search.choose_split(&leaf.path) {
-                Some(branch) => {
-                    self.demand.record_assignment(std::slice::from_ref(&leaf), true, now);
-                    self.leaves_to_split.push((leaf, branch));
-                }
-                None => self.accept_leaves(vec![leaf], None, false, now),
-            },
+            ToWorker::Split(leaves) => self.accept_split(leaves.list_leaves(), now),
             ToWorker::WinRace => (self.raced_leaf, self.checkpoint_at) = (None, now),
             ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
             ToWorker::Release { serial, leaf_count, heaviness } => {
@@ -323,6 +318,16 @@ impl<S: Search> Session<S> {
         });
     }
 
+    fn accept_split(&mut self, mut leaves: Vec<Leaf>, now: Instant) {
+        match leaves.first().and_then(|leaf| self.search.choose_split(&leaf.path)) {
+            Some(branch) => {
+                self.demand.record_assignment(&leaves, true, now);
+                self.leaves_to_split.push((leaves.swap_remove(0), branch));
+            }
+            None => self.accept_leaves(leaves, None, false, now),
+        }
+    }
+
     /// Moves the revoked leaves' share of the unreported search time to where it belongs.
     fn revoke_leaves(&mut self, ids: &[LeafId], now: Instant) {
         let (previous_count, remaining_count) = self.search.with_frontier(|frontier| {
@@ -343,8 +348,8 @@ impl<S: Search> Session<S> {
             } else {
                 seconds.discarded += revoked_seconds;
             }
-            (self.inventory_at, self.checkpoint_at) = (now, now);
         }
+        (self.inventory_at, self.checkpoint_at) = (now, now);
         self.raced_leaf.take_if(|root| ids.contains(root));
     }
 }
