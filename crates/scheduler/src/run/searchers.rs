@@ -51,6 +51,11 @@ impl Searcher {
         self.thread_count.saturating_sub(self.load.idle_thread_count)
     }
 
+    /// A straggler is served last.
+    fn get_queue_time(&self) -> Duration {
+        if self.is_straggler { Duration::MAX } else { self.assigned_at }
+    }
+
     fn get_demand(&self) -> Option<Demand> {
         match self.load {
             _ if self.is_racing => None,
@@ -127,7 +132,7 @@ impl Searchers {
         let searcher = self.by_connection.get_mut(&connection)?;
         let get_keys = |searcher: &Searcher| {
             (
-                searcher.get_demand().map(|demand| (demand, searcher.assigned_at, connection)),
+                searcher.get_demand().map(|demand| (demand, searcher.get_queue_time(), connection)),
                 searcher.get_donor_key(connection, self.heaviness),
                 (searcher.release_request.filter(|request| !request.is_overdue))
                     .map_or(0, |request| u64::from(request.bundle_count)),
