@@ -86,10 +86,10 @@ impl CoverHeuristic {
 
     /// Returns the core, in most dives with the reference solution fixed outside a neighbourhood.
     fn start_dive(&mut self, context: &mut dyn SearchContext) -> Subproblem {
-        let is_stopped = || context.poll_request() == Request::Stop;
+        let is_stopped = |_: &Subproblem| context.poll_request() == Request::Stop;
         let core = self
             .core
-            .get_or_insert_with(|| build_core(&self.cover, &mut self.relaxation, is_stopped));
+            .get_or_insert_with(|| build_core(&self.cover, &mut self.relaxation, 2, is_stopped));
         let mut node = core.clone();
         self.dive_count += 1;
         if self.random.random_bool(NEIGHBOURHOOD_PROBABILITY) {

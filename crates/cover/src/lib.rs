@@ -16,4 +16,5 @@ mod subproblem;
 
 pub use engine::CoverEngine;
 pub use heuristic::CoverHeuristic;
+pub use pricing::compute_bounds;
 pub use structure::CoverProblem;

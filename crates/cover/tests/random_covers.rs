@@ -51,6 +51,11 @@ fn engine_finds_the_optimum_under_interrupts() {
         let outcome =
             search_to_completion(&mut engine, &problem, CutoffRule::default(), Some(seed));
         let expected = compute_optimum(&problem);
+        let cover = CoverProblem::detect_structure(&problem).unwrap();
+        shunter_cover::compute_bounds(&cover, |bound| {
+            assert!(bound.get_value() <= expected, "seed {seed}");
+            true
+        });
         let tolerance = shunter_tree::get_optimality_tolerance(expected);
         assert!((outcome.objective.unwrap() - expected).abs() <= tolerance, "seed {seed}");
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use shunter_cover::{CoverEngine, CoverHeuristic, CoverProblem};
+use shunter_cover::{CoverEngine, CoverHeuristic, CoverProblem, compute_bounds};
 
 use super::{
     model::RootInput,
@@ -31,7 +31,15 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
             idle_searches: Mutex::default(),
         });
         context.shared.update_state(|state| state.heuristics.register_heuristic(search.clone()));
-        search.run_attempt(context, 0);
+        if cover.is_engine_preferred() {
+            search.run_attempt(context, 0);
+        } else {
+            // On wide covers this bound often closes the root long before the simplex finishes.
+            compute_bounds(&cover, |bound| {
+                context.shared.raise_root_bound(bound.get_value());
+                !context.should_stop()
+            });
+        }
     }
     if !cover.is_engine_preferred() {
         return None;
