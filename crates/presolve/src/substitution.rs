@@ -120,7 +120,9 @@ impl WorkingProblem<'_> {
                 let old_value = self.get_coefficient(target, other);
                 let value = subtract_with_cancellation(old_value, multiplier * ratio);
                 self.set_coefficient(target, other, value);
-                self.work += 4 + self.rows[target].entries.len() as u64 / 32;
+                let shifted_count =
+                    self.rows[target].entries.len() + self.columns[other].entries.len();
+                self.work += 4 + shifted_count as u64 / 32;
             }
         }
         let domain = self.get_domain(column);
@@ -260,6 +262,8 @@ impl WorkingProblem<'_> {
 
     fn remove_slack_column(&mut self, column: usize) {
         let (row, value) = self.iterate_column(column).next().expect("a slack column has one row");
+        // The charge keeps the copies on the postsolve stack within a few times the matrix.
+        self.work += 10 * u64::from(self.rows[row].length);
         let (minimum, maximum) = self.columns[column].get_term_range(value);
         let (domain, constraints) =
             (self.get_domain(column), vec![self.copy_constraint(row, column)]);
