@@ -21,6 +21,8 @@ pub struct Implication {
 
 /// The most implications that one probe records.
 const IMPLICATION_LIMIT: usize = 64;
+/// With longer rows, the budget would last for a negligible share of the columns.
+const MEAN_ROW_LENGTH_LIMIT: u64 = 2000;
 
 /// What probing remembers between its calls.
 #[derive(Default)]
@@ -50,7 +52,12 @@ impl WorkingProblem<'_> {
         let mut candidates = self.list_active_columns();
         candidates
             .retain(|&column| self.columns[column].is_binary() && state.probe_counts[column] < 2);
-        if candidates.is_empty() {
+        let (row_count, nonzero_count) = self
+            .rows
+            .iter()
+            .filter(|row| row.length > 0)
+            .fold((0, 0), |sums, row| (sums.0 + 1, sums.1 + u64::from(row.length)));
+        if candidates.is_empty() || nonzero_count > MEAN_ROW_LENGTH_LIMIT * row_count {
             return Ok(());
         }
         // Columns in many short rows imply the most for the least work.

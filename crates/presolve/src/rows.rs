@@ -57,7 +57,8 @@ impl WorkingProblem<'_> {
             return Ok(());
         }
         let change_count = self.change_count;
-        if activity.largest_term_range >= (upper - minimum).min(maximum - lower) {
+        let slack = (upper - minimum).min(maximum - lower);
+        if activity.largest_term_range > slack.min(f64::MAX) {
             self.tighten_column_bounds(row, &activity)?;
         }
         if self.change_count != change_count {

@@ -137,7 +137,7 @@ impl WorkingProblem<'_> {
         let mut columns = self.list_active_columns();
         let length_limit = if self.mode == Mode::Fast { 2 } else { 30 };
         columns.retain(|&column| (1..=length_limit).contains(&self.columns[column].length));
-        columns.sort_by_key(|&column| self.columns[column].length);
+        columns.sort_by_cached_key(|&column| self.columns[column].length);
         for column in columns {
             if self.should_stop(work_limit) {
                 break;
@@ -170,23 +170,29 @@ impl WorkingProblem<'_> {
     /// provided that the bounds of `column` are implied.
     fn list_pivot_rows(&self, column: usize) -> Vec<(usize, f64)> {
         let state = &self.columns[column];
+        let length_limit = match state.length {
+            1 => u32::MAX,
+            2 => 200,
+            _ => 20,
+        };
+        let is_short = |&(row, _): &(usize, f64)| self.rows[row].length <= length_limit;
         let mut pivots: Vec<_> = self
             .iterate_column(column)
-            .filter(|&(row, _)| self.rows[row].is_equality())
+            .filter(|entry| is_short(entry) && self.rows[entry.0].is_equality())
             .map(|(row, _)| (row, self.rows[row].upper))
             .collect();
         if pivots.is_empty() && !state.is_binary() && self.allows_dual_reductions() {
             for direction in
                 [-1.0, 1.0].into_iter().filter(|direction| direction * state.cost <= 0.0)
             {
-                if let Some((row, value)) = self.find_only_lock(column, direction) {
+                if let Some((row, value)) = self.find_only_lock(column, direction).filter(is_short)
+                {
                     let sign = (value * direction).signum();
                     pivots.push((row, sign * self.rows[row].get_side(sign)));
                 }
             }
         }
-        let length_limit = if state.length <= 2 { 200 } else { 20 };
-        pivots.retain(|&(row, _)| state.length == 1 || self.rows[row].length <= length_limit);
+
         pivots.sort_by_key(|&(row, _)| self.rows[row].length);
         pivots.truncate(3);
         pivots
