@@ -83,6 +83,7 @@ After b-ball, the added rows were limited to 10 plus half the row count.
 |---|---|
 | A knapsack gets only row reductions | 5 x 100: 0.31 to 0.08 ms. One row, 10,000 items: 24 to 3 ms, which went to dominance tests that can never fix an item |
 | A reduction that found nothing runs again only after 4% of the model has changed | nw04: 0.32 to 0.22 s; air05: 0.12 to 0.10 s and two more columns |
+| No probing with a mean row length above 2,000; no pivot search in long rows | nw04: 0.30 to 0.17 s on a more loaded machine |
 
 ## Wrong answers found
 
@@ -94,5 +95,5 @@ pairing is allowed only with an infinite bound.
 ## Not done
 
 Cancelling nonzeros with equalities (HiGHS has 20% fewer nonzeros on swath and rentacar), coefficient
-strengthening from probing, and dual arguments from bounds on the row duals. HiGHS ends with about a quarter
+strengthening from probing, and dual arguments from bounds on the row duals. HiGHS ends with 18 to 24%
 fewer rows on atlanta-ip, mkc and snp-02-004-104.

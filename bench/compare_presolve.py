@@ -1,6 +1,6 @@
 """Compares reduced sizes with HiGHS, and checks that the reduced model keeps the known optimum.
 
-Usage: compare_with_highs.py REDUCE_BINARY INSTANCE_DIRECTORY TIME_LIMIT_SECONDS PREFIX...
+Usage: compare_presolve.py REDUCE_BINARY INSTANCE_DIRECTORY TIME_LIMIT_SECONDS PREFIX...
 """
 
 import csv
