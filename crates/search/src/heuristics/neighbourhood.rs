@@ -5,14 +5,16 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
 use shunter_engine::SearchContext;
 
 use crate::{
     atomic_float::AtomicFloat,
     domain::Domain,
-    pool::{Heuristic, ThreadContext},
+    pool::{Heuristic, Shared, ThreadContext},
     relaxation::{INTEGRALITY_TOLERANCE, apply_reduced_costs},
+    restriction::Restriction,
     root::RootModel,
     sub_mip::{SubMip, SubMipEnd},
 };
@@ -48,6 +50,32 @@ pub(super) struct NeighbourhoodSearch {
     pub kind: Neighbourhood,
 }
 
+/// Carries the improvements of a sub-MIP over to an incumbent that another thread has changed.
+/// That works whenever the two changed different parts of the plan.
+struct Merger {
+    /// The previous solution of the sub-MIP, at first its reference point.
+    base: Vec<f64>,
+    columns: Arc<Restriction>,
+    shared: Arc<Shared>,
+}
+
+impl Merger {
+    /// Returns the incumbent plus the step from the previous solution to `values`, unless that is `values`.
+    fn merge_step(&mut self, values: &[f64]) -> Option<Vec<f64>> {
+        let base = std::mem::replace(&mut self.base, values.to_vec());
+        let incumbent = self.columns.restrict_values(&self.shared.get_incumbent_values()?);
+        let is_moved = incumbent
+            .iter()
+            .zip(&base)
+            .any(|(first, second)| (first - second).abs() > INTEGRALITY_TOLERANCE);
+        is_moved.then(|| {
+            (0..values.len())
+                .map(|column| incumbent[column] + values[column] - base[column])
+                .collect()
+        })
+    }
+}
+
 impl Heuristic for NeighbourhoodSearch {
     fn get_name(&self) -> &'static str {
         match self.kind {
@@ -77,9 +105,15 @@ impl Heuristic for NeighbourhoodSearch {
         let (lower, upper) = domain.get_integer_bounds();
         let growth = (1.0 + call_index as f64 / 4.0).sqrt();
         let work_limit = growth * ITERATION_BUDGET * root.relaxation.get_iteration_work();
-        let submit_solution = context.create_solution_sink();
+        let (submit_solution, shared) = (context.create_solution_sink(), context.shared.clone());
+        let merger = Mutex::new(Merger { base: reference, columns: root.columns.clone(), shared });
+        let is_merged = self.kind != Neighbourhood::Rens;
         let end = SubMip::new(context, &root.relaxation.problem, (&lower, &upper), work_limit)
-            .solve(context, move |values| _ = submit_solution(values));
+            .solve(context, move |values| {
+                let merged = is_merged.then(|| merger.lock().merge_step(values)).flatten();
+                submit_solution(values);
+                merged.map(|merged| submit_solution(&merged));
+            });
         if !context.should_stop() {
             let factor = if end == SubMipEnd::Exhausted { 1.25 } else { 0.75 };
             size.store((factor * free_count).max(MIN_FREE_COUNT));

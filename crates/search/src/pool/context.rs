@@ -188,8 +188,7 @@ impl<'a> ThreadContext<'a> {
     /// Returns the best known solution in the columns of this context. Presolve may have removed
     /// it, so it is a guide that can be infeasible.
     pub fn get_incumbent_values(&self) -> Option<Vec<f64>> {
-        let solution = self.shared.lock_state().best_solution.clone()?;
-        let values = self.shared.prepared.reduce_solution(&solution.values);
+        let values = self.shared.get_incumbent_values()?;
         Some(match &self.columns {
             Some(columns) => columns.restrict_values(&values),
             None => values,

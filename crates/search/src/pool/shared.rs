@@ -240,6 +240,12 @@ impl Shared {
         self.settings.witness.as_ref()?.filter_by_threshold(self.signals.threshold.load())
     }
 
+    /// Returns the best known solution, projected on the presolved columns.
+    pub fn get_incumbent_values(&self) -> Option<Vec<f64>> {
+        let solution = self.lock_state().best_solution.clone()?;
+        Some(self.prepared.reduce_solution(&solution.values))
+    }
+
     pub fn emit_event(&self, event: SearchEvent) {
         (self.on_event)(event);
     }
