@@ -43,7 +43,10 @@ impl CoverProblem {
     pub fn is_engine_preferred(&self) -> bool {
         let problem = &self.problem;
         let entry_count = problem.row_count() * problem.column_count();
+        // The root of a wide problem is cheaper on a priced core. A restart can then use the engine.
+        let is_wide = problem.column_count() > 25 * problem.row_count() && entry_count > 1 << 21;
         entry_count <= ENGINE_ENTRY_LIMIT
+            && !is_wide
             && problem.nonzero_count() as f64 >= ENGINE_MIN_DENSITY * entry_count as f64
             && problem.objective.iter().all(|cost| COST_RANGE.contains(cost))
     }
