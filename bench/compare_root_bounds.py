@@ -21,7 +21,7 @@ TIME_LIMIT_SECONDS = 30.0
 
 
 def run_highs(model: str, is_relaxation: bool) -> tuple[float, float]:
-    highs: Any = highspy.Highs()  # type: ignore[no-untyped-call]
+    highs: Any = highspy.Highs()
     options = {
         "output_flag": False,
         "threads": 1,
