@@ -17,6 +17,8 @@ const SHORT_ITERATION_LIMIT: u64 = 400;
 const LONG_ITERATION_LIMIT: u64 = 8000;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
+/// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
+/// loose, so it falls with the fourth power of the round length.
 const LP_TOLERANCE: f64 = 2e-6;
 const SLACK_TOLERANCE: f64 = 0.05;
 /// The loop has stalled when this many long rounds together have gained less than `SLOW_GAIN`.
@@ -69,7 +71,8 @@ impl FirstOrderRoot {
         let options = RunOptions {
             thread_count,
             iteration_limit,
-            tolerance: LP_TOLERANCE,
+            tolerance: LP_TOLERANCE
+                * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(4),
             should_stop: Some(should_stop),
         };
         let mut raise_bound = |bound: CertifiedBound| {
