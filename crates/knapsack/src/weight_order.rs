@@ -38,7 +38,14 @@ pub fn solve_in_weight_order(
 
         let result = pass.search_states(&mut states, target);
         if can_refine && result == Err(Interruption::StateLimit) {
-            (step_limit, growth) = (4 * step_limit, growth.min(0.5));
+            step_limit *= 4;
+            refute_wide_gaps(instance, &mut states, target, step_limit, state_limit)?;
+            // After a jump the optimum is near.
+            growth = if pass.guess - target.profit_bound > 4.0 * pass.gap {
+                0.25
+            } else {
+                growth.min(0.5)
+            };
             continue;
         }
         result?;
@@ -47,6 +54,41 @@ pub fn solve_in_weight_order(
         let work = states.get_work();
         let is_flat = 100 * work < completion_work || 4 * work < 5 * previous_work;
         (growth, previous_work) = (if is_flat { 3.0 } else { 0.7 }, work);
+    }
+    Ok(())
+}
+
+/// A wide gap has wide steps, and so costs less than a narrow one. If the clusters cannot fill the
+/// capacity, the completions alone refute such a gap.
+fn refute_wide_gaps(
+    instance: &Instance,
+    states: &mut StateList,
+    target: &mut Target,
+    step_limit: usize,
+    state_limit: usize,
+) -> Result<(), Interruption> {
+    const BISECTION_STEP_COUNT: usize = 2;
+    let (mut high, mut has_refuted, mut bisection_count) =
+        (instance.get_profit_bound() - target.profit, false, 0);
+    while bisection_count < BISECTION_STEP_COUNT {
+        let low = instance.get_profit_bound() - target.profit_bound;
+        let gap = if has_refuted { 0.5 * (low + high) } else { 0.5 * high };
+        bisection_count += usize::from(has_refuted);
+        if gap < low + 2.0 {
+            break;
+        }
+        let mut pass = Pass::new(instance, (instance.get_profit_bound() - gap).ceil());
+        let is_coarsened = pass.compute_completions(step_limit, state_limit, target)?;
+        states.reset(state_limit, step_limit / 4);
+        match pass.search_states(states, target) {
+            Ok(()) => {
+                target.lower_profit_bound(pass.guess - 1.0);
+                has_refuted = true;
+            }
+            Err(Interruption::StateLimit) if !is_coarsened => high = gap,
+            Err(Interruption::StateLimit) => break,
+            Err(interruption) => return Err(interruption),
+        }
     }
     Ok(())
 }
