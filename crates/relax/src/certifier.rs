@@ -74,6 +74,8 @@ pub struct Certifier {
     multipliers: Vec<f64>,
     /// The columns that are not fixed at 0.
     support: Vec<u32>,
+    /// All columns, with equal lengths adjacent so that the end of a dot product is predictable.
+    column_order: Arc<[u32]>,
     /// The columns whose term is infinite under the given bounds.
     unbounded_columns: Vec<ReducedCostInterval>,
     row_implied_bounds: Option<Arc<ImpliedBounds>>,
@@ -83,7 +85,12 @@ pub struct Certifier {
 
 impl Certifier {
     pub fn new(problem: &Problem) -> Self {
+        let mut column_order: Vec<u32> = (0..problem.column_count() as u32).collect();
+        for window in column_order.chunks_mut(512) {
+            window.sort_unstable_by_key(|&column| problem.get_column(column as usize).len());
+        }
         Self {
+            column_order: column_order.into(),
             problem: problem.clone(),
             precision: Precision::Plain,
             multipliers: vec![0.0; problem.row_count()],
@@ -242,8 +249,9 @@ impl Certifier {
         let column_count = self.support.len();
         assert!(lower.len() == column_count && upper.len() == column_count, "bound count mismatch");
         let mut count = 0;
-        for column in 0..column_count {
-            self.support[count] = column as u32;
+        for &column in self.column_order.iter() {
+            self.support[count] = column;
+            let column = column as usize;
             count += usize::from((lower[column] != 0.0) | (upper[column] != 0.0));
         }
         count

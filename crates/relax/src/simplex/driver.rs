@@ -1,6 +1,6 @@
 //! The phases of a solve: dual phase 1, the dual simplex, and the primal clean-up.
 
-use super::dual::{DualOutcome, LARGE_DUAL_INFEASIBILITY};
+use super::dual::{DualOutcome, LARGE_DUAL_INFEASIBILITY, Perturbation};
 use super::{DUAL_TOLERANCE, Limits, LpStatus, PRIMAL_TOLERANCE, Simplex};
 
 /// The dual infeasibility that an optimal basis may have, in the first rounds.
@@ -183,6 +183,9 @@ impl Simplex {
     /// Runs the dual simplex from a synchronized state until it is primal feasible.
     fn run_dual(&mut self, budget: &Budget) -> LpStatus {
         self.enforce_dual_feasibility();
+        if self.iteration_count == 0 && !budget.limits.is_estimate && self.is_logical_basis() {
+            self.perturb_costs(Perturbation::LARGE);
+        }
         self.compute_basic_values();
         let offset = self.scaled.problem.objective_offset;
         let limit = if self.is_phase_one { f64::INFINITY } else { budget.limits.objective_limit };
@@ -235,6 +238,10 @@ impl Simplex {
         }
     }
 
+    fn is_logical_basis(&self) -> bool {
+        self.basic_variables.iter().all(|&variable| variable as usize >= self.column_count())
+    }
+
     /// Recomputes whatever is stale, and refreshes the sifted columns if that is due soon.
     fn refresh_dual_state(&mut self) {
         self.synchronize();
@@ -281,7 +288,7 @@ impl Simplex {
         if count < if self.is_perturbed { STALL_LIMIT } else { DEGENERATE_PIVOT_LIMIT } {
             return count + 1;
         }
-        self.perturb_costs();
+        self.perturb_costs(Perturbation::SMALL);
         0
     }
 }

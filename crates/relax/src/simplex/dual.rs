@@ -8,8 +8,19 @@ use crate::kernels::{compute_squared_norm, vectorized};
 /// Smaller pivots are taken only from a fresh factorization, when no other row is infeasible.
 pub(super) const SMALL_PIVOT: f64 = 1e-6;
 
-/// The relative size of a cost perturbation.
-const PERTURBATION: f64 = 5e-7;
+/// A cost is perturbed by `absolute + relative * |cost|`, times a random factor.
+#[derive(Clone, Copy)]
+pub(super) struct Perturbation {
+    absolute: f64,
+    relative: f64,
+}
+
+impl Perturbation {
+    /// Rarely changes the optimal basis, so a short solve needs no clean-up.
+    pub const SMALL: Self = Self { absolute: 5e-7, relative: 5e-7 };
+    /// Saves more pivots in a cold solve than its clean-up costs.
+    pub const LARGE: Self = Self { absolute: 1e-5, relative: 1e-4 };
+}
 
 /// A larger dual infeasibility is not the remainder of a perturbation.
 pub(super) const LARGE_DUAL_INFEASIBILITY: f64 = 1e-4;
@@ -233,12 +244,13 @@ impl Simplex {
     }
 
     /// Moves each nonbasic cost in its feasible direction, which breaks ties and keeps the duals.
-    pub(super) fn perturb_costs(&mut self) {
+    pub(super) fn perturb_costs(&mut self, size: Perturbation) {
         for slot in 0..self.working_set.slot_count() {
             let variable = self.working_set.variables[slot];
             if variable != NO_VARIABLE {
-                let magnitude = 1.0 + self.scaled.costs[variable as usize].abs().min(100.0);
-                let shift = PERTURBATION * magnitude * self.draw_random_factor();
+                let magnitude = size.absolute
+                    + size.relative * self.scaled.costs[variable as usize].abs().min(100.0);
+                let shift = magnitude * self.draw_random_factor();
                 self.shift_cost(slot, self.working_set.directions[slot] * shift);
             }
         }

@@ -14,6 +14,9 @@ const RELATIVE_PIVOT_THRESHOLD: f64 = 0.05;
 /// almost no gain in objective, and later pivots have to undo that.
 const FLIP_SHARE: f64 = 0.4;
 
+/// The longest step is taken after all if it flips this many more variables.
+const LONG_STEP_FLIP_COUNT: usize = 8;
+
 /// A nonbasic variable whose reduced cost moves toward 0.
 #[derive(Clone, Copy, Debug)]
 struct Breakpoint {
@@ -50,7 +53,7 @@ impl RatioTest {
     ) -> Option<usize> {
         self.breakpoints.clear();
         self.flips.clear();
-        (self.step_limit, self.infeasibility) = (1e200, infeasibility * FLIP_SHARE);
+        (self.step_limit, self.infeasibility) = (1e200, infeasibility);
         for slot in free_slots {
             if set.pivot_row.entries.values[slot].abs() > PIVOT_TOLERANCE {
                 self.consider(set, variables, slot);
@@ -114,6 +117,7 @@ impl RatioTest {
         self.breakpoints.retain(|point| point.slack <= step_limit * point.rate);
         let get_key = |point: &Breakpoint| point.ratio.to_bits();
         let (mut start, mut remaining) = (0, self.infeasibility);
+        let mut damped = None;
         while start < self.breakpoints.len() {
             let unsorted = &mut self.breakpoints[start..];
             let count = unsorted.len().min(20 + 2 * start);
@@ -123,8 +127,14 @@ impl RatioTest {
             unsorted[..count].sort_unstable_by_key(get_key);
             for (offset, point) in unsorted[..count].iter().enumerate() {
                 remaining -= point.capacity;
+                let index = start + offset;
+                if remaining <= (1.0 - FLIP_SHARE) * self.infeasibility {
+                    damped.get_or_insert(index);
+                }
                 if remaining <= 0.0 {
-                    return Some(start + offset);
+                    return damped
+                        .filter(|damped| index - damped < LONG_STEP_FLIP_COUNT)
+                        .or(Some(index));
                 }
             }
             start += count;

@@ -44,7 +44,14 @@ fn compute_geometric_factors(matrix: &SparseMatrix, scales: &[f64]) -> Vec<f64> 
     (0..matrix.vector_count()).map(compute_factor).collect()
 }
 
-/// Geometric scaling of the columns. Models of mostly unit entries keep them, for faster pricing.
+/// Returns the factors that bring the largest entry of each vector to 1.
+fn compute_equilibration_factors(matrix: &SparseMatrix, scales: &[f64]) -> Vec<f64> {
+    let maxima = (0..matrix.vector_count())
+        .map(|index| get_magnitude_range(matrix.get_vector(index), scales).1);
+    maxima.map(|largest| if largest > 0.0 { 1.0 / largest } else { 1.0 }).collect()
+}
+
+/// Geometric scaling, then equilibration. Models of mostly unit entries keep them, for faster pricing.
 pub fn compute_column_scales(problem: &Problem) -> Vec<f64> {
     let mut scales = vec![1.0; problem.column_count()];
     let is_well_scaled = (0..problem.row_count()).all(|row| {
@@ -58,6 +65,8 @@ pub fn compute_column_scales(problem: &Problem) -> Vec<f64> {
         let row_factors = compute_geometric_factors(&problem.rows, &scales);
         scales = compute_geometric_factors(&problem.columns, &row_factors);
     }
+    let row_factors = compute_equilibration_factors(&problem.rows, &scales);
+    scales = compute_equilibration_factors(&problem.columns, &row_factors);
     // Any common factor is arbitrary. Leave the median column unscaled.
     let median = *scales.clone().select_nth_unstable_by(scales.len() / 2, f64::total_cmp).1;
     let round_scale = |scale: f64| match scale / median {

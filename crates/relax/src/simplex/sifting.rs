@@ -134,7 +134,8 @@ impl Simplex {
         // Each admitted violation is flipped, and takes a pivot or more to repair.
         let keys = &mut self.sifting.keys;
         let limit = 10 + self.basic_variables.len() + self.sifting.violation_round_count;
-        let is_truncated = violations.len() > limit;
+        // At a cold start the violations are the negative costs, and most stay at their upper bound.
+        let is_truncated = violations.len() > limit && self.iteration_count > 0;
         if is_truncated {
             violations.select_nth_unstable_by(limit, |&a, &b| {
                 keys[a as usize].total_cmp(&keys[b as usize])
