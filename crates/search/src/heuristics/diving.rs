@@ -59,6 +59,11 @@ impl Heuristic for Diving {
         has_solution || self.rule != DiveRule::Guided
     }
 
+    /// Dives from the root rarely improve on what the neighbourhood searches have found.
+    fn get_weight(&self, has_solution: bool) -> f64 {
+        if has_solution { 0.25 } else { 1.0 }
+    }
+
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
         context.columns = Some(self.root.columns.clone());
         let mut relaxation = self.root.relaxation.clone();

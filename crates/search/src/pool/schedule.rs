@@ -13,6 +13,11 @@ pub(crate) trait Heuristic: Send + Sync {
 
     fn is_applicable(&self, has_solution: bool) -> bool;
 
+    /// Returns the share of the work that this heuristic deserves before its successes are known.
+    fn get_weight(&self, _has_solution: bool) -> f64 {
+        1.0
+    }
+
     /// Makes one attempt, and reports its cost through [`ThreadContext::add_work`]. `call_index`
     /// counts the earlier attempts. It returns soon after [`ThreadContext::should_stop`].
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64);
@@ -105,7 +110,9 @@ impl HeuristicSchedule {
     pub fn start_attempt(&mut self, has_solution: bool, funding: Funding) -> Option<Attempt> {
         let (record_index, (heuristic, record)) = (self.entries.iter_mut().enumerate())
             .filter(|(_, (heuristic, _))| heuristic.is_applicable(has_solution))
-            .min_by(|(_, (_, a)), (_, (_, b))| a.get_priority().total_cmp(&b.get_priority()))?;
+            .min_by_key(|(_, (heuristic, record))| {
+                (record.get_priority() / heuristic.get_weight(has_solution)) as u64
+            })?;
         let call_index = record.call_count;
         record.call_count += 1;
         record.running_count += 1;
