@@ -25,17 +25,23 @@ pub struct Evaluation {
     pub dual_objective: f64,
     pub primal_residual: f64,
     pub dual_residual: f64,
+    /// The larger root mean square of the violations, each over 1 plus its own side or cost. A few
+    /// huge sides or costs can hide a violation in the residuals, but not here.
+    pub componentwise_residual: f64,
 }
 
 impl Evaluation {
-    /// Returns the largest of the residuals and the relative duality gap.
+    /// Returns the largest of the residuals, the relative duality gap and the squared componentwise
+    /// residual.
     pub fn get_relative_error(&self) -> f64 {
         let magnitude = 1.0 + self.primal_objective.abs() + self.dual_objective.abs();
         let gap = (self.primal_objective - self.dual_objective).abs() / magnitude;
         if gap.is_nan() {
             f64::INFINITY
         } else {
-            gap.max(self.primal_residual).max(self.dual_residual)
+            gap.max(self.primal_residual)
+                .max(self.dual_residual)
+                .max(self.componentwise_residual.powi(2))
         }
     }
 }
@@ -95,29 +101,44 @@ impl Point {
         (lower, upper): (&[f64], &[f64]),
     ) -> Evaluation {
         let (primal, duals) = (self.primal.as_slice(), self.duals.as_slice());
-        let [primal_objective, column_terms, dual_violation, cost_norm] =
+        let [primal_objective, column_terms, dual_violation, cost_norm, relative_dual_violation] =
             sum_over(executor, &mut self.reduced_costs, |column, reduced_cost| {
                 let cost = problem.objective[column];
                 *reduced_cost = cost - compute_dot(problem.get_column(column), duals);
                 let bound = if *reduced_cost > 0.0 { lower[column] } else { upper[column] };
                 let (bound, violation) =
                     if bound.is_finite() { (bound, 0.0) } else { (0.0, *reduced_cost) };
-                [cost * primal[column], *reduced_cost * bound, violation * violation, cost * cost]
+                [
+                    cost * primal[column],
+                    *reduced_cost * bound,
+                    violation * violation,
+                    cost * cost,
+                    (violation / (1.0 + cost.abs())).powi(2),
+                ]
             });
-        let [row_terms, primal_violation, side_norm] =
+        let [row_terms, primal_violation, side_norm, relative_primal_violation] =
             sum_over(executor, &mut self.activities, |row, activity| {
                 *activity = compute_dot(problem.get_row(row), primal);
                 let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
                 let side = if duals[row] > 0.0 { lower } else { upper };
                 let violation = (lower - *activity).max(*activity - upper).max(0.0);
                 let term = if duals[row] == 0.0 { 0.0 } else { duals[row] * side };
-                [term, violation * violation, get_side_magnitude(problem, row).powi(2)]
+                let magnitude = get_side_magnitude(problem, row);
+                [
+                    term,
+                    violation * violation,
+                    magnitude * magnitude,
+                    (violation / (1.0 + magnitude)).powi(2),
+                ]
             });
         Evaluation {
             primal_objective: primal_objective + problem.objective_offset,
             dual_objective: column_terms + row_terms + problem.objective_offset,
             primal_residual: primal_violation.sqrt() / (1.0 + side_norm.sqrt()),
             dual_residual: dual_violation.sqrt() / (1.0 + cost_norm.sqrt()),
+            componentwise_residual: (relative_primal_violation / duals.len().max(1) as f64)
+                .max(relative_dual_violation / primal.len().max(1) as f64)
+                .sqrt(),
         }
     }
 }

@@ -112,6 +112,7 @@ impl FirstOrderSolver {
                 dual_objective: f64::NEG_INFINITY,
                 primal_residual: f64::INFINITY,
                 dual_residual: f64::INFINITY,
+                componentwise_residual: f64::INFINITY,
             },
             is_modified: true,
             iteration_count: 0,
@@ -225,7 +226,7 @@ impl FirstOrderSolver {
     }
 
     pub fn get_progress(&self) -> Progress<'_> {
-        let Evaluation { primal_objective, dual_objective, primal_residual, dual_residual } =
+        let Evaluation { primal_objective, dual_objective, primal_residual, dual_residual, .. } =
             self.evaluation;
         Progress {
             iteration_count: self.iteration_count,

@@ -5,7 +5,7 @@ use shunter_generate::Generator;
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
-use shunter_model::{Problem, SparseVector};
+use shunter_model::{Problem, ProblemBuilder, SparseVector};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 fn generate_problem(arguments: &str) -> Problem {
@@ -131,4 +131,16 @@ fn replaced_rows_keep_the_iterate_and_converge_to_the_new_optimum() {
     solver.replace_rows(simplex.get_problem(), &old_rows);
     assert_eq!(solver.get_primal_values(), primal);
     assert_convergence(&mut solver, solve_by_simplex(&mut simplex));
+}
+
+#[test]
+fn one_huge_side_does_not_hide_a_violated_row() {
+    let mut builder = ProblemBuilder::default();
+    builder.add_column(5.0, 0.0, 10.0, false);
+    builder.add_row(1.0, f64::INFINITY, [(0, 1.0)]);
+    builder.add_row(f64::NEG_INFINITY, 1e10, [(0, 1.0)]);
+    let mut solver = FirstOrderSolver::new(&builder.build());
+    let options = RunOptions { tolerance: 1e-6, iteration_limit: 100_000, ..RunOptions::default() };
+    assert_eq!(solver.run(&options, |_| {}), RunStatus::Converged);
+    assert!((solver.certify().get_value() - 5.0).abs() < 1e-2);
 }

@@ -197,6 +197,8 @@ impl Simplex {
         };
         let mut basis = Basis::new(variable_count);
         (column_count..variable_count).for_each(|logical| basis.is_basic.set(logical, true));
+        (0..column_count)
+            .for_each(|column| basis.is_at_upper.set(column, scaled.costs[column] < 0.0));
         let mut simplex = Self {
             column_lower: problem.column_lower.to_vec(),
             column_upper: problem.column_upper.to_vec(),

@@ -75,7 +75,15 @@ impl Simplex {
     }
 
     pub(super) fn is_sifting_worthwhile(&self) -> bool {
-        self.unfixed_column_count > MINIMUM_REDUCTION * self.get_sifting_size()
+        // Where many columns are at their upper bound, as in a knapsack, steps are long and pass
+        // the working set.
+        let size = self.get_sifting_size();
+        let words = self.basis.is_at_upper.words.iter().zip(&self.is_unfixed.words);
+        self.unfixed_column_count > MINIMUM_REDUCTION * size
+            && words
+                .map(|(at_upper, unfixed)| (at_upper & unfixed).count_ones() as usize)
+                .sum::<usize>()
+                < size
     }
 
     pub(super) fn can_park(&self, column: usize) -> bool {
@@ -134,8 +142,7 @@ impl Simplex {
         // Each admitted violation is flipped, and takes a pivot or more to repair.
         let keys = &mut self.sifting.keys;
         let limit = 10 + self.basic_variables.len() + self.sifting.violation_round_count;
-        // At a cold start the violations are the negative costs, and most stay at their upper bound.
-        let is_truncated = violations.len() > limit && self.iteration_count > 0;
+        let is_truncated = violations.len() > limit;
         if is_truncated {
             violations.select_nth_unstable_by(limit, |&a, &b| {
                 keys[a as usize].total_cmp(&keys[b as usize])
