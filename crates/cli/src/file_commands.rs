@@ -3,7 +3,7 @@
 use std::{path::Path, process::ExitCode};
 
 use serde_json::json;
-use shunter_client::{ApiError, Upload, format_objective};
+use shunter_client::{ApiError, MAX_UPLOAD_BYTES, Upload, format_objective};
 use shunter_model::{
     Model, ParsedModel, Violation, read_model_with_warnings, read_solution, write_file_atomically,
     write_mps_file,
@@ -121,6 +121,9 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
 pub fn read_upload(path: &Path) -> Result<Upload, ApiError> {
     let describe =
         |error| ApiError::bad_file(format!("{}: cannot read the file: {error}", path.display()));
+    if std::fs::metadata(path).map_err(describe)?.len() > MAX_UPLOAD_BYTES as u64 {
+        return Err(ApiError::too_large(MAX_UPLOAD_BYTES));
+    }
     let content = std::fs::read(path).map_err(describe)?.into();
     Ok(Upload { file_name: path.to_string_lossy().into_owned(), content })
 }

@@ -161,6 +161,9 @@ fn oversized_upload_is_refused_before_its_transfer() {
     curl.args(["--oauth2-bearer", &token, "--header", "Content-Length: 3000000000"]);
     let output = curl.arg(format!("https://{address}/v1/jobs")).output().unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), r#""error":"too_large""#);
+
+    std::fs::File::create(cluster.get_path("sparse.mps")).unwrap().set_len(1 << 40).unwrap();
+    assert_contains(&cluster.expect_error("submit sparse.mps", 2, "too_large"), "gzip");
 }
 
 #[test]
