@@ -35,6 +35,7 @@ It is used up to 8 rows and 2^19 assignments. An assignment costs about 30 cycle
 
 | Tried | Result |
 |---|---|
+| 10 rows, on 10x250_21 | 1.5 to 2.5 times slower than the simplex |
 | 32 levels | 5x500_21 takes 1.0 s instead of 0.7: more false positives |
 | Listing by two successors for each set, at constant cost | No faster: it loses the pruning by rows, so it lists 15 to 50% more assignments |
 | Pruning the unflipped assignment too | 5 to 9% fewer assignments, no measurable time |

@@ -18,7 +18,7 @@ between runs; node counts are exact.
 | Ties with the threshold | One or two steps of iterative refinement of the duals through the tableau | Solving the node in `f64`: neos5 has ties at most leaves. |
 | Infinite bounds | Implied bounds, recomputed when the threshold falls; a cost shift of 2e-5 on wide columns | Without them the residual reduced cost of a basic column makes the bound infinite. |
 | Drift | Solve the node again from the slack basis; abandon it to the sparse engine if that fails too | Refactorizing needs its own code, and a new solve costs 5 to 50 microseconds. |
-| Cost of the certificate on wide problems | Rebuild a model of the free columns once a frame has served 500 nodes | |
+| Cost of the certificate on wide problems | Rebuild a model of the free columns once a frame has served 2,000 nodes | Certifying over all columns: 5x500 has 16 times the columns of a deep node. |
 
 The first version had the probe's tree (78,679 nodes against 78,715 on 5x100_00), which checked both.
 
@@ -57,6 +57,7 @@ Enumeration (dense-enumeration.md) removes the chains where it applies.
 | Full-width stores for single lanes (the compiler had made masked stores) | 6 to 9% |
 | Cutoff test without waiting for the division; no unrolling of the flip loop | None measurable; reverted |
 | Rebuilding 4 or 16 times as often, to drop redundant rows | misc07 0.65 to 0.59 and 0.88 s; pk1 0.52 to 0.60 and 0.77 s; reverted |
+| Rebuilding after 2,000 nodes instead of 500 | 10x250_21: 4.0 s to 2.9 to 3.6 s; 8,000 is no better |
 | Passing a parent's fixings on with a stolen node | Not built: 90,169 nodes with time slices against 90,011 without on 5x500_00 |
 
 ## Wrong guesses

@@ -96,6 +96,13 @@ impl DenseEngine {
         self.frame_indices[self.frame_indices.len() - 1]
     }
 
+    /// Returns the work so far, in nodes of the simplex.
+    #[inline(always)]
+    fn get_work(&self) -> u64 {
+        const ENUMERATION_WORK: u64 = 32;
+        self.counters.node_count + ENUMERATION_WORK * self.solver.enumeration.attempt_count
+    }
+
     /// Makes the next evaluation start from the model data.
     fn request_build(&mut self) {
         let frame = &self.frames[self.get_frame_index()];
@@ -114,13 +121,13 @@ impl DenseEngine {
             self.region.intersect(&implied.lower, &implied.upper);
         }
         self.region.round_integer_bounds(&self.problem.is_integer);
-        let index = self.get_frame_index();
+        let (index, work) = (self.get_frame_index(), self.get_work());
         grow_to(&mut self.models, index + 1);
         let (frame, model) = (&mut self.frames[index], &mut self.models[index]);
         model.build(&self.problem, &self.column_units, &self.region, &mut frame.bounds)?;
         model.threshold = threshold;
         frame.tableau.load_slack_basis(model, &frame.bounds);
-        (frame.model_index, frame.start_node_count) = (index, self.counters.node_count);
+        (frame.model_index, frame.start_work) = (index, work);
         Ok(())
     }
 
@@ -204,18 +211,18 @@ impl DenseEngine {
         let index = parent_index + usize::from(!is_last_child);
         self.frame_indices.truncate(parent_depth + 1);
         self.frame_indices.push(index);
-        let branch = self.frames[parent_index].branch;
+        let (branch, work) = (self.frames[parent_index].branch, self.get_work());
         if !is_last_child {
             grow_to(&mut self.frames, index + 1);
             let (parents, children) = self.frames.split_at_mut(index);
             children[0].copy_from(&parents[parent_index]);
-            children[0].start_node_count = self.counters.node_count;
+            children[0].start_work = work;
         }
         let frame = &mut self.frames[index];
         let model = &self.models[frame.model_index];
         let is_up = (side == Side::Up) != (model.columns[branch.column as usize].unit < 0.0);
         frame.apply_branch(simd, &branch, is_up);
-        if is_build_worthwhile(frame, model, self.counters.node_count - frame.start_node_count) {
+        if is_build_worthwhile(frame, model, work - frame.start_work) {
             self.request_build();
         }
     }
@@ -237,12 +244,12 @@ fn relax_huge_bounds(problem: &Problem) -> Option<Problem> {
 }
 
 /// A build drops the fixed columns and the redundant rows, and resets the drift. It is paid for by
-/// the `node_count` nodes that the frame has already served.
+/// the `work` that the frame has already served.
 #[inline(always)]
-fn is_build_worthwhile(frame: &Frame, model: &LocalModel, node_count: u64) -> bool {
-    const NODE_COUNT_PER_BUILD: u64 = 500;
+fn is_build_worthwhile(frame: &Frame, model: &LocalModel, work: u64) -> bool {
+    const WORK_PER_BUILD: u64 = 2000;
     const PIVOT_COUNT_PER_BUILD: u32 = 400;
-    if node_count < NODE_COUNT_PER_BUILD {
+    if work < WORK_PER_BUILD {
         return false;
     }
     let tableau = &frame.tableau;

@@ -13,8 +13,8 @@ pub struct Frame {
     pub bounds: LocalBounds,
     /// The stack index of the frame that built the local model.
     pub model_index: usize,
-    /// The node count of the engine when this frame was copied or rebuilt.
-    pub start_node_count: u64,
+    /// The work of the engine when this frame was copied or rebuilt.
+    pub start_work: u64,
     /// How the node was split, once it is.
     pub branch: LocalBranch,
 }
