@@ -117,6 +117,9 @@ class LocalCluster:
         for index, thread_count in enumerate(worker_thread_counts, start=1):
             worker = self._create_node(f"worker-{index}", "worker", "--cache-dir")
             worker.command += ["--threads", str(thread_count), "--listen", "127.0.0.1:0"]
+            if index == 2:
+                # Room for few open nodes makes this worker search depth-first.
+                worker.command += ["--memory-limit", "1MiB"]
             self.workers.append(worker)
         for node in self.nodes:
             node.start()

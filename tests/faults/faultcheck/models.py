@@ -6,15 +6,18 @@
 | `count_cutoff` | Knapsack with one row, and an objective cutoff | Number of feasible points |
 | `blocks` | Small multi-row knapsacks joined by one row | Optimum |
 | `mixed` | The same, with a continuous variable that buys capacity in that row | Optimum |
+| `sparse` | `mixed`, with many more blocks that each choose one item: large and sparse | Optimum |
 """
 
 import math
 import random
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import groupby
 
 BLOCK_ITEM_COUNT = 10
 BLOCK_ROW_COUNT = 4
+CHOICE_BLOCK_COUNT, CHOICE_ITEM_COUNT = 200, 3
 COUNTER_BITS = 128
 #: The capacity and the cost of one unit of the continuous variable `overtime`.
 OVERTIME_CAPACITY, OVERTIME_COST = 0.7, 53
@@ -76,8 +79,10 @@ def _create_model(family: str, item_count: int, seed: int) -> Model:
     sign, constant = generator.choice([1, -1]), generator.choice([0, 17, -1000])
     if not is_counting(family):
         profits, rows = _draw_blocks(generator, item_count)
-        has_overtime = family == "mixed"
-        return Model(profits, [1] * item_count, rows, sign, constant, has_overtime=has_overtime)
+        if family == "sparse":
+            _add_choice_blocks(random.Random(seed), profits, rows)
+        has_overtime = family != "blocks"
+        return Model(profits, [1] * len(profits), rows, sign, constant, has_overtime=has_overtime)
     items = [(generator.randint(1, 60), generator.randint(1, 60)) for _ in range(item_count)]
     upper_bounds = [3 if index % 8 == 3 else 1 for index in range(item_count)]
     first, second = [item[0] for item in items], [item[1] for item in items]
@@ -101,21 +106,28 @@ def _draw_blocks(generator: random.Random, item_count: int) -> tuple[list[int], 
         linking_weights[index] = generator.randint(1, 9)
         profits.append(sum(weights) // BLOCK_ROW_COUNT + generator.randint(0, 200))
     rows = [Row(linking_weights, sum(linking_weights.values()) * 2 // 5)]
-    for block in _split_into_blocks(item_count):
+    for start in range(0, item_count, BLOCK_ITEM_COUNT):
+        block = range(start, min(start + BLOCK_ITEM_COUNT, item_count))
         for row_index in range(BLOCK_ROW_COUNT):
             row_weights = {index: item_weights[index][row_index] for index in block}
             rows.append(Row(row_weights, sum(row_weights.values()) // 2))
     return profits, rows
 
 
-def _split_into_blocks(item_count: int) -> list[range]:
-    starts = range(0, item_count, BLOCK_ITEM_COUNT)
-    return [range(start, min(start + BLOCK_ITEM_COUNT, item_count)) for start in starts]
+def _add_choice_blocks(generator: random.Random, profits: list[int], rows: list[Row]) -> None:
+    linking_weights = dict(rows[0].weights)
+    for _ in range(CHOICE_BLOCK_COUNT):
+        block = range(len(profits), len(profits) + CHOICE_ITEM_COUNT)
+        for index, weight in zip(block, generator.sample(range(1, 10), len(block)), strict=True):
+            linking_weights[index] = weight
+            profits.append(generator.randint(0, 30) + 10 * weight)
+        rows.append(Row(dict.fromkeys(block, 1), 1))
+    rows[0] = Row(linking_weights, rows[0].capacity + 4 * CHOICE_BLOCK_COUNT)
 
 
 def format_mps(spec: ModelSpec) -> str:
     model = create_model(spec)
-    order = list(range(spec.item_count))
+    order = list(range(len(model.profits)))
     random.Random(spec.order_seed).shuffle(order)
     sense = "MAX" if model.sign > 0 else "MIN"
     lines = [f"NAME {spec.family}", "OBJSENSE", f"    {sense}", "ROWS", " N profit"]
@@ -200,8 +212,8 @@ def maximize_profit(model: Model) -> float:
     """Enumerates each block, then combines the blocks by their activity in the linking row."""
     linking_row = model.rows[0]
     best_profits = {0: 0}
-    for block in _split_into_blocks(len(model.profits)):
-        rows = [linking_row, *(row for row in model.rows[1:] if block[0] in row.weights)]
+    for block, block_rows in groupby(model.rows[1:], key=lambda row: list(row.weights)):
+        rows = [linking_row, *block_rows]
         subsets = [(0, [0] * len(rows))]
         for index in block:
             for profit, activities in list(subsets):

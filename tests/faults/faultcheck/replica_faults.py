@@ -4,15 +4,18 @@ Every fault starts with all replicas past the recovery barrier. That keeps the r
 promises' assumption: at most a minority of the disks is lost at a time.
 """
 
+import json
+import os
 import random
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 
 from .cluster import LocalCluster, Node
-from .disk_faults import DISK_FAULTS, back_up_disk, damage_disk
-from .history import COMMAND_LINE, Recorder
+from .disk_faults import DISK_FAULTS, back_up_disk, damage_disk, write_large_model
+from .history import COMMAND_LINE, JsonObject, Recorder
 from .network import Link, Rule, list_links, list_two_way_links
 from .workload import Workload
 
@@ -32,8 +35,9 @@ REPLICA_FAULT_WEIGHTS = {
     "tempt_stale_majority": 3,
     "fill_disk": 2,
     "override_barrier": 1,
+    "take_snapshot": 2,
     "overlap_faults": 2,
-    "replace_replica": 1,
+    "replace_replica": 2,
     "grow_cluster": 1,
 }
 
@@ -154,11 +158,7 @@ class ReplicaFaults:
         with self._keep_killed(minority):
             self._damage_disks(minority, DISK_FAULTS)
             self._sleep(0.0, 0.5)
-        # A second crash may interrupt the recovery.
-        if self._flip_coin():
-            self._sleep(0.0, 0.3)
-            with self._keep_killed(minority):
-                pass
+        self._interrupt_briefly()
 
     def tempt_stale_majority(self) -> None:
         """Leaves a majority without the latest writes, which only the recovery barrier keeps quiet.
@@ -192,6 +192,26 @@ class ReplicaFaults:
         self._workload.expect_write("while a replica has a full disk")
         replica.kill(may_have_exited=True)
         replica.start()
+
+    def take_snapshot(self) -> None:
+        """Compacts the logs while a minority is down, which then needs the snapshot."""
+        model_path = self._cluster.directory / "large.mps"
+        write_large_model(model_path, random.Random(self._generator.random()))
+        minority = self._choose_minority()
+        log_path = self._list_others(minority)[0].data_directory / "log"
+        request_id = f"large-{self._generator.random()}"
+        with self._keep_killed(minority), log_path.open("rb") as old_log:
+            job = self._repeat_command("submit", str(model_path), "--request-id", request_id)
+            self._repeat_command("cancel", job["job_id"])
+            if self._flip_coin():
+                self._repeat_command("delete", job["job_id"])
+
+            def is_log_replaced() -> bool:
+                return os.fstat(old_log.fileno()).st_nlink == 0
+
+            self._workload.expect("compaction", "a snapshot replaces the log", is_log_replaced)
+        model_path.unlink()
+        self._interrupt_briefly()
 
     def override_barrier(self) -> None:
         """Restarts only a majority, with intact disks, so that the override loses nothing."""
@@ -233,7 +253,12 @@ class ReplicaFaults:
         self._add_replica()
         self._change_membership("remove", "--id", str(removed.replica_id))
         self._cluster.replicas.remove(removed)
-        self._sleep(1.0, 2.0)
+        # A removed replica may also come back from a disk that lists it as a member.
+        if self._flip_coin():
+            removed.kill(may_have_exited=True)
+            self._damage_disks([removed], ("roll_back",))
+            removed.start()
+        self._sleep(1.0, 3.0)
         removed.kill(may_have_exited=True)
 
     def grow_cluster(self) -> None:
@@ -250,12 +275,35 @@ class ReplicaFaults:
         back_up_disk(replica)
 
     def _change_membership(self, *arguments: str) -> None:
-        def try_change() -> bool:
+        with ThreadPoolExecutor(1) as executor:
+            change = executor.submit(self._repeat_command, "replica", *arguments)
+            # The documented barrier pauses a restart while the replaced replica is dead.
+            if not any(replica.has_exited() for replica in self._cluster.replicas):
+                self._interrupt_briefly()
+            change.result()
+
+    def _repeat_command(self, *arguments: str) -> JsonObject:
+        reply: JsonObject = {}
+
+        def try_command() -> bool:
             with suppress(subprocess.TimeoutExpired):
-                return self._cluster.commands.run("replica", *arguments).returncode == 0
+                result = self._cluster.commands.run(*arguments)
+                reply.update(json.loads(result.stdout))
+                return result.returncode == 0
             return False
 
-        self._workload.expect("membership", f"replica {arguments[0]} succeeds", try_change)
+        self._workload.expect("availability", f"{' '.join(arguments)} succeeds", try_command)
+        return reply
+
+    def _interrupt_briefly(self) -> None:
+        """May hit a recovery or a membership change in progress with a crash or a cut."""
+        victims = self._choose_minority()[:1]
+        links = list_two_way_links(get_names(victims), get_names(self._cluster.nodes))
+        kind = self._generator.choice(["none", "kill", "kill", "cut"])
+        self._sleep(0.0, self._generator.choice([0.05, 0.3]))
+        if kind != "none":
+            with self._keep_killed(victims) if kind == "kill" else self._cut(links):
+                self._sleep(0.0, 2.0)
 
     def _expect_ready(self, situation: str) -> None:
         def are_all_ready() -> bool:

@@ -29,7 +29,13 @@ WARM_UP_TIMEOUT_SECONDS = 15.0
 #: Writers give up early, which leaves requests in flight while they send the next.
 WRITER_TIMEOUT_SECONDS = 3.0
 #: Per family: the first item count, and the items that roughly double the search time.
-MODEL_SIZES = {"count": (18, 1), "count_cutoff": (18, 1), "blocks": (30, 3), "mixed": (30, 3)}
+MODEL_SIZES = {
+    "count": (18, 1),
+    "count_cutoff": (18, 1),
+    "blocks": (30, 3),
+    "mixed": (30, 3),
+    "sparse": (30, 4),
+}
 
 
 class LivenessError(Exception):
@@ -69,8 +75,9 @@ class Workload:
     def start(self, addresses: list[str]) -> None:
         for address in addresses:
             self.add_address(address)
-        count_family = "count_cutoff" if self._options.seed % 3 == 0 else "count"
-        for family in (count_family, "mixed" if self._options.seed % 4 < 2 else "blocks"):
+        generator = random.Random(f"families-{self._options.seed}")
+        count_family = generator.choice(["count", "count", "count_cutoff"])
+        for family in (count_family, generator.choice(["blocks", "mixed", "sparse"])):
             thread = self._start_client(family, partial(self._own_jobs, family))
             self._owner_threads.append(thread)
         for index in range(2):

@@ -19,7 +19,7 @@ SCHEDULES = {
         3,
         "isolate_minority cut_one_way cut_one_link drop_connections delay_links lose_quorum",
     ),
-    "disks": (5, "damage_minority damage_minority tempt_stale_majority fill_disk"),
+    "disks": (5, "take_snapshot damage_minority tempt_stale_majority fill_disk"),
     "membership": (3, "replace_replica grow_cluster overlap_faults"),
 }
 
