@@ -111,6 +111,11 @@ impl Certifier {
         &self.reduced_costs
     }
 
+    /// Returns the multipliers of the last certification, with those of an unusable sign set to 0.
+    pub(crate) fn get_multipliers(&self) -> &[f64] {
+        &self.multipliers
+    }
+
     pub(crate) fn clear_reduced_costs(&mut self) {
         self.reduced_costs.entries.clear();
         self.reduced_costs.bound = CertifiedBound::TRIVIAL;

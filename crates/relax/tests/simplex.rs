@@ -334,3 +334,17 @@ fn lockstep_children_match_sequential_solves() {
         "{optimal_count} optimal, {pruned_count} pruned"
     );
 }
+
+#[test]
+fn large_cost_does_not_widen_the_fallback_tolerance() {
+    for large_cost in [1.0, 1e10, 1e14] {
+        let mut builder = ProblemBuilder::default();
+        builder.add_column(large_cost, 0.0, 1.0, false);
+        builder.add_column(-1e-6, 0.0, INFINITY, false);
+        builder.add_row(1.0, INFINITY, [(0, 1.0), (1, 1.0)]);
+        let mut simplex = Simplex::new(&builder.build());
+        let status = simplex.solve(&Limits::default());
+        assert!(status == LpStatus::Unbounded || large_cost > 1e10, "{large_cost}: {status:?}");
+        assert_eq!(simplex.certify(-1.0).bound.get_value(), -INFINITY, "{large_cost}");
+    }
+}

@@ -115,13 +115,6 @@ pub struct BitmapKernel {
     upper_row: Vec<(usize, f64)>,
 }
 
-/// A clone shares no state with the original, so it starts without storage.
-impl Clone for BitmapKernel {
-    fn clone(&self) -> Self {
-        Self::default()
-    }
-}
-
 vectorized! {
     fn eliminate_all(kernel: &mut BitmapKernel, factors: &mut Factors, threshold: f64) -> usize {
         let mut estimated_cycles = 0;

@@ -80,7 +80,7 @@ impl Factors {
 }
 
 /// Reusable storage for the elimination.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Elimination {
     /// The input: the basis by column.
     pub columns: VectorList,
@@ -89,6 +89,13 @@ pub struct Elimination {
     singletons: Vec<u32>,
     sparse_kernel: MarkowitzKernel,
     bitmap_kernel: BitmapKernel,
+}
+
+/// No state outlives a factorization, so a clone starts without storage.
+impl Clone for Elimination {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 /// What an elimination found and cost.

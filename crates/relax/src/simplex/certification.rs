@@ -115,7 +115,7 @@ impl Simplex {
             return Certificate::from_rigorous(bound);
         }
         let tolerance = DUAL_TOLERANCE * self.scaled.objective_scale;
-        let (lower, upper) = self.replace_distant_bounds(&self.row_duals, 1.0, tolerance);
+        let (lower, upper) = self.replace_distant_bounds(1.0, tolerance);
         let tolerant_bound = self.certifier.certify_duals(&lower, &upper, &self.row_duals);
         self.certifier.clear_reduced_costs();
         Certificate { bound: bound.max(tolerant_bound), uses_tolerance: tolerant_bound > bound }
@@ -159,26 +159,25 @@ impl Simplex {
         if bound.reaches(threshold) || self.solver.has_updates() {
             return Certificate::from_rigorous(bound);
         }
-        let (lower, upper) = self.replace_distant_bounds(&self.farkas_ray, 0.0, RAY_TOLERANCE);
+        let (lower, upper) = self.replace_distant_bounds(0.0, RAY_TOLERANCE);
         let tolerant_bound = self.certifier.certify_ray(&lower, &upper, &self.farkas_ray);
         Certificate { bound: bound.max(tolerant_bound), uses_tolerance: tolerant_bound > bound }
     }
 
     /// Returns the column bounds, with each distant bound moved to the column's value if the scaled
-    /// reduced cost under `multipliers` is within `tolerance` of 0.
-    fn replace_distant_bounds(
-        &self,
-        multipliers: &[f64],
-        cost_factor: f64,
-        tolerance: f64,
-    ) -> (Vec<f64>, Vec<f64>) {
-        let problem = &self.scaled.problem;
+    /// reduced cost of the last certification is within `tolerance` of 0, and the unscaled one within
+    /// the dual tolerance.
+    fn replace_distant_bounds(&self, cost_factor: f64, tolerance: f64) -> (Vec<f64>, Vec<f64>) {
+        let (problem, multipliers) = (&self.scaled.problem, self.certifier.get_multipliers());
         let (mut lower, mut upper) = (self.column_lower.clone(), self.column_upper.clone());
         for column in 0..self.column_count() {
             let products =
                 problem.get_column(column).iter().map(|(row, value)| value * multipliers[row]);
-            let reduced_cost = cost_factor * problem.objective[column] - products.sum::<f64>();
-            if reduced_cost.abs() * self.scaled.scales[column] <= tolerance {
+            let reduced_cost =
+                cost_factor * problem.objective[column] - products.clone().sum::<f64>();
+            let magnitude = products.map(f64::abs).sum::<f64>().max(1.0);
+            let scaled_tolerance = tolerance / self.scaled.scales[column];
+            if reduced_cost.abs() <= scaled_tolerance.min(DUAL_TOLERANCE * magnitude) {
                 let value = self.column_values[column].clamp(lower[column], upper[column]);
                 for bound in [&mut lower[column], &mut upper[column]] {
                     *bound = if (*bound - value).abs() > DISTANT_BOUND { value } else { *bound };

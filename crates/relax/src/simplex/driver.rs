@@ -1,5 +1,7 @@
 //! The phases of a solve: dual phase 1, the dual simplex, and the primal clean-up.
 
+use std::cell::Cell;
+
 use super::dual::{DualOutcome, LARGE_DUAL_INFEASIBILITY, Perturbation};
 use super::{DUAL_TOLERANCE, Limits, LpStatus, PRIMAL_TOLERANCE, Simplex};
 
@@ -18,12 +20,17 @@ const STALL_LIMIT: usize = 500;
 /// A basic reduced cost above this calls for a fresh factorization.
 const DUAL_RESIDUAL_LIMIT: f64 = 1e-9;
 
+/// Iterations between two polls of `should_stop`.
+const POLL_INTERVAL: u32 = 16;
+
 /// The limits of one solve, in terms of the cumulative iteration count.
 pub(super) struct Budget<'a> {
     limits: Limits<'a>,
     first_iteration: u64,
     /// A solve that needs more iterations is cycling.
     failure_iteration_count: u64,
+    /// Counts rejected pivots too, so that a long run of them still polls `should_stop`.
+    check_count: Cell<u32>,
 }
 
 impl Budget<'_> {
@@ -31,11 +38,13 @@ impl Budget<'_> {
     #[inline]
     pub fn check(&self, iteration_count: u64) -> Option<LpStatus> {
         let used_count = iteration_count - self.first_iteration;
+        self.check_count.update(|count| (count + 1) % POLL_INTERVAL);
         if used_count >= self.limits.iteration_limit {
             Some(LpStatus::IterationLimit)
         } else if used_count >= self.failure_iteration_count {
             Some(LpStatus::NumericalFailure)
-        } else if used_count % 16 == 15 && self.limits.should_stop.is_some_and(|stop| stop()) {
+        } else if self.check_count.get() == 0 && self.limits.should_stop.is_some_and(|stop| stop())
+        {
             Some(LpStatus::Interrupted)
         } else {
             None
@@ -62,7 +71,12 @@ impl Simplex {
 
     pub(super) fn create_budget<'a>(&self, limits: &Limits<'a>) -> Budget<'a> {
         let failure_iteration_count = 10_000 + 100 * self.variables.len() as u64;
-        Budget { limits: *limits, first_iteration: self.iteration_count, failure_iteration_count }
+        Budget {
+            limits: *limits,
+            first_iteration: self.iteration_count,
+            failure_iteration_count,
+            check_count: Cell::new(0),
+        }
     }
 
     pub(super) fn publish_basic_values(&mut self) {
@@ -94,6 +108,9 @@ impl Simplex {
                 return status;
             }
         }
+        // Large costs must not widen the unscaled tolerance, as far as rounding error allows.
+        let tight_tolerance = (DUAL_TOLERANCE / self.scaled.objective_scale)
+            .clamp(1e-2 * OPTIMALITY_TOLERANCE, OPTIMALITY_TOLERANCE);
         let mut round = 0;
         while round < ROUND_LIMIT {
             if !is_primal_feasible {
@@ -115,7 +132,7 @@ impl Simplex {
                 is_primal_feasible = false;
                 continue;
             }
-            let tolerance = if round < 3 { OPTIMALITY_TOLERANCE } else { DUAL_TOLERANCE };
+            let tolerance = if round < 3 { tight_tolerance } else { DUAL_TOLERANCE };
             if self.basic.select_leaving_position().is_none() {
                 if self.find_largest_dual_infeasibility() <= tolerance && !has_new_columns {
                     return LpStatus::Optimal;

@@ -33,17 +33,25 @@ pub(super) struct GroupProber {
     children: [Vec<Tightening>; LockstepProber::BATCH_SIZE],
     /// The recent share of children that had to be solved again in double precision.
     fallback_rate: f64,
+    /// The largest product of gains in the current node.
+    best_product: f64,
 }
 
 impl GroupProber {
     pub fn new() -> Option<Self> {
         let prober = LockstepProber::new()?;
-        Some(Self { prober, is_prepared: false, children: Default::default(), fallback_rate: 0.0 })
+        Some(Self {
+            prober,
+            is_prepared: false,
+            children: Default::default(),
+            fallback_rate: 0.0,
+            best_product: 0.0,
+        })
     }
 
     /// Starts a node, and returns whether lockstep probing suits it.
     pub fn start_node(&mut self, relaxation: &Relaxation, candidate_count: usize) -> bool {
-        self.is_prepared = false;
+        (self.is_prepared, self.best_product) = (false, 0.0);
         // The decay lets a model that was too ill-conditioned try again.
         self.fallback_rate *= 0.999;
         candidate_count >= MIN_CANDIDATE_COUNT
@@ -202,8 +210,10 @@ impl GroupProber {
         });
         if let Some((column, children)) =
             candidates.max_by(|a, b| get_product(a.1).total_cmp(&get_product(b.1)))
+            && get_product(children) > self.best_product
             && let Some(index) = open.iter().position(|fractional| fractional.column == column)
         {
+            self.best_product = get_product(children);
             for (side, child) in children.iter_mut().enumerate() {
                 child.bound = self.certify_child(relaxation, 2 * index + side);
             }
