@@ -79,3 +79,8 @@ A trace of `solve` on a small model showed 15 syncs, at 3 to 5 ms each while oth
 `solve` on a 20-item knapsack, whole process, medians of 30 alternating runs, three times on reserved cores with a
 shared disk: 18.6, 17.3 and 18.1 ms with syncs; 13.2, 12.7 and 12.1 ms deferred. A directory given with `--data-dir`
 always syncs.
+
+## Key type
+
+`rcgen` generates P-384 keys by default, which was assumed to be P-256. A handshake then cost the leader 3.7 ms, three
+quarters of it in P-384 arithmetic, and every worker makes one after a failover. The keys are now P-256.

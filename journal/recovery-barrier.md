@@ -58,3 +58,6 @@ that no state is stuck; timing is left to the simulator. Current state counts ar
 | Log copied, but no minimum vote | 9,804 |
 | Leader hands out its state without a quorum | 7,050 |
 | One poll round | scripted, 5 replicas |
+
+Five replicas with polls in any order did not finish in over 30 core-minutes, and the run was stopped. Polling in a
+fixed order gives 63 million states.
