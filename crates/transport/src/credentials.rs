@@ -26,6 +26,9 @@ const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 const TOKEN_FILE: &str = "api.token";
 
+/// Explicit, because another crate in the build may enable TLS 1.2.
+const PROTOCOL_VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
+
 type AnyError = Box<dyn std::error::Error>;
 
 /// A credential directory. Each method reads only the files that it needs.
@@ -58,7 +61,7 @@ impl Credentials {
         let roots = self.load_roots()?;
         self.attribute_error(AUTHORITY_CERTIFICATE_FILE, || {
             Ok(ClientConfig::builder_with_provider(get_crypto_provider())
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(PROTOCOL_VERSIONS)?
                 .with_root_certificates(roots)
                 .with_no_client_auth())
         })
@@ -74,7 +77,7 @@ impl Credentials {
             let pem = issue_identity(&issuer, &names, &[ExtendedKeyUsagePurpose::ServerAuth])?;
             let (chain, key) = parse_identity(&pem)?;
             Ok(ServerConfig::builder_with_provider(get_crypto_provider())
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(PROTOCOL_VERSIONS)?
                 .with_no_client_auth()
                 .with_single_cert(chain, key)?)
         })
@@ -90,11 +93,11 @@ impl Credentials {
             let verifier =
                 WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
             let server = ServerConfig::builder_with_provider(provider.clone())
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(PROTOCOL_VERSIONS)?
                 .with_client_cert_verifier(verifier.build()?)
                 .with_single_cert(chain.clone(), key.clone_key())?;
             let client = ClientConfig::builder_with_provider(provider)
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(PROTOCOL_VERSIONS)?
                 .with_root_certificates(roots)
                 .with_client_auth_cert(chain, key)?;
             Ok(NodeTls { server_config: Arc::new(server), connector: Arc::new(client).into() })
