@@ -19,7 +19,7 @@ Simulation: seeds 0 to 299. Real processes: one run each of `tests/faults/check_
 | `AcceptUncommittedCutoff` | `solve`: no committed solution justifies the cutoff | 166 | Not caught in a 30 s run |
 | `AcknowledgeWithoutBlob` | `log`: a new leader lacks a committed blob | 231 | `solution` and `audit` fail after a failover, and the job never resumes |
 | `SkipRecoveryBarrier` | `log`: a stale answer, or two entries at one index | 22 | P2, P3 and P5; lost jobs; linearizability |
-| `SkipFsync` | `log`: two entries at one index after a power loss | 100 | Needs a real power loss |
+| `SkipFsync` | `log`: two entries at one index after a power loss | 100 | On real machines, after one power loss of all 5 replicas: 313 violations (P2, lost jobs, linearizability) |
 | `AnswerFromDeposedLeader` | `log`: an answer older than an acknowledged write | 23 | P5: 51 answers without a quorum |
 
 The real-process runs used `--seconds 10` for the two dropped-node defects, and otherwise `--seed 2` with `--faults`:

@@ -33,8 +33,9 @@ but it delivers old Raft requests and old checkpoints arbitrarily late, which is
 | Finding | Fix |
 |---|---|
 | A 15 s stall of replication after a follower's power loss | Adaptive append timeout (`raft-storage.md`) |
-| A healthy job ended as `failed`: closed connections of a live worker counted as crashes, and its leaf was split down to a point and quarantined untried (1 of 4,300 seeds) | In the scheduler |
-| A node that crashes every worker failed the whole job before it was split (10 of 1,082 seeds) | In the scheduler |
+| A healthy job ended as `failed`: closed connections of a live worker counted as crashes, and its leaf was split down to a point and quarantined untried (1 of 4,300 seeds) | The scheduler withdraws the blame when the worker returns |
+| A node that crashes every worker failed the whole job before it was split (10 of 1,082 seeds) | Every reported failure blames the held leaves |
+| Racing and replayed failure reports quarantined a root that was never split (1 of 10,000 seeds) | A split comes before any quarantine |
 | `AcceptUncommittedCutoff` was invisible, because the worker never sends such a cutoff | The defect now removes the worker's guard too |
 
 It found no safety violation in the replication code. The seeded defects show that this is not for lack of power
