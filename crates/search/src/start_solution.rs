@@ -8,12 +8,18 @@ use std::sync::{
 use rand::Rng;
 use shunter_engine::Submission;
 
-use crate::{StartOutcome, domain::Domain, pool::ThreadContext, sub_mip::SubMip};
+use crate::{
+    StartOutcome,
+    domain::Domain,
+    pool::ThreadContext,
+    sub_mip::{SubMip, SubMipEnd},
+};
 
 /// The probability that a zero and a nonzero start value are kept, for each attempt.
 const KEEP_PROBABILITIES: [(f64, f64); 5] =
     [(1.0, 1.0), (0.0, 1.0), (0.0, 0.9), (0.0, 0.7), (0.0, 0.4)];
-const ATTEMPT_WORK_LIMIT: f64 = 3e6;
+/// The second limit applies only if the first gives no solution. The heuristics improve on it later.
+const ATTEMPT_WORK_LIMITS: [f64; 2] = [3e5, 3e6];
 
 /// Works on the original problem, because presolve may have removed the start solution.
 pub(crate) fn process_start_solution(
@@ -75,12 +81,17 @@ fn fix_start_values(
 fn complete_solution(context: &mut ThreadContext, domain: &Domain) -> bool {
     let shared = context.shared;
     let (lower, upper) = domain.get_integer_bounds();
-    let sub_mip = SubMip::new(context, &shared.original, (&lower, &upper), ATTEMPT_WORK_LIMIT);
     let has_solution = Arc::new(AtomicBool::new(false));
-    let (parent, flag) = (shared.clone(), has_solution.clone());
-    SubMip { threshold: f64::MAX, ..sub_mip }.solve(context, move |values| {
-        parent.submit_original_solution(values.to_vec());
-        flag.store(true, Relaxed);
-    });
+    for work_limit in ATTEMPT_WORK_LIMITS {
+        let sub_mip = SubMip::new(context, &shared.original, (&lower, &upper), work_limit);
+        let (parent, flag) = (shared.clone(), has_solution.clone());
+        let end = SubMip { threshold: f64::MAX, ..sub_mip }.solve(context, move |values| {
+            parent.submit_original_solution(values.to_vec());
+            flag.store(true, Relaxed);
+        });
+        if end == SubMipEnd::Exhausted || has_solution.load(Relaxed) {
+            break;
+        }
+    }
     has_solution.load(Relaxed)
 }
