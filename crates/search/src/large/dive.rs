@@ -3,11 +3,13 @@
 //! The dive raises lower bounds and leaves unused columns free for as long as their reduced costs
 //! are low, so that the relaxation can make up for each rounding.
 
-use rand::Rng;
-use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
-use shunter_model::{Problem, ProblemBuilder};
+use std::time::{Duration, Instant};
 
-use super::solve_for_best;
+use rand::Rng;
+use shunter_first_order::{RunOptions, RunStatus};
+use shunter_model::Problem;
+
+use super::{remainder::Remainder, solve_for_best};
 use crate::{
     domain::{BoundChange, Domain},
     pool::ThreadContext,
@@ -17,7 +19,7 @@ use crate::{
 /// A first-order value this close to an integer counts as integral.
 const INTEGRALITY_TOLERANCE: f64 = 0.03;
 const NARROW_RANGE: f64 = 8.0;
-const COMPLETION_WORK_PER_NONZERO: f64 = 1.0;
+const COMPLETION_WORK_PER_NONZERO: f64 = 8.0;
 const ROUND_LIMIT: usize = 300;
 
 /// How much a dive spends.
@@ -45,31 +47,38 @@ struct Dive<'a> {
     domain: Domain,
     values: Vec<f64>,
     duals: Vec<f64>,
-    primal_weight: Option<f64>,
+    remainder: Option<Remainder>,
+    peak_fractional_count: usize,
     effort: DiveEffort,
     thread_count: usize,
 }
 
-/// Returns a point that is nearly integral and nearly feasible, or `None` on a stop request.
+/// Returns a point that is nearly integral and nearly feasible, or `None` on a stop request or
+/// once `is_obsolete` holds.
 pub(super) fn run_dive(
     context: &mut ThreadContext,
     model: &Problem,
     start: DiveStart,
     effort: DiveEffort,
     thread_count: usize,
+    is_obsolete: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
     let mut dive = Dive {
         problem: start.relaxation,
         domain: Domain::new(start.relaxation),
         values: start.values,
         duals: start.duals,
-        primal_weight: None,
+        remainder: None,
+        peak_fractional_count: 0,
         effort,
         thread_count,
     };
     dive.domain.propagate().ok()?;
     dive.solve_relaxation(context, effort.first_iteration_count);
     for _ in 0..ROUND_LIMIT {
+        if is_obsolete() {
+            return None;
+        }
         dive.fix_settled_columns();
         if dive.round_batch(context) == 0 || !dive.solve_relaxation(context, effort.iteration_count)
         {
@@ -92,8 +101,12 @@ fn complete_point(
         (lower[column], upper[column]) = (values[column].round(), values[column].round());
     }
     let work_limit = COMPLETION_WORK_PER_NONZERO * model.nonzero_count() as f64;
-    let sub_mip =
-        SubMip { threshold: f64::MAX, ..SubMip::new(context, model, (&lower, &upper), work_limit) };
+    let deadline = Some(Instant::now() + Duration::from_micros(5 * work_limit as u64));
+    let sub_mip = SubMip {
+        threshold: f64::MAX,
+        deadline,
+        ..SubMip::new(context, model, (&lower, &upper), work_limit)
+    };
     solve_for_best(context, &sub_mip).0
 }
 
@@ -148,7 +161,10 @@ impl Dive<'_> {
         candidates.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
         let max_row_length = 10 * problem.nonzero_count() / problem.row_count().max(1);
         let mut is_row_touched = vec![false; problem.row_count()];
-        let batch_size = (self.effort.batch_share * candidates.len() as f64) as usize + 2;
+        // The tail of the dive would otherwise take most of its rounds.
+        self.peak_fractional_count = self.peak_fractional_count.max(candidates.len());
+        let paced_count = candidates.len().max(self.peak_fractional_count / 4);
+        let batch_size = (self.effort.batch_share * paced_count as f64) as usize + 2;
         for &(_, column) in candidates.iter().take(batch_size) {
             let rows = problem.get_column(column).iter().map(|(row, _)| row);
             let short_rows = rows.filter(|&row| problem.get_row(row).len() <= max_row_length);
@@ -173,77 +189,30 @@ impl Dive<'_> {
 
     /// Solves what the domain has left of the problem. Returns whether the dive can go on.
     fn solve_relaxation(&mut self, context: &mut ThreadContext, iteration_count: f64) -> bool {
-        let (problem, columns, rows) = self.build_remainder();
-        let mut solver = FirstOrderSolver::new(&problem);
-        let gather = |values: &[f64], indices: &[usize]| -> Vec<f64> {
-            indices.iter().map(|&index| values[index]).collect()
-        };
-        solver.set_iterate(&gather(&self.values, &columns), &gather(&self.duals, &rows));
-        self.primal_weight.inspect(|&weight| solver.set_primal_weight(weight));
-        let shrink_factor =
-            self.problem.nonzero_count() as f64 / (problem.nonzero_count() + 1) as f64;
+        let primal_weight =
+            self.remainder.as_ref().map(|remainder| remainder.solver.get_primal_weight());
+        self.remainder.take_if(|remainder| !remainder.update_bounds(self.problem, &self.domain));
+        let remainder = self.remainder.get_or_insert_with(|| {
+            let mut remainder =
+                Remainder::new(self.problem, &self.domain, &self.values, &self.duals);
+            primal_weight.inspect(|&weight| remainder.solver.set_primal_weight(weight));
+            remainder
+        });
+        let nonzero_count = remainder.solver.get_problem().nonzero_count() as f64;
+        let shrink_factor = self.problem.nonzero_count() as f64 / (nonzero_count + 1.0);
         let options = RunOptions {
             thread_count: self.thread_count,
             iteration_limit: (iteration_count * shrink_factor.sqrt().min(4.0)) as u64,
-            tolerance: 1e-5,
+            tolerance: 1e-6,
             should_stop: Some(&|| context.should_stop()),
         };
-        let status = solver.run(&options, |_| {});
-        context.add_work(
-            0.002 * solver.get_progress().iteration_count as f64 * problem.nonzero_count() as f64,
-        );
-        if matches!(status, RunStatus::Infeasible | RunStatus::Interrupted) {
-            return false;
+        let status = remainder.solver.run(&options, |_| {});
+        context.add_work(0.002 * iteration_count * nonzero_count);
+        let can_continue = !matches!(status, RunStatus::Infeasible | RunStatus::Interrupted);
+        if can_continue {
+            remainder.scatter_iterate(&mut self.values, &mut self.duals);
         }
-        self.primal_weight = Some(solver.get_primal_weight());
-        columns
-            .iter()
-            .zip(solver.get_primal_values())
-            .for_each(|(&column, &value)| self.values[column] = value);
-        rows.iter().zip(solver.get_row_duals()).for_each(|(&row, &dual)| self.duals[row] = dual);
-        true
-    }
-
-    /// Returns the problem without its fixed columns and redundant rows, and those that are left.
-    fn build_remainder(&mut self) -> (Problem, Vec<usize>, Vec<usize>) {
-        let (problem, (lower, upper)) = (self.problem, self.domain.get_integer_bounds());
-        let (mut builder, mut columns, mut rows) =
-            (ProblemBuilder::default(), Vec::new(), Vec::new());
-        let mut indices = vec![usize::MAX; problem.column_count()];
-        for column in 0..problem.column_count() {
-            if lower[column] == upper[column] {
-                self.values[column] = lower[column];
-            } else {
-                indices[column] = builder.add_column(
-                    problem.objective[column],
-                    lower[column],
-                    upper[column],
-                    false,
-                );
-                columns.push(column);
-            }
-        }
-        let mut entries = Vec::new();
-        for row in 0..problem.row_count() {
-            let (mut constant, mut lowest, mut highest) = (0.0, 0.0, 0.0);
-            entries.clear();
-            for (column, value) in problem.get_row(row).iter() {
-                if indices[column] == usize::MAX {
-                    constant += value * lower[column];
-                } else {
-                    let (first, second) = (value * lower[column], value * upper[column]);
-                    (lowest, highest) = (lowest + first.min(second), highest + first.max(second));
-                    entries.push((indices[column], value));
-                }
-            }
-            let (row_lower, row_upper) =
-                (problem.row_lower[row] - constant, problem.row_upper[row] - constant);
-            if !entries.is_empty() && (lowest < row_lower - 1e-9 || highest > row_upper + 1e-9) {
-                builder.add_row(row_lower, row_upper, entries.iter().copied());
-                rows.push(row);
-            }
-        }
-        (builder.build(), columns, rows)
+        can_continue
     }
 
     /// Fixes each integer column at its nearest feasible value, the most certain ones first.

@@ -1,7 +1,10 @@
 //! The pool threads that work for the large search. Each runs neighbourhoods, or parks and so lends
-//! its core to the first-order solver, whose threads spin at barriers and must not share a core.
+//! its core to the threads of the first-order solver.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -16,6 +19,8 @@ struct LoanState {
     /// The threads with a lower index park. `None` once the bound needs no more threads.
     parked_count: Mutex<Option<usize>>,
     changed: Condvar,
+    /// The jobs of this loan that no thread has taken yet.
+    queued_count: AtomicUsize,
 }
 
 /// Dropping it ends the loan, but not the neighbourhood search.
@@ -29,12 +34,14 @@ impl ThreadLoan {
     pub fn start_jobs(shared: &Shared, improvement: &Arc<Improvement>, job_count: usize) -> Self {
         let state = Arc::new(LoanState {
             parked_count: Mutex::new(Some(job_count)),
+            queued_count: AtomicUsize::new(job_count),
             ..LoanState::default()
         });
         for index in 0..job_count {
             let (state, improvement) = (state.clone(), improvement.clone());
             let futile_limit = FUTILE_ATTEMPT_LIMIT * (index as u32 + 1) / (job_count as u32 + 1);
             let job = move |context: &mut ThreadContext| {
+                state.queued_count.fetch_sub(1, Relaxed);
                 while state.wait_for_turn(context, &improvement, index) {
                     improvement.run_attempt(context, 0);
                 }
@@ -72,7 +79,10 @@ impl LoanState {
         improvement: &Improvement,
         index: usize,
     ) -> bool {
-        while !context.should_stop() {
+        while !context.should_stop() && !is_tree_needed(context.shared) {
+            if self.queued_count.load(Relaxed) == 0 {
+                run_queued_job(context);
+            }
             let has_point = improvement.can_run(context.shared);
             let mut guard = self.parked_count.lock();
             let Some(parked_count) = *guard else { break };
@@ -91,6 +101,21 @@ impl LoanState {
     }
 }
 
+/// Returns whether the tree can be searched while this search has not even found a solution.
+fn is_tree_needed(shared: &Shared) -> bool {
+    let state = shared.lock_state();
+    state.formulation.is_some() && state.best_solution.is_none()
+}
+
+/// The loan occupies all threads, so it has to run other jobs, such as the repair of a start.
+fn run_queued_job(context: &mut ThreadContext) {
+    let job = context.shared.lock_state().jobs.pop_front();
+    if let Some(job) = job {
+        context.shared.update_state(|_| {});
+        job(context);
+    }
+}
+
 /// Runs neighbourhoods until `futile_limit` in a row have gained nothing. The pool's schedule of
 /// heuristics then takes over.
 pub(super) fn improve_until_futile(
@@ -106,7 +131,9 @@ pub(super) fn improve_until_futile(
     while improvement.get_futile_count() < get_limit(context.shared)
         && improvement.can_run(context.shared)
         && !context.should_stop()
+        && !is_tree_needed(context.shared)
     {
+        run_queued_job(context);
         improvement.run_attempt(context, 0);
     }
     improvement.exchange_solutions(context);

@@ -7,6 +7,7 @@
 mod dive;
 mod improvement;
 mod loan;
+mod remainder;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -43,6 +44,9 @@ const QUICK_DIVE: DiveEffort =
 /// Starts from the solved relaxation, and ends about 15% above the bound on rail models.
 const CAREFUL_DIVE: DiveEffort =
     DiveEffort { batch_share: 0.1, first_iteration_count: 0.0, iteration_count: 200.0 };
+
+/// The first rounds of cuts make the dive some percent better.
+const CAREFUL_DIVE_ROUND: usize = 2;
 
 /// Returns the shared state of the search, if the problem is large.
 pub(crate) fn create_improvement(config: &PoolConfig) -> Option<Arc<Improvement>> {
@@ -115,13 +119,15 @@ impl Driver {
                 start,
                 QUICK_DIVE,
                 loan.borrow_threads(useful_thread_count),
+                &|| self.improvement.can_run(shared),
             );
         }
         let (mut root, mut balance) = (FirstOrderRoot::new(&self.presolved), Balance::default());
+        let mut has_dived = false;
         while !(context.should_stop() || root.has_stalled() || is_overtaken(shared, &root)) {
             let round = root.get_round_count();
             let share = if round == 0 && !self.improvement.is_repairing() {
-                0.9
+                0.8
             } else {
                 balance.bound_share
             };
@@ -156,9 +162,14 @@ impl Driver {
                 self.improve_until(context, Instant::now() + start.elapsed());
             }
             // The dive cannot beat an incumbent, such as last week's plan, that is already this close.
-            if round == 0 && after.1 - after.0 > 0.1 * after.0.abs() {
+            let is_far = round >= CAREFUL_DIVE_ROUND && after.1 - after.0 > 0.1 * after.0.abs();
+            if is_far
+                && !self.improvement.is_repairing()
+                && !std::mem::replace(&mut has_dived, true)
+            {
+                let thread_count = loan.borrow_threads(useful_thread_count);
                 let start = DiveStart { relaxation, values, duals: duals.to_vec() };
-                self.dive_to_point(context, start, CAREFUL_DIVE, thread_count);
+                self.dive_to_point(context, start, CAREFUL_DIVE, thread_count, &|| false);
             }
         }
     }
@@ -169,9 +180,10 @@ impl Driver {
         start: DiveStart,
         effort: DiveEffort,
         thread_count: usize,
+        is_obsolete: &dyn Fn() -> bool,
     ) {
         if let Some(values) =
-            run_dive(context, &self.presolved.problem, start, effort, thread_count)
+            run_dive(context, &self.presolved.problem, start, effort, thread_count, is_obsolete)
         {
             self.improvement.offer_point(values);
             self.improvement.exchange_solutions(context);
@@ -192,7 +204,7 @@ impl Driver {
 /// Returns whether the simplex root has won the race.
 fn is_overtaken(shared: &Shared, root: &FirstOrderRoot) -> bool {
     let state = shared.lock_state();
-    state.formulation.is_some() && state.root_bound > root.get_bound().get_value()
+    state.formulation.is_some() && state.root_bound >= root.get_bound().get_value()
 }
 
 /// Divides the threads in proportion to what one thread gained on each side of the gap.
