@@ -2,8 +2,9 @@
 //!
 //! Each pass is the exact search, except that a column is fixed once its reduced cost exceeds a
 //! fraction of the gap of its node. A good solution spends its gap in many small steps, so it
-//! survives a fraction at which the tree is a thousand times smaller (journal/dense-core-search.md).
-//! Nothing that this module closes is proven, so only solutions leave it.
+//! survives a fraction at which the tree is a thousand times smaller
+//! (journal/dense-core-search.md). Nothing that this module closes is proven, so only solutions
+//! leave it.
 
 use parking_lot::Mutex;
 use shunter_engine::SearchContext;

@@ -2,8 +2,8 @@
 //!
 //! The nine binaries with the lowest reduced costs form a [`SubsetTable`]. The assignments of the
 //! others that the gap can afford are listed, and each is tested against the table in about 30
-//! cycles (journal/dense-enumeration.md). Other columns are relaxed to their best bound in each row.
-//! Capacities include a margin for all rounding, so no point of interest is missed. If an
+//! cycles (journal/dense-enumeration.md). Other columns are relaxed to their best bound in each
+//! row. Capacities include a margin for all rounding, so no point of interest is missed. If an
 //! assignment passes, the node is left to branching, which finds that point or excludes it.
 
 use shunter_relax::get_rounding_error_factor;
@@ -20,7 +20,8 @@ const GAP_LANE: usize = LANE_COUNT - 1;
 /// With more rows the simplex prunes as fast as the table does.
 pub const ENUMERATION_ROW_LIMIT: usize = 8;
 
-/// The binary logarithm of the assignments: fewer do not pay for the table, and more need the simplex.
+/// The binary logarithm of the assignments: fewer do not pay for the table, and more need the
+/// simplex.
 const BIT_COUNT_RANGE: std::ops::Range<f32> = 8.0..19.0;
 
 const FLIP_LIMIT: usize = 128;
@@ -247,8 +248,8 @@ impl Enumeration {
         true
     }
 
-    /// Scales each lane to the levels of the table. Returns the capacity for the subsets of the table
-    /// without other flips.
+    /// Scales each lane to the levels of the table. Returns the capacity for the subsets of the
+    /// table without other flips.
     #[inline(always)]
     fn scale_lanes<S: Simd>(&mut self, simd: S) -> Block {
         let zero = simd.splat(0.0);

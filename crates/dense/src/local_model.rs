@@ -12,7 +12,8 @@ use crate::{
     simd::{DOUBLE_LANE_COUNT, DoubleBlock},
 };
 
-/// Origins, bounds and branching values of integer columns stay below this, so their sums are exact.
+/// Origins, bounds and branching values of integer columns stay below this, so their sums are
+/// exact.
 pub const INTEGER_LIMIT: f64 = 1e15;
 
 /// The certification kernel keeps this many vectors of reduced costs in registers.

@@ -24,7 +24,8 @@ const REFINEMENT_STEP_LIMIT: usize = 2;
 /// The primal tolerance for a basis whose solution is a candidate with continuous columns.
 const CANDIDATE_PRIMAL_TOLERANCE: f32 = 1e-9;
 
-/// Heuristic passes below this fixing fraction find many solutions, each of which fails enumerations.
+/// Heuristic passes below this fixing fraction find many solutions, each of which fails
+/// enumerations.
 const MIN_ENUMERATION_FRACTION: f64 = 0.1;
 
 /// A heuristic pass enumerates the flips whose total is within this many times its fixing limit.
@@ -48,7 +49,8 @@ impl NodeOutcome {
 /// How nodes are reduced and ordered.
 #[derive(Clone, Copy, Debug)]
 pub struct Strategy {
-    /// A column is fixed if its reduced cost exceeds this part of the gap. Below 1 that is heuristic.
+    /// A column is fixed if its reduced cost exceeds this part of the gap. Below 1 that is
+    /// heuristic.
     pub fixing_fraction: f64,
     /// The up child comes first if the fraction of the branching column exceeds this.
     pub rounding_point: f32,
@@ -145,7 +147,7 @@ impl NodeSolver {
                 let ray = (ray, &self.simplex.pivot_row[..]);
                 self.certificate.read_ray(simd, (tableau, model), ray, 1.0, step);
             }
-            _ => return self.solve_carefully(simd, frame, model, context),
+            _ => return self.solve_with_refinement(simd, frame, model, context),
         }
         let bound = self.certificate.certify_bound(simd, model, &frame.bounds);
         if bound.get_value() > threshold {
@@ -159,11 +161,11 @@ impl NodeSolver {
         {
             return outcome;
         }
-        self.solve_carefully(simd, frame, model, context)
+        self.solve_with_refinement(simd, frame, model, context)
     }
 
-    /// Fixes columns by the last certificate, which gave `bound`. Then enumerates the node, or stores
-    /// a branch in `frame`. Returns `None` if the basic solution is integral.
+    /// Fixes columns by the last certificate, which gave `bound`. Then enumerates the node, or
+    /// stores a branch in `frame`. Returns `None` if the basic solution is integral.
     #[inline(always)]
     fn split_node<S: Simd>(
         &mut self,
@@ -303,7 +305,7 @@ impl NodeSolver {
     /// Handles the nodes that need double precision: ties with the threshold, Farkas rays and
     /// integral solutions.
     #[inline(never)]
-    fn solve_carefully<S: Simd>(
+    fn solve_with_refinement<S: Simd>(
         &mut self,
         simd: S,
         frame: &mut Frame,
@@ -314,7 +316,6 @@ impl NodeSolver {
             #[inline(always)]
             || {
                 let mut bound = CertifiedBound::TRIVIAL;
-
                 for tolerance in [PRIMAL_TOLERANCE, CANDIDATE_PRIMAL_TOLERANCE] {
                     let is_optimal;
                     (bound, is_optimal) = self.solve_and_refine(simd, frame, model, tolerance);

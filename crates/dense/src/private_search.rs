@@ -9,8 +9,8 @@ const STOP_POLL_INTERVAL: u64 = 32;
 
 impl DenseEngine {
     /// Searches the whole problem for at most `node_limit` nodes. Returns a certified bound on the
-    /// feasible points at or below the threshold, which is infinite if there is none. Returns `None`
-    /// if the engine abandoned a node or has no finite bound, as on an unbounded problem.
+    /// feasible points at or below the threshold, which is infinite if there is none. Returns
+    /// `None` if the engine abandoned a node or has no finite bound, as on an unbounded problem.
     pub fn search_with_limit(
         &mut self,
         context: &mut dyn SearchContext,

@@ -21,7 +21,8 @@ pub const TOTAL_WEIGHT: f32 = (LEVEL_COUNT - 1) as f32 - 0.5 * TABLE_ITEM_COUNT 
 const BIT_ITEM_COUNT: usize = 6;
 type SubsetWords = [u64; 8];
 
-/// After adding this, the low mantissa bits count 64ths: masking them gives the byte offset of a level.
+/// After adding this, the low mantissa bits count 64ths: masking them gives the byte offset of a
+/// level.
 const ROUNDING_CONSTANT: f32 = 131_072.0;
 
 #[derive(Debug)]
@@ -48,8 +49,9 @@ impl Default for SubsetTable {
 }
 
 impl SubsetTable {
-    /// A subset weighs the absolute values of its positive `weights`, and of the negative ones that it
-    /// leaves out. Their sum is at most [`TOTAL_WEIGHT`] in each of the first `lane_count` lanes.
+    /// A subset weighs the absolute values of its positive `weights`, and of the negative ones that
+    /// it leaves out. Their sum is at most [`TOTAL_WEIGHT`] in each of the first `lane_count`
+    /// lanes.
     #[inline(always)]
     pub fn build<S: Simd>(
         &mut self,

@@ -151,7 +151,8 @@ fn enumeration_and_rebuilds_match_the_simplex_alone() {
     assert!(build_count > 1, "no tree was large enough for a rebuild");
 }
 
-/// Every point has to survive enumeration: equalities with a slack, mixed signs, and a general integer.
+/// Every point has to survive enumeration: equalities with a slack, mixed signs, and a general
+/// integer.
 #[test]
 fn enumeration_keeps_every_solution_of_equalities() {
     let mut enumeration_count = 0;

@@ -74,8 +74,8 @@ pub fn solve_in_core_order(
     Ok(())
 }
 
-/// A heuristic for an exact fill: combines `states` with each single flip outside `core`, and with a
-/// second list of as many states of those flips.
+/// A heuristic for an exact fill: combines `states` with each single flip outside `core`, and with
+/// a second list of as many states of those flips.
 fn complete_states(
     instance: &Instance,
     states: &StateList,

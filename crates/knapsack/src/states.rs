@@ -1,4 +1,5 @@
-//! The undominated sets of flips (Nemhauser and Ullmann), and the way back from a state to its flips.
+//! The undominated sets of flips (Nemhauser and Ullmann), and the way back from a state to its
+//! flips.
 
 use crate::{
     instance::Flip,

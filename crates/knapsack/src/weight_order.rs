@@ -1,8 +1,8 @@
 //! Dynamic programming from heavy to light items, pruned by [`Completion`] functions.
 //!
 //! This solves the knapsacks whose items form clusters of nearly equal weight and efficiency, where
-//! the linear bound prunes nothing (journal/knapsack.md). Each pass looks only for solutions above a
-//! guessed profit, and the guess falls until it meets the target.
+//! the linear bound prunes nothing (journal/knapsack.md). Each pass looks only for solutions above
+//! a guessed profit, and the guess falls until it meets the target.
 
 use crate::{
     completion::Completion,
@@ -116,7 +116,8 @@ impl<'a> Pass<'a> {
         Self { instance, guess, gap, completions: vec![None; flips.len()], flips }
     }
 
-    /// Returns the total weight of the flips that pack an item for a `sign` of 1, or remove one for -1.
+    /// Returns the total weight of the flips that pack an item for a `sign` of 1, or remove one for
+    /// -1.
     fn sum_weights(&self, sign: f64) -> f64 {
         self.flips.iter().map(|flip| (sign * flip.weight).max(0.0)).sum()
     }
@@ -128,8 +129,8 @@ impl<'a> Pass<'a> {
         (loss / self.gap * LEVEL_COUNT * (1.0 - 1e-9)) as i64
     }
 
-    /// Stores about `4 * state_limit` steps in all. Returns whether a function had to be coarsened to
-    /// keep `step_limit`.
+    /// Stores about `4 * state_limit` steps in all. Returns whether a function had to be coarsened
+    /// to keep `step_limit`.
     fn compute_completions(
         &mut self,
         step_limit: usize,

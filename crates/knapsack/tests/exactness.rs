@@ -83,7 +83,8 @@ fn build_problem(items: &[(i64, i64)], capacity: i64) -> Problem {
     builder.build()
 }
 
-/// Returns `(weight, profit)` pairs of one of the classes of Pisinger, or clusters as in Jooken et al.
+/// Returns `(weight, profit)` pairs of one of the classes of Pisinger, or clusters as in Jooken et
+/// al.
 fn generate_items(
     random: &mut impl Rng,
     class: u64,

@@ -22,7 +22,8 @@ impl Avx2 {
 
 macro_rules! call_intrinsics {
     ($body:expr) => {
-        // SAFETY: `self` exists only if `detect` found the features, and `$body` accesses no memory.
+        // SAFETY: `self` exists only if `detect` found the features, and `$body` accesses no
+        // memory.
         unsafe { $body }
     };
 }

@@ -26,7 +26,8 @@ impl Avx512 {
 
 macro_rules! call_intrinsics {
     ($body:expr) => {
-        // SAFETY: `self` exists only if `detect` found the features, and `$body` accesses no memory.
+        // SAFETY: `self` exists only if `detect` found the features, and `$body` accesses no
+        // memory.
         unsafe { $body }
     };
 }
@@ -166,13 +167,14 @@ impl Simd for Avx512 {
 
     #[inline(always)]
     fn set_lanes(self, block: &mut Block, mask: Mask, values: Self::Single) {
-        /// Keeps the compiler from merging a blend and a store into a masked store, which stalls loads.
+        /// Keeps the compiler from merging a blend and a store into a masked store, which stalls
+        /// loads.
         #[inline]
         #[target_feature(enable = "avx512f")]
         fn hide_value(mut vector: __m512) -> __m512 {
             // SAFETY: the template has no instructions.
             unsafe {
-                std::arch::asm!("/* {0} */", inout(zmm_reg) vector, options(pure, nomem, nostack, preserves_flags))
+                std::arch::asm!("/* {0} */", inout(zmm_reg) vector, options(pure, nomem, nostack))
             };
             vector
         }

@@ -128,7 +128,8 @@ impl InstructionSet {
     }
 }
 
-/// Evaluates `$body` with `$simd` bound to the token of `$instruction_set`, and its features enabled.
+/// Evaluates `$body` with `$simd` bound to the token of `$instruction_set`, and its features
+/// enabled.
 macro_rules! dispatch {
     ($instruction_set:expr, $simd:ident => $body:expr) => {
         match $instruction_set {
