@@ -1,5 +1,6 @@
 //! Runs tasks on the calling thread or on a pool.
 
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -29,14 +30,30 @@ impl Executor {
     }
 
     /// Returns the results in the order of `tasks`, so that sums over them are reproducible.
+    ///
+    /// Each thread starts with the same share of the tasks in every call, which keeps their data in
+    /// its cache, and then takes tasks from the ends of the other shares.
     pub fn map<Task: Send, Output: Send>(
         &self,
         tasks: impl Iterator<Item = Task>,
         run_task: impl Fn(Task) -> Output + Sync + Send,
     ) -> Vec<Output> {
         let Some(pool) = &self.pool else { return tasks.map(run_task).collect() };
-        let tasks: Vec<Task> = tasks.collect();
-        pool.install(|| tasks.into_par_iter().with_max_len(1).map(run_task).collect())
+        let mut tasks: Vec<(Option<Task>, Option<Output>)> = tasks.map(|task| (Some(task), None)).collect();
+        let share_size = tasks.len().div_ceil(pool.current_num_threads()).max(1);
+        let shares: Vec<_> = tasks.chunks_mut(share_size).map(|share| Mutex::new(share.iter_mut())).collect();
+        let run_shares = |_| {
+            let home = rayon::current_thread_index().unwrap_or(0);
+            for offset in 0..shares.len() {
+                let share = &shares[(home + offset) % shares.len()];
+                let claim_task = || if offset == 0 { share.lock().next() } else { share.lock().next_back() };
+                while let Some((task, output)) = claim_task() {
+                    *output = task.take().map(&run_task);
+                }
+            }
+        };
+        pool.install(|| (0..shares.len()).into_par_iter().with_max_len(1).for_each(run_shares));
+        tasks.into_iter().filter_map(|(_, output)| output).collect()
     }
 }
 
