@@ -39,14 +39,17 @@ impl Executor {
         run_task: impl Fn(Task) -> Output + Sync + Send,
     ) -> Vec<Output> {
         let Some(pool) = &self.pool else { return tasks.map(run_task).collect() };
-        let mut tasks: Vec<(Option<Task>, Option<Output>)> = tasks.map(|task| (Some(task), None)).collect();
+        let mut tasks: Vec<(Option<Task>, Option<Output>)> =
+            tasks.map(|task| (Some(task), None)).collect();
         let share_size = tasks.len().div_ceil(pool.current_num_threads()).max(1);
-        let shares: Vec<_> = tasks.chunks_mut(share_size).map(|share| Mutex::new(share.iter_mut())).collect();
+        let shares: Vec<_> =
+            tasks.chunks_mut(share_size).map(|share| Mutex::new(share.iter_mut())).collect();
         let run_shares = |_| {
             let home = rayon::current_thread_index().unwrap_or(0);
             for offset in 0..shares.len() {
                 let share = &shares[(home + offset) % shares.len()];
-                let claim_task = || if offset == 0 { share.lock().next() } else { share.lock().next_back() };
+                let claim_task =
+                    || if offset == 0 { share.lock().next() } else { share.lock().next_back() };
                 while let Some((task, output)) = claim_task() {
                     *output = task.take().map(&run_task);
                 }

@@ -261,6 +261,10 @@ impl BasisSolver {
         }
     }
 
+    pub fn get_row_density(&self) -> f64 {
+        self.row_density
+    }
+
     pub fn has_updates(&self) -> bool {
         !self.factorization.updates.is_empty()
     }

@@ -350,6 +350,11 @@ impl Simplex {
         self.iteration_count
     }
 
+    /// Returns the share of nonzeros in recent rows of the inverse. Near 0, pivots are hypersparse.
+    pub fn get_inverse_density(&self) -> f64 {
+        self.solver.get_row_density()
+    }
+
     /// Returns the variable at each basis position: a column, or `column_count` plus a row. A solve
     /// or a certification may reorder the positions.
     pub fn get_basic_variables(&self) -> &[u32] {

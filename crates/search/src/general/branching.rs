@@ -33,6 +33,8 @@ const MAX_PROBE_ITERATION_COUNT: f64 = 100.0;
 const MAX_LOCKSTEP_ITERATION_COUNT: f64 = 48.0;
 /// With nodes this expensive, lockstep probing pays at every node, whatever the pseudocosts know.
 const FULL_PROBING_ITERATION_COUNT: f64 = 20.0;
+/// Below this density of the inverse, a node's own pivots are much cheaper than the dense lanes.
+const FULL_PROBING_DENSITY: f64 = 0.2;
 /// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
 const MIN_SHARED_WORK: f64 = 1000.0;
 
@@ -89,8 +91,9 @@ impl Brancher {
     ) -> Result<Option<Choice>, Infeasible> {
         let uses_lockstep = (self.lockstep.as_mut())
             .is_some_and(|lockstep| lockstep.start_node(relaxation, fractionals.len()));
-        let is_probing_fully =
-            uses_lockstep && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT;
+        let is_probing_fully = uses_lockstep
+            && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT
+            && relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY;
         let reliability = match (is_probing_fully, self.strong_iteration_credit > 0.0) {
             (true, _) => u32::MAX,
             (false, true) => self.shared.settings.reliability,

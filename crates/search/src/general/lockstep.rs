@@ -17,6 +17,8 @@ const MIN_CANDIDATE_COUNT: usize = 4;
 
 /// The lanes are dense, so larger LPs leave the cache and lose to hypersparse solves.
 const MAX_ROW_COUNT: usize = 2500;
+const MAX_HYPERSPARSE_ROW_COUNT: usize = 600;
+const HYPERSPARSE_DENSITY: f64 = 0.08;
 
 const MAX_FALLBACK_RATE: f64 = 0.3;
 
@@ -54,8 +56,11 @@ impl GroupProber {
         (self.is_prepared, self.best_product) = (false, 0.0);
         // The decay lets a model that was too ill-conditioned try again.
         self.fallback_rate *= 0.999;
+        let row_count = relaxation.lp.get_problem().row_count();
         candidate_count >= MIN_CANDIDATE_COUNT
-            && relaxation.lp.get_problem().row_count() <= MAX_ROW_COUNT
+            && row_count <= MAX_ROW_COUNT
+            && (row_count <= MAX_HYPERSPARSE_ROW_COUNT
+                || relaxation.lp.get_inverse_density() >= HYPERSPARSE_DENSITY)
             && self.fallback_rate < MAX_FALLBACK_RATE
     }
 
