@@ -186,8 +186,7 @@ async fn expand_tree(
     coordinator.propose(Action::Prepare(job_id, Preparation::Presolved { blob, lattice })).await?;
     let root_id = coordinator.read(|ledger| ledger.get_job(job_id).ok()?.get_root_id()).await?;
     let root = tree.get_region(&[]);
-    // The leaves of this tree hold a fifth of the size limit on average.
-    let leaf_size = (5 * root.count_points() / leaf_count).max(1);
+    let leaf_size = (root.count_points() / leaf_count).max(1);
     let mut pending = VecDeque::from([(root_id.context("the job has no root")?, root)]);
     let (mut sequence, mut open_count) = (0, 1);
     while let Some((leaf_id, region)) = pending.pop_front().filter(|_| open_count < leaf_count) {

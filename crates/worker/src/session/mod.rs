@@ -27,6 +27,11 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(30);
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A frontier node with its share of paths and engine hints. The estimate is generous.
 const OPEN_NODE_BYTES: u64 = 16 << 10;
+/// A full frontier searches depth-first, and would never branch the best leaves of the cluster that
+/// the leader pushes to it. Each push therefore makes room for this many nodes per thread.
+const OPEN_NODES_PER_PUSH: u64 = 128;
+/// Bounds that room, as a multiple of the leader's limit.
+const MAX_EXTRA_LIMIT_FACTOR: u64 = 7;
 
 struct ReleaseRequest {
     leaf_count: u32,
@@ -43,6 +48,8 @@ pub(crate) struct Session<S> {
     worker_id: WorkerId,
     thread_count: u32,
     memory_limit_bytes: Option<u64>,
+    /// Raises the open node limit. See [`OPEN_NODES_PER_PUSH`].
+    extra_open_node_count: u64,
     pacing: Pacing,
     random: Xoshiro256PlusPlus,
     messages: VecDeque<ToCoordinator>,
@@ -94,6 +101,7 @@ impl<S: Search> Session<S> {
             job,
             worker_id: WorkerId(random.random()),
             thread_count: config.thread_count as u32,
+            extra_open_node_count: 0,
             memory_limit_bytes: config.memory_limit_bytes,
             pacing,
             random,
@@ -287,6 +295,7 @@ impl<S: Search> Session<S> {
     fn configure_search(&self) {
         let limit =
             u64::from(self.pacing.open_node_limit_per_thread) * u64::from(self.thread_count);
+        let limit = limit + self.extra_open_node_count.min(MAX_EXTRA_LIMIT_FACTOR * limit);
         let memory_limit =
             self.memory_limit_bytes.map_or(u64::MAX, |bytes| bytes / OPEN_NODE_BYTES);
         self.search.set_open_node_limit(limit.min(memory_limit) as usize);
@@ -307,8 +316,13 @@ impl<S: Search> Session<S> {
         {
             self.statistics += self.search.take_statistics();
             self.search.set_settings_variant(variant);
-            self.configure_search();
         }
+        let is_push = open_count > self.thread_count as usize;
+        self.extra_open_node_count = match is_push {
+            true => self.extra_open_node_count + OPEN_NODES_PER_PUSH * u64::from(self.thread_count),
+            false => 0,
+        };
+        self.configure_search();
         self.demand.record_assignment(&leaves, open_count == 0, now);
         if is_race {
             self.raced_leaf = leaves.first().map(|leaf| leaf.id);
