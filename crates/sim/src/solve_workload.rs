@@ -131,6 +131,7 @@ impl SolveWorkload {
         let (context, history) = (self.context.clone(), self.history.clone());
         let check_commit = move |command: &[u8]| {
             let command = decode_message(command).expect("the log holds ledger commands");
+            tracing::trace!(?command);
             context.count_event("ledger command checked");
             if let Err(violation) = history.lock().checker.check_command(command) {
                 context.report_violation(violation);
