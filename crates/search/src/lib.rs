@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A reduction after [`prepare`] excludes only points that are infeasible or not below the cutoff,
-//!   so each leaf stays valid by itself. Only sub-MIPs, which close nothing, may do more.
+//!   so each leaf stays valid by itself. Only a sub-MIP may do more: it closes all leaves or none.
 //! - Only a certified bound closes a node. A numerical failure leads to a branch or an open leaf.
 //! - A solution prunes only after it passed the verifier in the original columns and was reported.
 

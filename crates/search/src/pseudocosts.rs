@@ -76,12 +76,14 @@ pub(crate) struct Pseudocosts {
     /// Indexed by `2 * column + side`.
     records: Box<[SideRecord]>,
     overall: SideRecord,
+    /// The gain of all branches, not divided by their distance.
+    gain: AtomicMean,
 }
 
 impl Pseudocosts {
     pub fn new(column_count: usize) -> Self {
         let records = (0..2 * column_count).map(|_| SideRecord::default()).collect();
-        Self { records, overall: SideRecord::default() }
+        Self { records, overall: SideRecord::default(), gain: AtomicMean::default() }
     }
 
     #[inline]
@@ -94,8 +96,13 @@ impl Pseudocosts {
         self.overall.get_estimate()
     }
 
-    pub fn record_gain(&self, column: usize, side: Side, unit_gain: f64) {
-        self.record_sample(column, side, unit_gain.max(0.0), |record| &record.unit_gain);
+    pub fn get_mean_gain(&self) -> f64 {
+        self.gain.load().value.into()
+    }
+
+    pub fn record_gain(&self, column: usize, side: Side, gain: f64, distance: f64) {
+        self.gain.add_sample(gain.max(0.0), MAX_SAMPLE_COUNT);
+        self.record_sample(column, side, gain.max(0.0) / distance, |record| &record.unit_gain);
     }
 
     pub fn record_inferences(&self, column: usize, side: Side, inference_count: usize) {
@@ -155,7 +162,7 @@ mod tests {
         let (source, target) = (Pseudocosts::new(9), Pseudocosts::new(2));
         assert_eq!(source.encode(), None);
         for (column, gain) in [(1, 2.0), (1, 4.0), (8, 1.0)] {
-            source.record_gain(column, Side::Up, gain);
+            source.record_gain(column, Side::Up, gain, 1.0);
         }
         for bytes in [source.encode().unwrap(), source.encode().unwrap(), vec![255; 7]] {
             target.merge_encoded(&bytes);

@@ -1,7 +1,8 @@
 //! Searches a neighbourhood as a problem of its own, on the calling thread.
 //!
-//! A sub-MIP is a one-thread pool with its own presolve, root and engine. Nothing that it proves
-//! reaches the job's tree: its only output is solutions.
+//! A sub-MIP is a one-thread pool with its own presolve, root and engine. Its presolve may
+//! discard optimal points, so no branch or fixing of it reaches the job's tree: only its solutions,
+//! and the fact that a whole problem is exhausted.
 
 use std::{sync::Arc, time::Instant};
 
@@ -29,6 +30,8 @@ pub(crate) struct SubMip<'a> {
     pub start: Option<&'a [f64]>,
     /// Also ends a root that runs past `work_limit`, at the cost of reproducibility.
     pub deadline: Option<Instant>,
+    /// Uses the general engine only, with full strong branching.
+    pub is_general_proof: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +57,7 @@ impl<'a> SubMip<'a> {
             work_limit,
             start: None,
             deadline: None,
+            is_general_proof: false,
         }
     }
 
@@ -89,7 +93,9 @@ impl<'a> SubMip<'a> {
             seed: context.random.random(),
             settings: Settings {
                 cut_round_limit: parent_settings.cut_round_limit.min(5),
-                reliability: 1,
+                reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
+                uses_special_engines: parent_settings.uses_special_engines
+                    && !self.is_general_proof,
                 witness: None,
                 searches_neighbourhoods: self.start.is_some(),
                 heuristic_share: if self.start.is_some() {

@@ -10,6 +10,9 @@ use crate::{
     restriction::Restriction,
 };
 
+/// Under a big-M row a tiny move gains as much as a large one, which would inflate the unit gain.
+const MIN_DISTANCE: f64 = 0.05;
+
 #[derive(Clone)]
 pub(super) struct History {
     pseudocosts: Arc<Pseudocosts>,
@@ -20,6 +23,7 @@ pub(super) struct History {
 pub(super) struct Forecast {
     estimates: [Estimate; 2],
     overall: Estimate,
+    mean_gain: f64,
     /// The expected objective gain, by [`Side`].
     pub gains: [f64; 2],
 }
@@ -35,7 +39,12 @@ impl History {
 
     pub fn record_gain(&self, fractional: Fractional, side: Side, gain: f64) {
         let column = self.columns.get_full_column(fractional.column);
-        self.pseudocosts.record_gain(column, side, gain / fractional.get_distance(side).max(1e-3));
+        self.pseudocosts.record_gain(
+            column,
+            side,
+            gain,
+            fractional.get_distance(side).max(MIN_DISTANCE),
+        );
     }
 
     pub fn record_inferences(&self, column: usize, side: Side, inference_count: usize) {
@@ -61,9 +70,9 @@ impl History {
         let gains = Side::BOTH.map(|side| {
             let own = estimates[side as usize].unit_gain;
             let unit_gain = if own.sample_count > 0 { own } else { overall.unit_gain };
-            f64::from(unit_gain.value) * fractional.get_distance(side)
+            f64::from(unit_gain.value) * fractional.get_distance(side).max(MIN_DISTANCE)
         });
-        Forecast { estimates, overall, gains }
+        Forecast { estimates, overall, mean_gain: self.pseudocosts.get_mean_gain(), gains }
     }
 }
 
@@ -82,11 +91,11 @@ impl Forecast {
             let product = down.max(floor) * up.max(floor);
             product / (product + (mean * mean).max(1e-12))
         };
-        let Self { estimates: [down, up], overall, gains } = self;
+        let Self { estimates: [down, up], overall, mean_gain, gains } = self;
         let secondary =
             combine(down.inference_count, up.inference_count, overall.inference_count, 0.1)
                 + combine(down.prune_rate, up.prune_rate, overall.prune_rate, 0.1);
-        combine(gains[0], gains[1], overall.unit_gain.value.into(), 1e-3) + 1e-4 * secondary
+        combine(gains[0], gains[1], 2.0 * mean_gain, 1e-3) + 1e-4 * secondary
     }
 
     /// Prefers the cheaper child, and the up child if it fixes more columns.

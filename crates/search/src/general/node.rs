@@ -7,10 +7,17 @@ use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
 use shunter_tree::{Branch, Side};
 
 use super::{GeneralEngine, branching::Choice, hint::BranchingPoint};
-use crate::{count::bisect_range, domain::Infeasible, relaxation::INTEGRALITY_TOLERANCE};
+use crate::{
+    count::bisect_range,
+    domain::Infeasible,
+    relaxation::{Fractional, INTEGRALITY_TOLERANCE},
+};
 
 /// With slower iterations, the first node of a task reports its bound before it branches.
 const SLOW_ITERATION_WORK: f64 = 20.0;
+
+/// A shallower dive is not suspected of following a ray.
+const MIN_RAY_DEPTH: usize = 10;
 
 impl GeneralEngine {
     /// An error means that the node holds no point of interest.
@@ -118,12 +125,25 @@ impl GeneralEngine {
             return Ok(None);
         };
         let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
+        let first_side = self.find_side_toward_zero(fractional).unwrap_or(first_side);
         let point = Some(BranchingPoint { objective, fractional });
         Ok(Some(self.push_branch(
             Branching { branch, first_side, child_bounds },
             point,
             child_starts,
         )))
+    }
+
+    /// Returns the other side if a column is unbounded away from zero. Taking the unbounded side
+    /// first can follow a ray of zero cost forever.
+    fn find_side_toward_zero(&self, Fractional { column, value, .. }: Fractional) -> Option<Side> {
+        let domain = &self.relaxation.domain;
+        let (side, far_bound) = if value > 0.0 {
+            (Side::Down, domain.get_upper()[column])
+        } else {
+            (Side::Up, domain.get_lower()[column])
+        };
+        (far_bound.is_infinite() && self.stack.get_depth() > MIN_RAY_DEPTH).then_some(side)
     }
 
     fn process_integral_solution(

@@ -100,7 +100,7 @@ impl<'a> PoolThread<'a> {
         state.set_activity(self.context.thread_index, Activity::Waiting);
         shared.publish_state(&mut state);
         if shared.settings.sub_mip_depth == 0 {
-            tracing::info!(work = self.total_work, "thread ended");
+            tracing::trace!(work = self.total_work, "thread ended");
         }
         self.total_work
     }

@@ -109,6 +109,7 @@ pub(super) fn start_dense_search(
     input: &RootInput,
     root: Option<&Arc<RootModel>>,
 ) -> Formulation {
+    super::dense_guard::register_attempts(context.shared, input);
     let heuristic = Arc::new(CoreHeuristic {
         search: CoreSearch::new(problem),
         columns: input.columns.clone(),

@@ -6,6 +6,7 @@
 mod cover;
 mod cuts;
 mod dense;
+mod dense_guard;
 mod knapsack;
 mod model;
 mod race;
