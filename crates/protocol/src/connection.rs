@@ -45,7 +45,7 @@ pub struct Registration {
     /// The pacing that the worker is following.
     pub pacing: Pacing,
     pub stored_blobs: Vec<BlobHash>,
-    pub presolving_job: Option<JobId>,
+    pub presolving_run: Option<RunId>,
     pub resumption: Option<Resumption>,
 }
 

@@ -88,7 +88,7 @@ impl Scheduler {
         registration: Registration,
         ledger: &Ledger,
     ) {
-        let Registration { description, pacing, stored_blobs, presolving_job, resumption } =
+        let Registration { description, pacing, stored_blobs, presolving_run, resumption } =
             registration;
         if let Some(previous) = self.workers.find_connection(description.process_id) {
             self.close_connection(previous, ledger);
@@ -103,7 +103,7 @@ impl Scheduler {
             active.description.objective = job.record.get_objective();
             active.presolve.withdraw_crash(process_id);
             active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
-            if presolving_job == Some(job.record.id) {
+            if presolving_run == Some(active.description.run_id) {
                 active.presolve.assignee.get_or_insert(connection);
             }
         }

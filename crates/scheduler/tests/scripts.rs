@@ -128,7 +128,7 @@ impl Fixture {
             description,
             pacing: Pacing::default(),
             stored_blobs: Vec::new(),
-            presolving_job: None,
+            presolving_run: None,
             resumption,
         };
         self.scheduler.handle_registration(ConnectionId(connection), registration, &self.ledger);

@@ -240,7 +240,7 @@ impl<B: SearchBackend> Shell<B> {
             description: self.description.clone(),
             pacing: self.pacing,
             stored_blobs: self.blobs.list_stored_blobs(),
-            presolving_job: presolving.map(|job| job.description.run_id.job_id),
+            presolving_run: presolving.map(|job| job.description.run_id),
             resumption: self.get_session().map(|session| session.handle_connection(Instant::now())),
         };
         self.send_message(&registration);
