@@ -33,7 +33,14 @@ impl Generator<'_> {
         let is_interior = |column: usize| {
             let state = &point.variables[column];
             if point.problem.is_integer[column] {
-                point.is_fractional[column]
+                // An integral flow can hold its switch at a fractional value.
+                let has_fractional_switch = |sign: f64| {
+                    self.bounds.get_bound(column, sign).is_some_and(|bound| {
+                        point.is_fractional[bound.integer_column]
+                            && bound.get_slack(point) <= TOLERANCE
+                    })
+                };
+                point.is_fractional[column] || [1.0, -1.0].into_iter().any(has_fractional_switch)
             } else {
                 state.get_bound_distance() > TOLERANCE
             }

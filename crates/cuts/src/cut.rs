@@ -142,8 +142,8 @@ fn scale_to_integers(inequality: &mut Inequality, point: &Point) -> bool {
         .take_while(|&scale| scale <= scale_limit);
     let Some(scale) = scales.find(is_integral) else { return false };
     let get_error = |&(column, value): &(usize, f64)| {
-        ((value * scale - (value * scale).round()).abs() + f64::EPSILON * (value * scale).abs())
-            * point.variables[column].magnitude
+        let change = (-value).mul_add(scale, (value * scale).round());
+        point.variables[column].get_largest_increase(change)
     };
     let error = inequality.terms.iter().map(get_error).sum::<f64>()
         + f64::EPSILON * (inequality.upper * scale).abs();

@@ -71,7 +71,7 @@ impl Arc {
     /// Adds `flow_factor * flow + switch_factor * switch`.
     fn add_to(&self, sum: &mut Accumulator, point: &Point, flow_factor: f64, switch_factor: f64) {
         if flow_factor != 0.0 {
-            sum.add_term(point, self.variable, flow_factor * self.scale);
+            sum.add_product(point, self.variable, flow_factor, self.scale);
             sum.add_constant(flow_factor * self.shift);
         }
         match self.switch {

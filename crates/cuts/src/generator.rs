@@ -111,6 +111,9 @@ impl<'a> Generator<'a> {
 
     fn derive_cuts(&mut self, base: &Inequality, kind: CutKind) -> [Option<(f64, Cut)>; 3] {
         let mut cuts = [None, None, None];
+        if base.upper.is_infinite() {
+            return cuts;
+        }
         let is_row = kind == CutKind::MixedIntegerRounding;
         if is_row
             && self.kinds.contains(CutKind::FlowCover)

@@ -4,7 +4,8 @@
 //! - A cut holds for every feasible point within the column bounds of the LP that is integral in
 //!   the integer and implied integer columns.
 //! - A cut is derived from the rows and bounds alone. The LP solution and the basis only choose
-//!   multipliers, and the rounding error of each step relaxes the right-hand side.
+//!   multipliers, and the rounding error of each step relaxes the right-hand side. For a variable
+//!   without a proven magnitude it moves the coefficient toward its one bound, or rejects the cut.
 //! - Limits count work and not time, so the result is deterministic.
 
 mod accumulator;
@@ -19,6 +20,7 @@ mod flow_cover;
 mod generator;
 mod gomory;
 mod knapsack_cover;
+mod magnitudes;
 mod mir;
 mod mixed_knapsack;
 mod point;

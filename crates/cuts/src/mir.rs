@@ -2,12 +2,13 @@
 
 use crate::{
     accumulator::find_largest_magnitude,
-    mixed_knapsack::{KnapsackCut, MixedKnapsack},
+    mixed_knapsack::{Item, KnapsackCut, MixedKnapsack},
     point::TOLERANCE,
 };
 
 /// The fractional part of the scaled capacity must be this far from 0 and 1.
 const MINIMUM_FRACTION: f64 = 0.005;
+const MINIMUM_DEMAND: f64 = 0.05;
 const DIVISOR_LIMIT: usize = 12;
 const COMPLEMENT_LIMIT: usize = 20;
 
@@ -33,9 +34,13 @@ impl Rounding {
         let scale = 1.0 / divisor;
         let upper = round_down(capacity * scale);
         let fraction = capacity * scale - upper;
-        let is_safe =
-            (MINIMUM_FRACTION..=1.0 - MINIMUM_FRACTION).contains(&fraction) && upper.abs() < 1e8;
-        is_safe.then(|| Self { scale, upper, slope: 1.0 / (1.0 - fraction) })
+        let complement = upper + 1.0 - capacity * scale;
+        // A demand under a big-M coefficient is a tiny fraction of the divisor, but it is no noise.
+        let is_demand = upper == -1.0 && complement >= 1e-7 && capacity <= -MINIMUM_DEMAND;
+        let is_safe = fraction >= MINIMUM_FRACTION
+            && (complement >= MINIMUM_FRACTION || is_demand)
+            && upper.abs() < 1e8;
+        is_safe.then(|| Self { scale, upper, slope: 1.0 / complement })
     }
 
     /// Returns at most the exact coefficient, which is safe for an item of any range. Measuring from the
@@ -47,6 +52,13 @@ impl Rounding {
         let floor = round_down(scaled);
         let (ceiling, drop) = (floor + 1.0, (floor + 1.0 - scaled) * self.slope);
         floor.max(ceiling - drop - 4.0 * f64::EPSILON * (ceiling.abs() + drop))
+    }
+
+    /// Keeps an exact integer, which later steps cannot restore for an item of infinite range.
+    fn round_item(self, item: &Item) -> f64 {
+        let floor = round_down(item.weight * self.scale);
+        let is_exact = item.range.is_infinite() && item.weight.mul_add(self.scale, -floor) == 0.0;
+        if is_exact { floor } else { self.round_weight(item.weight) }
     }
 }
 
@@ -149,7 +161,7 @@ pub fn find_mir_cut(knapsack: &mut MixedKnapsack) -> Option<KnapsackCut> {
         integer_coefficients: knapsack
             .integers
             .iter()
-            .map(|item| rounding.round_weight(item.weight))
+            .map(|item| rounding.round_item(item))
             .collect(),
         continuous_scale: rounding.scale * rounding.slope,
         upper: rounding.upper,

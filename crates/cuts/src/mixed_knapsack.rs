@@ -42,7 +42,7 @@ impl<'a> Item<'a> {
         sum.add_constant(coefficient * self.get_constant(point));
         sum.add_term(point, self.variable, -self.sign * coefficient);
         if let Some(bound) = self.variable_bound {
-            sum.add_term(point, bound.integer_column, coefficient * bound.coefficient);
+            sum.add_inexact_term(point, bound.integer_column, coefficient * bound.coefficient);
         }
     }
 }
@@ -84,7 +84,7 @@ impl<'a> MixedKnapsack<'a> {
             }
             sum.add_constant(-item.weight * constant);
             if let Some(bound) = item.variable_bound {
-                sum.add_term(point, bound.integer_column, -item.weight * bound.coefficient);
+                sum.add_inexact_term(point, bound.integer_column, -item.weight * bound.coefficient);
             }
             knapsack.continuous.extend((item.weight < 0.0).then_some(item));
         }
@@ -123,8 +123,9 @@ impl<'a> MixedKnapsack<'a> {
     pub fn expand_cut(&self, cut: &KnapsackCut, point: &Point, sum: &mut Accumulator) {
         sum.clear();
         sum.add_constant(-cut.upper);
-        let continuous =
-            self.continuous.iter().map(|item| (item, item.weight * cut.continuous_scale));
+        // The items are nonnegative, so that a lower coefficient absorbs the rounding.
+        let scale = cut.continuous_scale * (1.0 + 4.0 * f64::EPSILON);
+        let continuous = self.continuous.iter().map(|item| (item, item.weight * scale));
         for (item, coefficient) in
             self.integers.iter().zip(cut.integer_coefficients.iter().copied()).chain(continuous)
         {

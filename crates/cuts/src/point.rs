@@ -3,8 +3,6 @@
 use shunter_model::Problem;
 use shunter_presolve::is_integer;
 
-/// The magnitude at which rounding errors are accounted for a variable without a finite bound.
-const UNBOUNDED_MAGNITUDE: f64 = 1e6;
 /// A value within this distance of a bound or an integer counts as equal to it.
 pub const TOLERANCE: f64 = 1e-6;
 
@@ -13,7 +11,7 @@ pub struct Variable {
     pub lower: f64,
     pub upper: f64,
     pub value: f64,
-    /// Bounds the absolute value, to convert the error of a coefficient into one of the side.
+    /// Bounds the absolute value in every feasible point, and may be infinite.
     pub magnitude: f64,
     pub is_integral: bool,
 }
@@ -25,6 +23,12 @@ impl Variable {
 
     pub fn get_bound_distance(&self) -> f64 {
         (self.value - self.lower).min(self.upper - self.value).max(0.0)
+    }
+
+    /// Returns the most by which adding `change` to the coefficient raises a term.
+    pub fn get_largest_increase(&self, change: f64) -> f64 {
+        let bound = if change > 0.0 { self.upper } else { self.lower };
+        if change == 0.0 { 0.0 } else { change.abs() * bound.abs().min(self.magnitude) }
     }
 
     pub fn get_fractionality(&self) -> f64 {
@@ -52,18 +56,12 @@ impl<'a> Point<'a> {
         upper: &[f64],
         values: &[f64],
         is_integral: &[bool],
+        magnitudes: &[f64],
     ) -> Self {
         let mut variables = Vec::with_capacity(problem.column_count() + problem.row_count());
         for column in 0..problem.column_count() {
             let (lower, upper, value) = (lower[column], upper[column], values[column]);
-            let get_magnitude = |bound: f64| {
-                if bound.is_finite() {
-                    bound.abs()
-                } else {
-                    UNBOUNDED_MAGNITUDE.max(100.0 * value.abs())
-                }
-            };
-            let magnitude = get_magnitude(lower).max(get_magnitude(upper));
+            let magnitude = magnitudes[column].min(lower.abs().max(upper.abs()));
             let is_integral = is_integral[column]
                 && [lower, upper].into_iter().all(|bound| bound.is_infinite() || is_integer(bound));
             variables.push(Variable { lower, upper, value, magnitude, is_integral });
@@ -83,6 +81,7 @@ impl<'a> Point<'a> {
             if is_integral {
                 (lower, upper) = ((lower - TOLERANCE).ceil(), (upper + TOLERANCE).floor());
             }
+            let magnitude = magnitude.min(lower.abs().max(upper.abs()));
             variables.push(Variable { lower, upper, value, magnitude, is_integral });
         }
         Self {

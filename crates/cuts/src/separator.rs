@@ -10,6 +10,7 @@ use crate::{
     Cut, CutKind, CutKinds,
     generator::{Generator, Shard},
     gomory::list_fractional_positions,
+    magnitudes::compute_magnitudes,
     point::{Point, TOLERANCE},
     pool::CutPool,
     variable_bounds::{VariableBound, collect_variable_bounds},
@@ -54,6 +55,7 @@ pub struct Separator<'a> {
     /// Multiplies the work budget of the row paths.
     pub(crate) effort: f64,
     model_nonzero_count: usize,
+    magnitudes: Vec<f64>,
     cliques: Cow<'a, CliqueTable>,
     variable_bounds: Vec<VariableBound>,
 }
@@ -78,6 +80,7 @@ impl<'a> Separator<'a> {
             work: 0.0,
             effort: 1.0,
             model_nonzero_count: problem.nonzero_count(),
+            magnitudes: compute_magnitudes(problem),
             cliques: Cow::Borrowed(cliques),
             variable_bounds: collect_variable_bounds(problem, implications),
         }
@@ -102,6 +105,7 @@ impl<'a> Separator<'a> {
             &problem.column_upper,
             values,
             &self.is_integral,
+            &self.magnitudes,
         );
         point.slack_tolerance = tolerance.max(TOLERANCE);
         self.round_count += 1;
@@ -176,6 +180,7 @@ impl<'a> Separator<'a> {
             simplex.get_column_upper(),
             simplex.get_column_values(),
             &self.is_integral,
+            &self.magnitudes,
         )
     }
 

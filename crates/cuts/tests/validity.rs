@@ -250,3 +250,53 @@ fn first_order_loop_raises_the_bound_and_never_passes_the_optimum() {
     }
     assert!(raised_count >= 20, "cuts raised only {raised_count} bounds");
 }
+
+fn separate_point(problem: &Problem, values: &[f64]) -> Vec<Cut> {
+    let solution = ApproximateSolution { problem, values, row_duals: &[], tolerance: 1e-6 };
+    Separator::new(problem, &CliqueTable::default(), &[], &[]).separate_solution(
+        &solution,
+        1,
+        &|| false,
+    )
+}
+
+fn compute_violation(cut: &Cut, values: &[f64]) -> f64 {
+    cut.get_vector().iter().map(|(column, value)| value * values[column]).sum::<f64>() - cut.upper
+}
+
+#[test]
+fn cuts_keep_distant_points_of_an_unbounded_column() {
+    let mut cut_count = 0;
+    for (lower, upper, sign) in
+        [(0.0, INFINITY, 1.0), (-INFINITY, 0.0, -1.0), (-INFINITY, INFINITY, 1.0)]
+    {
+        for is_integer in [false, true] {
+            let mut builder = ProblemBuilder::default();
+            builder.add_column(0.0, 0.0, 5.0, true);
+            builder.add_column(0.0, lower, upper, is_integer);
+            builder.add_row(-INFINITY, 0.5, [(0, 1.0), (1, -1e-13 * sign)]);
+            for cut in separate_point(&builder.build(), &[0.5, 0.0]) {
+                assert!(compute_violation(&cut, &[5.0, 1e14 * sign]) <= 0.0, "{cut:?}");
+                cut_count += 1;
+            }
+        }
+    }
+    assert!(cut_count >= 2, "only {cut_count} cuts");
+}
+
+#[test]
+fn demand_opens_an_arc_under_a_big_m_coefficient() {
+    for is_integer in [false, true] {
+        let mut builder = ProblemBuilder::default();
+        for _ in 0..2 {
+            let flow = builder.add_column(0.0, 0.0, INFINITY, is_integer);
+            let switch = builder.add_column(0.0, 0.0, INFINITY, true);
+            builder.add_row(-INFINITY, 0.0, [(flow, 1.0), (switch, -1e5)]);
+        }
+        builder.add_row(20.0, INFINITY, [(0, 1.0), (2, 1.0)]);
+        let values = [10.0, 1e-4, 10.0, 1e-4];
+        let cuts = separate_point(&builder.build(), &values);
+        assert!(cuts.iter().any(|cut| compute_violation(cut, &values) > 0.99), "{cuts:?}");
+        assert!(cuts.iter().all(|cut| compute_violation(cut, &[20.0, 1.0, 0.0, 0.0]) <= 0.0));
+    }
+}
