@@ -4,7 +4,7 @@
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::Presolved;
-use shunter_relax::{CertifiedBound, ReducedCosts};
+use shunter_relax::CertifiedBound;
 
 use crate::{ApproximateSolution, Cut, Separator};
 
@@ -23,6 +23,8 @@ const LP_TOLERANCE: f64 = 2e-6;
 const SLACK_TOLERANCE: f64 = 0.05;
 /// The loop has stalled when this many long rounds together have gained less than `SLOW_GAIN`.
 const STALL_ROUND_COUNT: usize = 3;
+/// Cuts may assume that the objective is at most this many times the first bound above it.
+const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
@@ -32,6 +34,8 @@ pub struct FirstOrderRoot {
     cuts: Vec<Cut>,
     solver: FirstOrderSolver,
     bound: CertifiedBound,
+    /// The cuts hold for points up to this objective, so it caps the bound.
+    objective_limit: f64,
     /// The bound after each completed round.
     history: Vec<f64>,
     iteration_limit: u64,
@@ -48,6 +52,7 @@ impl FirstOrderRoot {
             cuts: Vec::new(),
             solver: FirstOrderSolver::new(problem),
             bound: CertifiedBound::TRIVIAL,
+            objective_limit: f64::INFINITY,
             history: Vec::new(),
             iteration_limit: SHORT_ITERATION_LIMIT,
             is_separation_due: false,
@@ -76,6 +81,11 @@ impl FirstOrderRoot {
             should_stop: Some(should_stop),
         };
         let mut raise_bound = |bound: CertifiedBound| {
+            let bound = if bound.get_value() > self.objective_limit {
+                CertifiedBound::from_value_and_error(self.objective_limit, 0.0)
+            } else {
+                bound
+            };
             if bound.get_value() > self.bound.get_value() {
                 self.bound = bound;
                 on_bound(bound);
@@ -109,10 +119,6 @@ impl FirstOrderRoot {
         &self.solver
     }
 
-    pub fn get_reduced_costs(&self) -> &ReducedCosts {
-        self.solver.get_reduced_costs()
-    }
-
     pub fn get_round_count(&self) -> usize {
         self.history.len()
     }
@@ -134,6 +140,12 @@ impl FirstOrderRoot {
         thread_count: usize,
         should_stop: &(dyn Fn() -> bool + Sync),
     ) -> bool {
+        let bound = self.bound.get_value();
+        if self.history.len() == 1 && bound.is_finite() {
+            let magnitude = (bound - self.model.objective_offset).abs().max(1.0);
+            self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
+            self.separator.assume_objective_limit(&self.model, self.objective_limit);
+        }
         let (values, row_duals) = (self.solver.get_primal_values(), self.solver.get_row_duals());
         let solution = ApproximateSolution {
             problem: self.solver.get_problem(),

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A cut holds for every feasible point within the column bounds of the LP that is integral in
-//!   the integer and implied integer columns.
+//!   the integer and implied integer columns, and is within the objective limit if there is one.
 //! - A cut is derived from the rows and bounds alone. The LP solution and the basis only choose
 //!   multipliers, and the rounding error of each step relaxes the right-hand side. For a variable
 //!   without a proven magnitude it moves the coefficient toward its one bound, or rejects the cut.

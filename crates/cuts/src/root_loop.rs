@@ -13,7 +13,7 @@ const ROUND_ITERATION_COUNT: u64 = 30;
 #[derive(Clone, Copy, Debug)]
 pub struct RootLoopOptions {
     pub round_limit: usize,
-    /// The loop ends when the LP objective reaches this value.
+    /// The loop ends when the LP objective reaches this value. Cuts may remove points above it.
     pub objective_limit: f64,
     /// No round starts after this much [`RootLoopResult::work`].
     pub work_limit: f64,
@@ -65,6 +65,7 @@ impl Separator<'_> {
             (Progress::new(simplex.get_objective_value()), LpStatus::Optimal);
         let had_cuts = !self.lp_cuts.is_empty();
         self.work = 0.0;
+        self.assume_objective_limit(simplex.get_problem(), options.objective_limit);
         while progress.get_round_count() < options.round_limit
             && self.work < options.work_limit
             && !progress.has_stalled(options.objective_limit, self.work)

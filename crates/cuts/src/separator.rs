@@ -80,9 +80,17 @@ impl<'a> Separator<'a> {
             work: 0.0,
             effort: 1.0,
             model_nonzero_count: problem.nonzero_count(),
-            magnitudes: compute_magnitudes(problem),
+            magnitudes: compute_magnitudes(problem, f64::INFINITY),
             cliques: Cow::Borrowed(cliques),
             variable_bounds: collect_variable_bounds(problem, implications),
+        }
+    }
+
+    /// Later cuts hold only for points with an objective of at most `limit`. That bounds more
+    /// columns, so that fewer cuts keep the residues of rounding.
+    pub(crate) fn assume_objective_limit(&mut self, problem: &Problem, limit: f64) {
+        if limit.is_finite() {
+            self.magnitudes = compute_magnitudes(problem, limit);
         }
     }
 
