@@ -1,0 +1,68 @@
+# The sparse dual simplex
+
+**Problem.** Crew and rail solves spend about 75% of their time in re-solves of 5 to 200 pivots, each after a few bound
+changes or a return to a saved basis. Setup, copying and fixed columns therefore cost as much as the pivots.
+
+Times are from a shared 32-core EPYC VM at load 15 to 75, where identical runs differ by up to 2 times. Shares of a
+profile and pivot counts are the reliable figures.
+
+## Structure
+
+- **Append-only Forrest-Tomlin updates.** An update retires a pivot by setting its inverse to 0, and appends a spike
+  and a row eta. Nothing is deleted from U, so L and U are shared between saved states, and a save copies only the
+  updates and a few arrays of length m. Product form would share as much, but its etas are dense on rail models.
+- **Factors in pivot order.** A bitmap of nonzeros replaces the depth-first search of hypersparse solves.
+- **One sweep for three right-hand sides**: entering column, steepest-edge products and flips.
+- **A packed working set.** Unfixed columns occupy consecutive slots, in blocks of 8 with no values for entries of 1.
+  A fixed column keeps its slot until pricing it has cost as much as a rebuild.
+- **Refactorization** follows when the updates have cost as much as one factorization: every 50 to 70 pivots on crew models.
+
+## Changes, each by itself
+
+| Change | Measured on | Before | After |
+|---|---|---:|---:|
+| One codegen unit (closures were not inlined) | air05, per node | 3,700 us | 2,200 us |
+| Dense solves as one flat loop, with AVX-512 scans | air05, per node | 2,170 us | 1,480 us |
+| - of that, the ratio scan | share of time | 6.0% | 1.5% |
+| Bitmap Markowitz for kernels up to 512 | air05, per node | 2,040 us | 1,630 us |
+| Sifting | fast0507 root | 0.87 s | 0.38 s |
+| | rail516 root | 0.38 s | 0.17 s |
+| | nw04 root | 0.089 s | 0.036 s |
+| Flips limited to half of the infeasibility (now 40%) | fast0507 root, pivots | 7,264 | 5,436 |
+| Equilibration after geometric scaling | 16 LPs, mean pivots | 2,800 | 2,646 |
+| Large perturbation at a cold start | 16 LPs, mean pivots | 2,800 | 2,637 |
+
+The first half of a unit BTRAN now stays sparse even when the result is dense: its result has about 28 nonzeros on
+air05, and the flat loop over U had been 45% of the solve. It landed together with the bitmap kernel.
+
+## Roofline
+
+Counted inside the search on presolved air05 (321 rows, 2,060 slots), per pivot. The core does two floating-point loads
+per cycle, and a triangular entry needs three.
+
+| Step | Work | Limit, cycles | Share of the measured time |
+|---|---:|---:|---:|
+| FTRAN and BTRAN | 3,300 entries of L and U, 3,700 of updates | 10,500 | 44% |
+| Pricing | 12,500 unit and 1,300 other entries | 7,600 | 23% |
+| Ratio test and updates | 2,060 slots, 321 rows | 2,000 | 14% |
+| Factorization | one per 64 pivots | 3,000 | 12% |
+| Total | | 23,000 | about 52,000 cycles (20 us at the nominal 2.6 GHz) |
+
+In isolation the flat loop takes 0.72 ns per entry, against a limit of 0.58 ns. Level scheduling (0.71), FMA (0.70) and
+row-wise dot products (0.74) gave nothing on air05, and at most 25% on a rail basis, so the order stays natural. The
+remaining factor of 2.3 is not explained in detail: the VM has no hardware counters, and its cores were shared. Lockstep
+probing (`lockstep-probing.md`) avoids this limit instead of approaching it.
+
+## What failed
+
+- The first bitmap kernel had 4,500 entries of fill against 3,000. The guess was its narrow pivot search. The cause was
+  that entries which cancel exactly, as they often do in 0/1 matrices, stayed in the pattern. Without them it has 3,070.
+- Sifting at 17 to 30 columns per row gained nothing (air05, 10,000 duties): it adds 10 to 20% pivots. It starts at 35.
+  Its refresh interval (15 to 100), the admitted violations (5 to 100% of the rows) and a primal re-solve were all within noise.
+- Sifting took fit2d from 113 to 2,600 pivots, because half of its columns belong at their upper bound. Limited flips
+  were blamed first. Such LPs are no longer sifted, and a step that flips many variables is taken in full.
+- Larger perturbations in re-solves: 5e-5 instead of 5e-7 took rail516 from 97 to 377 pivots per node.
+- Random tie-breaking of the leaving row, and equilibration without geometric scaling, changed mean pivots by under 1%
+  against their alternatives.
+- An explicit dense inverse was estimated, not built: at most 1.5 times faster below 350 rows, slower above 500, and
+  1 MB per saved state.
