@@ -32,6 +32,6 @@ We did not use directed rounding: Rust gives no control over the rounding mode.
   was in scaled units, and the check used a dual whose wrong sign the certifier then set to 0. The fallback now checks
   the multipliers that were used, in scaled and unscaled units.
 - **Scaled tolerances hid violations.** With a floor of 1e-9 on the scaled primal tolerance, a row with 1e10
-  coefficients could be violated by 10. Against exact rationals, more than 40 of the first 3,500 random LPs ended below
+  coefficients could be violated by 10. Against exact rationals, 40 of the first 3,500 random LPs ended below
   the true optimum or missed infeasibility. With a floor of 1e-13, which is raised only when a ray cannot be certified,
-  30 of 8,000 did, all within the rounding error of their rows. No bound was ever too high.
+  about 30 of 8,000 did, all within 1e-6 plus 1e-12 of a row's magnitude. No bound was ever too high.

@@ -42,14 +42,14 @@ per cycle, and a triangular entry needs three.
 
 | Step | Work | Limit, cycles | Share of the measured time |
 |---|---:|---:|---:|
-| FTRAN and BTRAN | 3,300 entries of L and U, 3,700 of updates | 10,500 | 44% |
-| Pricing | 12,500 unit and 1,300 other entries | 7,600 | 23% |
-| Ratio test and updates | 2,060 slots, 321 rows | 2,000 | 14% |
+| FTRAN and BTRAN | 3,300 entries of L and U, 3,700 of updates | 10,500 | 49% |
+| Pricing | 12,500 unit and 1,300 other entries | 7,600 | 26% |
+| Ratio test and updates | 2,060 slots, 321 rows | 2,000 | 13% |
 | Factorization | one per 64 pivots | 3,000 | 12% |
 | Total | | 23,000 | about 52,000 cycles (20 us at the nominal 2.6 GHz) |
 
 In isolation the flat loop takes 0.72 ns per entry, against a limit of 0.58 ns. Level scheduling (0.71), FMA (0.70) and
-row-wise dot products (0.74) gave nothing on air05, and at most 25% on a rail basis, so the order stays natural. The
+row-wise dot products (0.74) gave nothing on air05, and about 25% on a rail basis, so the order stays natural. The
 remaining factor of 2.3 is not explained in detail: the VM has no hardware counters, and its cores were shared. Lockstep
 probing (`lockstep-probing.md`) avoids this limit instead of approaching it.
 
@@ -57,7 +57,7 @@ probing (`lockstep-probing.md`) avoids this limit instead of approaching it.
 
 - The first bitmap kernel had 4,500 entries of fill against 3,000. The guess was its narrow pivot search. The cause was
   that entries which cancel exactly, as they often do in 0/1 matrices, stayed in the pattern. Without them it has 3,070.
-- Sifting at 17 to 30 columns per row gained nothing (air05, 10,000 duties): it adds 10 to 20% pivots. It starts at 35.
+- Sifting at 17 to 30 columns per row gained nothing (air05, 10,000 duties): it adds 7 to 23% pivots. It starts at 35.
   Its refresh interval (15 to 100), the admitted violations (5 to 100% of the rows) and a primal re-solve were all within noise.
 - Sifting took fit2d from 113 to 2,600 pivots, because half of its columns belong at their upper bound. Limited flips
   were blamed first. Such LPs are no longer sifted, and a step that flips many variables is taken in full.

@@ -29,6 +29,17 @@ impl Executor {
         }
     }
 
+    pub fn join<First: Send, Second: Send>(
+        &self,
+        first: impl FnOnce() -> First + Send,
+        second: impl FnOnce() -> Second + Send,
+    ) -> (First, Second) {
+        match &self.pool {
+            Some(pool) => pool.join(first, second),
+            None => (first(), second()),
+        }
+    }
+
     /// Returns the results in the order of `tasks`, so that sums over them are reproducible.
     ///
     /// Each thread starts with the same share of the tasks in every call, which keeps their data in

@@ -145,15 +145,18 @@ pub struct Iteration {
 }
 
 impl Iteration {
-    pub fn new(problem: &Problem) -> Self {
+    pub fn new(executor: &Executor, problem: &Problem) -> Self {
         let column_packing = Packing::new(problem.row_count());
         let row_packing = Packing::new(problem.column_count());
         let (columns, rows) = order_by_clusters(problem);
-        let column_ordering = Ordering::new(&problem.columns, column_packing, columns);
-        let row_ordering = Ordering::new(&problem.rows, row_packing, rows);
-        let columns =
-            SlicedMatrix::new(&problem.columns, column_packing, &column_ordering, &row_ordering);
-        let rows = SlicedMatrix::new(&problem.rows, row_packing, &row_ordering, &column_ordering);
+        let (column_ordering, row_ordering) = executor.join(
+            || Ordering::new(&problem.columns, column_packing, columns),
+            || Ordering::new(&problem.rows, row_packing, rows),
+        );
+        let (columns, rows) = executor.join(
+            || SlicedMatrix::new(&problem.columns, column_packing, &column_ordering, &row_ordering),
+            || SlicedMatrix::new(&problem.rows, row_packing, &row_ordering, &column_ordering),
+        );
         Self {
             reflected_columns: vec![ZEROS; column_ordering.blocks.len()],
             columns: Side::new(column_ordering, columns),

@@ -9,9 +9,11 @@ mod executor;
 mod iteration;
 mod kernel;
 mod locality;
+mod options;
 mod preconditioner;
 mod restart;
 mod sliced_matrix;
 mod solver;
 
-pub use solver::{FirstOrderSolver, Progress, RunOptions, RunStatus};
+pub use options::{Progress, RunOptions, RunStatus};
+pub use solver::FirstOrderSolver;

@@ -7,6 +7,7 @@ use crate::dual_repair::DualRepair;
 use crate::evaluation::{Evaluation, Point, fill_values, get_dual_range};
 use crate::executor::Executor;
 use crate::iteration::Iteration;
+use crate::options::{Progress, RunOptions, RunStatus};
 use crate::preconditioner::Preconditioner;
 use crate::restart::RestartPolicy;
 
@@ -18,49 +19,6 @@ const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
 
 /// Certification runs on one thread, so it waits until the iteration count has grown by this share.
 const CERTIFICATION_GROWTH: f64 = 0.15;
-
-/// The limits of one [`FirstOrderSolver::run`].
-#[derive(Clone, Copy)]
-pub struct RunOptions<'a> {
-    pub thread_count: usize,
-    /// Iterations of this run.
-    pub iteration_limit: u64,
-    /// For the relative residuals and the relative duality gap.
-    pub tolerance: f64,
-    pub should_stop: Option<&'a dyn Fn() -> bool>,
-}
-
-impl Default for RunOptions<'_> {
-    fn default() -> Self {
-        Self { thread_count: 1, iteration_limit: u64::MAX, tolerance: 1e-4, should_stop: None }
-    }
-}
-
-/// How a run ended. An unbounded problem runs until a limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RunStatus {
-    Converged,
-    /// Certified: the bound is infinite.
-    Infeasible,
-    IterationLimit,
-    Interrupted,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Progress<'a> {
-    /// Iterations of all runs so far.
-    pub iteration_count: u64,
-    pub primal_objective: f64,
-    /// An estimate that ignores the dual residual.
-    pub dual_objective: f64,
-    /// The Euclidean norm of the row violations, over 1 plus that of the right-hand sides.
-    pub primal_residual: f64,
-    /// The Euclidean norm of the reduced costs that lack a bound, over 1 plus that of the costs.
-    pub dual_residual: f64,
-    /// The best bound so far that holds under the current column bounds.
-    pub bound: CertifiedBound,
-    pub primal_values: &'a [f64],
-}
 
 /// The linear relaxation of a problem. All arguments and results are unscaled, offset included.
 #[derive(Debug)]
@@ -93,16 +51,30 @@ pub struct FirstOrderSolver {
 impl FirstOrderSolver {
     /// Creates a solver at the point nearest to 0.
     pub fn new(problem: &Problem) -> Self {
-        Self::with_preconditioner(problem, Preconditioner::new(problem))
+        Self::from_parts(problem, Executor::default(), |_| Preconditioner::new(problem))
     }
 
-    fn with_preconditioner(problem: &Problem, preconditioner: Preconditioner) -> Self {
+    /// Builds the parts concurrently: a cut loop rebuilds them about every 1,000 iterations.
+    fn from_parts(
+        problem: &Problem,
+        executor: Executor,
+        build_preconditioner: impl FnOnce(&Executor) -> Preconditioner + Send,
+    ) -> Self {
+        let (iteration, (preconditioner, (repair, certifier))) = executor.join(
+            || Iteration::new(&executor, problem),
+            || {
+                executor.join(
+                    || build_preconditioner(&executor),
+                    || (DualRepair::new(problem), Certifier::new(problem)),
+                )
+            },
+        );
         let mut solver = Self {
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
             upper: problem.column_upper.to_vec(),
-            executor: Executor::default(),
-            iteration: Iteration::new(problem),
+            executor,
+            iteration,
             policy: RestartPolicy::new(preconditioner.estimate_primal_weight(problem)),
             preconditioner,
             anchor: Point::new(problem),
@@ -116,8 +88,8 @@ impl FirstOrderSolver {
             },
             is_modified: true,
             iteration_count: 0,
-            repair: DualRepair::new(problem),
-            certifier: Certifier::new(problem),
+            repair,
+            certifier,
             multipliers: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
             bound: CertifiedBound::TRIVIAL,
@@ -135,10 +107,13 @@ impl FirstOrderSolver {
         assert_eq!(old_rows.len(), problem.row_count(), "expected one entry per new row");
         let duals: Vec<f64> =
             old_rows.iter().map(|row| row.map_or(0.0, |row| self.current.duals[row])).collect();
-        let mut preconditioner = self.preconditioner.clone();
-        preconditioner.replace_rows(&self.executor, problem, old_rows);
-        let old = std::mem::replace(self, Self::with_preconditioner(problem, preconditioner));
-        (self.lower, self.upper, self.executor) = (old.lower, old.upper, old.executor);
+        let new = Self::from_parts(problem, std::mem::take(&mut self.executor), |executor| {
+            let mut preconditioner = self.preconditioner.clone();
+            preconditioner.replace_rows(executor, problem, old_rows);
+            preconditioner
+        });
+        let old = std::mem::replace(self, new);
+        (self.lower, self.upper) = (old.lower, old.upper);
         (self.policy.primal_weight, self.iteration_count) =
             (old.policy.primal_weight, old.iteration_count);
         self.set_iterate(&old.current.primal, &duals);
