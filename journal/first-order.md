@@ -1,0 +1,66 @@
+# The first-order LP engine
+
+**Problem.** The simplex needs 7 s for a rail model of 20,000 variables, and the full size has 400,000. The bound has to
+be certified, although the parking and light-engine columns have no upper bound.
+
+**Decision.** Restarted Halpern PDHG with reflection and a constant step, as in cuPDLPx. The volume algorithm was not
+built or measured. Its subproblem needs finite bounds on every column, and only very loose implied ones exist here.
+
+## Convergence
+
+Iterations until the certified bound is within 0.1% of the LP optimum. Each row adds to the one above, unless indented.
+Certification runs at geometric intervals, so counts are up to 25% late.
+
+| Setting | rail 5,000 | rail 40,000 | crew 10,000 | fast0507 |
+|---|---:|---:|---:|---:|
+| Ruiz, then Pock-Chambolle | | over 23,700 | | |
+| Geometric row means instead of Ruiz | 9,100 | 9,100 | 1,200 | 2,300 |
+| - adapting only the rows | 7,400 | 6,000 | 800 | 2,300 |
+| - adapting only the columns | 9,100 | 9,100 | 800 | 1,200 |
+| Adapting both | 7,400 | 4,800 | 800 | 1,200 |
+| Restart at 20% of all iterations, not 36% | 6,000 | 3,000 | 500 | 800 |
+| Primal weight corrected in full, not by half | 3,800 | 3,000 | 500 | 800 |
+| Restart at 15% | 3,400 | | 500 | 800 |
+
+**Adaptive steps.** Schur's test gives valid diagonal steps for any positive magnitudes of the variables, and the
+convergence bound is smallest when they are the distances to the optimum. On a rail model the flow duals are about 3,000
+and the licence duals about 3, which no scaling of the matrix can know. Each restart therefore moves the magnitudes
+halfway to the last epoch's movement. Rates from 0.25 to 0.8 and floors from 0.1 to 1 made little difference.
+
+**Ruiz equilibration was harmful**, with 1, 4 or 10 passes. The likely reason is that it balances rows by their largest
+entry, here a working time in minutes, and so distorts the duty columns. The stage was removed.
+
+**Still slow:** probably the long chains of parking arcs, since the smallest rail model needs the most iterations. A tridiagonal
+dual metric along them could help, and was not tried.
+
+## Certified bounds without upper bounds
+
+Implied bounds for the open columns are about 100,000, so any wrong-signed reduced cost ruins the bound. The repair moves
+one dual per violation and follows the violations that this causes away from their source, which on a network is label
+correcting and does not depend on row signs. Early on it costs more than the duals' own error: at full size the bound
+trails the dual estimate by 4% after 1,200 iterations, by 0.5% after 3,400 and by 0.03% after 5,100.
+
+## Memory traffic
+
+- **Single precision around a double-precision anchor.** Each restart shifts the problem to its anchor, so rounding is
+  relative to the movement, and restarts act as iterative refinement. Residuals of 1e-9 are reached.
+- **4 bytes per entry.** The steps carry the scaling, so the matrix keeps its small integers, packed beside the index.
+  Padding is under 1% at full size.
+
+A full-size iteration moves about 37 MB and gathers 5.4 million values. At 0.5 ns per entry, the rate of a model that fits
+in the cache, one thread would need 2.7 ms.
+
+| Change | Threads | Best ms per iteration, before | After |
+|---|---:|---:|---:|
+| Rows and columns ordered by breadth-first clusters | 1 | 7.4 | 5.3 |
+| Prefetching the entries, smaller sorting window | 1 | 5.3 | 4.0 |
+| Each thread keeps its share of the blocks | 8 | 1.7, 1.4, 1.6 | 1.3, 2.3, 1.2 |
+
+These are from a VM at load 35 to 60, so the last change is not clearly a gain. Eight threads are only about 3 times faster
+than one, at 30 GB/s on memory shared with other work. Dropping columns that stay at a bound would remove up to 75% of
+the entries, but every column that returns forces a rebuild of 200 iterations' time. It was not built.
+
+## What went wrong
+
+Residuals relative to the norm of all right-hand sides declared trento1 converged at the starting point, because a few
+sides are huge. Convergence now also needs the componentwise residual to be below the square root of the tolerance.
