@@ -1,0 +1,62 @@
+# Checking the promises from outside
+
+## The problem
+
+A correct optimum says little: most lost subtrees do not hold it, and a stale reply is usually equal to the current one.
+The checks had to fail on any lost or repeated subtree and on any answer without a quorum, using only the documented
+interface. They were written from the design and the user documentation, and share no code with the product.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Partitions | Network namespaces with nftables; TCP proxies | Proxies. They need no root, and can hold bytes and deliver them after the heal, which makes late duplicates. A proxy learns the sender from `sock_diag` and `/proc/PID/fd`, so nodes need no special configuration. Real packet loss is left to the run on real machines. |
+| Full disk | A small tmpfs; `RLIMIT_FSIZE` | The limit, set on a running process. It needs no mount, and also tears the last write. A real `ENOSPC` gave the same result on real machines. |
+| Linearizability | A general search; checks per field | Per field. Objective, bound and counts are monotone, so a running maximum decides them. The time limit serves as a register with unique values, for which the zone test of Gibbons and Korach is exact and needs no search. |
+| Stale leaders | Wait for a stale value; forbid any answer | The injector records when a replica has no majority, and any answer inside that interval fails. This caught the seeded deposed leader 51 times in a run in which it returned no stale value at all. |
+| Liveness | Fixed deadlines; wait for the event | A fault lasts until a write is acknowledged, with a timeout of 60 s. The same test then works on 2 loaded cores. Only the promised 10 s is a fixed limit. |
+| Job length | Fixed sizes; adapt during the run | Each owner grows its model until a job takes 20 s of thread time. Sizes then follow the machine, the build and later speed work. |
+
+## Wrong guesses
+
+- **Jobs were too short at first.** With 8 s of thread time and no warm-up, a job lasted 1.5 s, and the first 13 s of
+  faults hit trivial jobs. Faults now start after a warm-up.
+- **The first 200 runs never took a snapshot**, which needs 64 MiB of writes, and their models ran at the dense
+  engine's node rates. A fault now submits a model of 70 MB while a minority is down, and the `sparse` family was added.
+- **The first `sparse` models were solved at the root** in 0.1 s at any size. The added items priced the linking row so
+  high that the hard blocks stayed slack. With a twelfth of that price, 90 items take over 4 s, at 20,000 nodes/s.
+- **A feasible start was required in every reply.** A list may show the job before its start is added. The promise is
+  only for the time when `submit` returns, and the check now says that.
+- **The audit checker rounded to the lattice with the optimality tolerance.** It refuted 2 of 4,000 correct gap results,
+  whose cutoff lies 5e-11 (relative) above a lattice point. Integer lattices are now rounded exactly, which also makes
+  the re-solved claims stronger.
+- **The audit checker expected a tree for `unbounded`.** The ledger discards it, since no bound is claimed. HiGHS now
+  checks that status on the original model.
+- **One replica "exited by itself" with SIGHUP.** It was stopped at the moment when the shell that had started the
+  campaign exited, and the product sends no signals. Campaigns in the background now start with `setsid`.
+
+## Findings in the product
+
+No run found a wrong answer or lost data.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| The API port accepted TLS 1.2, against the documentation. No TLS configuration named a version. | `test_port_speaks_only_tls_1_3` | Every configuration names TLS 1.3. |
+| 1 of 5,000 random models with at most 30 columns ended as `failed`, with the bound 3e-9 (relative) below the solution. | `tests/audit/tests/random_models.py`, seed 236 | A leaf without free integer columns is solved again from scratch. It is a regression test of the search. |
+| A healthy job ends as `failed` if its only worker is killed 15 to 23 times in a row before any commit. | A crash loop by hand | None. A crash loop cannot be told from a leaf that kills its workers. No leaf is lost, and `resume` finishes the job. It is now a test, and stated in docs/guarantees.md. |
+
+## Other checks, run once
+
+| Check | Result |
+|---|---|
+| Audit of 9,400 random small models against HiGHS: general, knapsack with weights up to 1e9, cover, partition, fixed charge | None refuted |
+| Audit of 27 MIPLIB 3 models and a rail model after at most 3 s, 15 regions and 15 bounds each | None refuted. With 0.7 s each, HiGHS left about a sixth undecided. |
+| Submit of a 153 MB model while the leader is killed and emptied, paused, or all links are cut (9 cases) | Five created one job each. Two `no_quorum` and two `outcome_unknown` within 8.9 s, and no job after a `no_quorum`. |
+
+## What these checks cannot see
+
+- An unjustified cutoff whose solution commits a moment later. The seeded defect `AcceptUncommittedCutoff` passed a run
+  of 30 s. The simulator checks it at each commit.
+- A lost subtree without a feasible point under `--count`, or without an improving point otherwise. The claim that
+  closes it is then true.
+- A missing `fsync`, on one machine. One real power loss exposed it with 313 violations.
