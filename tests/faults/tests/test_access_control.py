@@ -110,6 +110,14 @@ def test_worker_of_another_authority_gets_no_work(cluster, tmp_path):
     assert run_json(cluster, "wait", job_id)["status"] == "optimal"
 
 
+def test_port_speaks_only_tls_1_3(cluster):
+    context = create_context(cluster)
+    connect(cluster, context, "127.0.0.1").close()
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with pytest.raises(OSError):
+        connect(cluster, context, "127.0.0.1")
+
+
 def test_secrets_are_private(cluster):
     for name in ("api.token", "worker.pem", "coordinator.pem", "ca.key"):
         assert stat.S_IMODE((cluster.directory / "credentials" / name).stat().st_mode) == 0o600
