@@ -109,7 +109,7 @@ impl Elimination {
     /// Factorizes `self.columns`. A pivot is at least `threshold` times the largest in its column.
     /// The indices in `factors` are pivot numbers, so L and U are triangular as stored.
     pub fn factorize(&mut self, factors: &mut Factors, threshold: f64) -> EliminationResult {
-        let dimension = self.columns.vector_count();
+        let dimension = self.columns.get_vector_count();
         factors.reset(dimension);
         self.rows.assign_transpose(&self.columns, dimension);
         self.eliminate_column_singletons(factors);
@@ -153,7 +153,7 @@ impl Elimination {
 
     fn eliminate_column_singletons(&mut self, factors: &mut Factors) {
         self.counts.clear();
-        let columns = 0..self.columns.vector_count();
+        let columns = 0..self.columns.get_vector_count();
         self.counts.extend(columns.map(|column| self.columns.get_vector(column).len() as u32));
         self.collect_singletons();
         // Breadth-first order keeps dependent pivots apart, which shortens stalls in the solves.

@@ -93,7 +93,7 @@ impl MarkowitzKernel {
     }
 
     fn load(&mut self, columns: &VectorList, factors: &Factors) {
-        let dimension = columns.vector_count();
+        let dimension = columns.get_vector_count();
         self.columns.resize_with(dimension, Vec::new);
         self.rows.resize_with(dimension, Vec::new);
         self.rows.iter_mut().for_each(Vec::clear);

@@ -238,7 +238,7 @@ impl BasisSolver {
     ) -> BasisChange<'_> {
         self.elimination.columns.clear();
         fill_columns(&mut self.elimination.columns);
-        let dimension = self.elimination.columns.vector_count();
+        let dimension = self.elimination.columns.get_vector_count();
         let factorization = &mut self.factorization;
         if Arc::get_mut(&mut factorization.triangles).is_none() {
             factorization.triangles = Arc::default();

@@ -121,7 +121,7 @@ impl<const N: usize, const IS_SPARSE: bool> Sweep<'_, N, IS_SPARSE> {
         vectors: &VectorList,
         inverse_pivots: Option<&[f64]>,
     ) {
-        let dimension = vectors.vector_count();
+        let dimension = vectors.get_vector_count();
         if IS_SPARSE {
             return self.visit_marked::<IS_ASCENDING>(
                 dimension,

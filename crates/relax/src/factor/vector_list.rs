@@ -37,7 +37,7 @@ impl VectorList {
         self.entries.clear();
     }
 
-    pub fn vector_count(&self) -> usize {
+    pub fn get_vector_count(&self) -> usize {
         self.starts.len() - 1
     }
 
@@ -49,7 +49,11 @@ impl VectorList {
     /// Appends an entry to the vector that the next [`Self::finish_vector`] ends.
     #[inline]
     pub fn push_entry(&mut self, index: usize, value: f64) {
-        self.entries.push(Entry { index: index as u32, vector: self.vector_count() as u32, value });
+        self.entries.push(Entry {
+            index: index as u32,
+            vector: self.get_vector_count() as u32,
+            value,
+        });
     }
 
     #[inline]

@@ -245,7 +245,7 @@ impl Simplex {
 
     /// Moves each nonbasic cost in its feasible direction, which breaks ties and keeps the duals.
     pub(super) fn perturb_costs(&mut self, size: Perturbation) {
-        for slot in 0..self.working_set.slot_count() {
+        for slot in 0..self.working_set.get_slot_count() {
             let variable = self.working_set.variables[slot];
             if variable != NO_VARIABLE {
                 let magnitude = size.absolute
@@ -277,7 +277,7 @@ impl Simplex {
         if self.find_largest_dual_infeasibility() <= DUAL_TOLERANCE {
             return;
         }
-        for slot in 0..self.working_set.slot_count() {
+        for slot in 0..self.working_set.get_slot_count() {
             let infeasibility = self.get_dual_infeasibility(slot);
             if infeasibility <= DUAL_TOLERANCE {
                 continue;

@@ -33,7 +33,7 @@ impl BlockedColumns {
         self.general_entries.clear();
     }
 
-    pub fn block_count(&self) -> usize {
+    pub fn get_block_count(&self) -> usize {
         self.blocks.len()
     }
 

@@ -19,7 +19,7 @@ const RAY_TOLERANCE: f64 = 1e-9;
 impl Simplex {
     /// Iterates from a primal feasible basis until no dual infeasibility exceeds `tolerance`.
     pub(super) fn run_primal(&mut self, tolerance: f64, budget: &Budget) -> LpStatus {
-        let mut weights = vec![1.0; self.working_set.slot_count()];
+        let mut weights = vec![1.0; self.working_set.get_slot_count()];
         loop {
             if self.solver.is_refactorization_due(1) {
                 self.is_factorized = false;
@@ -27,7 +27,7 @@ impl Simplex {
             if !self.is_factorized {
                 self.synchronize();
                 self.compute_basic_values();
-                weights = vec![1.0; self.working_set.slot_count()];
+                weights = vec![1.0; self.working_set.get_slot_count()];
             }
             let Some(slot) = self.select_primal_entering_slot(&weights, tolerance) else {
                 return LpStatus::Optimal;

@@ -112,7 +112,7 @@ impl Simplex {
             return;
         }
         let pool = sifting.pool.get_or_init(|| ColumnPool::new(scaled));
-        sifting.products.resize(pool.blocks.block_count() * BLOCK_WIDTH, 0.0);
+        sifting.products.resize(pool.blocks.get_block_count() * BLOCK_WIDTH, 0.0);
         pool.blocks.multiply(multipliers, 0, &mut sifting.products);
         for (&column, product) in pool.columns.iter().zip(&sifting.products) {
             let column = column as usize;
@@ -158,7 +158,7 @@ impl Simplex {
             .filter(|&&column| self.working_set.slots[column as usize] == NO_SLOT)
             .count();
         let is_rebuild =
-            self.working_set.column_slot_count() + missing_count > columns.len() * 3 / 2;
+            self.working_set.get_column_slot_count() + missing_count > columns.len() * 3 / 2;
         if !is_rebuild {
             columns.retain(|&column| self.working_set.slots[column as usize] == NO_SLOT);
         }

@@ -122,7 +122,8 @@ impl Simplex {
         }
         let is_wasteful =
             self.working_set.record_waste(iteration_count + 1, self.unfixed_column_count);
-        let is_rebuild = is_wasteful || 2 * columns.len() > self.working_set.column_slot_count();
+        let is_rebuild =
+            is_wasteful || 2 * columns.len() > self.working_set.get_column_slot_count();
         if is_rebuild {
             let slotted = self.working_set.iter().skip(self.basic_variables.len());
             columns.extend(

@@ -59,11 +59,11 @@ impl WorkingSet {
         working_set
     }
 
-    pub fn slot_count(&self) -> usize {
+    pub fn get_slot_count(&self) -> usize {
         self.variables.len()
     }
 
-    pub fn column_slot_count(&self) -> usize {
+    pub fn get_column_slot_count(&self) -> usize {
         self.variables.len() - self.first_column_slot
     }
 
@@ -76,7 +76,7 @@ impl WorkingSet {
     }
 
     fn resize_slot_arrays(&mut self) {
-        let slot_count = self.slot_count();
+        let slot_count = self.get_slot_count();
         self.directions.resize(slot_count, 0.0);
         self.reduced_costs.resize(slot_count, 0.0);
         self.pivot_row.clear();
@@ -111,14 +111,14 @@ impl WorkingSet {
             }
             self.appended_block_count += 1;
         }
-        self.variables.resize(self.slot_count().next_multiple_of(BLOCK_WIDTH), NO_VARIABLE);
+        self.variables.resize(self.get_slot_count().next_multiple_of(BLOCK_WIDTH), NO_VARIABLE);
         self.resize_slot_arrays();
     }
 
     /// Accounts for `iteration_count` iterations that needed only `needed_count` of the columns, and
     /// returns whether the waste so far exceeds the cost of a rebuild.
     pub fn record_waste(&mut self, iteration_count: usize, needed_count: usize) -> bool {
-        let slot_count = self.column_slot_count().max(1);
+        let slot_count = self.get_column_slot_count().max(1);
         let cycles_per_slot = 1 + self.columns.estimate_cycles() / slot_count;
         let unneeded_count = slot_count.saturating_sub(needed_count + BLOCK_WIDTH);
         self.wasted_cycles +=
@@ -136,7 +136,7 @@ impl WorkingSet {
             input.finish_vector();
         }
         self.rows.assign_transpose(input, self.row_count);
-        *self.row_wise_block_count.insert(self.columns.block_count())
+        *self.row_wise_block_count.insert(self.columns.get_block_count())
     }
 
     /// Sets `pivot_row` to `multipliers * [I A]`, by column or by row, whichever is cheaper.
@@ -152,8 +152,8 @@ impl WorkingSet {
         }
         self.pivot_row.clear();
         let first_appended_slot = self.first_column_slot + block_count * BLOCK_WIDTH;
-        let appended_slots = first_appended_slot..self.slot_count();
-        if 12 * (entry_count + multipliers.count + appended_slots.len()) > self.slot_count() {
+        let appended_slots = first_appended_slot..self.get_slot_count();
+        if 12 * (entry_count + multipliers.count + appended_slots.len()) > self.get_slot_count() {
             self.pivot_row.accumulate_unlisted(&self.rows, multipliers);
         } else {
             self.pivot_row.accumulate_listed(&self.rows, multipliers);

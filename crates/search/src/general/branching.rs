@@ -10,7 +10,7 @@ use shunter_tree::Side;
 use super::{
     history::{Forecast, History},
     lockstep::GroupProber,
-    probing::{Outcome, Prober, SharedProbes, WarmStart},
+    probing::{Child, Outcome, Prober, SharedProbes, WarmStart},
 };
 use crate::{
     domain::Infeasible,
@@ -148,6 +148,37 @@ impl Brancher {
         forecast.compute_score() * (1.0 + 1e-7 * noise as f64)
     }
 
+    /// Returns the iteration limit of a child, and the lookahead.
+    fn get_probe_limits(&self, uses_lockstep: bool) -> (u64, usize) {
+        let mean = self.mean_node_iteration_count;
+        let (max_iteration_count, lookahead) = if uses_lockstep {
+            let lookahead = (mean * LOCKSTEP_LOOKAHEAD_PER_ITERATION).clamp(1.0, 32.0);
+            (MAX_LOCKSTEP_ITERATION_COUNT, lookahead as usize)
+        } else {
+            (MAX_PROBE_ITERATION_COUNT, LOOKAHEAD)
+        };
+        ((2.0 * mean).clamp(10.0, max_iteration_count) as u64, lookahead)
+    }
+
+    /// Returns whether the probed `fractional` replaced `best`.
+    fn update_best(&self, best: &mut Best, fractional: Fractional, children: [Child; 2]) -> bool {
+        let mut forecast =
+            self.history.get_forecast(fractional, self.history.get_overall_estimate());
+        forecast.gains = children.each_ref().map(|child| child.gain);
+        let score = self.compute_score(fractional, &forecast);
+        let is_better = score > best.score;
+        if is_better {
+            let child_bounds = children.each_ref().map(|child| child.bound);
+            *best = Best {
+                score,
+                fractional,
+                child_bounds,
+                child_starts: children.map(|child| child.start),
+            };
+        }
+        is_better
+    }
+
     /// Probes `ranking` and updates `best`. Returns whether it tightened the domain.
     fn branch_strongly(
         &mut self,
@@ -157,19 +188,9 @@ impl Brancher {
         best: &mut Best,
         context: &mut dyn SearchContext,
     ) -> Result<bool, Infeasible> {
-        let prober = Prober {
-            history: self.history.clone(),
-            objective: relaxation.lp.get_objective_value(),
-            iteration_limit: (2.0 * self.mean_node_iteration_count).clamp(
-                10.0,
-                if uses_lockstep {
-                    MAX_LOCKSTEP_ITERATION_COUNT
-                } else {
-                    MAX_PROBE_ITERATION_COUNT
-                },
-            ) as u64,
-            uses_lockstep,
-        };
+        let (iteration_limit, lookahead) = self.get_probe_limits(uses_lockstep);
+        let (history, objective) = (self.history.clone(), relaxation.lp.get_objective_value());
+        let prober = Prober { history, objective, iteration_limit, uses_lockstep };
         let candidates: Vec<Fractional> =
             self.ranking.iter().map(|&(_, fractional)| fractional).collect();
         let mut groups = candidates.chunks(prober.get_group_size());
@@ -183,12 +204,7 @@ impl Brancher {
         let (mut failure_count, mut node_bound, mut changes) =
             (0, CertifiedBound::TRIVIAL, Vec::new());
         let mut restart = None;
-        let lookahead = if uses_lockstep {
-            (self.mean_node_iteration_count * LOCKSTEP_LOOKAHEAD_PER_ITERATION).clamp(1.0, 32.0)
-                as usize
-        } else {
-            LOOKAHEAD
-        } + idle_count * prober.get_group_size();
+        let lookahead = lookahead + idle_count * prober.get_group_size();
         while failure_count < lookahead && changes.len() <= idle_count / 2 {
             let lockstep = self.lockstep.as_mut().filter(|_| uses_lockstep);
             let results = match &mut shared_probes {
@@ -207,18 +223,7 @@ impl Brancher {
                     }
                     Outcome::Open(children) => {
                         node_bound = node_bound.max(children[0].bound.min(children[1].bound));
-                        let mut forecast = self
-                            .history
-                            .get_forecast(fractional, self.history.get_overall_estimate());
-                        forecast.gains = children.each_ref().map(|child| child.gain);
-                        let score = self.compute_score(fractional, &forecast);
-                        if score > best.score {
-                            *best = Best {
-                                score,
-                                fractional,
-                                child_bounds: children.each_ref().map(|child| child.bound),
-                                child_starts: children.map(|child| child.start),
-                            };
+                        if self.update_best(best, fractional, children) {
                             failure_count = 0;
                         }
                     }

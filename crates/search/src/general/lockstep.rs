@@ -27,6 +27,23 @@ const MIN_WARM_START_ITERATION_COUNT: u64 = 8;
 
 const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 
+/// What one lane established about its child.
+enum Verdict {
+    Open(Child),
+    /// By a certified bound.
+    Pruned,
+    /// The lane failed, or claimed a cutoff that its duals do not prove.
+    Unresolved,
+}
+
+impl Verdict {
+    /// Returns the outcome of a candidate whose other child, on `side`, is pruned.
+    fn into_pruned_sibling(self, side: Side) -> Outcome {
+        let start = if let Self::Open(child) = self { child.start } else { None };
+        Outcome::Pruned { side, start }
+    }
+}
+
 pub(super) struct GroupProber {
     prober: LockstepProber,
     /// Whether `prober` holds the current node.
@@ -82,41 +99,27 @@ impl GroupProber {
             }
         }
         let estimates = self.solve_children(prober, relaxation, 2 * open.len(), context);
-        let mut unresolved = Vec::new();
+        let (mut unresolved, threshold) = (Vec::new(), context.get_threshold());
         for (index, &fractional) in open.iter().enumerate() {
-            let [down, up] =
-                Side::BOTH.map(|side| {
-                    let child = 2 * index + side as usize;
-                    let estimate = estimates[child];
-                    let gain = (estimate.objective - prober.objective).max(0.0);
-                    let is_open =
-                        matches!(estimate.status, LpStatus::Optimal | LpStatus::IterationLimit);
-                    let bound = if is_open {
-                        CertifiedBound::TRIVIAL
-                    } else {
-                        self.certify_child(relaxation, child)
-                    };
-                    let is_pruned = bound.get_value() > context.get_threshold();
-                    if is_open || is_pruned {
-                        prober.history.record_gain(fractional, side, gain);
-                        prober.history.record_outcome(fractional.column, side, is_pruned);
-                    }
-                    let iteration_count = estimate.iteration_count;
-                    let start = (is_open && iteration_count >= MIN_WARM_START_ITERATION_COUNT)
-                        .then(|| WarmStart {
-                            state: Arc::new(self.prober.get_child_state(&relaxation.lp, child)),
-                            iteration_count,
-                        });
-                    (is_open, is_pruned, Child { gain, bound, start })
-                });
+            let [down, up] = Side::BOTH.map(|side| {
+                let child = 2 * index + side as usize;
+                let verdict =
+                    self.classify_child(prober, relaxation, child, estimates[child], threshold);
+                if !matches!(verdict, Verdict::Unresolved) {
+                    let gain = (estimates[child].objective - prober.objective).max(0.0);
+                    prober.history.record_gain(fractional, side, gain);
+                    prober.history.record_outcome(
+                        fractional.column,
+                        side,
+                        matches!(verdict, Verdict::Pruned),
+                    );
+                }
+                verdict
+            });
             let outcome = match (down, up) {
-                ((_, true, _), (.., other)) => {
-                    Some(Outcome::Pruned { side: Side::Down, start: other.start })
-                }
-                ((.., other), (_, true, _)) => {
-                    Some(Outcome::Pruned { side: Side::Up, start: other.start })
-                }
-                ((true, _, down), (true, _, up)) => Some(Outcome::Open([down, up])),
+                (Verdict::Pruned, other) => Some(other.into_pruned_sibling(Side::Down)),
+                (other, Verdict::Pruned) => Some(other.into_pruned_sibling(Side::Up)),
+                (Verdict::Open(down), Verdict::Open(up)) => Some(Outcome::Open([down, up])),
                 _ => None,
             };
             self.fallback_rate += 0.01 * (f64::from(outcome.is_none()) - self.fallback_rate);
@@ -131,6 +134,27 @@ impl GroupProber {
             results.push(prober.probe_candidate(relaxation, state, fractional, context));
         }
         results
+    }
+
+    fn classify_child(
+        &mut self,
+        prober: &Prober,
+        relaxation: &mut Relaxation,
+        child: usize,
+        estimate: shunter_relax::ProbeResult,
+        threshold: f64,
+    ) -> Verdict {
+        if !matches!(estimate.status, LpStatus::Optimal | LpStatus::IterationLimit) {
+            let is_pruned = self.certify_child(relaxation, child).get_value() > threshold;
+            return if is_pruned { Verdict::Pruned } else { Verdict::Unresolved };
+        }
+        let iteration_count = estimate.iteration_count;
+        let start = (iteration_count >= MIN_WARM_START_ITERATION_COUNT).then(|| WarmStart {
+            state: Arc::new(self.prober.get_child_state(&relaxation.lp, child)),
+            iteration_count,
+        });
+        let gain = (estimate.objective - prober.objective).max(0.0);
+        Verdict::Open(Child { gain, bound: CertifiedBound::TRIVIAL, start })
     }
 
     /// Stores the changes of both children from `first_child` on, or returns the infeasible side.
