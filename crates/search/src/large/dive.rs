@@ -1,7 +1,6 @@
 //! Rounds a first-order solution in batches, with propagation and a warm-started solve after each.
 //!
-//! The dive raises lower bounds and leaves unused columns free for as long as their reduced costs
-//! are low, so that the relaxation can make up for each rounding.
+//! Unused columns stay free until the end, so that the relaxation can make up for each rounding.
 
 use std::time::{Duration, Instant};
 
@@ -18,6 +17,9 @@ use crate::{
 
 /// A first-order value this close to an integer counts as integral.
 const INTEGRALITY_TOLERANCE: f64 = 0.03;
+/// A smaller fraction is often noise, and rounding it up adds the cost of a whole column. Above one
+/// half, both columns of an even split would be rounded down.
+const ROUND_UP_FRACTION: f64 = 0.42;
 const NARROW_RANGE: f64 = 8.0;
 const COMPLETION_WORK_PER_NONZERO: f64 = 8.0;
 const ROUND_LIMIT: usize = 300;
@@ -111,7 +113,7 @@ fn complete_point(
 }
 
 /// A wide integer column usually follows from the others, and noise would raise it without end.
-fn is_narrow(problem: &Problem, column: usize) -> bool {
+pub(super) fn is_narrow(problem: &Problem, column: usize) -> bool {
     problem.is_integer[column]
         && problem.column_upper[column] - problem.column_lower[column] <= NARROW_RANGE
 }
@@ -141,7 +143,7 @@ impl Dive<'_> {
         }
     }
 
-    /// Rounds up the columns closest to their next integer, at most one in each short row. Returns
+    /// Rounds the columns closest to their next integer, at most one in each short row. Returns
     /// the number of fractional columns.
     fn round_batch(&mut self, context: &mut ThreadContext) -> usize {
         let problem = self.problem;
@@ -163,7 +165,7 @@ impl Dive<'_> {
         let mut is_row_touched = vec![false; problem.row_count()];
         // The tail of the dive would otherwise take most of its rounds.
         self.peak_fractional_count = self.peak_fractional_count.max(candidates.len());
-        let paced_count = candidates.len().max(self.peak_fractional_count / 4);
+        let paced_count = candidates.len().max(self.peak_fractional_count / 20);
         let batch_size = (self.effort.batch_share * paced_count as f64) as usize + 2;
         for &(_, column) in candidates.iter().take(batch_size) {
             let rows = problem.get_column(column).iter().map(|(row, _)| row);
@@ -175,8 +177,10 @@ impl Dive<'_> {
                 continue;
             }
             let up = BoundChange::lower(column, self.values[column].ceil());
-            if !self.try_change(up) {
-                self.try_change(up.negate());
+            let is_small = self.values[column] - self.values[column].floor() < ROUND_UP_FRACTION;
+            let change = if is_small { up.negate() } else { up };
+            if !self.try_change(change) {
+                self.try_change(change.negate());
             }
         }
         tracing::trace!(

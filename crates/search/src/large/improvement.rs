@@ -18,6 +18,7 @@ use shunter_lns::{
 };
 use shunter_model::Problem;
 
+use super::dive::is_narrow;
 use crate::{
     StartOutcome,
     domain::Domain,
@@ -29,8 +30,13 @@ use crate::{
 const EXCHANGE_INTERVAL_PER_NONZERO: Duration = Duration::from_nanos(100);
 const LOCAL_SEARCH_WORK_PER_NONZERO: u64 = 2000;
 const REPAIR_SIZE: usize = 1000;
-/// The repair of a point is abandoned after this many failed attempts in a row.
-const REPAIR_FAILURE_LIMIT: u32 = 200;
+/// The repair of a point is abandoned after this many failed attempts in a row on each thread.
+const REPAIR_FAILURE_LIMIT: u32 = 60;
+/// From this level on, one repair at a time also frees all continuous and wide integer columns.
+const GLOBAL_REPAIR_LEVEL: u32 = 4;
+const GLOBAL_REPAIR_SIZE: usize = 100_000;
+/// A point that violates more than this share of the rows is not worth a repair.
+const MAX_VIOLATED_SHARE: f64 = 0.3;
 
 pub(crate) struct Improvement {
     problem: Problem,
@@ -41,6 +47,7 @@ pub(crate) struct Improvement {
     /// The objective of the latest incumbent that the point has produced or absorbed.
     known_objective: Mutex<f64>,
     next_exchange: Mutex<Instant>,
+    global_repair: Mutex<()>,
     has_point: AtomicBool,
     repair_failure_count: AtomicU32,
     /// The attempts since the last one that gained.
@@ -59,6 +66,7 @@ impl Improvement {
             structure,
             known_objective: Mutex::new(f64::INFINITY),
             next_exchange: Mutex::new(Instant::now()),
+            global_repair: Mutex::default(),
             has_point: AtomicBool::new(false),
             repair_failure_count: AtomicU32::new(0),
             futile_count: AtomicU32::new(0),
@@ -74,7 +82,10 @@ impl Improvement {
     }
 
     pub fn can_run(&self, shared: &Shared) -> bool {
-        self.has_point.load(Relaxed) || shared.lock_state().best_solution.is_some()
+        let is_new = |known: f64| {
+            shared.lock_state().best_solution.as_ref().is_some_and(|best| best.objective < known)
+        };
+        self.has_point.load(Relaxed) || is_new(*self.known_objective.lock())
     }
 
     pub fn get_futile_count(&self) -> u32 {
@@ -95,6 +106,9 @@ impl Improvement {
         let other = WorkingPoint::new(&self.problem, values);
         let (objective, violated_row_count) = (other.get_objective(), other.violated_row_count());
         tracing::debug!(objective, violated_row_count, "offered point");
+        if violated_row_count as f64 > MAX_VIOLATED_SHARE * self.problem.row_count() as f64 {
+            return false;
+        }
         let mut point = self.point.write();
         self.has_point.store(true, Relaxed);
         match &mut *point {
@@ -108,7 +122,9 @@ impl Improvement {
     pub fn exchange_solutions(&self, context: &mut ThreadContext) {
         let Some(mut known_objective) = self.known_objective.try_lock() else { return };
         let shared = context.shared;
-        if self.repair_failure_count.load(Relaxed) > REPAIR_FAILURE_LIMIT {
+        if self.repair_failure_count.load(Relaxed)
+            > REPAIR_FAILURE_LIMIT * shared.thread_count as u32
+        {
             self.drop_point(&mut known_objective);
         }
         let incumbent = shared.lock_state().best_solution.clone();
@@ -170,7 +186,8 @@ impl Improvement {
         let strategy = self.strategies.lock().choose_strategy(&mut context.random);
         let (start_work, guard) = (context.get_work(), self.point.read());
         let point = guard.as_ref()?;
-        let is_repairing = point.violated_row_count() > 0;
+        let violated_row_count = point.violated_row_count();
+        let is_repairing = violated_row_count > 0;
         // A repair that keeps failing gets larger neighbourhoods and a higher penalty.
         let failure_count =
             self.repair_failure_count.load(Relaxed) / context.shared.thread_count as u32;
@@ -180,7 +197,20 @@ impl Improvement {
         let classes = if is_repairing { ClassSet::ALL } else { strategy.region.classes };
         let uses_local_search = strategy.uses_local_search && !is_repairing;
         let region = Region { size, classes, ..strategy.region };
-        let columns = select_columns(point, &guide, &self.structure, region, &mut context.random);
+        let mut columns =
+            select_columns(point, &guide, &self.structure, region, &mut context.random);
+        // Surplus and shortage in a network can lie further apart than any neighbourhood reaches.
+        let global_repair = self
+            .global_repair
+            .try_lock()
+            .filter(|_| is_repairing && repair_level >= GLOBAL_REPAIR_LEVEL);
+        if global_repair.is_some() {
+            let is_wide = |&column: &u32| !is_narrow(&self.problem, column as usize);
+            columns.extend((0..self.problem.column_count() as u32).filter(is_wide));
+            columns.sort_unstable();
+            columns.dedup();
+        }
+        let size = size + global_repair.as_ref().map_or(0, |_| GLOBAL_REPAIR_SIZE);
         let subproblem = Subproblem::new(point, columns, penalty);
         drop(guard);
         context.add_work(size as f64);
@@ -197,7 +227,7 @@ impl Improvement {
         }
         let (work, is_exhausted) = (context.get_work() - start_work, end == SubMipEnd::Exhausted);
         let column_count = subproblem.problem.column_count();
-        tracing::trace!(shape = ?region.shape, ?classes, uses_local_search, size, column_count, is_repairing, gain, work, is_exhausted, "neighbourhood");
+        tracing::trace!(shape = ?region.shape, ?classes, uses_local_search, size, column_count, violated_row_count, gain, work, is_exhausted, "neighbourhood");
         if !is_repairing && !context.should_stop() {
             self.strategies.lock().record_attempt(strategy, gain.unwrap_or(0.0), work);
         }

@@ -37,13 +37,15 @@ const MIN_NONZERO_COUNT: usize = 50_000;
 /// From this size on, a pool with few threads spares none for the simplex root.
 const UNRACED_ROW_COUNT: usize = 20_000;
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
-const NONZEROS_PER_THREAD: usize = 25_000;
-/// Gives a first solution before any bound, at about twice the optimal cost on rail models.
+const NONZEROS_PER_THREAD: usize = 60_000;
+/// It is bound by memory traffic: at full size, 25 threads were no faster than 8.
+const MAX_SOLVER_THREAD_COUNT: usize = 12;
+/// Gives a first solution before any bound, about 30% above the bound on rail models.
 const QUICK_DIVE: DiveEffort =
     DiveEffort { batch_share: 1.0, first_iteration_count: 500.0, iteration_count: 50.0 };
-/// Starts from the solved relaxation, and ends about 15% above the bound on rail models.
+/// Starts from the solved relaxation, and ends about 12% above the bound on rail models.
 const CAREFUL_DIVE: DiveEffort =
-    DiveEffort { batch_share: 0.1, first_iteration_count: 0.0, iteration_count: 200.0 };
+    DiveEffort { batch_share: 0.06, first_iteration_count: 0.0, iteration_count: 120.0 };
 
 /// The first rounds of cuts make the dive some percent better.
 const CAREFUL_DIVE_ROUND: usize = 2;
@@ -108,8 +110,10 @@ impl Driver {
 
     fn raise_bound(&self, context: &mut ThreadContext, loan: ThreadLoan) {
         let (shared, problem) = (context.shared, &self.presolved.problem);
-        let useful_thread_count =
-            self.thread_count.min(1 + problem.nonzero_count() / NONZEROS_PER_THREAD);
+        let useful_thread_count = self
+            .thread_count
+            .min(1 + problem.nonzero_count() / NONZEROS_PER_THREAD)
+            .min(MAX_SOLVER_THREAD_COUNT);
         if !self.improvement.can_run(shared) {
             let (values, duals) =
                 (vec![0.0; problem.column_count()], vec![0.0; problem.row_count()]);
