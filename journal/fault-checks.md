@@ -55,8 +55,10 @@ No run found a wrong answer or lost data.
 
 ## What these checks cannot see
 
-- An unjustified cutoff whose solution commits a moment later. The seeded defect `AcceptUncommittedCutoff` passed a run
-  of 30 s. The simulator checks it at each commit.
+- A defect that a second guard hides. `AcceptUncommittedCutoff` passed while it disabled only the ledger's check. With
+  the worker's check disabled too, it gave wrong statuses in 2 of 2 runs.
+- A repeated refinement, in some runs: it needs an acknowledgement that is lost at the right moment.
+  `ApplyRefinementTwice` failed 5 of 7 runs, all through the audit and one also through its count.
 - A lost subtree without a feasible point under `--count`, or without an improving point otherwise. The claim that
   closes it is then true.
 - A missing `fsync`, on one machine. One real power loss exposed it with 313 violations.
