@@ -36,6 +36,7 @@ but it delivers old Raft requests and old checkpoints arbitrarily late, which is
 | A healthy job ended as `failed`: closed connections of a live worker counted as crashes, and its leaf was split down to a point and quarantined untried (1 of 4,300 seeds) | The scheduler withdraws the blame when the worker returns |
 | A node that crashes every worker failed the whole job before it was split (10 of 1,082 seeds) | Every reported failure blames the held leaves |
 | Racing and replayed failure reports quarantined a root that was never split (1 of 10,000 seeds) | A split comes before any quarantine |
+| A job that was cancelled and resumed while its presolving worker was disconnected hung for ever (1 of 20,000 fresh seeds, after the first 10,000 were clean) | The worker announces the run that it presolves, not the job |
 | `AcceptUncommittedCutoff` was invisible, because the worker never sends such a cutoff | The defect now removes the worker's guard too |
 
 It found no safety violation in the replication code. The seeded defects show that this is not for lack of power
