@@ -55,6 +55,10 @@ impl WorkingPoint {
         self.violated_rows.len()
     }
 
+    pub fn iter_violated_rows(&self) -> impl Iterator<Item = usize> {
+        self.violated_rows.iter().map(|&row| row as usize)
+    }
+
     /// Applies `step` if it breaks no bound, increases no violation, and decreases a violation or
     /// the objective. Returns the decrease of the objective. `step` may come from anywhere.
     pub fn apply_move(&mut self, step: &Move) -> Option<f64> {

@@ -36,7 +36,7 @@ pub(crate) fn process_start_solution(
         return StartOutcome::Accepted;
     }
     if let Some(improvement) = &shared.improvement {
-        return improvement.repair_start(context, values);
+        return crate::large::repair_start(context, improvement, values);
     }
     let mut domain = Domain::new(&shared.original);
     if domain.propagate().is_err() {

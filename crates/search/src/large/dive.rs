@@ -41,6 +41,8 @@ pub(super) struct DiveStart<'a> {
     pub relaxation: &'a Problem,
     pub values: Vec<f64>,
     pub duals: Vec<f64>,
+    /// These columns stay at or above their values, where propagation allows that.
+    pub kept_columns: Vec<usize>,
 }
 
 struct Dive<'a> {
@@ -76,6 +78,9 @@ pub(super) fn run_dive(
         thread_count,
     };
     dive.domain.propagate().ok()?;
+    for column in start.kept_columns {
+        dive.try_change(BoundChange::lower(column, dive.values[column]));
+    }
     dive.solve_relaxation(context, effort.first_iteration_count);
     for _ in 0..ROUND_LIMIT {
         if is_obsolete() {
@@ -109,7 +114,7 @@ fn complete_point(
         deadline,
         ..SubMip::new(context, model, (&lower, &upper), work_limit)
     };
-    solve_for_best(context, &sub_mip).0
+    solve_for_best(context, &sub_mip)
 }
 
 /// A wide integer column usually follows from the others, and noise would raise it without end.

@@ -13,28 +13,20 @@ use rand::Rng;
 use shunter_engine::Submission;
 use shunter_heuristics::BudgetSearch;
 use shunter_lns::{
-    ClassSet, Guide, Region, RowStructure, StrategyTable, Subproblem, WorkingPoint, get_work_limit,
-    select_columns,
+    Guide, RowStructure, StrategyTable, Subproblem, WorkingPoint, get_work_limit, select_columns,
 };
 use shunter_model::Problem;
 
-use super::dive::is_narrow;
+use super::repair::Repair;
 use crate::{
-    StartOutcome,
     domain::Domain,
     pool::{Heuristic, Shared, ThreadContext},
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::SubMip,
 };
 
 /// The least time between two exchanges of solutions, for each matrix entry of the problem.
 const EXCHANGE_INTERVAL_PER_NONZERO: Duration = Duration::from_nanos(100);
 const LOCAL_SEARCH_WORK_PER_NONZERO: u64 = 2000;
-const REPAIR_SIZE: usize = 1000;
-/// The repair of a point is abandoned after this many failed attempts in a row on each thread.
-const REPAIR_FAILURE_LIMIT: u32 = 60;
-/// From this level on, one repair at a time also frees all continuous and wide integer columns.
-const GLOBAL_REPAIR_LEVEL: u32 = 4;
-const GLOBAL_REPAIR_SIZE: usize = 100_000;
 /// A point that violates more than this share of the rows is not worth a repair.
 const MAX_VIOLATED_SHARE: f64 = 0.3;
 
@@ -47,9 +39,9 @@ pub(crate) struct Improvement {
     /// The objective of the latest incumbent that the point has produced or absorbed.
     known_objective: Mutex<f64>,
     next_exchange: Mutex<Instant>,
-    global_repair: Mutex<()>,
     has_point: AtomicBool,
-    repair_failure_count: AtomicU32,
+    is_point_announced: AtomicBool,
+    repair: Repair,
     /// The attempts since the last one that gained.
     futile_count: AtomicU32,
     largest_cost: f64,
@@ -66,9 +58,9 @@ impl Improvement {
             structure,
             known_objective: Mutex::new(f64::INFINITY),
             next_exchange: Mutex::new(Instant::now()),
-            global_repair: Mutex::default(),
             has_point: AtomicBool::new(false),
-            repair_failure_count: AtomicU32::new(0),
+            is_point_announced: AtomicBool::new(false),
+            repair: Repair::default(),
             futile_count: AtomicU32::new(0),
             largest_cost: problem
                 .objective
@@ -122,9 +114,7 @@ impl Improvement {
     pub fn exchange_solutions(&self, context: &mut ThreadContext) {
         let Some(mut known_objective) = self.known_objective.try_lock() else { return };
         let shared = context.shared;
-        if self.repair_failure_count.load(Relaxed)
-            > REPAIR_FAILURE_LIMIT * shared.thread_count as u32
-        {
+        if self.repair.is_hopeless(shared.thread_count) {
             self.drop_point(&mut known_objective);
         }
         let incumbent = shared.lock_state().best_solution.clone();
@@ -144,23 +134,17 @@ impl Improvement {
         }
     }
 
-    /// Makes a start solution in the original columns the working point, and repairs it together
-    /// with the idle threads. An undecided column starts at 0.
-    pub fn repair_start(
-        &self,
-        context: &mut ThreadContext,
-        values: &[Option<f64>],
-    ) -> StartOutcome {
-        let get_value =
-            |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
-        let values: Vec<_> = values.iter().map(get_value).collect();
-        let is_adopted = self.offer_point(context.shared.prepared.reduce_solution(&values));
-        while is_adopted && self.is_repairing() && !context.should_stop() {
-            self.run_attempt(context, 0);
-        }
-        self.exchange_solutions(context);
-        let is_repaired = is_adopted && self.has_point.load(Relaxed) && !self.is_repairing();
-        if is_repaired { StartOutcome::Repaired } else { StartOutcome::Ignored }
+    /// Says that a point is on its way, so that no quick dive has to produce one.
+    pub fn announce_point(&self) {
+        self.is_point_announced.store(true, Relaxed);
+    }
+
+    pub fn is_point_expected(&self, shared: &Shared) -> bool {
+        self.is_point_announced.load(Relaxed) || self.can_run(shared)
+    }
+
+    pub fn has_feasible_point(&self) -> bool {
+        self.point.read().as_ref().is_some_and(|point| point.violated_row_count() == 0)
     }
 
     fn is_exchange_due(&self) -> bool {
@@ -178,60 +162,67 @@ impl Improvement {
         tracing::debug!("dropped the working point");
         (*self.point.write(), *known_objective) = (None, f64::INFINITY);
         self.has_point.store(false, Relaxed);
-        self.repair_failure_count.store(0, Relaxed);
+        self.repair.reset_counts();
     }
 
+    /// Returns `None` if there is no point to search around.
     fn search_neighbourhood(&self, context: &mut ThreadContext) -> Option<()> {
         let guide = self.guide.lock().clone()?;
+        let guard = self.point.read();
+        if guard.as_ref()?.violated_row_count() > 0 {
+            let attempt = self.repair.plan_attempt(
+                context,
+                guard.as_ref()?,
+                &guide,
+                &self.structure,
+                &self.problem,
+            );
+            let subproblem = Subproblem::new(
+                guard.as_ref()?,
+                attempt.columns,
+                attempt.penalty_factor * self.largest_cost,
+            );
+            drop(guard);
+            let values = self.solve_subproblem(context, &subproblem, attempt.size);
+            let outcome = values.and_then(|values| self.apply_solution(&subproblem, &values));
+            tracing::trace!(size = attempt.size, ?outcome, "repair");
+            self.repair.record_attempt(outcome.is_some_and(|(_, is_repairing)| is_repairing));
+            return Some(());
+        }
         let strategy = self.strategies.lock().choose_strategy(&mut context.random);
-        let (start_work, guard) = (context.get_work(), self.point.read());
-        let point = guard.as_ref()?;
-        let violated_row_count = point.violated_row_count();
-        let is_repairing = violated_row_count > 0;
-        // A repair that keeps failing gets larger neighbourhoods and a higher penalty.
-        let failure_count =
-            self.repair_failure_count.load(Relaxed) / context.shared.thread_count as u32;
-        let repair_level = context.random.random_range(0..=(1 + failure_count / 2).min(8));
-        let size = if is_repairing { REPAIR_SIZE << repair_level } else { strategy.region.size };
-        let penalty = self.largest_cost * f64::from(2 << repair_level);
-        let classes = if is_repairing { ClassSet::ALL } else { strategy.region.classes };
-        let uses_local_search = strategy.uses_local_search && !is_repairing;
-        let region = Region { size, classes, ..strategy.region };
-        let mut columns =
-            select_columns(point, &guide, &self.structure, region, &mut context.random);
-        // Surplus and shortage in a network can lie further apart than any neighbourhood reaches.
-        let global_repair = self
-            .global_repair
-            .try_lock()
-            .filter(|_| is_repairing && repair_level >= GLOBAL_REPAIR_LEVEL);
-        if global_repair.is_some() {
-            let is_wide = |&column: &u32| !is_narrow(&self.problem, column as usize);
-            columns.extend((0..self.problem.column_count() as u32).filter(is_wide));
-            columns.sort_unstable();
-            columns.dedup();
-        }
-        let size = size + global_repair.as_ref().map_or(0, |_| GLOBAL_REPAIR_SIZE);
-        let subproblem = Subproblem::new(point, columns, penalty);
+        let (start_work, point, region) = (context.get_work(), guard.as_ref()?, strategy.region);
+        let columns = select_columns(point, &guide, &self.structure, region, &mut context.random);
+        let subproblem = Subproblem::new(point, columns, 0.0);
         drop(guard);
-        context.add_work(size as f64);
-        let (best_values, end) = match uses_local_search {
-            true => (self.search_locally(context, &subproblem), SubMipEnd::Exhausted),
-            false => self.solve_subproblem(context, &subproblem, size),
+        context.add_work(region.size as f64);
+        let values = match strategy.uses_local_search {
+            true => self.search_locally(context, &subproblem),
+            false => self.solve_subproblem(context, &subproblem, region.size),
         };
-        let step = best_values.map(|values| subproblem.convert_to_move(&values));
-        let gain = step.and_then(|step| self.point.write().as_mut()?.apply_move(&step));
-        let counter = if is_repairing { &self.repair_failure_count } else { &self.futile_count };
-        match gain {
-            Some(_) => counter.store(0, Relaxed),
-            None => _ = counter.fetch_add(1, Relaxed),
+        let outcome = values.and_then(|values| self.apply_solution(&subproblem, &values));
+        let (gain, work) = (outcome.map_or(0.0, |(gain, _)| gain), context.get_work() - start_work);
+        match outcome {
+            Some(_) => self.futile_count.store(0, Relaxed),
+            None => _ = self.futile_count.fetch_add(1, Relaxed),
         }
-        let (work, is_exhausted) = (context.get_work() - start_work, end == SubMipEnd::Exhausted);
-        let column_count = subproblem.problem.column_count();
-        tracing::trace!(shape = ?region.shape, ?classes, uses_local_search, size, column_count, violated_row_count, gain, work, is_exhausted, "neighbourhood");
-        if !is_repairing && !context.should_stop() {
-            self.strategies.lock().record_attempt(strategy, gain.unwrap_or(0.0), work);
-        }
+        tracing::trace!(
+            ?region,
+            uses_local_search = strategy.uses_local_search,
+            gain,
+            work,
+            "neighbourhood"
+        );
+        self.strategies.lock().record_attempt(strategy, gain.max(0.0), work);
         Some(())
+    }
+
+    /// Returns the gain, and whether fewer rows are violated, unless the point refuses the move.
+    fn apply_solution(&self, subproblem: &Subproblem, values: &[f64]) -> Option<(f64, bool)> {
+        let mut guard = self.point.write();
+        let point = guard.as_mut()?;
+        let violated_row_count = point.violated_row_count();
+        let gain = point.apply_move(&subproblem.convert_to_move(values))?;
+        Some((gain, point.violated_row_count() < violated_row_count))
     }
 
     fn get_min_gain(&self) -> f64 {
@@ -265,7 +256,7 @@ impl Improvement {
         context: &mut ThreadContext,
         subproblem: &Subproblem,
         size: usize,
-    ) -> (Option<Vec<f64>>, SubMipEnd) {
+    ) -> Option<Vec<f64>> {
         let problem = &subproblem.problem;
         let start = Some(&subproblem.start_values[..])
             .filter(|start| start.len() == problem.column_count());

@@ -8,6 +8,8 @@ mod dive;
 mod improvement;
 mod loan;
 mod remainder;
+mod repair;
+mod start;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -18,17 +20,18 @@ use parking_lot::Mutex;
 use shunter_cuts::FirstOrderRoot;
 use shunter_first_order::RunStatus;
 use shunter_lns::Guide;
+use shunter_model::Problem;
 use shunter_presolve::Presolved;
 
-pub(crate) use self::improvement::Improvement;
 use self::{
     dive::{DiveEffort, DiveStart, run_dive},
     loan::{FUTILE_ATTEMPT_LIMIT, ThreadLoan, improve_until_futile},
 };
+pub(crate) use self::{improvement::Improvement, start::repair_start};
 use crate::{
     PoolConfig,
     pool::{Heuristic, Shared, ThreadContext},
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::SubMip,
 };
 
 /// Below either size, the dual simplex solves a typical root within seconds.
@@ -49,6 +52,8 @@ const CAREFUL_DIVE: DiveEffort =
 
 /// The first rounds of cuts make the dive some percent better.
 const CAREFUL_DIVE_ROUND: usize = 2;
+/// The dive is worth its time only while the incumbent is this far above the bound.
+const CAREFUL_DIVE_GAP: f64 = 0.15;
 
 /// Returns the shared state of the search, if the problem is large.
 pub(crate) fn create_improvement(config: &PoolConfig) -> Option<Arc<Improvement>> {
@@ -87,12 +92,18 @@ pub(crate) fn start_search(context: &mut ThreadContext) {
     }
 }
 
+fn choose_solver_thread_count(problem: &Problem, available_count: usize) -> usize {
+    available_count
+        .min(1 + problem.nonzero_count() / NONZEROS_PER_THREAD)
+        .min(MAX_SOLVER_THREAD_COUNT)
+}
+
 /// Returns the best solution that `sub_mip` finds.
-fn solve_for_best(context: &mut ThreadContext, sub_mip: &SubMip) -> (Option<Vec<f64>>, SubMipEnd) {
+fn solve_for_best(context: &mut ThreadContext, sub_mip: &SubMip) -> Option<Vec<f64>> {
     let best_values = Arc::new(Mutex::new(None));
     let sink = best_values.clone();
-    let end = sub_mip.solve(context, move |values| *sink.lock() = Some(values.to_vec()));
-    (best_values.lock().take(), end)
+    sub_mip.solve(context, move |values| *sink.lock() = Some(values.to_vec()));
+    best_values.lock().take()
 }
 
 struct Driver {
@@ -110,20 +121,17 @@ impl Driver {
 
     fn raise_bound(&self, context: &mut ThreadContext, loan: ThreadLoan) {
         let (shared, problem) = (context.shared, &self.presolved.problem);
-        let useful_thread_count = self
-            .thread_count
-            .min(1 + problem.nonzero_count() / NONZEROS_PER_THREAD)
-            .min(MAX_SOLVER_THREAD_COUNT);
-        if !self.improvement.can_run(shared) {
+        let useful_thread_count = choose_solver_thread_count(problem, self.thread_count);
+        if !self.improvement.is_point_expected(shared) {
             let (values, duals) =
                 (vec![0.0; problem.column_count()], vec![0.0; problem.row_count()]);
-            let start = DiveStart { relaxation: problem, values, duals };
+            let start = DiveStart { relaxation: problem, values, duals, kept_columns: Vec::new() };
             self.dive_to_point(
                 context,
                 start,
                 QUICK_DIVE,
                 loan.borrow_threads(useful_thread_count),
-                &|| self.improvement.can_run(shared),
+                &|| self.improvement.is_point_expected(shared),
             );
         }
         let (mut root, mut balance) = (FirstOrderRoot::new(&self.presolved), Balance::default());
@@ -165,14 +173,19 @@ impl Driver {
             if self.thread_count == 1 {
                 self.improve_until(context, Instant::now() + start.elapsed());
             }
-            // The dive cannot beat an incumbent, such as last week's plan, that is already this close.
-            let is_far = round >= CAREFUL_DIVE_ROUND && after.1 - after.0 > 0.1 * after.0.abs();
+            let is_far =
+                round >= CAREFUL_DIVE_ROUND && after.1 - after.0 > CAREFUL_DIVE_GAP * after.0.abs();
             if is_far
                 && !self.improvement.is_repairing()
                 && !std::mem::replace(&mut has_dived, true)
             {
                 let thread_count = loan.borrow_threads(useful_thread_count);
-                let start = DiveStart { relaxation, values, duals: duals.to_vec() };
+                let start = DiveStart {
+                    relaxation,
+                    values,
+                    duals: duals.to_vec(),
+                    kept_columns: Vec::new(),
+                };
                 self.dive_to_point(context, start, CAREFUL_DIVE, thread_count, &|| false);
             }
         }
