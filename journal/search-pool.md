@@ -80,5 +80,5 @@ depth-first descent each time, and the frontier would grow without limit.
 Eight random big-M and free-integer models with under 100 columns went to the dense engine, and seven were
 unfinished after 3 s and up to 2 million nodes. The general engine solves seven in 7 to 865 nodes. The first
 diagnosis, inflated pseudocosts, was wrong. A structural test for big-M rows caught one model of the eight, and
-I removed it. Doubling attempts with the general engine beside the dense one solve seven in 0.08 to 0.8 s. The
+I removed it. Doubling attempts with the general engine beside the dense one solve seven in 0.1 to 0.6 s. The
 eighth has a constant LP bound over an unbounded lattice, and neither engine finishes it.
