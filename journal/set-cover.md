@@ -62,3 +62,19 @@ Dives on a priced core, with row-weighting local search at each step. With the d
 rail507 stayed at 182 to 184 after 6 s; with stable ones it reaches 175 in under 1 s. Ten times more
 local search made it worse (184 to 187), so the dive is what works on rail models; on scpnre, scpnrf,
 scpnrg1 and scpnrh1 the local search finds the best known value within 0.25 s.
+
+Seeds that reach 174 on rail507 within 4 s on one thread, of 8:
+
+| Change | Seeds |
+|---|---:|
+| Local search that grows with each restart | 1 |
+| No growth (the base of the rows below) | 4 |
+| Local search of 30 instead of 100 visits a nonzero | 7 |
+| One round of multiplier updates a step instead of 3 | 6 |
+| 6 rounds; other fixing shares, noise levels and neighbourhood sizes | 0 to 3 |
+
+Many cheap dives beat few careful ones. With both gains, and growth only where the relaxation is weak,
+9 of 12 other seeds reach 174 within 3 s. rail507 was the tuning instance.
+
+On a wide cover the engine's root took 2 s (rail516, 36,000 columns). Publishing the bound of the
+priced core instead closes that model in 0.85 s, against 2.5 s.

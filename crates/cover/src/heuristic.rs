@@ -9,14 +9,16 @@ use crate::{
     pricing::build_core, relaxation::Relaxation, subproblem::Subproblem,
 };
 
-const STEP_ROUND_LIMIT: usize = 3;
+const STEP_ROUND_LIMIT: usize = 1;
 /// The share of the relaxation's selected columns that one step fixes.
 const FIXED_SHARE: f32 = 0.05;
 const VALUE_NOISE: f32 = 0.2;
 const WASTE_NOISE: f32 = 0.3;
 const NEIGHBOURHOOD_PROBABILITY: f64 = 0.7;
 const SEARCH_COLUMNS_PER_ROW: usize = 4;
-const SEARCH_WORK_PER_NONZERO: f32 = 100.0;
+const SEARCH_WORK_PER_NONZERO: f32 = 30.0;
+/// The relaxation counts as weak if its bound leaves this share of the budget unused.
+const WEAK_SLACK_SHARE: f64 = 0.05;
 /// Local search polls for a stop request after this much work.
 const POLL_WORK: u64 = 1 << 20;
 
@@ -78,7 +80,8 @@ impl CoverHeuristic {
             }
         }
         // Only long runs help where the relaxation is weak, so each restart searches for longer.
-        let effort = if is_first_step { self.dive_count.min(64) } else { 1 };
+        let is_weak = slack > WEAK_SLACK_SHARE * budget;
+        let effort = if is_first_step && is_weak { 3 * self.dive_count.min(64) } else { 1 };
         self.search_locally(&node, &reduced_costs, effort, context);
         self.fix_columns(&mut node);
         self.dive = Some(node);
