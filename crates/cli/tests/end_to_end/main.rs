@@ -11,3 +11,4 @@ mod maintenance;
 mod models;
 mod plans;
 mod process;
+mod stored_job;
