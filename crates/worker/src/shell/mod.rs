@@ -1,5 +1,7 @@
 //! The event loop of a worker: it connects the link, the job's tasks and the session.
 
+mod job;
+
 use std::{io, time::Duration};
 
 use futures::{
@@ -8,48 +10,26 @@ use futures::{
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_ledger::{BlobHash, Incumbent};
-use shunter_protocol::{
-    JobDescription, Pacing, Registration, ToCoordinator, ToWorker, WorkerDescription,
-};
+use shunter_protocol::{Pacing, Registration, ToCoordinator, WorkerDescription};
 use shunter_transport::{Endpoint, split_address};
 use tokio::{
     sync::mpsc,
-    task::{AbortHandle, JoinSet},
     time::{Instant, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    SearchBackend, SearchEvent, WorkerConfig, WorkerError,
+    SearchBackend, WorkerConfig, WorkerError,
     blob_cache::BlobCache,
     blob_store::BlobStore,
-    job_tasks::{self, TaskResult},
     link::{LeaderSearch, Link, sleep_until_due},
     session::Session,
 };
+use job::{JobEvent, JobState};
 
 /// Preemptible machines get about 30 s of notice.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const GOODBYE_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Everything that ends when the leader announces another run.
-struct JobState<S> {
-    description: JobDescription,
-    known_since: Instant,
-    presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
-    tasks: JoinSet<TaskResult<S>>,
-    incumbent_task: Option<(Option<BlobHash>, AbortHandle)>,
-    /// Read only once `session` exists.
-    events: mpsc::UnboundedReceiver<SearchEvent>,
-    session: Option<Session<S>>,
-}
-
-enum JobEvent<S> {
-    Search(SearchEvent),
-    Presolved(Option<ToCoordinator>),
-    Task(TaskResult<S>),
-}
 
 struct Shell<B: SearchBackend> {
     config: WorkerConfig,
@@ -271,177 +251,11 @@ impl<B: SearchBackend> Shell<B> {
         self.shutdown_limit = Some(now + SHUTDOWN_TIMEOUT);
         self.get_session().into_iter().for_each(|session| session.start_shutdown(now));
     }
-
-    fn handle_message(&mut self, message: ToWorker) {
-        match (&message, &mut self.job) {
-            (ToWorker::SetPacing(pacing), _) => self.pacing = *pacing,
-            (ToWorker::SetObjective(objective), Some(job)) => {
-                job.description.objective = Some(*objective)
-            }
-            _ => {}
-        }
-        match (message, &mut self.job) {
-            (ToWorker::SetJob(description), _) => self.set_job(description.map(|boxed| *boxed)),
-            (ToWorker::BlobSource(hash, source), _) => self.blobs.handle_source(hash, source),
-            (ToWorker::Presolve { is_minimal }, Some(job)) if job.presolve_task.is_none() => {
-                let (backend, blobs) = (self.backend.clone(), self.blobs.clone());
-                let task =
-                    job_tasks::presolve_job(backend, blobs, job.description.clone(), is_minimal);
-                job.presolve_task = Some(AbortOnDropHandle::new(tokio::spawn(task)));
-            }
-            (ToWorker::RepairStart(hash), Some(job)) => {
-                let start = self.blobs.get_blob(hash);
-                job.tasks.spawn(async move { TaskResult::StartFetched(hash, start.await) });
-            }
-            (ToWorker::SetIncumbent(incumbent), Some(job)) => {
-                job.load_incumbent(incumbent, &self.blobs)
-            }
-            (message, Some(JobState { session: Some(session), .. })) => {
-                let result = session.handle_message(message, Instant::now());
-                result.unwrap_or_else(|message| self.discard_search(message));
-            }
-            _ => {}
-        }
-    }
-
-    fn set_job(&mut self, description: Option<JobDescription>) {
-        let now = Instant::now();
-        let Some(description) = description else {
-            self.job = None;
-            self.blobs.retain_blobs(|_| false);
-            self.idle_since.get_or_insert(now);
-            return;
-        };
-        self.idle_since = None;
-        let previous = self.job.take().filter(|job| job.description.run_id == description.run_id);
-        let known_since = previous.as_ref().map_or(now, |job| job.known_since);
-        if let Some(mut job) = previous
-            && job.description.presolved_blob == description.presolved_blob
-        {
-            if let Some((session, objective)) = job.session.as_mut().zip(description.objective) {
-                session.set_incumbent(objective, None);
-            }
-            self.job = Some(JobState { description, ..job });
-            return;
-        }
-        let JobDescription { model_blob, presolved_blob, .. } = description;
-        self.blobs.retain_blobs(|hash| hash == model_blob || Some(hash) == presolved_blob);
-        // The model downloads while another worker presolves.
-        drop(self.blobs.get_blob(model_blob));
-        let (sender, events) = mpsc::unbounded_channel();
-        let mut tasks = JoinSet::new();
-        if let Some(presolved_blob) = presolved_blob {
-            let (backend, blobs) = (self.backend.clone(), self.blobs.clone());
-            let job = (description.clone(), presolved_blob);
-            tasks.spawn(job_tasks::start_search(
-                backend,
-                blobs,
-                job,
-                self.config.thread_count,
-                sender,
-            ));
-        }
-        self.job = Some(JobState {
-            description,
-            known_since,
-            presolve_task: None,
-            tasks,
-            incumbent_task: None,
-            events,
-            session: None,
-        });
-    }
-
-    fn handle_job_event(&mut self, event: JobEvent<B::Search>) {
-        let (Some(job), now) = (&mut self.job, Instant::now()) else { return };
-        match (event, &mut job.session) {
-            (JobEvent::Search(event), Some(session)) => {
-                let result = session.handle_search_event(event, now);
-                result.unwrap_or_else(|message| self.discard_search(message));
-            }
-            (JobEvent::Presolved(Some(message)), _) => self.send_message(&message),
-            (JobEvent::Task(TaskResult::SearchStarted(Ok(search))), slot) => {
-                let (description, seed) = (job.description.clone(), self.random.random());
-                let loading_time = now - job.known_since;
-                let session = slot.insert(Session::new(
-                    search,
-                    description,
-                    &self.config,
-                    self.pacing,
-                    seed,
-                    loading_time,
-                    now,
-                ));
-                if self.link.is_some() {
-                    session.handle_connection(now);
-                } else if self.suspend_at.is_none() {
-                    session.suspend_search();
-                }
-            }
-            (JobEvent::Task(TaskResult::SearchStarted(Err(message))), _) => {
-                self.discard_search(message)
-            }
-            (JobEvent::Task(TaskResult::StartFetched(hash, start)), Some(session)) => {
-                session.add_start(hash, start);
-            }
-            (JobEvent::Task(TaskResult::IncumbentDecoded { objective, values }), Some(session)) => {
-                session.set_incumbent(objective, values);
-            }
-            _ => {}
-        }
-    }
-
-    /// The leader closes the connection, and the next one announces the job again.
-    fn discard_search(&mut self, message: String) {
-        tracing::error!(message, "the search failed; discarding its state");
-        if let Some(job) = self.job.take() {
-            self.send_message(&ToCoordinator::SearchFailed {
-                run_id: job.description.run_id,
-                message,
-            });
-        }
-    }
 }
 
 impl<B: SearchBackend> Drop for Shell<B> {
     /// A fetch task refers to the store that owns it.
     fn drop(&mut self) {
         self.blobs.retain_blobs(|_| false);
-    }
-}
-
-impl<S: Send + 'static> JobState<S> {
-    /// Cancel safe. A panic of a task propagates.
-    async fn receive_event(&mut self) -> JobEvent<S> {
-        loop {
-            tokio::select! {
-                biased;
-                Some(event) = self.events.recv(), if self.session.is_some() => return JobEvent::Search(event),
-                Some(result) = OptionFuture::from(self.presolve_task.as_mut()) => {
-                    self.presolve_task = None;
-                    return JobEvent::Presolved(result.expect("the presolve task panicked"));
-                }
-                Some(result) = self.tasks.join_next() => match result {
-                    Ok(result) => return JobEvent::Task(result),
-                    Err(error) => assert!(error.is_cancelled(), "a job task panicked: {error}"),
-                },
-                else => std::future::pending::<()>().await,
-            }
-        }
-    }
-
-    fn try_receive_search_event(&mut self) -> Option<SearchEvent> {
-        self.session.as_ref().and_then(|_| self.events.try_recv().ok())
-    }
-
-    /// Replaces the task of an older incumbent, and releases that one's base.
-    fn load_incumbent(&mut self, incumbent: Incumbent, blobs: &BlobStore) {
-        let base_blob = incumbent.base_blob;
-        if let Some((previous_base, task)) = self.incumbent_task.take() {
-            task.abort();
-            blobs.retain_blobs(|hash| Some(hash) != previous_base || previous_base == base_blob);
-        }
-        let task = self.tasks.spawn(job_tasks::load_incumbent(blobs.clone(), incumbent));
-        self.incumbent_task = Some((base_blob, task));
     }
 }

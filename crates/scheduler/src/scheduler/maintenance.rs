@@ -1,0 +1,97 @@
+//! The work that scans all workers, and so runs at intervals: rates, timeouts and the summary.
+
+use shunter_ledger::{Job, Ledger};
+
+use super::{MAINTENANCE_INTERVAL, Scheduler};
+use crate::{
+    ClusterSummary, ConnectionId, LiveJob, Phase, WorkerSummary, run::Run, workers::Worker,
+};
+
+impl Scheduler {
+    pub fn build_summary(&self, ledger: &Ledger) -> ClusterSummary {
+        let describe_worker = |(connection, worker): (ConnectionId, &Worker)| {
+            let mut summary = WorkerSummary {
+                id: worker.description.process_id,
+                name: worker.description.name.clone(),
+                thread_count: worker.description.thread_count,
+                busy_thread_count: 0,
+                leaf_count: 0,
+                open_node_count: 0,
+            };
+            self.get_run().inspect(|run| run.describe_worker(connection, &mut summary));
+            summary
+        };
+        let workers: Vec<_> = self.workers.iter_workers().map(describe_worker).collect();
+        let job = self.job.as_ref().zip(ledger.get_running_job()).map(|(active, job)| {
+            let run = active.run.as_ref();
+            let waiting_reason = match run.map(Run::searcher_count) {
+                _ if workers.is_empty() => Some("no workers"),
+                Some(0) => Some("workers are loading the model"),
+                _ => None,
+            };
+            LiveJob {
+                job_id: job.record.id,
+                phase: (run.zip(job.tree.as_ref()))
+                    .map_or(Phase::Presolve, |(run, tree)| run.get_phase(tree)),
+                waiting_reason: waiting_reason.map(String::from),
+                elapsed_seconds: active.clock.reading.running_seconds,
+                pool_size: run.map_or(0, Run::pool_size),
+                nodes_per_second: active.nodes_per_second,
+            }
+        });
+        ClusterSummary {
+            worker_count: workers.len(),
+            thread_count: self.workers.thread_count(),
+            busy_thread_count: workers
+                .iter()
+                .map(|worker| u64::from(worker.busy_thread_count))
+                .sum(),
+            workers,
+            job,
+            metrics: self.metrics,
+        }
+    }
+
+    pub(super) fn run_maintenance(&mut self, ledger: &Ledger) {
+        let interval = self.now - std::mem::replace(&mut self.maintained_at, self.now);
+        let update_rate = |rate: &mut f64, sampled_count: &mut u64, count: u64| {
+            let increase = count - std::mem::replace(sampled_count, count);
+            *rate += 0.1 * (increase as f64 / interval.as_secs_f64() - *rate);
+        };
+        let (metrics, sampled_bytes) = (&mut self.metrics, &mut self.sampled_checkpoint_bytes);
+        update_rate(
+            &mut metrics.checkpoint_bytes_per_second,
+            sampled_bytes,
+            metrics.checkpoint_bytes,
+        );
+        if metrics.checkpoint_queue_depth == 0 && self.job.is_none() {
+            metrics.commit_latency_seconds = 0.0;
+        }
+        let mut open_node_count = 0;
+        if let Some((active, Job { record, .. })) = self.job.as_mut().zip(ledger.get_running_job())
+        {
+            let node_count = record.statistics.node_count;
+            if node_count > active.sampled_node_count {
+                active.failure_count = 0;
+            }
+            update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
+            open_node_count = record.open_node_count;
+            self.blobs.retain_blobs(&record.list_blobs());
+        }
+        self.pacing.update_pacing(&self.config, &self.workers, &self.metrics, open_node_count);
+        self.update_run(None, ledger, |run, context| run.maintain_run(interval, context));
+
+        // After a stall of the leader, the workers' messages are still in its queues.
+        if interval < 5 * MAINTENANCE_INTERVAL {
+            let is_silent = |worker: &Worker| {
+                let timeout = self.pacing.pacing.get_connection_timeout();
+                self.now
+                    > worker.last_message_at + timeout.max(worker.pacing.get_connection_timeout())
+            };
+            let silent = self.workers.iter_workers().filter(|(_, worker)| is_silent(worker));
+            for connection in Vec::from_iter(silent.map(|(connection, _)| connection)) {
+                self.close_connection(connection, ledger);
+            }
+        }
+    }
+}
