@@ -83,3 +83,15 @@ async fn large_blob_reaches_all_workers_although_sources_fail() {
     );
     assert_eq!(cluster.backend.monitor.get_search_count(), 24);
 }
+
+#[tokio::test(start_paused = true)]
+async fn time_in_an_unfinished_root_is_not_waiting() {
+    let mut cluster = Cluster::start(1, SchedulerConfig::default()).await;
+    cluster.add_workers(3, 1);
+    let parameters =
+        TreeParameters { root_time: Duration::from_secs(100), ..create_parameters(2, 2) };
+    let options = JobOptions { time_limit_seconds: Some(5.0), ..JobOptions::default() };
+    let (job_id, _) = cluster.submit_tree(parameters, options).await;
+    let seconds = cluster.wait_for_end(job_id).await.statistics.thread_seconds;
+    assert!(seconds.search > 4.5 && seconds.racing > 9.0 && seconds.waiting < 0.5, "{seconds:?}");
+}

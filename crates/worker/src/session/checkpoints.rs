@@ -175,12 +175,15 @@ impl<S: Search> Session<S> {
             });
         }
         self.statistics += self.search.take_statistics();
-        // A racer keeps its statistics until it knows whether its work counts.
-        let statistics = if self.raced_leaf.is_some() {
-            Default::default()
-        } else {
-            std::mem::take(&mut self.statistics)
-        };
+        let mut statistics = std::mem::take(&mut self.statistics);
+        if self.raced_leaf.is_some() {
+            // A racer's nodes count only if its tree wins.
+            self.statistics.node_count = std::mem::take(&mut statistics.node_count);
+            if self.is_challenger {
+                statistics.thread_seconds.racing +=
+                    std::mem::take(&mut statistics.thread_seconds.search);
+            }
+        }
         if inventory.is_some() {
             self.inventory_at = now + INVENTORY_INTERVAL;
         }

@@ -60,6 +60,8 @@ pub(crate) struct Session<S> {
     release_serial: u32,
     /// The root, while the worker races it.
     raced_leaf: Option<LeafId>,
+    /// Whether it races with other than the default settings, beside the first holder of the root.
+    is_challenger: bool,
     leaves_to_split: Vec<(Leaf, Branch)>,
     next_sequence: u64,
     unacknowledged: VecDeque<CheckpointReport>,
@@ -112,6 +114,7 @@ impl<S: Search> Session<S> {
             release_request: None,
             release_serial: 0,
             raced_leaf: None,
+            is_challenger: false,
             leaves_to_split: Vec::new(),
             next_sequence: 0,
             unacknowledged: VecDeque::new(),
@@ -325,6 +328,7 @@ impl<S: Search> Session<S> {
         self.configure_search();
         self.demand.record_assignment(&leaves, open_count == 0, now);
         if is_race {
+            self.is_challenger = variant != Some(0);
             self.raced_leaf = leaves.first().map(|leaf| leaf.id);
         }
         self.search.with_frontier(|frontier| {
