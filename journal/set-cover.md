@@ -78,3 +78,6 @@ Many cheap dives beat few careful ones. With both gains, and growth only where t
 
 On a wide cover the engine's root took 2 s (rail516, 36,000 columns). Publishing the bound of the
 priced core instead closes that model in 0.85 s, against 2.5 s.
+
+Inside the full solver only 5 of 10 seeds reached 174 in 10 s, because the heuristic got one step for
+each turn among ten others. With 40 steps a turn, 8 of 10 do.

@@ -18,6 +18,9 @@ use crate::{
 
 /// The estimated microseconds of one node of [`CoverEngine`].
 const NODE_WORK: f64 = 20.0;
+/// The steps of one attempt beside the simplex engine. The attempt is charged for fewer, because it
+/// competes there with ten general heuristics that rarely improve a cover.
+const SIMPLEX_STEP_COUNT: usize = 40;
 
 /// Registers the covering heuristic, and returns the covering engine if it suits the problem.
 pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> Option<Formulation> {
@@ -27,7 +30,8 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
         let search = Arc::new(CoverSearch {
             cover: cover.clone(),
             columns: input.columns.clone(),
-            step_work: 1000.0 + 0.05 * problem.nonzero_count() as f64,
+            step_count: if cover.is_engine_preferred() { 1 } else { SIMPLEX_STEP_COUNT },
+            attempt_work: 1000.0 + 0.05 * problem.nonzero_count() as f64,
             idle_searches: Mutex::default(),
         });
         context.shared.update_state(|state| state.heuristics.register_heuristic(search.clone()));
@@ -52,7 +56,8 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
 struct CoverSearch {
     cover: CoverProblem,
     columns: Arc<Restriction>,
-    step_work: f64,
+    attempt_work: f64,
+    step_count: usize,
     /// A search keeps its state between attempts, which may run on different threads.
     idle_searches: Mutex<Vec<CoverHeuristic>>,
 }
@@ -74,8 +79,12 @@ impl Heuristic for CoverSearch {
         if let Some(values) = context.get_incumbent_values() {
             search.set_incumbent(&values);
         }
-        search.run_step(context);
-        context.add_work(self.step_work);
+        for _ in 0..self.step_count {
+            if !context.should_stop() {
+                search.run_step(context);
+            }
+        }
+        context.add_work(self.attempt_work);
         self.idle_searches.lock().push(search);
     }
 }
