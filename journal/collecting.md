@@ -34,7 +34,7 @@ Ramp-up and ramp-down are included, so 97% here means 0.3 s of waiting per threa
   to one receiver. That is about half of the work whatever the bounds predict.
 - **Flush first.** Best-first threads hold the heaviest nodes, so the queue alone is light.
 - Dividing one release into at most 1, 4 or 16 bundles made no consistent difference.
-- Prefetching (a worker doubles its demand after an assignment shorter than 20 ms) made no difference
+- Prefetching (a worker doubles its demand after an assignment shorter than 20 ms) cost up to one point
   here: 96.5% with it and 97.1% without at 48 x 20, 94.4% and 95.5% at 500 x 1, both with round-robin
   donors. It stays for a large pool of small leaves, as after a resume, where one leaf per round
   trip is the alternative. Its gain there is not measured.

@@ -31,7 +31,7 @@ A run needs about 12 to 14 transfers per worker, most of them at its start and e
 commits about 8,000 a second. That is short for 1,000 workers and long for 16,000: a 10 s tree took 31 s
 there. Long runs hide it, and one process per machine avoids it. Per-machine relays were not built; one
 process with many threads is that relay. The next step would be a checkpoint that commits only the paths
-to the released leaves: most committed nodes are tiny, and close within milliseconds.
+to the released leaves: most committed nodes are probably tiny, and close within milliseconds.
 
 ## Joining
 
