@@ -1,0 +1,1 @@
+"""Differential tests of the solver against HiGHS and SCIP."""
