@@ -131,6 +131,8 @@ class Case:
         if status in ["unbounded", "infeasible_or_unbounded"]:
             require(statuses != {"optimal"}, message)
             require(status != "unbounded" or statuses != {"infeasible"}, message)
+            limited = self.run_solver(f"--cutoff={-1000 * self.model.sign}")["status"]
+            require(limited == status, f"{limited} with a cutoff, {status} without")
         elif peer_point is not None:
             require(statuses != {"unbounded"}, message)
             self.check_result(result, self.model.compute_objective(peer_point))
