@@ -18,6 +18,25 @@ range is 7e9, so a cut was wrong by 1e-7 and a solve lost its optimum (1 of 30,0
 coefficient is now measured from the ceiling and rounded down. The validity test had no range rows with large
 coefficients that survived presolve; it has them now, and four of its five tests fail on the old code.
 
+## Columns without a finite bound
+
+The error bound first assumed that such a column stays within 1e6, which is not a proof. It also relaxed sides
+by about 1e-8, and solutions at those vertices came back with that much noise. Now the error of such a
+coefficient is tracked exactly (two-sum and a fused multiply-add, so that exact cancellation leaves nothing) and
+moves the coefficient toward the column's one bound. A cut that is inexact on a free column is dropped.
+
+| Step | MIPLIB 3: gap closed after presolve | Gain of the cuts: 12 `rail` models | 45 fixed-charge flows |
+|---|---:|---:|---:|
+| Assumed magnitude | 57.0% | 100% | 87% |
+| Bounds implied by the rows, else the safe direction | 56.5% | 98.0% | 86% |
+| Also fractions down to 1e-7 for a demand under a big-M, and paths from integral flows | 57.3% | 96.9% | 99% |
+
+The flow column is relative to the best of the three on each model. On `rail`, leasing leaves the parking
+columns unbounded, so residues stay in the cuts. The loops therefore also use the bounds that an objective limit
+implies: the cutoff in the simplex loop, and 100 times the first bound in the first-order loop, whose bound is
+capped at that limit. At 40,000 variables, 24 rounds then reach 961,843 against 961,796 with the assumed
+magnitude. On the four `rail` models of the benchmark page, both versions close 98.2% of the gap.
+
 ## Each separator by itself
 
 Mean share of the gap closed, in %. `rail` and `crew` are six generated models, two of them measured against
