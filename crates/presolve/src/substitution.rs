@@ -4,7 +4,7 @@ use crate::{
     Mode,
     activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE, is_integer, round_down, round_up},
     postsolve::{Constraint, Step},
-    working::{Kind, Outcome, WorkingProblem},
+    working::{Column, Kind, Outcome, WorkingProblem},
 };
 
 /// The smallest accepted ratio of a pivot to the other coefficients of its row and column.
@@ -106,11 +106,16 @@ impl WorkingProblem<'_> {
             self.remove_row(row);
         }
         let targets: Vec<_> = self.iterate_column(column).collect();
-        let (cost, kind) = (self.columns[column].cost, self.columns[column].kind);
+        let Column { cost, cost_magnitude, kind, .. } = self.columns[column];
         for &(other, value) in &equality.entries {
             let (other, ratio) = (other as usize, value / equality.coefficient);
             let state = &mut self.columns[other];
             state.cost = subtract_with_cancellation(state.cost, cost * ratio);
+            state.cost_magnitude += cost_magnitude * ratio.abs();
+            // The residue of earlier substitutions would make a free column an improving ray.
+            if state.cost.abs() <= (1e-14 * state.cost_magnitude).min(1e-9) {
+                state.cost = 0.0;
+            }
             state.is_dirty = true;
             if kind == Kind::Integer {
                 // Nothing else enforces the integrality of `column` from here on.

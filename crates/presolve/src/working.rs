@@ -31,6 +31,8 @@ pub enum Kind {
 #[derive(Clone, Debug)]
 pub struct Column {
     pub cost: f64,
+    /// The sum of the absolute terms that `cost` was computed from.
+    pub cost_magnitude: f64,
     pub lower: f64,
     pub upper: f64,
     pub kind: Kind,
@@ -157,7 +159,16 @@ impl<'a> WorkingProblem<'a> {
             }
             let (cost, length, lower) =
                 (problem.objective[column], entries.len() as u32, lower.min(upper));
-            columns.push(Column { cost, lower, upper, kind, length, is_dirty: true, entries });
+            columns.push(Column {
+                cost,
+                cost_magnitude: cost.abs(),
+                lower,
+                upper,
+                kind,
+                length,
+                is_dirty: true,
+                entries,
+            });
         }
         Ok(Self {
             mode,

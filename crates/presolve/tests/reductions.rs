@@ -142,3 +142,14 @@ fn large_fractional_offset_keeps_the_lattice() {
     let lattice = run_presolve(text, Mode::CountPreserving).unwrap().lattice.unwrap();
     assert_eq!((lattice.step, lattice.offset), (1.0, 30000000000.5));
 }
+
+#[test]
+fn costs_that_cancel_over_several_substitutions_leave_no_improving_ray() {
+    for objective in
+        ["1000.1 x - 1000 y - 0.1 z", "-0.1 x + 1000.1 y - 1000 z", "-1000 x - 0.1 y + 1000.1 z"]
+    {
+        let text =
+            format!("min; {objective}; st; x - y = 0; y - z = 0; bounds; x free; y free; z free");
+        assert!(solve_through_presolve(&text).abs() < 1e-9, "{objective}");
+    }
+}
