@@ -1,12 +1,17 @@
 """What jobs and workers do while there is no quorum, or while workers keep dying."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import pytest
 from helpers import run_json, wait_until, write_model
 
+from faultcheck.client import HttpClient
 from faultcheck.models import ModelSpec, get_answer
+from faultcheck.network import Rule
 
 #: Far too many points to enumerate during a test.
 ENDLESS_MODEL = ModelSpec("count", 70, 1)
@@ -70,3 +75,19 @@ def test_worker_crash_loop_loses_no_leaf(cluster, tmp_path):
         run_json(cluster, "resume", job_id)
         status = run_json(cluster, "wait", job_id)
     assert (status["status"], status["solution_count"]) == ("counted", get_answer(spec)), status
+
+
+@pytest.mark.xfail(strict=True, reason="a follower does not time out a forwarded request")
+def test_follower_replies_although_its_connection_to_the_leader_is_silent(cluster):
+    """The leader keeps its majority, so no election ends the forwarded request."""
+    leader = wait_until(cluster.find_leader)
+    follower = next(replica for replica in cluster.replicas if replica is not leader)
+    rule = Rule("drop", {(follower.name, leader.name)})
+    with closing(HttpClient(cluster.credentials)) as client:
+        wait_until(lambda: client.send(follower.address, "list").outcome == "ok")
+        with ThreadPoolExecutor(1) as executor:
+            with cluster.network.apply_rule(rule):
+                reply = executor.submit(client.send, follower.address, "list")
+                time.sleep(0.3)
+            operation = reply.result()
+    assert operation.outcome in ("ok", "no_quorum") and operation.end - operation.start <= 10
