@@ -43,7 +43,7 @@ No run found a wrong answer or lost data.
 |---|---|---|
 | The API port accepted TLS 1.2, against the documentation. No TLS configuration named a version. | `test_port_speaks_only_tls_1_3` | Every configuration names TLS 1.3. |
 | 1 of 5,000 random models with at most 30 columns ended as `failed`, with the bound 3e-9 (relative) below the solution. | `tests/audit/tests/random_models.py`, seed 236 | A leaf without free integer columns is solved again from scratch. It is a regression test of the search. |
-| A follower never replied to 5 forwarded requests whose connection to the leader had gone silent. It watches the leader over another connection, which was healthy. The drop was too short for an election, which would have ended the wait; 16 more random drops did not reproduce it. | Seed 1193 of the second 200 runs. The first 200, on commit c5de20a, had no violation. | Open. `test_follower_replies_although_its_connection_to_the_leader_is_silent` reproduces it. |
+| A follower never replied to 5 forwarded requests whose connection to the leader had gone silent. It watches the leader over another connection, which was healthy. The drop was too short for an election, which would have ended the wait; 16 more random drops did not reproduce it. | Seed 1193 of the second 200 runs. The first 200, on commit c5de20a, had no violation. | A follower now times out all but long requests after 7 s. `test_follower_replies_although_its_connection_to_the_leader_is_silent` reproduces it. |
 | A healthy job ends as `failed` if its only worker is killed 15 to 23 times in a row before any commit. | A crash loop by hand | None. A crash loop cannot be told from a leaf that kills its workers. No leaf is lost, and `resume` finishes the job. It is now a test, and stated in docs/guarantees.md. |
 
 ## Other checks, run once

@@ -6,7 +6,6 @@ from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-import pytest
 from helpers import run_json, wait_until, write_model
 
 from faultcheck.client import HttpClient
@@ -77,7 +76,6 @@ def test_worker_crash_loop_loses_no_leaf(cluster, tmp_path):
     assert (status["status"], status["solution_count"]) == ("counted", get_answer(spec)), status
 
 
-@pytest.mark.xfail(strict=True, reason="a follower does not time out a forwarded request")
 def test_follower_replies_although_its_connection_to_the_leader_is_silent(cluster):
     """The leader keeps its majority, so no election ends the forwarded request."""
     leader = wait_until(cluster.find_leader)
