@@ -21,7 +21,7 @@ knapsacks of 15 to 40 columns were compared with dynamic programming: 660 matche
 | Finding | Cause | Outcome |
 |---|---|---|
 | One bounded model was reported as `unbounded` | Presolve removed a cancelled cost only relative to the last substitution, so a residue from earlier ones stayed on a free column | Each cost carries the magnitude of its history |
-| An unbounded model with `--cutoff` never ended | The feasible point that proves unboundedness was dropped as worse than the cutoff | Open: the job ends only at a limit |
+| An unbounded model with `--cutoff` never ended | The feasible point that proves unboundedness was dropped as worse than the cutoff | The search for that point has the cutoff as a row |
 | Big-M flows and 7-job schedules took over 100,000 nodes where the peers take 1 to 225 | The dense engine was selected, and rounding cuts rejected fractions such as 1e-5 | The general engine now tries beside the dense one; see also `cuts.md`. Runs that missed 4 s with a known solution fell from 24 of 2,066 models to 7 of 4,787 |
 | A lot-sizing optimum of 1954 came back as 1953.9999985, and fixing its values gave 2038 | Cuts were relaxed for an assumed magnitude of 1e6 | Exact on that model since the assumption is gone (`cuts.md`) |
 

@@ -91,3 +91,14 @@ fn count_matches_enumeration_with_and_without_a_limit() {
         );
     }
 }
+
+#[test]
+fn unbounded_model_reports_a_solution_within_the_objective_limit() {
+    let mut builder = shunter_model::ProblemBuilder::default();
+    let [x, y] = [(); 2].map(|()| builder.add_column(-1.0, 0.0, f64::INFINITY, true));
+    builder.add_row(1.0, 1.0, [(x, 2.0), (y, -3.0)]);
+    let options = SolveOptions { objective_limit: Some(-100.0), ..create_options(4) };
+    let result = solve(&builder.build(), &options);
+    assert_eq!(result.status, SolveStatus::Unbounded);
+    assert!(result.objective.is_some_and(|objective| objective <= -100.0), "{result:?}");
+}

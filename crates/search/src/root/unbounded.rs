@@ -8,7 +8,8 @@ use std::sync::{
 };
 
 use shunter_engine::Submission;
-use shunter_model::Problem;
+use shunter_model::{Problem, SparseVector};
+use shunter_relax::Simplex;
 
 use super::RootEnd;
 use crate::{
@@ -20,9 +21,22 @@ use crate::{
 /// With unbounded integer columns the search for a feasible point need not end.
 const WORK_LIMIT: f64 = 2e7;
 
+/// Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
+/// is well within it, so the row keeps a feasible problem feasible.
+fn add_objective_row(problem: &Problem, limit: f64) -> Problem {
+    let (indices, values): (Vec<u32>, Vec<f64>) =
+        (0..).zip(problem.objective.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
+    let upper = limit - problem.objective_offset - 1e-3 - 1e-8 * limit.abs();
+    let mut lp = Simplex::new(problem);
+    lp.add_rows([(f64::NEG_INFINITY, upper, SparseVector { indices: &indices, values: &values })]);
+    lp.get_problem().clone()
+}
+
 pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {
+    let limit = context.shared.lock_state().cutoff_rule.objective_limit;
+    let problem = limit.map_or_else(|| problem.clone(), |limit| add_objective_row(problem, limit));
     let objective = vec![0.0; problem.column_count()].into();
-    let problem = Problem { objective, objective_offset: 0.0, ..problem.clone() };
+    let problem = Problem { objective, objective_offset: 0.0, ..problem };
     let bounds = (&*problem.column_lower, &*problem.column_upper);
     let sub_mip =
         SubMip { threshold: f64::MAX, ..SubMip::new(context, &problem, bounds, WORK_LIMIT) };
