@@ -78,7 +78,8 @@ def main() -> None:
     options = parse_arguments()
     with tempfile.TemporaryDirectory() as directory_name:
         sizes = ["--workers", str(options.workers), "--threads", str(options.threads)]
-        children = [subprocess.Popen([options.binary, "up", "--data-dir", directory_name, *sizes])]
+        command = [options.binary, "up", "--data-dir", directory_name, *sizes]
+        children = [subprocess.Popen(command, stdout=subprocess.DEVNULL)]
         try:
             while not Path(directory_name, "processes.json").exists():
                 if children[0].poll() is not None:
