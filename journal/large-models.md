@@ -64,3 +64,10 @@ equally, and whole submodels gain where small neighbourhoods have stalled.
 
 A tree on first-order bounds, cuts shared between processes, and merging of many workers' differences
 in the leader.
+
+## A run without a schedule
+
+One of two 300 s runs on seed 1001 ended without any schedule, with all threads busy. Its first bound
+came 25 s late, which suggests a quick dive that went infeasible and a repair that never finished. A
+running repair also blocked the careful dive. Dives now repeat while there is no incumbent. Three
+further runs did not reproduce the failure, so this diagnosis is unconfirmed.

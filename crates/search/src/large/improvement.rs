@@ -157,6 +157,13 @@ impl Improvement {
         is_due
     }
 
+    /// Drops an infeasible point while there is no incumbent, so that the next offer replaces it.
+    pub fn abandon_repair(&self, shared: &Shared) {
+        if self.is_repairing() && shared.lock_state().incumbent_objective.is_none() {
+            self.drop_point(&mut self.known_objective.lock());
+        }
+    }
+
     /// Makes the search start again from the incumbent.
     fn drop_point(&self, known_objective: &mut f64) {
         tracing::debug!("dropped the working point");

@@ -175,10 +175,9 @@ impl Driver {
             }
             let is_far =
                 round >= CAREFUL_DIVE_ROUND && after.1 - after.0 > CAREFUL_DIVE_GAP * after.0.abs();
-            if is_far
-                && !self.improvement.is_repairing()
-                && !std::mem::replace(&mut has_dived, true)
-            {
+            // A repair can stall on a few rows, so dives go on until one gives a solution.
+            let is_unsolved = after.1 == f64::INFINITY;
+            if is_unsolved || (is_far && !std::mem::replace(&mut has_dived, true)) {
                 let thread_count = loan.borrow_threads(useful_thread_count);
                 let start = DiveStart {
                     relaxation,
@@ -202,6 +201,7 @@ impl Driver {
         if let Some(values) =
             run_dive(context, &self.presolved.problem, start, effort, thread_count, is_obsolete)
         {
+            self.improvement.abandon_repair(context.shared);
             self.improvement.offer_point(values);
             self.improvement.exchange_solutions(context);
         }
