@@ -32,11 +32,11 @@ mod variable_bounds;
 mod zero_half;
 
 pub use cut::Cut;
-pub use first_order_root::FirstOrderRoot;
+pub use first_order_root::{FirstOrderRoot, RootSnapshot};
 pub use root_loop::{RootLoopOptions, RootLoopResult};
 pub use separator::{ApproximateSolution, Separator};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum CutKind {
     KnapsackCover,
     Clique,

@@ -1,5 +1,5 @@
 //! Checks every separated cut against all feasible points of small random problems.
-//! `CUTS_SEED_COUNT` lengthens the run.
+//! `SHUNTER_SEED_COUNT` lengthens the run.
 
 use std::sync::atomic::AtomicBool;
 
@@ -94,7 +94,7 @@ fn generate_large_coefficient_problem(seed: u64) -> Problem {
 }
 
 fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simplex)> {
-    let seed_count = std::env::var("CUTS_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    let seed_count = std::env::var("SHUNTER_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
     let problems = (0..seed_count).flat_map(|seed| {
         [
             (
@@ -249,6 +249,21 @@ fn first_order_loop_raises_the_bound_and_never_passes_the_optimum() {
         raised_count += usize::from(bound > simplex.get_objective_value() + 1e-2);
     }
     assert!(raised_count >= 20, "cuts raised only {raised_count} bounds");
+}
+
+#[test]
+fn snapshot_restores_the_cuts_and_the_bound() {
+    let mut cut_count = 0;
+    for (label, presolved, _) in generate_solved_problems().take(60) {
+        let mut root = FirstOrderRoot::new(&presolved);
+        (0..2).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
+        let bytes = postcard::to_stdvec(&root.export_snapshot()).unwrap();
+        let resumed = FirstOrderRoot::resume(&presolved, postcard::from_bytes(&bytes).unwrap());
+        assert_eq!(resumed.get_problem(), root.get_problem(), "{label}");
+        assert_eq!(resumed.get_bound(), root.get_bound(), "{label}");
+        cut_count += root.get_problem().row_count() - presolved.problem.row_count();
+    }
+    assert!(cut_count >= 20, "only {cut_count} cuts");
 }
 
 fn separate_point(problem: &Problem, values: &[f64]) -> Vec<Cut> {

@@ -16,19 +16,19 @@ const CLUSTER_SIZE: usize = 2000;
 /// distant parts, so the search does not pass through them.
 pub fn order_by_clusters(problem: &Problem) -> (Vec<u32>, Vec<u32>) {
     let (mut columns, mut rows) = (Vec::new(), Vec::new());
-    let mut is_column_placed = vec![false; problem.column_count()];
-    let mut is_row_placed = vec![false; problem.row_count()];
+    let mut is_column_ordered = vec![false; problem.column_count()];
+    let mut is_row_ordered = vec![false; problem.row_count()];
     let mut queued_clusters = vec![0u32; problem.row_count()];
     // The frontiers of earlier clusters lie on top of all rows, so that the next one is adjacent.
     let mut seeds: Vec<u32> = (0..problem.row_count() as u32).rev().collect();
     let (mut queue, mut cluster) = (VecDeque::new(), 1);
     while let Some(row) = queue.pop_front().or_else(|| seeds.pop()) {
-        if std::mem::replace(&mut is_row_placed[row as usize], true) {
+        if std::mem::replace(&mut is_row_ordered[row as usize], true) {
             continue;
         }
         rows.push(row);
         for &column in get_short(problem.get_row(row as usize).indices) {
-            if !std::mem::replace(&mut is_column_placed[column as usize], true) {
+            if !std::mem::replace(&mut is_column_ordered[column as usize], true) {
                 columns.push(column);
                 for &other in get_short(problem.get_column(column as usize).indices) {
                     if std::mem::replace(&mut queued_clusters[other as usize], cluster) != cluster {
@@ -43,7 +43,7 @@ pub fn order_by_clusters(problem: &Problem) -> (Vec<u32>, Vec<u32>) {
         }
     }
     columns.extend(
-        (0..problem.column_count() as u32).filter(|&column| !is_column_placed[column as usize]),
+        (0..problem.column_count() as u32).filter(|&column| !is_column_ordered[column as usize]),
     );
     (columns, rows)
 }

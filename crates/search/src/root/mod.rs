@@ -274,7 +274,7 @@ fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), 
     let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
     let thread_count = context.shared.thread_count;
     if thread_count >= race::MIN_THREAD_COUNT {
-        let credit = 1.0 * budget * thread_count as f64;
+        let credit = budget * thread_count as f64;
         context.shared.update_state(|state| state.heuristics.grant_credit(credit));
         return check_stop(context);
     }

@@ -1,11 +1,14 @@
 //! The cut loop for models whose LP is too large for the simplex method: rounds of a first-order
 //! method, each followed by separation at its approximate solution.
 
+mod snapshot;
+
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::Presolved;
 use shunter_relax::CertifiedBound;
 
+pub use self::snapshot::RootSnapshot;
 use crate::{ApproximateSolution, Cut, Separator};
 
 /// A cut with at most this dual returns to the pool.
@@ -44,13 +47,17 @@ pub struct FirstOrderRoot {
 
 impl FirstOrderRoot {
     pub fn new(presolved: &Presolved) -> Self {
+        Self::from_solver(presolved, FirstOrderSolver::new(&presolved.problem))
+    }
+
+    fn from_solver(presolved: &Presolved, solver: FirstOrderSolver) -> Self {
         let Presolved { problem, cliques, implications, is_implied_integer, .. } = presolved;
         Self {
             model: problem.clone(),
             separator: Separator::new(problem, cliques, implications, is_implied_integer)
                 .into_owned(),
             cuts: Vec::new(),
-            solver: FirstOrderSolver::new(problem),
+            solver,
             bound: CertifiedBound::TRIVIAL,
             objective_limit: f64::INFINITY,
             history: Vec::new(),
