@@ -27,6 +27,7 @@ STATUS_FIELDS = (
     "open_node_count",
     "solution_count",
     "detail",
+    "elapsed_seconds",
 )
 ROUTES = {
     "submit": ("POST", "/v1/jobs"),
@@ -60,8 +61,14 @@ def summarize_status(status: JsonObject) -> JsonObject:
     summary = {name: status[name] for name in STATUS_FIELDS}
     summary["request_id"] = status["options"]["request_id"]
     summary["time_limit"] = status["options"]["time_limit"]
+    summary["options"] = status["options"]
     summary["search_seconds"] = round(status["thread_seconds"]["search"], 3)
     return summary
+
+
+def format_model(model: JsonObject) -> str:
+    """`model` holds the `path` of a file, or the fields of a ModelSpec."""
+    return Path(model["path"]).read_text() if "path" in model else format_mps(ModelSpec(**model))
 
 
 def encode_body(kind: str, request: JsonObject) -> tuple[str | None, str]:
@@ -70,7 +77,7 @@ def encode_body(kind: str, request: JsonObject) -> tuple[str | None, str]:
         return json.dumps(request) if kind in ("update", "resume") else None, "application/json"
     fields = {
         "options": json.dumps(request["options"]),
-        "model": format_mps(ModelSpec(**request["model"])),
+        "model": format_model(request["model"]),
     }
     if "start" in request:
         fields["start"] = request["start"]
@@ -177,7 +184,7 @@ class CommandClient:
             model_path, solution_path = Path(directory, "model.mps"), Path(directory, "best.sol")
             arguments = [kind, job_id] if job_id else [kind]
             if request:
-                model_path.write_text(format_mps(ModelSpec(**request["model"])))
+                model_path.write_text(format_model(request["model"]))
                 arguments += [str(model_path), "--request-id", request["options"]["request_id"]]
             if kind in ("solution", "wait"):
                 arguments += ["--solution", str(solution_path)]

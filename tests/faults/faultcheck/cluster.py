@@ -27,6 +27,8 @@ class Node:
         self.log_path = directory / f"{name}.log"
         self.command: list[str] = []
         self.replica_id = 0
+        #: Faults may pause such a node and cut it off, but never end its process.
+        self.is_long_lived = False
         self.address = ""
         self.advertised_address = ""
         self.process: subprocess.Popen[bytes] | None = None

@@ -13,6 +13,7 @@ from typing import Any
 JsonObject = dict[str, Any]
 
 WRITE_KINDS = {"submit", "update", "cancel", "resume", "delete"}
+SOLUTION_KINDS = {"solution", "wait"}
 #: Outcomes that state something about the ledger, and so need a quorum.
 ANSWER_OUTCOMES = {"ok", "unknown_job", "no_solution", "conflict"}
 #: Outcomes after which a write may still take effect, at any later time.
@@ -21,6 +22,8 @@ INDETERMINATE_OUTCOMES = {"outcome_unknown", "disconnected", "timeout"}
 REFUSAL_OUTCOMES = {"no_quorum", "not_leader", "not_sent"}
 #: The address of operations that ran the command line, which chooses replicas by itself.
 COMMAND_LINE = "command_line"
+#: The address of a submit that another program sent.
+EXTERNAL_CLIENT = "external_client"
 
 _UNIX_TIME_OFFSET = time.time() - time.monotonic()
 
@@ -87,14 +90,17 @@ class Expectation:
 
 @dataclass
 class History:
+    """`directory` holds the model files that the submits name."""
+
     operations: list[Operation] = field(default_factory=list)
     intervals: list[Interval] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
+    directory: Path = Path()
 
 
-def read_history(paths: Iterable[Path]) -> History:
-    history = History()
-    for path in paths:
+def read_history(directory: Path) -> History:
+    history = History(directory=directory)
+    for path in sorted(directory.glob("history*.jsonl")):
         for line in path.read_text().splitlines():
             record = json.loads(line)
             match record.pop("type"):
@@ -117,7 +123,11 @@ class Recorder:
         self._lock = threading.Lock()
 
     def append(self, record: Operation | Interval | Expectation) -> None:
-        line = json.dumps({"type": type(record).__name__, **asdict(record)}, separators=(",", ":"))
+        fields = asdict(record)
+        for job in fields.get("jobs", []):
+            # They would double the file. The submit's request has them.
+            job.pop("options", None)
+        line = json.dumps({"type": type(record).__name__, **fields}, separators=(",", ":"))
         with self._lock:
             self._file.write(line + "\n")
 

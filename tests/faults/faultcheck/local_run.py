@@ -2,22 +2,29 @@
 
 import random
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from .client import CommandClient
+from .client_pool import LivenessError
 from .cluster import LocalCluster
 from .history import Recorder
+from .large_models import create_large_models
 from .replica_faults import ReplicaFaults
 from .worker_faults import WorkerFaults
-from .workload import LivenessError, Workload, WorkloadOptions
+from .workload import Workload, WorkloadOptions
 
 
 @dataclass(frozen=True)
 class RunOptions:
-    """Without `fault_names`, the seed draws replica faults for `fault_seconds`."""
+    """Without `fault_names`, the seed draws replica faults for `fault_seconds`.
+
+    `large_model_count` is per family. A soak run deletes its old jobs, and never ends a minority of
+    the replicas and two workers, so that a leak in them accumulates.
+    """
 
     binary: Path
     seed: int
@@ -27,6 +34,8 @@ class RunOptions:
     job_search_seconds: float = 20.0
     fault_names: tuple[str, ...] = ()
     pause_seconds: float | None = None
+    large_model_count: int = 0
+    is_soak: bool = False
 
 
 def bootstrap_cluster(cluster: LocalCluster) -> None:
@@ -41,43 +50,73 @@ def bootstrap_cluster(cluster: LocalCluster) -> None:
         time.sleep(0.05)
 
 
+@dataclass(frozen=True)
+class LocalRun:
+    cluster: LocalCluster
+    workload: Workload
+    recorder: Recorder
+
+
 def record_local_run(options: RunOptions) -> None:
     """Writes the history, the audit exports and the nodes' files to `output_directory`."""
-    directory = options.output_directory
+    with open_local_run(options) as run:
+        run_faults(options, run)
+
+
+@contextmanager
+def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
+    """Starts the cluster and its clients."""
+    binary, seed, directory = options.binary, options.seed, options.output_directory
     directory.mkdir(parents=True)
+    large_models = create_large_models(binary, directory, seed, options.large_model_count)
     with ExitStack() as stack:
         recorder = stack.enter_context(closing(Recorder(directory / "history.jsonl")))
-        cluster = LocalCluster(options.binary, directory / "cluster", recorder)
+        cluster = LocalCluster(binary, directory / "cluster", recorder)
         stack.callback(cluster.close)
-        thread_counts = random.Random(options.seed).choice([[2, 1, 1], [2, 2], [3, 1]])
-        cluster.start(options.replica_count, thread_counts)
+        cluster.start(options.replica_count, choose_thread_counts(options))
+        if options.is_soak:
+            for node in [*cluster.replicas[: options.replica_count // 2], *cluster.workers[:2]]:
+                node.is_long_lived = True
         bootstrap_cluster(cluster)
         workload_options = WorkloadOptions(
-            options.seed,
+            seed,
             cluster.credentials,
             directory,
             options.job_search_seconds,
-            CommandClient(options.binary, cluster.cluster_file),
+            CommandClient(binary, cluster.cluster_file),
+            tuple(large_models),
+            should_delete_old_jobs=options.is_soak,
         )
         workload = Workload(workload_options, recorder)
         stack.callback(workload.stop)
         workload.start([replica.address for replica in cluster.replicas])
-        with suppress(LivenessError):
-            workload.warm_up()
-            inject_faults(options, cluster, workload, recorder)
-            workload.drain()
+        yield LocalRun(cluster, workload, recorder)
 
 
-def inject_faults(
-    options: RunOptions, cluster: LocalCluster, workload: Workload, recorder: Recorder
-) -> None:
-    seed, pause_seconds = options.seed, options.pause_seconds
-    replica_faults = ReplicaFaults(cluster, workload, recorder, seed, pause_seconds)
+def choose_thread_counts(options: RunOptions) -> list[int]:
+    """Only a worker with several threads takes the large-model path below 20,000 rows."""
+    if options.is_soak:
+        return [2, 2, 2]
+    if options.large_model_count:
+        return random.Random(options.seed).choice([[2, 2, 2], [3, 2], [2, 2, 1]])
+    return random.Random(options.seed).choice([[2, 1, 1], [2, 2], [3, 1]])
+
+
+def run_faults(options: RunOptions, run: LocalRun) -> None:
+    with suppress(LivenessError):
+        run.workload.warm_up()
+        inject_faults(options, run)
+        run.workload.drain()
+
+
+def inject_faults(options: RunOptions, run: LocalRun) -> None:
+    seed, pause_seconds, cluster = options.seed, options.pause_seconds, run.cluster
+    replica_faults = ReplicaFaults(cluster, run.workload, run.recorder, seed, pause_seconds)
     with ThreadPoolExecutor(len(cluster.workers)) as executor, ExitStack() as stack:
         for worker in cluster.workers:
             # Long pauses spare the first worker, so that the others return to a changed tree.
             seconds = None if worker is cluster.workers[0] else pause_seconds
-            worker_faults = WorkerFaults(cluster, worker, recorder, seed, seconds)
+            worker_faults = WorkerFaults(cluster, worker, run.recorder, seed, seconds)
             stack.callback(executor.submit(worker_faults.run).result)
             stack.callback(worker_faults.stop)
         deadline = time.monotonic() + options.fault_seconds

@@ -1,4 +1,4 @@
-"""The command line: `run` on this machine, `record` against any cluster, and `check`."""
+"""Runs fault schedules on this machine, records a history on any cluster, and checks the result."""
 
 import argparse
 import json
@@ -9,15 +9,22 @@ import sys
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from contextlib import closing
+from dataclasses import asdict
 from pathlib import Path
 
 from .checks import Violation
 from .client import CommandClient, read_credentials
+from .history import Recorder
 from .local_run import RunOptions, record_local_run
+from .observer import Observer
 from .remote_run import CommandFault, record_remote_run
 from .replica_faults import REPLICA_FAULT_WEIGHTS
-from .report import Report, check_run
+from .report import RESOURCE_FILE_NAME, Report, check_run
+from .soak import run_soak
 from .workload import WorkloadOptions
+
+SOAK_LARGE_MODEL_COUNT = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,10 +36,10 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--replicas", type=int, choices=[3, 5], help="default: 5 for odd seeds")
     run.add_argument("--faults", nargs="+", default=[], choices=list(REPLICA_FAULT_WEIGHTS))
     run.add_argument("--pause-seconds", type=float, help="length of pauses and quorum losses")
+    run.add_argument("--large-models", action="store_true", help="add jobs of over 4,000 rows")
     run.add_argument("--keep", action="store_true", help="also keep the files of passed runs")
+    soak = commands.add_parser("soak", help="run one cluster for long, and check its resources")
     record = commands.add_parser("record", help="load an existing cluster and record the history")
-    record.add_argument("--cluster", type=Path, required=True, help="its cluster.toml")
-    record.add_argument("--addresses", nargs="+", required=True, metavar="HOST:PORT")
     record.add_argument(
         "--fault",
         nargs=2,
@@ -41,37 +48,51 @@ def parse_arguments() -> argparse.Namespace:
         metavar=("INJECT", "UNDO"),
         help="two shell commands; repeat the option for more faults",
     )
-    check = commands.add_parser("check", help="check the files that `run` or `record` wrote")
-    check.add_argument("directory", type=Path)
-    binary = os.environ.get("SHUNTER_BINARY")
-    for command in (run, record):
-        command.add_argument(
-            "--binary", type=Path, default=binary, required=command is run and not binary
-        )
+    observe = commands.add_parser("observe", help="record the history of one submitted job")
+    observe.add_argument("--job", required=True, help="its id")
+    observe.add_argument("--model", type=Path, required=True, help="its model, as free-format MPS")
+    observe.add_argument("--answer", type=json.loads, help="its optimum, or its count")
+    check = commands.add_parser("check", help="check the files that another command wrote")
+    plot = commands.add_parser("plot", help="plot the resources of a soak run, with matplotlib")
+    plot.add_argument("--output", type=Path, required=True, help="the image file")
+    for command in (check, plot):
+        command.add_argument("directory", type=Path)
+    for command in (record, observe):
+        command.add_argument("--cluster", type=Path, required=True, help="its cluster.toml")
+        command.add_argument("--addresses", nargs="+", required=True, metavar="HOST:PORT")
+    for command in (run, soak, record, observe):
         command.add_argument("--output", type=Path, required=True, help="directory for the results")
         command.add_argument("--seed", type=int, default=1)
-        command.add_argument("--seconds", type=float, default=30.0, help="how long faults go on")
-        command.add_argument(
-            "--job-seconds",
-            type=float,
-            default=20.0,
-            help="thread time that a long job should take",
-        )
-    for command in (run, check):
-        command.add_argument("--audit-sample", type=int, default=3, help="regions per export")
-        command.add_argument(
-            "--no-audit",
-            dest="audit_sample",
-            action="store_const",
-            const=None,
-            help="skip the audit checker, which needs highspy",
-        )
+    for command in (run, soak, record):
+        add_workload_arguments(command, needs_binary=command is not record)
+    soak.set_defaults(seconds=3600.0)
+    for command in (run, soak, check):
+        add_audit_arguments(command)
     return parser.parse_args()
 
 
+def add_workload_arguments(command: argparse.ArgumentParser, needs_binary: bool) -> None:
+    binary = os.environ.get("SHUNTER_BINARY")
+    is_required = needs_binary and not binary
+    command.add_argument("--binary", type=Path, default=binary, required=is_required)
+    command.add_argument("--seconds", type=float, default=30.0, help="how long faults go on")
+    command.add_argument(
+        "--job-seconds", type=float, default=20.0, help="thread time that a long job should take"
+    )
+
+
+def add_audit_arguments(command: argparse.ArgumentParser) -> None:
+    command.add_argument("--audit-sample", type=int, default=3, help="regions per export")
+    command.add_argument(
+        "--no-audit",
+        dest="audit_sample",
+        action="store_const",
+        const=None,
+        help="skip the audit checker, which needs highspy",
+    )
+
+
 def run_seed(seed: int, arguments: argparse.Namespace) -> Report:
-    # SIGTERM must unwind the stack, which kills the cluster.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = arguments.output.resolve() / f"seed-{seed}"
     options = RunOptions(
         binary=arguments.binary.resolve(),
@@ -82,12 +103,13 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> Report:
         job_search_seconds=arguments.job_seconds,
         fault_names=tuple(arguments.faults),
         pause_seconds=arguments.pause_seconds,
+        large_model_count=int(arguments.large_models),
     )
     try:
         record_local_run(options)
         report = check_run(directory, arguments.audit_sample)
     except Exception:
-        return Report([Violation("harness", traceback.format_exc())], Counter())
+        return Report([Violation("harness", traceback.format_exc())])
     if not report.violations and not arguments.keep:
         shutil.rmtree(directory)
     return report
@@ -109,22 +131,80 @@ def run_seeds(arguments: argparse.Namespace) -> int:
     return 1 if failed_seeds else 0
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    if arguments.command == "run":
-        return run_seeds(arguments)
-    if arguments.command == "record":
-        options = WorkloadOptions(
-            arguments.seed,
-            read_credentials(arguments.cluster.parent / "credentials"),
-            arguments.output,
-            arguments.job_seconds,
-            arguments.binary and CommandClient(arguments.binary.resolve(), arguments.cluster),
-        )
-        faults = [CommandFault(*commands) for commands in arguments.fault]
-        record_remote_run(options, arguments.addresses, faults, arguments.seconds)
-        return 0
-    report = check_run(arguments.directory, arguments.audit_sample)
+def soak_cluster(arguments: argparse.Namespace) -> int:
+    options = RunOptions(
+        binary=arguments.binary.resolve(),
+        seed=arguments.seed,
+        output_directory=arguments.output.resolve(),
+        replica_count=5,
+        fault_seconds=arguments.seconds,
+        job_search_seconds=arguments.job_seconds,
+        large_model_count=SOAK_LARGE_MODEL_COUNT,
+        is_soak=True,
+    )
+    return print_report(run_soak(options, arguments.audit_sample))
+
+
+def record_workload(arguments: argparse.Namespace) -> int:
+    options = WorkloadOptions(
+        arguments.seed,
+        read_credentials(arguments.cluster.parent / "credentials"),
+        arguments.output,
+        arguments.job_seconds,
+        arguments.binary and CommandClient(arguments.binary.resolve(), arguments.cluster),
+    )
+    faults = [CommandFault(*commands) for commands in arguments.fault]
+    record_remote_run(options, arguments.addresses, faults, arguments.seconds)
+    return 0
+
+
+def observe_job(arguments: argparse.Namespace) -> int:
+    credentials = read_credentials(arguments.cluster.parent / "credentials")
+    arguments.output.mkdir(parents=True)
+    with closing(Recorder(arguments.output / "history.jsonl")) as recorder:
+        observer = Observer(arguments.seed, credentials, arguments.output, recorder)
+        try:
+            observer.observe_job(
+                arguments.addresses, arguments.job, arguments.model, arguments.answer
+            )
+        finally:
+            observer.stop()
+    return 0
+
+
+def check_directory(arguments: argparse.Namespace) -> int:
+    return print_report(check_run(arguments.directory, arguments.audit_sample))
+
+
+def plot_directory(arguments: argparse.Namespace) -> int:
+    # The other commands must run without matplotlib.
+    from .plot import plot_resources
+
+    plot_resources(arguments.directory / RESOURCE_FILE_NAME, arguments.output)
+    return 0
+
+
+def print_report(report: Report) -> int:
     print(report.format_violations(), file=sys.stderr)
-    print(json.dumps({"violation_count": len(report.violations), "counts": report.counts}))
+    summary = {
+        "violation_count": len(report.violations),
+        "counts": report.counts,
+        "trends": [asdict(trend) for trend in report.trends],
+    }
+    print(json.dumps(summary, sort_keys=True))
     return 1 if report.violations else 0
+
+
+def main() -> int:
+    # SIGTERM must unwind the stack, which kills the cluster. The processes of `run` inherit this.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    arguments = parse_arguments()
+    handlers = {
+        "run": run_seeds,
+        "soak": soak_cluster,
+        "record": record_workload,
+        "observe": observe_job,
+        "check": check_directory,
+        "plot": plot_directory,
+    }
+    return handlers[arguments.command](arguments)

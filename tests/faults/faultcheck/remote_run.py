@@ -7,8 +7,9 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 
 from .client import HttpClient
+from .client_pool import LivenessError
 from .history import Recorder
-from .workload import LivenessError, Workload, WorkloadOptions
+from .workload import Workload, WorkloadOptions
 
 
 @dataclass(frozen=True)

@@ -65,8 +65,11 @@ class ReplicaFaults:
 
     def inject(self, name: str | None) -> None:
         """Runs the fault `name`, or a random one, and waits until the cluster has recovered."""
-        names, weights = zip(*REPLICA_FAULT_WEIGHTS.items(), strict=True)
-        name = name or self._generator.choices(names, weights)[0]
+        weights = dict(REPLICA_FAULT_WEIGHTS)
+        if any(replica.is_long_lived for replica in self._cluster.replicas):
+            # The override needs every replica stopped.
+            del weights["override_barrier"]
+        name = name or self._generator.choices(list(weights), list(weights.values()))[0]
         with self._recorder.record_interval("fault", description=name):
             getattr(self, name)()
         self._expect_ready(f"after {name}")
@@ -76,12 +79,12 @@ class ReplicaFaults:
         self._sleep(0.0, 1.0)
 
     def kill_minority(self) -> None:
-        with self._keep_killed(self._choose_minority()):
+        with self._keep_killed(self._choose_killable_minority()):
             self._workload.expect_write("while a minority is killed")
             self._sleep(0.0, 1.0)
 
     def terminate_minority(self) -> None:
-        minority = self._choose_minority()
+        minority = self._choose_killable_minority()
         for replica in minority:
             replica.terminate()
         self._workload.expect_write("while a minority is terminated")
@@ -146,7 +149,7 @@ class ReplicaFaults:
         self._workload.expect_progress("after a quorum loss")
 
     def kill_all(self) -> None:
-        minority = self._choose_minority()
+        minority = self._choose_killable_minority()
         with self._keep_killed(self._cluster.replicas):
             if self._flip_coin():
                 self._damage_disks(minority, DISK_FAULTS)
@@ -154,7 +157,7 @@ class ReplicaFaults:
         self._workload.expect_progress("after all replicas were killed")
 
     def damage_minority(self) -> None:
-        minority = self._choose_minority()
+        minority = self._choose_killable_minority()
         with self._keep_killed(minority):
             self._damage_disks(minority, DISK_FAULTS)
             self._sleep(0.0, 0.5)
@@ -167,6 +170,7 @@ class ReplicaFaults:
         minority, while the rest, the leader among them, are cut off.
         """
         replicas = self._order_replicas(is_leader_first=True)
+        replicas.sort(key=lambda replica: not replica.is_long_lived)
         minority_size = (len(replicas) - 1) // 2
         lagging, forgetful = replicas[-minority_size:], replicas[-minority_size - 1]
         informed = self._list_others([*lagging, forgetful])
@@ -185,7 +189,7 @@ class ReplicaFaults:
                 self._sleep(3.0, 5.0)
 
     def fill_disk(self) -> None:
-        replica = self._choose_minority()[0]
+        replica = self._choose_killable_minority()[0]
         log_size = (replica.data_directory / "log").stat().st_size
         replica.limit_file_size(self._generator.choice([0, log_size + 5000]))
         self._workload.expect("full_disk", "a replica with a full disk stops", replica.has_exited)
@@ -247,7 +251,7 @@ class ReplicaFaults:
 
     def replace_replica(self) -> None:
         """Replaces a dead replica, or a live one that keeps running after its removal."""
-        removed = self._choose_minority()[0]
+        removed = self._choose_killable_minority()[0]
         if self._flip_coin():
             removed.kill()
         self._add_replica()
@@ -260,6 +264,7 @@ class ReplicaFaults:
             removed.start()
         self._sleep(1.0, 3.0)
         removed.kill(may_have_exited=True)
+        self._workload.remove_address(removed.address)
 
     def grow_cluster(self) -> None:
         while len(self._cluster.replicas) < 5:
@@ -316,8 +321,12 @@ class ReplicaFaults:
         leader = self._cluster.find_leader()
         return sorted(replicas, key=lambda replica: (replica is leader) != is_leader_first)
 
-    def _choose_minority(self) -> list[Node]:
+    def _choose_killable_minority(self) -> list[Node]:
+        return self._choose_minority(is_killable=True)
+
+    def _choose_minority(self, is_killable: bool = False) -> list[Node]:
         replicas = self._order_replicas(is_leader_first=self._generator.random() < 0.7)
+        replicas.sort(key=lambda replica: is_killable and replica.is_long_lived)
         largest_size = (len(replicas) - 1) // 2
         return replicas[: self._generator.choice([1, largest_size, largest_size])]
 
@@ -332,10 +341,13 @@ class ReplicaFaults:
 
     @contextmanager
     def _keep_killed(self, replicas: list[Node]) -> Iterator[None]:
-        for replica in replicas:
+        """Pauses the long-lived replicas instead."""
+        killed = [replica for replica in replicas if not replica.is_long_lived]
+        for replica in killed:
             replica.kill()
-        yield
-        for replica in replicas:
+        with self._keep_paused([replica for replica in replicas if replica.is_long_lived]):
+            yield
+        for replica in killed:
             replica.start()
 
     @contextmanager

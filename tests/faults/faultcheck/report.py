@@ -3,20 +3,23 @@
 import subprocess
 import sys
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from .checks import Violation, check_history
 from .history import History, read_history
+from .resources import Trend, check_trends, list_trends, read_samples
 
 AUDIT_CHECKER = Path(__file__).resolve().parents[2] / "audit" / "check_audit.py"
 PRINTED_VIOLATIONS_PER_PROMISE = 3
+RESOURCE_FILE_NAME = "resources.jsonl"
 
 
 @dataclass
 class Report:
-    violations: list[Violation]
-    counts: Counter[str]
+    violations: list[Violation] = field(default_factory=list)
+    counts: Counter[str] = field(default_factory=Counter)
+    trends: list[Trend] = field(default_factory=list)
 
     def format_violations(self) -> str:
         lines, counts = [], Counter[str]()
@@ -34,15 +37,24 @@ def count_coverage(history: History) -> Counter[str]:
     counts.update(f"fault {fault.description}" for fault in faults)
     statuses: dict[str, str] = {}
     running_times: dict[str, list[float]] = {}
+    submits = [operation for operation in history.operations if operation.kind == "submit"]
+    file_submits = [submit for submit in submits if "path" in submit.request["model"]]
+    large_job_ids = {job["job_id"] for submit in file_submits for job in submit.jobs}
     for operation in history.operations:
         for job in operation.jobs:
-            statuses[job["job_id"]] = job["status"]
+            size = "large " if job["job_id"] in large_job_ids else ""
+            statuses[job["job_id"]] = f"{size}jobs {job['status']}"
             if job["status"] == "running":
                 running_times.setdefault(job["job_id"], []).append(operation.end)
-    counts.update(f"jobs {status}" for status in statuses.values())
+    counts.update(statuses.values())
+    counts["large solutions"] = sum(
+        operation.job_id in large_job_ids and operation.kind == "solution" and bool(operation.jobs)
+        for operation in history.operations
+    )
     for job_id, times in running_times.items():
-        if any(min(times) < fault.start < max(times) for fault in faults):
-            counts[f"jobs {statuses[job_id]} that ran through a fault"] += 1
+        first_time, last_time = min(times), max(times)
+        if any(first_time < fault.start < last_time for fault in faults):
+            counts[f"{statuses[job_id]} that ran through a fault"] += 1
     for interval in history.intervals:
         if interval.kind == "no_quorum":
             counts["requests without a quorum"] += sum(
@@ -53,24 +65,26 @@ def count_coverage(history: History) -> Counter[str]:
     return counts
 
 
-def check_audits(paths: list[Path], sample_size: int) -> Report:
-    """Replays every export, and re-solves `sample_size` regions of each."""
+def check_audits(paths: list[Path], sample_size: int | None) -> Report:
+    """Replays every export and re-solves `sample_size` regions of each, unless the size is None."""
+    if sample_size is None or not paths:
+        return Report()
     options = ["--sample", str(sample_size), "--time-limit", "0.5", "--skip-original"]
     command = [sys.executable, str(AUDIT_CHECKER), *options, *map(str, paths)]
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:
-        return Report([Violation("audit", result.stderr[-2000:])], Counter())
+        return Report([Violation("audit", result.stderr[-2000:])])
     totals = (line.rpartition(": ") for line in result.stdout.splitlines())
     return Report([], Counter({f"audit {name}": int(count) for name, _, count in totals}))
 
 
 def check_run(directory: Path, audit_sample_size: int | None) -> Report:
-    """Checks all `history*.jsonl` in `directory`, and the exports unless the size is None."""
-    history = read_history(sorted(directory.glob("history*.jsonl")))
-    report = Report(check_history(history), count_coverage(history))
-    audit_paths = sorted(directory.glob("audit-*.jsonl"))
-    if audit_sample_size is not None and audit_paths:
-        audit_report = check_audits(audit_paths, audit_sample_size)
-        report.violations += audit_report.violations
-        report.counts += audit_report.counts
+    """Checks the histories, the exports and the resource samples in `directory`."""
+    history = read_history(directory)
+    report = check_audits(sorted(directory.glob("audit-*.jsonl")), audit_sample_size)
+    report.violations += check_history(history)
+    report.counts += count_coverage(history)
+    if (directory / RESOURCE_FILE_NAME).exists():
+        report.trends = list(list_trends(read_samples(directory / RESOURCE_FILE_NAME)))
+        report.violations += check_trends(report.trends)
     return report

@@ -20,6 +20,7 @@ WORKER_FAULT_WEIGHTS = {
     "cut_worker": 4,
     "reset_worker_connection": 2,
 }
+FATAL_FAULTS = ("kill_worker", "terminate_worker")
 
 
 class WorkerFaults:
@@ -41,7 +42,9 @@ class WorkerFaults:
         self._is_stopped = threading.Event()
 
     def run(self) -> None:
-        names, weights = zip(*WORKER_FAULT_WEIGHTS.items(), strict=True)
+        excluded_names = FATAL_FAULTS if self._worker.is_long_lived else ()
+        names = [name for name in WORKER_FAULT_WEIGHTS if name not in excluded_names]
+        weights = [WORKER_FAULT_WEIGHTS[name] for name in names]
         while not self._is_stopped.wait(self._generator.uniform(0.5, 8.0)):
             name = self._generator.choices(names, weights)[0]
             with self._recorder.record_interval("fault", [self._worker.name], name):

@@ -2,32 +2,31 @@
 
 Two clients each own one long job at a time, so that one job runs while the other is queued. Each
 adapts its model size until a job takes `job_search_seconds` of thread time, on any machine and
-build. The other clients read, update, cancel, resume, submit and delete.
+build. A third owner submits the large models in turn, if there are any. The other clients read,
+update, cancel, resume, submit and delete.
 """
 
-import itertools
 import math
 import random
 import threading
 import time
-import traceback
 from collections.abc import Callable
 from dataclasses import asdict, dataclass
 from functools import partial
 from pathlib import Path
 
 from .client import CommandClient, Credentials, HttpClient
-from .history import WRITE_KINDS, Expectation, JsonObject, Operation, Recorder, get_time
+from .client_pool import ACTIVE_STATUSES, ClientPool
+from .history import JsonObject, Operation, Recorder, get_time
+from .large_jobs import LargeJobWatcher
+from .large_models import LargeModel
 from .models import ModelSpec, create_model, get_answer, is_counting
 
-ACTIVE_STATUSES = ("queued", "running")
-#: How long the cluster may take to do something that it promises to do by itself.
-LIVENESS_TIMEOUT_SECONDS = 60.0
 #: After this long without faults, jobs that are still making progress are cancelled.
 DRAIN_SECONDS = 120.0
 WARM_UP_TIMEOUT_SECONDS = 15.0
-#: Writers give up early, which leaves requests in flight while they send the next.
-WRITER_TIMEOUT_SECONDS = 3.0
+LARGE_FAMILY = "large"
+RETAINED_JOB_COUNT = 40
 #: Per family: the first item count, and the items that roughly double the search time.
 MODEL_SIZES = {
     "count": (18, 1),
@@ -38,10 +37,6 @@ MODEL_SIZES = {
 }
 
 
-class LivenessError(Exception):
-    """The cluster did not meet an expectation in time. The history has the details."""
-
-
 @dataclass(frozen=True)
 class WorkloadOptions:
     seed: int
@@ -49,28 +44,21 @@ class WorkloadOptions:
     output_directory: Path
     job_search_seconds: float
     command_client: CommandClient | None = None
+    large_models: tuple[LargeModel, ...] = ()
+    should_delete_old_jobs: bool = False
 
 
-class Workload:
+class Workload(ClientPool):
     def __init__(self, options: WorkloadOptions, recorder: Recorder) -> None:
+        super().__init__(options.seed, options.credentials, options.output_directory, recorder)
         self._options = options
-        self._recorder = recorder
-        self._addresses: list[str] = []
-        self._threads: list[threading.Thread] = []
         self._owner_threads: list[threading.Thread] = []
         self._long_job_ids: dict[str, str] = {}
         self._short_job_ids: list[str] = []
         self._warm_families: set[str] = set()
-        self._unique_numbers = itertools.count(1)
         # The prefix keeps request ids unique if a cluster serves several runs.
         self._request_prefix = f"{options.seed}-{time.time_ns():x}"
-        self._is_draining = threading.Event()
         self._should_cancel = threading.Event()
-        self._is_stopped = threading.Event()
-        self._lock = threading.Lock()
-        self._progress: dict[str, tuple[bool, int]] = {}
-        self._last_write_start = 0.0
-        self._progress_count = 0
 
     def start(self, addresses: list[str]) -> None:
         for address in addresses:
@@ -80,6 +68,8 @@ class Workload:
         for family in (count_family, generator.choice(["blocks", "mixed", "sparse"])):
             thread = self._start_client(family, partial(self._own_jobs, family))
             self._owner_threads.append(thread)
+        if self._options.should_delete_old_jobs:
+            self._start_loop("deleter", self._delete_old_jobs, 3.0)
         for index in range(2):
             self._start_loop(f"updater-{index}", self._update_job, 0.1)
         self._start_loop("submitter", self._submit_short_job, 0.6)
@@ -94,31 +84,21 @@ class Workload:
         self._addresses.append(address)
         self._start_client(f"reader-{address}", partial(self._read_replica, address))
 
-    def expect(self, promise: str, description: str, condition: Callable[[], bool]) -> None:
-        """Waits for `condition`, records the result, and raises LivenessError on a timeout."""
-        start = get_time()
-        while not (is_met := condition()) and get_time() - start < LIVENESS_TIMEOUT_SECONDS:
-            time.sleep(0.05)
-        self._recorder.append(Expectation(promise, description, is_met, start, get_time()))
-        if not is_met:
-            raise LivenessError(description)
-
-    def expect_write(self, situation: str) -> None:
-        now = get_time()
-        description = f"a write is acknowledged {situation}"
-        self.expect("availability", description, lambda: self._last_write_start > now)
-
-    def expect_progress(self, situation: str) -> None:
-        count = self._progress_count
-        description = f"the search commits progress {situation}"
-        self.expect("resumption", description, lambda: self._progress_count > count)
+    def remove_address(self, address: str) -> None:
+        """Stops all requests to a removed replica whose process has ended for good."""
+        self._addresses = [other for other in self._addresses if other != address]
 
     def warm_up(self) -> None:
-        """Waits until both owners have a long job, so that the faults do not hit trivial ones."""
+        """Waits until both owners have a long job, so that the faults do not hit trivial ones.
+
+        The large jobs start only then, since the others would wait behind them.
+        """
         self.expect_progress("before the first fault")
         deadline = get_time() + WARM_UP_TIMEOUT_SECONDS
         while len(self._warm_families) < len(self._owner_threads) and get_time() < deadline:
             time.sleep(0.05)
+        if self._options.large_models:
+            self._owner_threads.append(self._start_client(LARGE_FAMILY, self._own_large_jobs))
 
     def drain(self) -> None:
         """Waits until all jobs have ended, and reads the final state. The faults must be over."""
@@ -146,82 +126,22 @@ class Workload:
         client.close()
 
     def stop(self) -> None:
-        self._is_draining.set()
-        self._is_stopped.set()
         if self._options.command_client:
             self._options.command_client.close()
-        for thread in self._threads:
-            thread.join()
-
-    def _start_client(
-        self, name: str, run: Callable[[random.Random, HttpClient], None]
-    ) -> threading.Thread:
-        def run_client() -> None:
-            credentials = self._options.credentials
-            is_writer = name.startswith(("updater", "submitter", "operator"))
-            client = HttpClient(credentials, *([WRITER_TIMEOUT_SECONDS] if is_writer else []))
-            try:
-                run(random.Random(f"{self._options.seed}-{name}"), client)
-            except Exception:
-                self._recorder.record_check("harness", traceback.format_exc(), False)
-            finally:
-                client.close()
-
-        thread = threading.Thread(target=run_client, name=name, daemon=True)
-        self._threads.append(thread)
-        thread.start()
-        return thread
-
-    def _start_loop(
-        self, name: str, step: Callable[[random.Random, HttpClient], None], mean_gap_seconds: float
-    ) -> None:
-        def run_loop(generator: random.Random, client: HttpClient) -> None:
-            while not self._is_draining.wait(generator.uniform(0, 2 * mean_gap_seconds)):
-                step(generator, client)
-
-        self._start_client(name, run_loop)
-
-    def _record(self, operation: Operation) -> Operation:
-        if operation.kind == "audit" and operation.outcome == "ok" and operation.text:
-            name = f"audit-{operation.job_id}-{next(self._unique_numbers)}.jsonl"
-            (self._options.output_directory / name).write_text(operation.text)
-            operation.text = name
-        self._recorder.append(operation)
-        with self._lock:
-            if operation.outcome == "ok" and operation.kind in WRITE_KINDS:
-                self._last_write_start = max(self._last_write_start, operation.start)
-            for job in operation.jobs:
-                progress = (job["status"] not in (*ACTIVE_STATUSES, "cancelled"), job["node_count"])
-                if progress > self._progress.get(job["job_id"], (False, 0)):
-                    self._progress[job["job_id"]] = progress
-                    self._progress_count += 1
-        return operation
-
-    def _send(
-        self,
-        generator: random.Random,
-        client: HttpClient,
-        kind: str,
-        job_id: str | None = None,
-        request: JsonObject | None = None,
-    ) -> Operation:
-        return self._record(client.send(generator.choice(self._addresses), kind, job_id, request))
-
-    def _send_until_answered(self, send: Callable[[], Operation]) -> Operation | None:
-        while not self._is_stopped.is_set():
-            operation = send()
-            if operation.outcome in ("ok", "no_solution", "unknown_job"):
-                return operation
-            self._is_stopped.wait(0.1)
-        return None
+        super().stop()
 
     def _choose_long_job(self, generator: random.Random) -> str | None:
         job_ids = list(self._long_job_ids.values())
         return generator.choice(job_ids) if job_ids else None
 
-    def _create_request(self, spec: ModelSpec, **options: object) -> JsonObject:
+    def _is_large_job(self, job_id: str) -> bool:
+        """Only the owner fetches a large job's solutions and export, which take megabytes."""
+        return job_id == self._long_job_ids.get(LARGE_FAMILY)
+
+    def _create_request(self, model: ModelSpec | LargeModel, **options: object) -> JsonObject:
         request_id = f"{self._request_prefix}-{next(self._unique_numbers)}"
-        return {"model": asdict(spec), "options": {"request_id": request_id, **options}}
+        fields = asdict(model) if isinstance(model, ModelSpec) else model.describe()
+        return {"model": fields, "options": {"request_id": request_id, **options}}
 
     def _create_long_request(self, generator: random.Random, spec: ModelSpec) -> JsonObject:
         request = self._create_request(spec, audit=True, seed=generator.randrange(1000))
@@ -258,36 +178,70 @@ class Workload:
                 MODEL_SIZES[family][0], item_count + doubling_count * doubling_item_count
             )
 
-    def _follow_job(self, job_id: str, send: Callable[..., Operation]) -> JsonObject | None:
+    def _own_large_jobs(self, generator: random.Random, client: HttpClient) -> None:
+        send, models = partial(self._send, generator, client), self._options.large_models
+        index = generator.randrange(len(models))
+        while not self._is_draining.is_set():
+            index += 1
+            request = self._create_large_request(generator, models[index % len(models)])
+            submit = self._send_until_answered(partial(send, "submit", None, request))
+            if submit is None:
+                return
+            job_id = self._long_job_ids[LARGE_FAMILY] = submit.jobs[0]["job_id"]
+            watcher = LargeJobWatcher(request, generator, send, self._recorder)
+            if self._follow_job(job_id, send, watcher.should_cancel):
+                self._send_until_answered(partial(send, "solution", job_id))
+                self._send_until_answered(partial(send, "audit", job_id))
+
+    def _create_large_request(self, generator: random.Random, model: LargeModel) -> JsonObject:
+        """A start or a cutoff at the reference lets the workers fix the most variables."""
+        request = self._create_request(model, audit=True, seed=generator.randrange(1000))
+        match generator.choice(["plain", "plain", "plain", "start", "cutoff", "gap"]):
+            case "start":
+                request["start"] = model.solution
+            case "cutoff":
+                request["options"]["cutoff"] = model.objective
+            case "gap":
+                request["options"]["gap"] = 0.001
+        return request
+
+    def _follow_job(
+        self,
+        job_id: str,
+        send: Callable[..., Operation],
+        should_cancel: Callable[[JsonObject], bool] = lambda job: False,
+    ) -> JsonObject | None:
         """Returns the job's last status, or None if the job is lost or the run has stopped."""
+        is_cancelling = False
         while True:
             operation = self._send_until_answered(partial(send, "status", job_id))
             if operation is None or not operation.jobs:
                 return None
             job = operation.jobs[0]
-            if job["status"] == "cancelled" and not self._should_cancel.is_set():
+            is_cancelling = is_cancelling or should_cancel(job) or self._should_cancel.is_set()
+            if job["status"] == "cancelled" and not is_cancelling:
                 send("resume", job_id)
             elif job["status"] not in ACTIVE_STATUSES:
                 return job
-            elif self._should_cancel.is_set():
+            elif is_cancelling:
                 send("cancel", job_id)
             self._is_stopped.wait(0.05)
 
     def _read_replica(self, address: str, generator: random.Random, client: HttpClient) -> None:
-        while not self._is_stopped.wait(generator.uniform(0, 0.12)):
+        while not self._is_stopped.wait(generator.uniform(0, 0.12)) and address in self._addresses:
             kind = generator.choices(["status", "solution", "list"], [30, 10, 1])[0]
             job_id = self._choose_long_job(generator)
             if self._short_job_ids and generator.random() < 0.25:
                 job_id = generator.choice(self._short_job_ids[-3:])
             if kind == "list" or job_id is None:
                 kind, job_id = "list", None
+            elif self._is_large_job(job_id):
+                kind = "status"
             self._record(client.send(address, kind, job_id))
 
     def _update_job(self, generator: random.Random, client: HttpClient) -> None:
-        """Uses the time limit as a register. Each value is written once and never expires."""
         if job_id := self._choose_long_job(generator):
-            request = {"time_limit": 1_000_000 + next(self._unique_numbers)}
-            self._send(generator, client, "update", job_id, request)
+            self._write_register(generator, client, job_id)
 
     def _interrupt_job(self, generator: random.Random, client: HttpClient) -> None:
         """Cancels a long job, which its owner then resumes."""
@@ -295,8 +249,14 @@ class Workload:
             self._send(generator, client, "cancel", job_id)
 
     def _export_running_audit(self, generator: random.Random, client: HttpClient) -> None:
-        if job_id := self._choose_long_job(generator):
+        if (job_id := self._choose_long_job(generator)) and not self._is_large_job(job_id):
             self._send(generator, client, "audit", job_id)
+
+    def _delete_old_jobs(self, generator: random.Random, client: HttpClient) -> None:
+        for job in self._send(generator, client, "list").jobs[:-RETAINED_JOB_COUNT]:
+            is_owned = job["job_id"] in self._long_job_ids.values()
+            if job["status"] not in ACTIVE_STATUSES and not is_owned:
+                self._send(generator, client, "delete", job["job_id"])
 
     def _submit_short_job(self, generator: random.Random, client: HttpClient) -> None:
         spec = ModelSpec("blocks", 14, generator.randrange(1 << 30))

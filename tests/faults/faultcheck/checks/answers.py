@@ -3,8 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from ..history import JsonObject
-from ..models import evaluate_solution, get_answer
+from ..history import SOLUTION_KINDS, JsonObject
 from .index import HistoryIndex, Job, Violation
 
 UNFINISHED_STATUSES = ("queued", "running", "cancelled")
@@ -21,11 +20,14 @@ def check_statuses(index: HistoryIndex) -> Iterator[Violation]:
             for promise, is_met, requirement in list_conditions(job, seen.job):
                 if not is_met:
                     message = f"{requirement}; got {seen.job} from {seen.operation.describe()}"
-                    yield Violation(promise, f"{job.spec}: {message}")
+                    yield Violation(promise, f"{job.oracle.name}: {message}")
 
 
 def list_count_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
-    expected_count, count = get_answer(job.spec), status["solution_count"] or 0
+    expected_count, count = job.oracle.point_count, status["solution_count"] or 0
+    if expected_count is None:
+        yield "harness", False, "the count of the model must be known"
+        return
     yield "P4", count <= expected_count, f"the count must not exceed {expected_count}"
     if status["status"] not in UNFINISHED_STATUSES:
         yield "P1", status["status"] == "counted", "the job must end as counted"
@@ -34,16 +36,16 @@ def list_count_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
 
 
 def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condition]:
-    model, options, best_profit = job.model, job.request["options"], get_answer(job.spec)
-    optimum, tolerance = model.to_objective(best_profit), model.tolerance
-    objective, bound = status["objective"], status["bound"]
-    minimum_profit = model.to_profit(options["cutoff"]) if "cutoff" in options else -math.inf
+    oracle, options = job.oracle, job.request["options"]
+    sign, best_profit, tolerance = oracle.sign, oracle.best_profit, oracle.tolerance
+    objective, bound, reference = status["objective"], status["bound"], sign * best_profit
+    minimum_profit = sign * options["cutoff"] if "cutoff" in options else -math.inf
     if objective is not None:
-        is_attainable = minimum_profit <= model.to_profit(objective) <= best_profit + tolerance
-        yield "P1", is_attainable, f"the objective must lie between the cutoff and {optimum}"
+        maximum_profit = best_profit + tolerance if oracle.is_optimal else math.inf
+        is_attainable = minimum_profit <= sign * objective <= maximum_profit
+        yield "P1", is_attainable, f"the objective must lie between the cutoff and {reference}"
     if bound is not None:
-        is_valid = model.to_profit(bound) >= best_profit - tolerance
-        yield "P3", is_valid, f"the bound must admit {optimum}"
+        yield "P3", sign * bound >= best_profit - tolerance, f"the bound must admit {reference}"
     gap = None
     if objective is not None and bound is not None:
         gap = abs(objective - bound) / max(abs(objective), 1e-10)
@@ -51,32 +53,36 @@ def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condi
         yield "status", is_consistent, f"the gap must be {gap}"
     if status["status"] in UNFINISHED_STATUSES:
         return
-    if best_profit < minimum_profit:
+    if status["status"] == "time_limit":
+        is_expired = status["elapsed_seconds"] >= (status["time_limit"] or math.inf)
+        yield "status", is_expired or "deadline" in options, "time_limit must follow a limit"
+    elif best_profit < minimum_profit and (oracle.is_optimal or objective is None):
         yield "P1", status["status"] == "cutoff", "the job must end as cutoff"
     elif status["status"] == "gap_limit":
         is_within_gap = gap is not None and 0 < gap <= options.get("gap", 0) * (1 + 1e-9)
         yield "P1", is_within_gap, "gap_limit must have a positive gap within the requested one"
     else:
         is_optimal = status["status"] == "optimal" and all(
-            value is not None and abs(value - optimum) <= tolerance for value in (objective, bound)
+            value is not None and abs(value - reference) <= tolerance
+            for value in (objective, bound)
         )
-        yield "P1", is_optimal, f"the job must end as optimal with {optimum}"
+        yield "P1", is_optimal, f"the job must end as optimal with {reference}"
 
 
 def check_solutions(index: HistoryIndex) -> Iterator[Violation]:
     for job in index.jobs:
         for seen in job.observations:
             operation = seen.operation
-            if operation.kind not in ("solution", "wait"):
+            if operation.kind not in SOLUTION_KINDS:
                 continue
             text, reported = operation.text, seen.job["objective"]
             try:
-                objective = None if text is None else evaluate_solution(job.model, text)
+                objective = None if text is None else job.oracle.evaluate(text)
             except ValueError as error:
                 yield Violation("P1", f"{operation.describe()} returned a bad solution: {error}")
                 continue
             if objective != reported and (
-                None in (objective, reported) or abs(objective - reported) > job.model.tolerance
+                None in (objective, reported) or abs(objective - reported) > job.oracle.tolerance
             ):
                 message = f"has objective {objective}, but its status has {reported}"
                 yield Violation("P1", f"the solution of {operation.describe()} {message}")

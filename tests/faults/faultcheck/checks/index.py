@@ -3,9 +3,11 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
-from ..history import History, JsonObject, Operation
-from ..models import Model, ModelSpec, create_model
+from ..history import SOLUTION_KINDS, History, JsonObject, Operation
+from ..models import ModelSpec
+from .oracles import Oracle, create_file_oracle, create_generated_oracle
 
 
 @dataclass(frozen=True)
@@ -30,14 +32,7 @@ class Job:
     request: JsonObject
     observations: list[Observation]
     operations: list[Operation]
-
-    @property
-    def spec(self) -> ModelSpec:
-        return ModelSpec(**self.request["model"])
-
-    @property
-    def model(self) -> Model:
-        return create_model(self.spec)
+    oracle: Oracle
 
     def list_writes(self, kind: str) -> list[Operation]:
         """Returns the operations of `kind` that took effect or may have."""
@@ -73,9 +68,32 @@ class HistoryIndex:
             for job in operation.jobs:
                 key = job["job_id"], job["request_id"]
                 self.observations[key].append(Observation(operation, job))
+        self._file_oracles: dict[str, Oracle] = {}
         #: The jobs of this history's clients. A cluster may also hold the jobs of others.
-        self.jobs = [
-            Job(job_id, self.submits[request_id][0].request, seen, operations_by_job[job_id])
-            for (job_id, request_id), seen in self.observations.items()
-            if request_id in self.submits
-        ]
+        self.jobs: list[Job] = []
+        for (job_id, request_id), seen in self.observations.items():
+            if request_id in self.submits:
+                request = self.submits[request_id][0].request
+                oracle = self._get_oracle(request)
+                self.jobs.append(Job(job_id, request, seen, operations_by_job[job_id], oracle))
+
+    def _get_oracle(self, request: JsonObject) -> Oracle:
+        model = request["model"]
+        if "path" not in model:
+            return create_generated_oracle(ModelSpec(**model))
+        if model["path"] not in self._file_oracles:
+            self._file_oracles[model["path"]] = create_file_oracle(
+                self.history.directory / Path(model["path"]).name,
+                model["answer"],
+                request["options"].get("count", False),
+                self._list_solutions(model),
+            )
+        return self._file_oracles[model["path"]]
+
+    def _list_solutions(self, model: JsonObject) -> Iterator[str]:
+        """Yields the solution files that any job of `model` returned."""
+        for (_, request_id), observations in self.observations.items():
+            if request_id in self.submits and self.submits[request_id][0].request["model"] == model:
+                for seen in observations:
+                    if seen.operation.kind in SOLUTION_KINDS and seen.operation.text:
+                        yield seen.operation.text

@@ -24,7 +24,7 @@ def get_rank(job: Job, field: str, status: JsonObject) -> float:
     value: float | None = status[field]
     if value is None:
         return -math.inf
-    return {"objective": job.model.sign, "bound": -job.model.sign}.get(field, 1) * value
+    return {"objective": job.oracle.sign, "bound": -job.oracle.sign}.get(field, 1) * value
 
 
 def check_monotonicity(index: HistoryIndex) -> Iterator[Violation]:
@@ -108,16 +108,18 @@ def check_register(index: HistoryIndex) -> Iterator[Violation]:
     """
     for job in index.jobs:
         writes = {write.request["time_limit"]: write for write in job.list_writes("update")}
+        first_value = job.request["options"].get("time_limit")
         reads: dict[float | None, list[Operation]] = defaultdict(list)
         for seen in job.observations:
             value = seen.job["time_limit"]
-            if value is None or (value in writes and writes[value].start < seen.operation.end):
+            is_written = value in writes and writes[value].start < seen.operation.end
+            if value == first_value or is_written:
                 reads[value].append(seen.operation)
             else:
                 message = f"{seen.operation.describe()} shows the time limit {value}"
                 yield Violation("P5", f"{message}, whose update was refused or not yet sent")
         zones, windows = [], []
-        for value in {None, *writes}:
+        for value in {first_value, *writes}:
             write = writes.get(value)
             ends = [write.latest_effect_time if write else -math.inf]
             starts = [write.start if write else -math.inf]

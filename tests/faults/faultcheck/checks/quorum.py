@@ -27,9 +27,14 @@ def check_silence(index: HistoryIndex) -> Iterator[Violation]:
 def check_reply_times(index: HistoryIndex) -> Iterator[Violation]:
     """Checks that a request is answered or refused in time, unless its replica was frozen."""
     pauses = [interval for interval in index.history.intervals if interval.kind == "paused"]
+    file_job_ids = {job.job_id for job in index.jobs if "path" in job.request["model"]}
     for operation in index.operations:
         seconds = operation.end - operation.start
         if seconds <= REPLY_TIME_LIMIT_SECONDS or operation.kind == "wait":
+            continue
+        # The limit does not apply to transfers of megabytes.
+        is_large_export = operation.kind == "audit" and operation.job_id in file_job_ids
+        if is_large_export or "path" in operation.request.get("model", {}):
             continue
         seconds -= sum(
             max(0.0, min(pause.end, operation.end) - max(pause.start, operation.start))

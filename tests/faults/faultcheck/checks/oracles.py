@@ -1,0 +1,91 @@
+"""What the checker knows about a job's model without trusting a reply."""
+
+import math
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache, partial
+from pathlib import Path
+
+from ..models import (
+    FEASIBILITY_TOLERANCE,
+    ModelSpec,
+    create_model,
+    evaluate_solution,
+    get_answer,
+    is_counting,
+)
+from ..mps import LinearModel, compute_objective, parse_solution, read_mps
+
+
+@dataclass(frozen=True)
+class Oracle:
+    """A profit is `sign * objective`, so that higher is better.
+
+    `best_profit` belongs to a feasible point, or is -infinity if none is known. `evaluate` returns
+    the objective of a solution file, and raises ValueError if it is not feasible.
+    """
+
+    name: str
+    sign: int
+    tolerance: float
+    evaluate: Callable[[str], float]
+    best_profit: float
+    is_optimal: bool
+    point_count: int | None
+
+
+def create_generated_oracle(spec: ModelSpec) -> Oracle:
+    model, answer = create_model(spec), get_answer(spec)
+    known = str(spec), model.sign, model.tolerance, partial(evaluate_solution, model)
+    if is_counting(spec.family):
+        return Oracle(*known, best_profit=-math.inf, is_optimal=False, point_count=int(answer))
+    best_profit = model.sign * model.to_objective(answer)
+    return Oracle(*known, best_profit=best_profit, is_optimal=True, point_count=None)
+
+
+def create_file_oracle(
+    path: Path, answer: float | None, is_count: bool, solutions: Iterable[str]
+) -> Oracle:
+    """Without an optimum in `answer`, the best feasible one of `solutions` is the reference.
+
+    The file `path` with the suffix `.sol` is one more such solution, if it exists.
+    """
+    model = read_mps(path)
+
+    @cache
+    def evaluate(text: str) -> float:
+        stated_objective, values = parse_solution(text)
+        objective = compute_objective(model, values)
+        if not math.isclose(stated_objective, objective, rel_tol=1e-9, abs_tol=1e-6):
+            raise ValueError(f"=obj= is {stated_objective}, but the values give {objective}")
+        return objective
+
+    profits = [-math.inf]
+    if path.with_suffix(".sol").exists():
+        profits.append(model.sign * evaluate(path.with_suffix(".sol").read_text()))
+    for text in solutions:
+        # `check_solutions` reports the infeasible ones.
+        with suppress(ValueError):
+            profits.append(model.sign * evaluate(text))
+    optimum, point_count = (None, answer) if is_count else (answer, None)
+    best_profit = max(profits) if optimum is None else model.sign * optimum
+    return Oracle(
+        path.name,
+        model.sign,
+        compute_tolerance(model, best_profit),
+        evaluate,
+        best_profit,
+        is_optimal=optimum is not None,
+        point_count=None if point_count is None else int(point_count),
+    )
+
+
+def compute_tolerance(model: LinearModel, profit: float) -> float:
+    """Returns 0 for an integral objective, else the optimality and feasibility tolerances' sum."""
+    columns = model.columns.values()
+    if all(column.cost % 1 == 0 and (column.is_integer or not column.cost) for column in columns):
+        return 0.0
+    continuous_cost = sum(abs(column.cost) for column in columns if not column.is_integer)
+    optimality_tolerance = max(1e-6, 1e-9 * abs(profit) if math.isfinite(profit) else 0.0)
+    return optimality_tolerance + 2 * FEASIBILITY_TOLERANCE * continuous_cost
