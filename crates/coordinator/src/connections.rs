@@ -66,6 +66,11 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             let blob = coordinator.get_blob(hash).await.map_err(io::Error::other)?;
             send_blob(&mut connection.writer, hash, &blob).await
         }
+        Request::SubmitHint => {
+            let (hash, blob) = receive_blob(&mut connection.reader).await?;
+            coordinator.shared.sharing.insert_hint(hash, blob);
+            connection.writer.send(&()).await
+        }
         Request::SubmitPresolve { job_id, lattice } => {
             let (_, blob) = receive_blob(&mut connection.reader).await?;
             commit_presolve(&coordinator, job_id, lattice, blob).await.map_err(io::Error::other)?;

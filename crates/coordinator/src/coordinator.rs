@@ -19,7 +19,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{LedgerMachine, LedgerReplica, connections, term};
+use crate::{LedgerMachine, LedgerReplica, connections, sharing::SharingState, term};
 
 /// The model, the presolved model, a solution base and a starting solution.
 const CACHED_BLOB_COUNT: usize = 4;
@@ -69,6 +69,7 @@ pub(crate) struct Shared {
     pub job_clock: Mutex<Option<(JobClock, Instant)>>,
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, Problem)>>,
+    pub sharing: SharingState,
     /// Most recently added first. Thousands of workers ask for the same blob at once.
     blobs: Mutex<VecDeque<(BlobHash, Arc<OnceCell<Bytes>>)>>,
     changes: watch::Sender<u64>,
@@ -93,6 +94,7 @@ impl Coordinator {
             summary: Mutex::default(),
             job_clock: Mutex::default(),
             problem: Mutex::default(),
+            sharing: SharingState::default(),
             blobs: Mutex::default(),
             changes: watch::Sender::new(0),
             stop: CancellationToken::new(),
@@ -132,6 +134,9 @@ impl Coordinator {
     }
 
     pub async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, CoordinatorError> {
+        if let Some(hint) = self.shared.sharing.get_hint(hash) {
+            return Ok(hint);
+        }
         let cell = {
             let mut blobs = self.shared.blobs.lock();
             let index = blobs.iter().position(|(cached_hash, _)| *cached_hash == hash);

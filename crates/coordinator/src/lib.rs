@@ -9,6 +9,7 @@
 mod connections;
 mod coordinator;
 mod machine;
+mod sharing;
 mod solutions;
 mod term;
 

@@ -48,7 +48,10 @@ impl Coordinator {
         let incumbent =
             Incumbent { objective, column_count, base_blob, difference, is_exactly_feasible };
         Ok(match self.propose(Action::CommitSolution(job_id, incumbent)).await? {
-            Reply::Done => SolutionOutcome::Improved { objective },
+            Reply::Done => {
+                tracing::debug!(job = job_id.0, objective, "committed an incumbent");
+                SolutionOutcome::Improved { objective }
+            }
             _ => SolutionOutcome::NotBetter,
         })
     }

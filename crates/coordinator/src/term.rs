@@ -12,12 +12,12 @@ use std::{
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
-    stream::FuturesOrdered,
+    stream::{FuturesOrdered, FuturesUnordered},
 };
 use rustc_hash::FxHashMap;
 use shunter_ledger::{Action, Ledger, Reply};
 use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker};
-use shunter_scheduler::{ConnectionId, Departure, Output, Scheduler, Time};
+use shunter_scheduler::{ConnectionId, Departure, Output, Scheduler, SharingResult, Time};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, sleep_until},
@@ -88,6 +88,8 @@ struct Term<'a> {
     connections: FxHashMap<ConnectionId, mpsc::Sender<ToWorker>>,
     proposals: FuturesOrdered<BoxFuture<'static, Commit>>,
     solution_commit: Option<BoxFuture<'a, Result<bool, CoordinatorError>>>,
+    sharing_tasks:
+        FuturesUnordered<BoxFuture<'a, (RunId, Result<SharingResult, CoordinatorError>)>>,
     /// The inputs of the next step.
     events: Vec<(ConnectionId, WorkerEvent)>,
     commits: Vec<Commit>,
@@ -120,6 +122,11 @@ impl<'a> Term<'a> {
                     let has_job_ended = matches!(result, Err(CoordinatorError::Ledger(_)));
                     term.solution_verdict = Some(has_job_ended || result?);
                 }
+                Some((run_id, result)) = term.sharing_tasks.next() => {
+                    if !matches!(result, Err(CoordinatorError::Ledger(_))) {
+                        term.scheduler.handle_sharing_result(run_id, result?);
+                    }
+                }
                 Some(commit) = term.proposals.next() => term.commits.push(commit),
                 Some(event) = offers.recv() => term.events.push(event),
                 Some(event) = events.recv() => term.events.push(event),
@@ -145,6 +152,7 @@ impl<'a> Term<'a> {
             connections: FxHashMap::default(),
             proposals: FuturesOrdered::new(),
             solution_commit: None,
+            sharing_tasks: FuturesUnordered::new(),
             events: Vec::new(),
             commits: Vec::new(),
             solution_verdict: None,
@@ -222,6 +230,10 @@ impl<'a> Term<'a> {
             Output::Propose(action) => self.propose_action(None, action),
             Output::Refine(run_id, batches) => {
                 self.propose_action(Some(run_id), Action::Refine(run_id.job_id, batches));
+            }
+            Output::Share(run_id, task) => {
+                let task = self.coordinator.run_sharing_task(run_id.job_id, task);
+                self.sharing_tasks.push(task.map(move |result| (run_id, result)).boxed());
             }
             Output::CommitSolution(job_id, values) => {
                 self.solution_commit = Some(self.coordinator.commit_offer(job_id, values).boxed());

@@ -10,6 +10,7 @@
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
 mod guide;
+mod parts;
 mod point;
 mod selection;
 mod strategy;
@@ -17,7 +18,7 @@ mod structure;
 mod subproblem;
 
 pub use guide::Guide;
-pub use point::{Move, WorkingPoint};
+pub use point::{Move, WorkingPoint, decode_moves, encode_moves};
 pub use selection::{Region, Shape, select_columns};
 pub use strategy::{Strategy, StrategyTable, get_work_limit};
 pub use structure::{ClassSet, RowStructure};

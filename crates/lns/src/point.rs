@@ -6,14 +6,34 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shunter_model::Problem;
 
+use crate::parts::split_move;
+
 /// Stricter than the verifier, so that a point survives postsolve.
 pub(crate) const TOLERANCE: f64 = 1e-7;
 /// The number of moves that are kept for replay on another worker's solution.
 const HISTORY_LIMIT: usize = 4096;
+/// A longer row, such as the capacity of a fleet, rarely needs the changes in it to apply together.
+const MAX_LOCAL_ROW_LENGTH: usize = 300;
 
 /// A sparse change to a point, as `(column, change)`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Move(pub Vec<(u32, f64)>);
+
+pub fn encode_moves(moves: &[Move]) -> Vec<u8> {
+    postcard::to_stdvec(moves).expect("postcard supports Move")
+}
+
+/// Returns `None` for malformed `bytes`.
+pub fn decode_moves(bytes: &[u8]) -> Option<Vec<Move>> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// The state of a row after a change of its activity.
+pub(crate) struct RowFit {
+    pub violation: f64,
+    /// The slack column of the row, and its cheapest value.
+    slack: Option<(usize, f64)>,
+}
 
 pub struct WorkingPoint {
     pub(crate) problem: Problem,
@@ -21,15 +41,18 @@ pub struct WorkingPoint {
     pub(crate) activities: Vec<f64>,
     pub(crate) violated_rows: BTreeSet<u32>,
     objective: f64,
+    /// By row: a column that has no other entry, such as overtime. Its value follows from the others,
+    /// so moves that share its row do not conflict in it.
+    slack_columns: FxHashMap<usize, usize>,
     recent_moves: VecDeque<Move>,
+    is_rebased: bool,
 }
 
 impl WorkingPoint {
     /// Starts at the point nearest to `values` that satisfies the column bounds and integrality.
     pub fn new(problem: &Problem, mut values: Vec<f64>) -> Self {
         for (column, value) in values.iter_mut().enumerate() {
-            let rounded = if problem.is_integer[column] { value.round() } else { *value };
-            *value = rounded.max(problem.column_lower[column]).min(problem.column_upper[column]);
+            *value = project_value(problem, column, *value);
         }
         let mut point = Self {
             problem: problem.clone(),
@@ -37,7 +60,9 @@ impl WorkingPoint {
             values,
             activities: vec![0.0; problem.row_count()],
             violated_rows: BTreeSet::new(),
+            slack_columns: find_slack_columns(problem),
             recent_moves: VecDeque::new(),
+            is_rebased: false,
         };
         (0..problem.row_count()).for_each(|row| point.refresh_row(row));
         point
@@ -59,51 +84,135 @@ impl WorkingPoint {
         self.violated_rows.iter().map(|&row| row as usize)
     }
 
-    /// Applies `step` if it breaks no bound, increases no violation, and decreases a violation or
-    /// the objective. Returns the decrease of the objective. `step` may come from anywhere.
+    /// Applies each independent part of `step` that breaks no bound, increases no violation, and
+    /// decreases a violation or the objective. Returns the decrease of the objective, unless no part
+    /// applied. `step` may come from anywhere.
     pub fn apply_move(&mut self, step: &Move) -> Option<f64> {
-        let problem = &self.problem;
-        let (mut row_changes, mut gain) = (FxHashMap::<usize, f64>::default(), 0.0);
-        if !step.0.is_sorted_by(|first, second| first.0 < second.0) {
+        let is_sorted = step.0.is_sorted_by(|first, second| first.0 < second.0);
+        if !is_sorted || step.0.last()?.0 as usize >= self.values.len() {
             return None;
         }
-        for &(column, change) in &step.0 {
-            let (column, value) = (column as usize, self.values.get(column as usize)? + change);
-            let bounds = problem.column_lower[column] - 1e-9..=problem.column_upper[column] + 1e-9;
-            let is_fractional = problem.is_integer[column] && change.fract() != 0.0;
-            if !value.is_finite() || !bounds.contains(&value) || is_fractional {
-                return None;
+        let mut gains = Vec::new();
+        for part in split_move(self, step, usize::MAX) {
+            if let Some(gain) = self.apply_part(&part) {
+                gains.push(gain);
+                continue;
             }
-            gain -= problem.objective[column] * change;
+            let local_parts = split_move(self, &part, MAX_LOCAL_ROW_LENGTH);
+            if local_parts.len() > 1 {
+                gains.extend(local_parts.iter().filter_map(|part| self.apply_part(part)));
+            }
+        }
+        // Parts can depend on each other through the cost of a slack, which may also move alone.
+        gains.into_iter().reduce(|sum, gain| sum + gain).or_else(|| self.apply_part(step))
+    }
+
+    /// Returns the gain of `step` if no slack column follows it.
+    pub fn estimate_gain(&self, step: &Move) -> f64 {
+        let get_cost = |column: u32| self.problem.objective.get(column as usize).unwrap_or(&0.0);
+        -step.0.iter().map(|&(column, change)| get_cost(column) * change).sum::<f64>()
+    }
+
+    /// Returns the parts that were applied since the previous call, in order.
+    pub fn take_moves(&mut self) -> Vec<Move> {
+        self.recent_moves.drain(..).collect()
+    }
+
+    /// Continues from `values`, as [`Self::new`] would. Only the rows of changed columns are visited.
+    pub fn set_values(&mut self, values: &[f64]) {
+        let (problem, mut rows) = (&self.problem, Vec::new());
+        for (column, (current, &value)) in self.values.iter_mut().zip(values).enumerate() {
+            if *current != value {
+                *current = project_value(problem, column, value);
+                rows.extend(problem.get_column(column).iter().map(|(row, _)| row));
+            }
+        }
+        rows.sort_unstable();
+        rows.dedup();
+        rows.into_iter().for_each(|row| self.refresh_row(row));
+        self.objective = self.problem.compute_objective(&self.values);
+        self.recent_moves.clear();
+        self.is_rebased = self.violated_rows.is_empty();
+    }
+
+    /// Returns whether only moves separate the point from the feasible values of [`Self::set_values`].
+    pub fn follows_incumbent(&self) -> bool {
+        self.is_rebased
+    }
+
+    fn apply_part(&mut self, part: &Move) -> Option<f64> {
+        let problem = &self.problem;
+        let (mut row_changes, mut new_values) = (FxHashMap::<usize, f64>::default(), Vec::new());
+        for &(column, change) in &part.0 {
+            let (column, value) = (column as usize, self.values[column as usize] + change);
+            let is_slack = self.is_slack(column);
+            if !is_slack {
+                let bounds =
+                    problem.column_lower[column] - 1e-9..=problem.column_upper[column] + 1e-9;
+                let is_fractional = problem.is_integer[column] && change.fract() != 0.0;
+                if !value.is_finite() || !bounds.contains(&value) || is_fractional {
+                    return None;
+                }
+                new_values.push((column, project_value(problem, column, value)));
+            }
             for (row, coefficient) in problem.get_column(column).iter() {
-                *row_changes.entry(row).or_default() += coefficient * change;
+                *row_changes.entry(row).or_default() +=
+                    if is_slack { 0.0 } else { coefficient * change };
             }
         }
         let mut is_repairing = false;
         for (&row, &change) in &row_changes {
             let before = self.measure_violation(row, self.activities[row]);
-            let after = self.measure_violation(row, self.activities[row] + change);
+            let RowFit { violation: after, slack } = self.fit_row(row, change);
             if after > TOLERANCE && after > before + 1e-9 {
                 return None;
             }
             is_repairing |= before > TOLERANCE && after < 0.99 * before;
+            new_values.extend(slack);
         }
+        let gain: f64 = (new_values.iter())
+            .map(|&(column, value)| problem.objective[column] * (self.values[column] - value))
+            .sum();
         if !is_repairing && gain <= 1e-6 {
             return None;
         }
-        for &(column, change) in &step.0 {
-            let column = column as usize;
-            let value = self.values[column] + change;
-            self.values[column] =
-                value.max(problem.column_lower[column]).min(problem.column_upper[column]);
-        }
+        new_values.into_iter().for_each(|(column, value)| self.values[column] = value);
         row_changes.into_keys().for_each(|row| self.refresh_row(row));
         self.objective -= gain;
         if self.recent_moves.len() == HISTORY_LIMIT {
             self.recent_moves.pop_front();
         }
-        self.recent_moves.push_back(step.clone());
+        self.recent_moves.push_back(part.clone());
         Some(gain)
+    }
+
+    pub(crate) fn is_slack(&self, column: usize) -> bool {
+        get_only_entry(&self.problem, column)
+            .is_some_and(|(row, _)| self.slack_columns.get(&row) == Some(&column))
+    }
+
+    /// Returns the state of `row` if its other columns than the slack change its activity by `change`.
+    pub(crate) fn fit_row(&self, row: usize, change: f64) -> RowFit {
+        let (problem, activity) = (&self.problem, self.activities[row] + change);
+        let Some(&column) = self.slack_columns.get(&row) else {
+            return RowFit { violation: self.measure_violation(row, activity), slack: None };
+        };
+        let (_, coefficient) = get_only_entry(problem, column).expect("a slack has one entry");
+        let rest = activity - coefficient * self.values[column];
+        let [first, second] = [problem.row_lower[row], problem.row_upper[row]]
+            .map(|side| (side - rest) / coefficient);
+        let (mut lower, mut upper) = (first.min(second), first.max(second));
+        if problem.is_integer[column] {
+            (lower, upper) = ((lower - 1e-9).ceil(), (upper + 1e-9).floor());
+        }
+        let preferred = match problem.objective[column] {
+            0.0 => self.values[column],
+            cost => -cost * f64::INFINITY,
+        };
+        let value = project_value(problem, column, preferred.max(lower).min(upper));
+        let value = if value.is_finite() { value } else { self.values[column] };
+        let violation = self.measure_violation(row, rest + coefficient * value);
+        RowFit { violation, slack: Some((column, value)) }
     }
 
     /// Replays the recent moves on `other`, and continues from the result if that is cheaper.
@@ -131,4 +240,29 @@ impl WorkingPoint {
             self.violated_rows.remove(&(row as u32));
         }
     }
+}
+
+/// Returns the value nearest to `value` that satisfies the bounds and integrality of `column`.
+fn project_value(problem: &Problem, column: usize, value: f64) -> f64 {
+    let rounded = if problem.is_integer[column] { value.round() } else { value };
+    rounded.max(problem.column_lower[column]).min(problem.column_upper[column])
+}
+
+fn get_only_entry(problem: &Problem, column: usize) -> Option<(usize, f64)> {
+    let entries = problem.get_column(column);
+    entries.iter().next().filter(|_| entries.len() == 1)
+}
+
+/// A row with several candidates has none, because the cheapest split among them is a search.
+fn find_slack_columns(problem: &Problem) -> FxHashMap<usize, usize> {
+    let mut candidates = FxHashMap::<usize, Option<usize>>::default();
+    for column in 0..problem.column_count() {
+        let range = problem.column_upper[column] - problem.column_lower[column];
+        if let Some((row, _)) = get_only_entry(problem, column)
+            && (range > 1.0 || !problem.is_integer[column])
+        {
+            candidates.entry(row).and_modify(|slot| *slot = None).or_insert(Some(column));
+        }
+    }
+    candidates.into_iter().filter_map(|(row, column)| Some((row, column?))).collect()
 }

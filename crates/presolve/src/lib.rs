@@ -10,6 +10,7 @@
 
 mod activity;
 mod automorphisms;
+mod blob;
 mod clique_merging;
 mod cliques;
 mod columns;
@@ -37,6 +38,7 @@ mod working;
 use std::sync::atomic::AtomicBool;
 
 pub use activity::is_integer;
+pub use blob::PresolveOutcome;
 pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
 pub use postsolve::Postsolve;
 pub use probing::Implication;

@@ -16,6 +16,8 @@ pub enum Request {
     FetchBlob(BlobHash),
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
     SubmitPresolve { job_id: JobId, lattice: Option<ObjectiveLattice> },
+    /// Followed by a blob that the leader serves from memory for a while. The reply is `()`.
+    SubmitHint,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

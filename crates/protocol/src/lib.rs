@@ -9,6 +9,7 @@
 //! - A message to a worker refers to the latest [`JobDescription`] on its connection.
 
 mod connection;
+mod sharing;
 mod solution;
 mod to_coordinator;
 mod to_worker;
@@ -18,6 +19,9 @@ use serde::{Deserialize, Serialize};
 use shunter_ledger::JobId;
 
 pub use connection::{Admission, Registration, Request, Resumption, WorkerDescription};
+pub use sharing::{
+    MemberStatus, RootProgress, SharingReport, SharingUpdate, Team, VectorEncoding, VectorUpdate,
+};
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
 pub use to_worker::{BlobSource, Heaviness, JobDescription, LeafSet, Pacing, ToWorker};

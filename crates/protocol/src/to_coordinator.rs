@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, JobId, RefinementBatch, StartOutcome};
 use shunter_tree::LeafId;
 
-use crate::RunId;
+use crate::{RunId, SharingReport};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
@@ -23,6 +23,7 @@ pub enum ToCoordinator {
     },
     /// Opaque to the coordinator, which relays them to the other workers.
     Hints(RunId, Bytes),
+    Sharing(RunId, SharingReport),
     StartProcessed {
         run_id: RunId,
         blob: BlobHash,

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_ledger::{BlobHash, Incumbent};
+use shunter_ledger::BlobHash;
 use shunter_tree::{CutoffRule, Leaf, LeafId, Subtree};
 
-use crate::RunId;
+use crate::{RunId, SharingUpdate};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToWorker {
@@ -46,8 +46,7 @@ pub enum ToWorker {
     },
     /// The objective of the committed incumbent.
     SetObjective(f64),
-    /// The incumbent's vector, for heuristics. It may arrive long after its objective.
-    SetIncumbent(Incumbent),
+    Sharing(SharingUpdate),
     RequestSolution,
     /// The verdict on the worker's offer. If the solution is infeasible, the worker's cutoff has no
     /// justification, and it has to discard its search.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shunter_ledger::{Action, JobId, RefinementBatch};
 use shunter_protocol::{RunId, ToWorker};
 
-use crate::ConnectionId;
+use crate::{ConnectionId, SharingTask};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {
@@ -18,6 +18,8 @@ pub enum Output {
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
     CommitSolution(JobId, Bytes),
+    /// The shell runs the task, then calls `handle_sharing_result` unless the job has ended.
+    Share(RunId, SharingTask),
 }
 
 #[derive(Default)]

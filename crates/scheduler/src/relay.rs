@@ -1,4 +1,4 @@
-//! Relays data that nothing waits for: search hints and the incumbent's vector.
+//! Relays search hints, which nothing waits for.
 //!
 //! A worker receives the latest version along with another message, while a byte budget lasts.
 
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use shunter_ledger::Incumbent;
 use shunter_protocol::ToWorker;
 
 use crate::{ConnectionId, outbox::Outbox};
@@ -15,18 +14,11 @@ const BYTES_PER_SECOND: f64 = 20e6;
 const FIRST_HINT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HINT_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Default)]
-struct Versions {
-    hints: u32,
-    incumbent: u32,
-}
-
 #[derive(Default)]
 pub(crate) struct Relay {
     hints: Option<Bytes>,
-    incumbent: Option<Incumbent>,
-    latest: Versions,
-    delivered: FxHashMap<ConnectionId, Versions>,
+    version: u32,
+    delivered: FxHashMap<ConnectionId, u32>,
     /// The time at which the budget has paid for all bytes sent.
     paid_at: Duration,
     next_hint_request_at: Duration,
@@ -36,16 +28,8 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn set_hints(&mut self, source: ConnectionId, hints: Bytes) {
         self.hints = Some(hints);
-        self.latest.hints += 1;
-        self.delivered.entry(source).or_default().hints = self.latest.hints;
-    }
-
-    pub fn set_incumbent(&mut self, incumbent: Option<&Incumbent>) {
-        let get_objective = |incumbent: &Incumbent| incumbent.objective;
-        if incumbent.map(get_objective) != self.incumbent.as_ref().map(get_objective) {
-            self.incumbent = incumbent.cloned();
-            self.latest.incumbent += 1;
-        }
+        self.version += 1;
+        self.delivered.insert(source, self.version);
     }
 
     pub fn remove_worker(&mut self, connection: ConnectionId) {
@@ -66,19 +50,12 @@ impl Relay {
         if self.paid_at > now + Duration::from_millis(100) {
             return;
         }
-        let delivered = self.delivered.insert(connection, self.latest).unwrap_or_default();
-        let mut byte_count = 0;
-        if let Some(incumbent) =
-            self.incumbent.as_ref().filter(|_| delivered.incumbent != self.latest.incumbent)
+        if let Some(hints) = &self.hints
+            && self.delivered.insert(connection, self.version) != Some(self.version)
         {
-            byte_count += incumbent.difference.len();
-            outbox.send_message(connection, ToWorker::SetIncumbent(incumbent.clone()));
-        }
-        if let Some(hints) = self.hints.as_ref().filter(|_| delivered.hints != self.latest.hints) {
-            byte_count += hints.len();
             outbox.send_message(connection, ToWorker::Hints(hints.clone()));
+            let cost = Duration::from_secs_f64(hints.len() as f64 / BYTES_PER_SECOND);
+            self.paid_at = self.paid_at.max(now) + cost;
         }
-        self.paid_at =
-            self.paid_at.max(now) + Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND);
     }
 }

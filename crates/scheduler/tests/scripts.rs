@@ -105,7 +105,9 @@ impl Fixture {
                         self.scheduler.handle_outcomes(run_id, outcomes, &self.ledger);
                     }
                 }
-                Output::CommitSolution(..) => unreachable!("no script offers a solution"),
+                Output::CommitSolution(..) | Output::Share(..) => {
+                    unreachable!("no script offers a solution")
+                }
             }
             self.scheduler.advance(self.time, &self.ledger);
         }

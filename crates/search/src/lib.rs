@@ -26,6 +26,7 @@ mod start_solution;
 mod sub_mip;
 mod witness;
 
+pub use large::{Assignment, ClusterLink, LinkEvent};
 pub use pool::{PoolConfig, SearchEvent, SearchPool, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare};
 pub use settings::Settings;

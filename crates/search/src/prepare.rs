@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use shunter_model::{Array, BlobReader, BlobWriter, DecodeError, Problem};
-use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve};
+use shunter_model::{Array, DecodeError, Problem};
+use shunter_presolve::{
+    Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved, presolve,
+};
 use shunter_tree::ObjectiveLattice;
-
-const BLOB_TAG: [u8; 8] = *b"SHPREP01";
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrepareOptions {
@@ -17,12 +17,6 @@ pub struct PrepareOptions {
 /// The problem that the tree of a job refers to, and the way back to the original columns.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Prepared(Outcome);
-
-#[derive(Clone, Debug, PartialEq)]
-enum Outcome {
-    Reduced(Arc<Presolved>),
-    Infeasible { original: Box<Problem>, rows: Vec<usize> },
-}
 
 /// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
 /// problem is no error: a pool closes its root at once.
@@ -75,36 +69,12 @@ impl Prepared {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut writer = BlobWriter::new(BLOB_TAG);
-        writer.write_problem(self.get_problem());
-        writer.write_value(&self.get_conflicting_rows());
-        if let Some(presolved) = self.get_presolved() {
-            writer.write_value(&presolved.postsolve);
-            writer.write_value(&presolved.lattice);
-            writer.write_value(&presolved.cliques);
-            writer.write_value(&presolved.implications);
-            writer.write_value(&presolved.is_implied_integer);
-            writer.write_value(&presolved.cardinality_column);
-        }
-        writer.into_bytes()
+        self.0.encode()
     }
 
     /// The arrays of the problem share the memory of `bytes`, which may be a mapped file.
     pub fn decode(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        let mut reader = BlobReader::new(bytes, BLOB_TAG)?;
-        let problem = reader.read_problem()?;
-        Ok(match reader.read_value()? {
-            Some(rows) => Self(Outcome::Infeasible { original: problem.into(), rows }),
-            None => Self::from(Presolved {
-                problem,
-                postsolve: reader.read_value()?,
-                lattice: reader.read_value()?,
-                cliques: reader.read_value()?,
-                implications: reader.read_value()?,
-                is_implied_integer: reader.read_value()?,
-                cardinality_column: reader.read_value()?,
-            }),
-        })
+        Outcome::decode(bytes).map(Self)
     }
 
     /// Returns `None` for an infeasible problem.

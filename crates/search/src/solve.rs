@@ -75,6 +75,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     tracing::debug!(column_count, row_count, lattice = ?prepared.get_lattice(), "presolved");
     let rule = CutoffRule { lattice: prepared.get_lattice(), gap, objective_limit, is_counting };
     let config = PoolConfig {
+        link: None,
         original: problem.clone(),
         prepared,
         cutoff_rule: rule,

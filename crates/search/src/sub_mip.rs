@@ -82,6 +82,7 @@ impl<'a> SubMip<'a> {
         let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
         let parent_settings = &context.shared.settings;
         let config = PoolConfig {
+            link: None,
             original: problem.clone(),
             cutoff_rule: CutoffRule {
                 lattice: presolved.lattice,

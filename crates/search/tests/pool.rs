@@ -54,6 +54,7 @@ impl Harness {
         let decoded = Prepared::decode(prepared.encode().into()).unwrap();
         assert_eq!(decoded, prepared);
         let config = PoolConfig {
+            link: None,
             original: problem.clone(),
             cutoff_rule: CutoffRule {
                 lattice: prepared.get_lattice(),

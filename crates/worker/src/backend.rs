@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
+use shunter_protocol::{MemberStatus, Team};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
 pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
@@ -15,6 +16,10 @@ pub enum SearchEvent {
         objective: f64,
         values: Arc<[f64]>,
     },
+    /// Improvements of the incumbent for the leader to merge. No cutoff depends on them.
+    Moves(Bytes),
+    /// The state of the root that this worker solves for the team.
+    RootSnapshot(Bytes),
     /// The frontier has no node left, or has the surplus or the flush that was requested.
     FrontierChanged,
     /// A thread found no node. It is sent at most once between two accesses to the frontier.
@@ -92,6 +97,15 @@ pub trait Search: Send + 'static {
     fn export_hints(&self) -> Option<Vec<u8>>;
 
     fn import_hints(&self, hints: &[u8]);
+
+    /// Returns `None` unless the model is so large that the workers share one root.
+    fn get_member_status(&self) -> Option<MemberStatus> {
+        None
+    }
+
+    fn set_team(&self, _team: &Team) {}
+
+    fn import_root_snapshot(&self, _snapshot: Bytes) {}
 
     /// Tries an encoded solution, in which NaN is undecided. [`SearchEvent::StartProcessed`] follows.
     fn repair_start(&self, start: &[u8]);

@@ -10,8 +10,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use shunter_ledger::{BlobHash, Incumbent, JobId};
-use shunter_protocol::{JobDescription, Request, ToCoordinator, decode_incumbent, send_blob};
+use shunter_ledger::{BlobHash, JobId};
+use shunter_protocol::{JobDescription, Request, ToCoordinator, send_blob};
 use shunter_transport::run_blocking;
 use shunter_tree::ObjectiveLattice;
 use tokio::time::{sleep, timeout};
@@ -25,7 +25,6 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum TaskResult<S> {
     SearchStarted(Result<S, String>),
     StartFetched(BlobHash, Bytes),
-    IncumbentDecoded { objective: f64, values: Option<Vec<f64>> },
 }
 
 /// Stops presolve when its task is aborted.
@@ -90,17 +89,9 @@ pub(crate) async fn start_search<B: SearchBackend>(
 ) -> TaskResult<B::Search> {
     let (model, presolved) = (blobs.get_blob(job.model_blob), blobs.get_blob(presolved_blob));
     let (model, presolved) = (model.await, presolved.await);
+    tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
     let JobDescription { cutoff_rule, seed, .. } = job;
     let setup = SearchSetup { model, presolved, cutoff_rule, thread_count, seed, events };
     TaskResult::SearchStarted(backend.start_search(setup).await)
-}
-
-pub(crate) async fn load_incumbent<S>(blobs: BlobStore, incumbent: Incumbent) -> TaskResult<S> {
-    let base = match incumbent.base_blob {
-        Some(hash) => Some(blobs.get_blob(hash).await),
-        None => None,
-    };
-    let values = decode_incumbent(&incumbent, base.as_deref()).ok();
-    TaskResult::IncumbentDecoded { objective: incumbent.objective, values }
 }

@@ -13,6 +13,7 @@ mod blob_store;
 mod config;
 mod job_tasks;
 mod link;
+mod root_snapshots;
 mod session;
 mod shell;
 mod solver;

@@ -8,7 +8,11 @@ use std::{
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
 use shunter_model::{Array, DecodeError, Model, Problem, decode_solution};
-use shunter_search::{PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, prepare};
+use shunter_protocol::{MemberStatus, RootProgress, Team};
+use shunter_search::{
+    Assignment, ClusterLink, LinkEvent, PoolConfig, PrepareOptions, Prepared, SearchPool, Settings,
+    prepare,
+};
 use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
@@ -23,6 +27,7 @@ pub struct SolverBackend;
 pub struct SolverSearch {
     pool: SearchPool,
     config: PoolConfig,
+    link: Arc<ClusterLink>,
     settings_variant: u32,
     events: EventSender,
 }
@@ -53,7 +58,15 @@ impl SearchBackend for SolverBackend {
 
     async fn start_search(&self, setup: SearchSetup) -> Result<SolverSearch, String> {
         run_catching_panic(move || {
+            let events = setup.events.clone();
+            let link = Arc::new(ClusterLink::new(move |event| {
+                _ = events.send(match event {
+                    LinkEvent::Moves(moves) => SearchEvent::Moves(moves.into()),
+                    LinkEvent::RootSnapshot(bytes) => SearchEvent::RootSnapshot(bytes.into()),
+                });
+            }));
             let config = PoolConfig {
+                link: Some(link.clone()),
                 original: Problem::decode_blob(Array::from_owner(setup.model))?,
                 prepared: Arc::new(Prepared::decode(Array::from_owner(setup.presolved))?),
                 cutoff_rule: setup.cutoff_rule,
@@ -63,7 +76,7 @@ impl SearchBackend for SolverBackend {
                 max_open_node_count: usize::MAX,
             };
             let pool = start_pool(config.clone(), setup.events.clone());
-            Ok(SolverSearch { pool, config, settings_variant: 0, events: setup.events })
+            Ok(SolverSearch { pool, config, link, settings_variant: 0, events: setup.events })
         })
         .await
     }
@@ -83,7 +96,10 @@ impl Search for SolverSearch {
     }
 
     fn set_settings_variant(&mut self, variant: u32) {
-        if std::mem::replace(&mut self.settings_variant, variant) != variant {
+        // The settings do not matter before the tree, and a restart would lose the shared search.
+        if std::mem::replace(&mut self.settings_variant, variant) != variant
+            && !self.link.is_in_use()
+        {
             self.config.settings = Settings::for_racing_variant(variant);
             self.pool = start_pool(self.config.clone(), self.events.clone());
         }
@@ -115,6 +131,34 @@ impl Search for SolverSearch {
 
     fn import_hints(&self, hints: &[u8]) {
         self.pool.import_hints(hints);
+    }
+
+    fn get_member_status(&self) -> Option<MemberStatus> {
+        let get_progress = || RootProgress {
+            bound: self.pool.get_unconditional_bound(),
+            has_tree: self.pool.has_formulation(),
+        };
+        self.link.is_in_use().then(|| MemberStatus {
+            busy_thread_count: self.pool.get_busy_thread_count() as u32,
+            root: self.link.get_assignment().solves_root.then(get_progress),
+        })
+    }
+
+    fn set_team(&self, team: &Team) {
+        self.pool.raise_root_bound(team.root.bound);
+        self.link.set_assignment(Assignment {
+            process_index: team.process_index as usize,
+            process_count: team.process_count as usize,
+            first_thread_index: team.first_thread_index as usize,
+            cluster_thread_count: team.cluster_thread_count as usize,
+            solves_root: team.solves_root,
+            is_diver: team.is_diver,
+            has_tree: team.root.has_tree,
+        });
+    }
+
+    fn import_root_snapshot(&self, snapshot: Bytes) {
+        self.link.set_root_snapshot(Array::from_owner(snapshot));
     }
 
     fn repair_start(&self, start: &[u8]) {

@@ -90,6 +90,9 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
         ("checkpoints", "Checkpoints from workers", metrics.checkpoint_count),
         ("checkpoint_bytes", "Estimated size of the checkpoints", metrics.checkpoint_bytes),
         ("lost_workers", "Workers that disconnected or timed out", metrics.lost_worker_count),
+        ("offered_moves", "Solution differences from workers", metrics.offered_move_count),
+        ("merged_moves", "Solution differences that were committed", metrics.merged_move_count),
+        ("sent_vector_bytes", "Incumbent vectors sent to workers", metrics.sent_vector_bytes),
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }

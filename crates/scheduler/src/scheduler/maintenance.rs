@@ -19,6 +19,10 @@ impl Scheduler {
                 open_node_count: 0,
             };
             self.get_run().inspect(|run| run.describe_worker(connection, &mut summary));
+            if let Some(active) = &self.job {
+                let count = active.sharing.get_busy_thread_count(connection);
+                summary.busy_thread_count = summary.busy_thread_count.max(count);
+            }
             summary
         };
         let workers: Vec<_> = self.workers.iter_workers().map(describe_worker).collect();
@@ -76,7 +80,9 @@ impl Scheduler {
             }
             update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
             open_node_count = record.open_node_count;
-            self.blobs.retain_blobs(&record.list_blobs());
+            let mut blobs = record.list_blobs();
+            blobs.extend(active.sharing.get_root_snapshot());
+            self.blobs.retain_blobs(&blobs);
         }
         self.pacing.update_pacing(&self.config, &self.workers, &self.metrics, open_node_count);
         self.update_run(None, ledger, |run, context| run.maintain_run(interval, context));

@@ -19,6 +19,7 @@ use crate::{
     pacing::PacingController,
     presolve::PresolveTask,
     run::{Context, Run},
+    sharing::{Sharing, SharingResult},
     solutions::SolutionIntake,
     workers::{Worker, Workers},
 };
@@ -33,6 +34,7 @@ struct ActiveJob {
     presolve: PresolveTask,
     /// `None` until presolve is committed.
     run: Option<Run>,
+    sharing: Sharing,
     /// The worker that repairs each starting solution.
     start_assignees: BTreeMap<BlobHash, ConnectionId>,
     /// Searches that failed without a leaf, since the node count last rose.
@@ -155,6 +157,11 @@ impl Scheduler {
                 let offer = (connection, id, objective);
                 self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
             }
+            ToCoordinator::Sharing(id, report) => {
+                if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
+                    active.sharing.handle_report((connection, thread_count), report, self.now);
+                }
+            }
             ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {
                 let message = String::new();
                 self.outbox.propose_action(Action::ReportStart { job, blob, outcome, message });
@@ -209,6 +216,7 @@ impl Scheduler {
         self.blobs.remove_worker(connection, description.cache_id);
         if let Some(active) = &mut self.job {
             active.presolve.handle_departure(connection, departure, description.process_id);
+            active.sharing.remove_worker(connection);
             active.start_assignees.retain(|_, assignee| *assignee != connection);
         }
         self.update_run(None, ledger, |run, context| {
@@ -232,6 +240,13 @@ impl Scheduler {
     pub fn handle_solution_result(&mut self, is_feasible: bool) {
         let job_id = self.job.as_ref().map(|active| active.description.run_id.job_id);
         self.solutions.handle_result(is_feasible, job_id, &mut self.outbox);
+    }
+
+    /// Handles the end of an [`Output::Share`].
+    pub fn handle_sharing_result(&mut self, run_id: RunId, result: SharingResult) {
+        if let Some(active) = self.job.as_mut().filter(|job| job.description.run_id == run_id) {
+            active.sharing.handle_result(result, &mut self.metrics);
+        }
     }
 
     /// Sets the time, follows the ledger, and starts whatever is possible now. Call it before and
@@ -259,6 +274,7 @@ impl Scheduler {
         let timeouts = [
             self.solutions.poll_timeout(),
             self.job.as_ref().map(|active| active.clock.poll_timeout()),
+            self.job.as_ref().and_then(|active| active.sharing.poll_timeout()),
             self.get_run().map(Run::poll_timeout),
         ];
         timeouts
@@ -322,6 +338,7 @@ impl Scheduler {
             run: (record.presolved_blob)
                 .map(|_| Run::new(description.run_id, &self.config, is_inherited, self.now)),
             description,
+            sharing: Sharing::default(),
             start_assignees: BTreeMap::new(),
             failure_count: 0,
             sampled_node_count: record.statistics.node_count,
@@ -358,7 +375,13 @@ impl Scheduler {
         let Some(run) = &mut active.run else {
             return active.presolve.assign_task(record.id, &self.workers, &mut self.outbox);
         };
-        run.relay.set_incumbent(record.incumbent.as_ref());
+        let outputs = (&mut self.outbox, &mut self.metrics);
+        active.sharing.advance(
+            (active.description.run_id, record),
+            &self.workers,
+            self.now,
+            outputs,
+        );
         for start in record.starts.iter().filter(|start| start.outcome == StartOutcome::Pending) {
             if !active.start_assignees.contains_key(&start.blob)
                 && let Some(connection) = run.find_searcher()

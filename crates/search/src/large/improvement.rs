@@ -10,22 +10,19 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use rand::Rng;
-use shunter_engine::Submission;
 use shunter_heuristics::BudgetSearch;
 use shunter_lns::{
     Guide, RowStructure, StrategyTable, Subproblem, WorkingPoint, get_work_limit, select_columns,
 };
 use shunter_model::Problem;
 
-use super::repair::Repair;
+use super::{ClusterLink, exchange::Exchange, repair::Repair};
 use crate::{
     domain::Domain,
     pool::{Heuristic, Shared, ThreadContext},
     sub_mip::SubMip,
 };
 
-/// The least time between two exchanges of solutions, for each matrix entry of the problem.
-const EXCHANGE_INTERVAL_PER_NONZERO: Duration = Duration::from_nanos(100);
 const LOCAL_SEARCH_WORK_PER_NONZERO: u64 = 2000;
 /// A point that violates more than this share of the rows is not worth a repair.
 const MAX_VIOLATED_SHARE: f64 = 0.3;
@@ -36,9 +33,8 @@ pub(crate) struct Improvement {
     guide: Mutex<Option<Arc<Guide>>>,
     structure: RowStructure,
     strategies: Mutex<StrategyTable>,
-    /// The objective of the latest incumbent that the point has produced or absorbed.
-    known_objective: Mutex<f64>,
-    next_exchange: Mutex<Instant>,
+    pub link: Arc<ClusterLink>,
+    exchange: Exchange,
     has_point: AtomicBool,
     is_point_announced: AtomicBool,
     repair: Repair,
@@ -48,7 +44,7 @@ pub(crate) struct Improvement {
 }
 
 impl Improvement {
-    pub fn new(problem: &Problem) -> Self {
+    pub fn new(problem: &Problem, link: Arc<ClusterLink>) -> Self {
         let structure = RowStructure::new(problem);
         Self {
             problem: problem.clone(),
@@ -56,8 +52,8 @@ impl Improvement {
             guide: Mutex::default(),
             strategies: Mutex::new(StrategyTable::new(&structure)),
             structure,
-            known_objective: Mutex::new(f64::INFINITY),
-            next_exchange: Mutex::new(Instant::now()),
+            exchange: Exchange::new(problem, link.clone()),
+            link,
             has_point: AtomicBool::new(false),
             is_point_announced: AtomicBool::new(false),
             repair: Repair::default(),
@@ -74,10 +70,7 @@ impl Improvement {
     }
 
     pub fn can_run(&self, shared: &Shared) -> bool {
-        let is_new = |known: f64| {
-            shared.lock_state().best_solution.as_ref().is_some_and(|best| best.objective < known)
-        };
-        self.has_point.load(Relaxed) || is_new(*self.known_objective.lock())
+        self.has_point.load(Relaxed) || self.exchange.has_new_incumbent(shared)
     }
 
     pub fn get_futile_count(&self) -> u32 {
@@ -109,28 +102,14 @@ impl Improvement {
         }
     }
 
-    /// Absorbs a newer incumbent from elsewhere, and submits the point if it is better still.
-    /// Only one thread does so at a time, because both take time in the size of the model.
+    /// Absorbs a newer incumbent from elsewhere, and passes on what the point has gained.
     pub fn exchange_solutions(&self, context: &mut ThreadContext) {
-        let Some(mut known_objective) = self.known_objective.try_lock() else { return };
-        let shared = context.shared;
-        if self.repair.is_hopeless(shared.thread_count) {
-            self.drop_point(&mut known_objective);
+        if self.repair.is_hopeless(context.shared.thread_count) {
+            self.drop_point();
         }
-        let incumbent = shared.lock_state().best_solution.clone();
-        if let Some(incumbent) = incumbent.filter(|best| best.objective < *known_objective) {
-            *known_objective = incumbent.objective;
-            self.offer_point(shared.prepared.reduce_solution(&incumbent.values));
-        }
-        let values = (self.point.read().as_ref())
-            .filter(|point| point.violated_row_count() == 0 && is_of_interest(shared, point))
-            .map(|point| point.get_values().to_vec());
-        let Some(values) = values else { return };
-        context.add_work(0.003 * self.problem.nonzero_count() as f64);
-        context.columns = None;
-        match context.create_solution_sink()(&values) {
-            Submission::Feasible { objective } => *known_objective = known_objective.min(objective),
-            Submission::Rejected => self.drop_point(&mut known_objective),
+        let create_point = |values| _ = self.offer_point(values);
+        if !self.exchange.exchange_solutions(context, &self.point, create_point) {
+            self.drop_point();
         }
     }
 
@@ -147,27 +126,18 @@ impl Improvement {
         self.point.read().as_ref().is_some_and(|point| point.violated_row_count() == 0)
     }
 
-    fn is_exchange_due(&self) -> bool {
-        let (mut next_exchange, now) = (self.next_exchange.lock(), Instant::now());
-        let is_due = now >= *next_exchange;
-        if is_due {
-            *next_exchange =
-                now + EXCHANGE_INTERVAL_PER_NONZERO * self.problem.nonzero_count() as u32;
-        }
-        is_due
-    }
-
     /// Drops an infeasible point while there is no incumbent, so that the next offer replaces it.
     pub fn abandon_repair(&self, shared: &Shared) {
         if self.is_repairing() && shared.lock_state().incumbent_objective.is_none() {
-            self.drop_point(&mut self.known_objective.lock());
+            self.drop_point();
         }
     }
 
     /// Makes the search start again from the incumbent.
-    fn drop_point(&self, known_objective: &mut f64) {
+    fn drop_point(&self) {
         tracing::debug!("dropped the working point");
-        (*self.point.write(), *known_objective) = (None, f64::INFINITY);
+        *self.point.write() = None;
+        self.exchange.forget_incumbent();
         self.has_point.store(false, Relaxed);
         self.repair.reset_counts();
     }
@@ -281,14 +251,6 @@ impl Improvement {
     }
 }
 
-fn is_of_interest(shared: &Shared, point: &WorkingPoint) -> bool {
-    let objective = point.get_objective();
-    shared
-        .lock_state()
-        .incumbent_objective
-        .is_none_or(|best| objective < best - 1e-9 * best.abs() - 1e-6)
-}
-
 impl Heuristic for Improvement {
     fn get_name(&self) -> &'static str {
         "large neighbourhood search"
@@ -299,7 +261,7 @@ impl Heuristic for Improvement {
     }
 
     fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
-        if self.search_neighbourhood(context).is_none() || self.is_exchange_due() {
+        if self.search_neighbourhood(context).is_none() || self.exchange.is_due() {
             self.exchange_solutions(context);
         }
     }

@@ -1,9 +1,12 @@
 //! The pool threads that work for the large search. Each runs neighbourhoods, or parks and so lends
 //! its core to the threads of the first-order solver.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -13,11 +16,13 @@ use crate::pool::{Activity, Heuristic, Shared, ThreadContext};
 
 /// The last thread leaves for the tree after this many attempts in a row without a gain.
 pub(super) const FUTILE_ATTEMPT_LIMIT: u32 = 300;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct LoanState {
-    /// The threads with a lower index park. `None` once the bound needs no more threads.
-    parked_count: Mutex<Option<usize>>,
+    /// The threads with a lower index than this count park, and their time counts as this activity.
+    /// `None` once the loan is over.
+    parking: Mutex<Option<(usize, Activity)>>,
     changed: Condvar,
     /// The jobs of this loan that no thread has taken yet.
     queued_count: AtomicUsize,
@@ -33,7 +38,7 @@ impl ThreadLoan {
     /// Occupies `job_count` threads of the pool, all parked at first.
     pub fn start_jobs(shared: &Shared, improvement: &Arc<Improvement>, job_count: usize) -> Self {
         let state = Arc::new(LoanState {
-            parked_count: Mutex::new(Some(job_count)),
+            parking: Mutex::new(Some((job_count, Activity::Waiting))),
             queued_count: AtomicUsize::new(job_count),
             ..LoanState::default()
         });
@@ -53,23 +58,24 @@ impl ThreadLoan {
     }
 
     /// Returns the threads that the borrower may run, its own included: at most `thread_count`.
-    pub fn borrow_threads(&self, thread_count: usize) -> usize {
+    pub fn borrow_threads(&self, thread_count: usize, activity: Activity) -> usize {
         let parked_count = thread_count.saturating_sub(1).min(self.job_count);
-        self.state.set_parked_count(Some(parked_count));
+        self.state.set_parking(Some((parked_count, activity)));
         parked_count + 1
     }
 }
 
 impl Drop for ThreadLoan {
     fn drop(&mut self) {
-        self.state.set_parked_count(None);
+        self.state.set_parking(None);
     }
 }
 
 impl LoanState {
-    fn set_parked_count(&self, parked_count: Option<usize>) {
-        *self.parked_count.lock() = parked_count;
-        self.changed.notify_all();
+    fn set_parking(&self, parking: Option<(usize, Activity)>) {
+        if std::mem::replace(&mut *self.parking.lock(), parking) != parking {
+            self.changed.notify_all();
+        }
     }
 
     /// Returns true when thread `index` should run a neighbourhood, and false when the loan is over.
@@ -84,18 +90,18 @@ impl LoanState {
                 run_queued_job(context);
             }
             let has_point = improvement.can_run(context.shared);
-            let mut guard = self.parked_count.lock();
-            let Some(parked_count) = *guard else { break };
+            let mut guard = self.parking.lock();
+            let Some((parked_count, activity)) = *guard else { break };
             let is_running = index >= parked_count && has_point;
             context.set_activity(match is_running {
                 true => Activity::Heuristics,
-                false if index < parked_count => Activity::Search,
+                false if index < parked_count => activity,
                 false => Activity::Waiting,
             });
             if is_running {
                 return true;
             }
-            self.changed.wait_for(&mut guard, std::time::Duration::from_millis(50));
+            self.changed.wait_for(&mut guard, POLL_INTERVAL);
         }
         false
     }
@@ -108,11 +114,22 @@ fn is_tree_needed(shared: &Shared) -> bool {
 }
 
 /// The loan occupies all threads, so it has to run other jobs, such as the repair of a start.
-fn run_queued_job(context: &mut ThreadContext) {
+pub(super) fn run_queued_job(context: &mut ThreadContext) {
     let job = context.shared.lock_state().jobs.pop_front();
     if let Some(job) = job {
         context.shared.update_state(|_| {});
         job(context);
+    }
+}
+
+/// Runs one neighbourhood, or waits briefly for a point.
+pub(super) fn improve_or_wait(context: &mut ThreadContext, improvement: &Improvement) {
+    if improvement.can_run(context.shared) {
+        context.set_activity(Activity::Heuristics);
+        improvement.run_attempt(context, 0);
+    } else {
+        context.set_activity(Activity::Waiting);
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 

@@ -15,7 +15,7 @@ use shunter_model::Problem;
 use shunter_tree::{CutoffRule, Frontier, Statistics};
 pub(crate) use thread::run_thread;
 
-use crate::{Prepared, Settings, start_solution};
+use crate::{ClusterLink, Prepared, Settings, start_solution};
 
 /// Nested sub-MIPs and the factorization of large bases need more than the default.
 const THREAD_STACK_BYTES: usize = 16 << 20;
@@ -32,6 +32,8 @@ pub struct PoolConfig {
     pub settings: Settings,
     /// With more queued nodes than this, the threads search depth-first.
     pub max_open_node_count: usize,
+    /// Connects the search of a large model to other processes.
+    pub link: Option<Arc<ClusterLink>>,
 }
 
 /// What became of a start solution.
@@ -149,9 +151,25 @@ impl SearchPool {
         self.shared.update_state(|state| state.is_suspended = is_suspended);
     }
 
-    /// Returns the number of threads that have neither a task nor a part of the root to work on.
-    pub fn get_idle_thread_count(&self) -> usize {
-        self.shared.lock_state().idle_count
+    /// Returns the number of threads that are not waiting.
+    pub fn get_busy_thread_count(&self) -> usize {
+        self.shared.lock_state().count_busy_threads()
+    }
+
+    /// Returns a bound on all feasible points, which holds whatever becomes of the incumbent.
+    pub fn get_unconditional_bound(&self) -> f64 {
+        let state = self.shared.lock_state();
+        state.root_bound.min(state.frontier.get_cutoff().value)
+    }
+
+    /// Adopts [`Self::get_unconditional_bound`] of another pool of the same job.
+    pub fn raise_root_bound(&self, bound: f64) {
+        self.shared.raise_root_bound(bound);
+    }
+
+    /// Returns whether the root has chosen an engine for the tree.
+    pub fn has_formulation(&self) -> bool {
+        self.shared.lock_state().formulation.is_some()
     }
 
     /// Returns whether an added leaf would be searched at once, and its subtree be released on demand.

@@ -114,6 +114,10 @@ impl State {
         } += (now - std::mem::replace(&mut thread.accounted_until, now)).as_secs_f64();
     }
 
+    pub fn count_busy_threads(&self) -> usize {
+        self.threads.iter().filter(|thread| thread.activity != Activity::Waiting).count()
+    }
+
     pub fn take_statistics(&mut self) -> Statistics {
         for index in 0..self.threads.len() {
             self.set_activity(index, self.threads[index].activity);

@@ -4,14 +4,16 @@
 mod checkpoints;
 mod demand;
 mod findings;
+mod sharing;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{BlobHash, WorkerId};
 use shunter_protocol::{
-    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, ToCoordinator, ToWorker,
+    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, ToCoordinator,
+    ToWorker,
 };
 use shunter_tree::{Branch, Leaf, LeafId, Statistics};
 use tokio::time::Instant;
@@ -19,6 +21,7 @@ use tokio::time::Instant;
 use crate::{Search, SearchEvent, WorkerConfig};
 use demand::DemandTracker;
 use findings::Findings;
+use sharing::SharingState;
 
 /// Short solves get an early bound. The interval then doubles up to the leader's.
 const FIRST_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
@@ -55,6 +58,7 @@ pub(crate) struct Session<S> {
     messages: VecDeque<ToCoordinator>,
     is_connected: bool,
     findings: Findings,
+    sharing: SharingState,
     demand: DemandTracker,
     release_request: Option<ReleaseRequest>,
     release_serial: u32,
@@ -110,6 +114,7 @@ impl<S: Search> Session<S> {
             messages: VecDeque::new(),
             is_connected: false,
             findings: Findings::default(),
+            sharing: SharingState::new(now),
             demand: DemandTracker::new(now),
             release_request: None,
             release_serial: 0,
@@ -137,6 +142,7 @@ impl<S: Search> Session<S> {
         self.messages.clear();
         self.is_connected = true;
         self.findings.repeat_reports();
+        self.sharing.reset_connection(now);
         self.demand.reset_connection();
         (self.release_request, self.release_serial, self.raced_leaf) = (None, 0, None);
         self.leaves_to_split.clear();
@@ -205,6 +211,7 @@ impl<S: Search> Session<S> {
                 self.unacknowledged.retain(|report| report.batch.sequence > sequence);
             }
             ToWorker::SetObjective(objective) => self.set_incumbent(objective, None),
+            ToWorker::Sharing(update) => self.handle_sharing_update(update, now),
             ToWorker::RequestSolution => self.findings.request_values(),
             ToWorker::SolutionProcessed { objective, is_feasible: true } => {
                 self.findings.drop_candidate(objective);
@@ -254,7 +261,8 @@ impl<S: Search> Session<S> {
                 self.checkpoint_at = self.checkpoint_at.min(now + FLUSH_TIMEOUT);
                 self.inspect_at = self.inspect_at.min(self.checkpoint_at);
             }
-            SearchEvent::RootBoundRaised => {}
+            SearchEvent::RootBoundRaised | SearchEvent::RootSnapshot(_) => {}
+            SearchEvent::Moves(moves) => self.send_sharing_report(SharingReport::Moves(moves)),
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
             SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
             SearchEvent::Failed(message) => return Err(message),
@@ -262,11 +270,11 @@ impl<S: Search> Session<S> {
         Ok(())
     }
 
-    pub fn set_incumbent(&mut self, objective: f64, values: Option<Vec<f64>>) {
+    pub fn set_incumbent(&mut self, objective: f64, values: Option<Arc<[f64]>>) {
         self.job.objective =
             Some(self.job.objective.map_or(objective, |known| known.min(objective)));
         self.findings.drop_candidate(objective);
-        self.search.set_incumbent(objective, values.map(Into::into));
+        self.search.set_incumbent(objective, values);
     }
 
     /// The search gets one start at a time, so that each outcome belongs to a known one.
@@ -280,6 +288,7 @@ impl<S: Search> Session<S> {
         }
         if self.is_connected {
             self.findings.send_reports(self.job.run_id, now, &mut self.messages);
+            self.send_sharing_reports(now);
             if now >= self.inspect_at {
                 self.inspect_frontier(now);
             }
@@ -292,7 +301,7 @@ impl<S: Search> Session<S> {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let timeout = self.findings.poll_timeout().unwrap_or(self.inspect_at).min(self.inspect_at);
-        self.is_connected.then_some(timeout)
+        self.is_connected.then_some(self.poll_sharing_timeout().unwrap_or(timeout).min(timeout))
     }
 
     fn configure_search(&self) {

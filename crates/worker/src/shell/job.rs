@@ -2,20 +2,15 @@
 
 use futures::future::OptionFuture;
 use rand::Rng;
-use shunter_ledger::{BlobHash, Incumbent};
-use shunter_protocol::{JobDescription, ToCoordinator, ToWorker};
-use tokio::{
-    sync::mpsc,
-    task::{AbortHandle, JoinSet},
-    time::Instant,
-};
+use shunter_protocol::{JobDescription, SharingUpdate, ToCoordinator, ToWorker};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Shell;
 use crate::{
     SearchBackend, SearchEvent,
-    blob_store::BlobStore,
     job_tasks::{self, TaskResult},
+    root_snapshots::RootSnapshots,
     session::Session,
 };
 
@@ -25,7 +20,7 @@ pub(super) struct JobState<S> {
     known_since: Instant,
     pub presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
     tasks: JoinSet<TaskResult<S>>,
-    incumbent_task: Option<(Option<BlobHash>, AbortHandle)>,
+    snapshots: RootSnapshots,
     /// Read only once `session` exists.
     events: mpsc::UnboundedReceiver<SearchEvent>,
     pub session: Option<Session<S>>,
@@ -35,6 +30,7 @@ pub(super) enum JobEvent<S> {
     Search(SearchEvent),
     Presolved(Option<ToCoordinator>),
     Task(TaskResult<S>),
+    RootSnapshot(bytes::Bytes),
 }
 
 impl<B: SearchBackend> Shell<B> {
@@ -43,6 +39,9 @@ impl<B: SearchBackend> Shell<B> {
             (ToWorker::SetPacing(pacing), _) => self.pacing = *pacing,
             (ToWorker::SetObjective(objective), Some(job)) => {
                 job.description.objective = Some(*objective)
+            }
+            (ToWorker::Sharing(SharingUpdate::Team(team)), Some(job)) => {
+                job.snapshots.follow_team(team, &self.blobs);
             }
             _ => {}
         }
@@ -58,9 +57,6 @@ impl<B: SearchBackend> Shell<B> {
             (ToWorker::RepairStart(hash), Some(job)) => {
                 let start = self.blobs.get_blob(hash);
                 job.tasks.spawn(async move { TaskResult::StartFetched(hash, start.await) });
-            }
-            (ToWorker::SetIncumbent(incumbent), Some(job)) => {
-                job.load_incumbent(incumbent, &self.blobs)
             }
             (message, Some(JobState { session: Some(session), .. })) => {
                 let result = session.handle_message(message, Instant::now());
@@ -112,7 +108,7 @@ impl<B: SearchBackend> Shell<B> {
             known_since,
             presolve_task: None,
             tasks,
-            incumbent_task: None,
+            snapshots: RootSnapshots::default(),
             events,
             session: None,
         });
@@ -121,6 +117,16 @@ impl<B: SearchBackend> Shell<B> {
     pub(super) fn handle_job_event(&mut self, event: JobEvent<B::Search>) {
         let (Some(job), now) = (&mut self.job, Instant::now()) else { return };
         match (event, &mut job.session) {
+            (JobEvent::Search(SearchEvent::RootSnapshot(snapshot)), _) => {
+                job.snapshots.publish_snapshot(
+                    job.description.run_id,
+                    snapshot,
+                    self.blobs.clone(),
+                );
+            }
+            (JobEvent::RootSnapshot(snapshot), Some(session)) => {
+                session.import_root_snapshot(snapshot)
+            }
             (JobEvent::Search(event), Some(session)) => {
                 let result = session.handle_search_event(event, now);
                 result.unwrap_or_else(|message| self.discard_search(message));
@@ -149,9 +155,6 @@ impl<B: SearchBackend> Shell<B> {
             }
             (JobEvent::Task(TaskResult::StartFetched(hash, start)), Some(session)) => {
                 session.add_start(hash, start);
-            }
-            (JobEvent::Task(TaskResult::IncumbentDecoded { objective, values }), Some(session)) => {
-                session.set_incumbent(objective, values);
             }
             _ => {}
         }
@@ -184,6 +187,7 @@ impl<S: Send + 'static> JobState<S> {
                     Ok(result) => return JobEvent::Task(result),
                     Err(error) => assert!(error.is_cancelled(), "a job task panicked: {error}"),
                 },
+                Some(snapshot) = self.snapshots.receive_snapshot() => return JobEvent::RootSnapshot(snapshot),
                 else => std::future::pending::<()>().await,
             }
         }
@@ -191,16 +195,5 @@ impl<S: Send + 'static> JobState<S> {
 
     pub fn try_receive_search_event(&mut self) -> Option<SearchEvent> {
         self.session.as_ref().and_then(|_| self.events.try_recv().ok())
-    }
-
-    /// Replaces the task of an older incumbent, and releases that one's base.
-    fn load_incumbent(&mut self, incumbent: Incumbent, blobs: &BlobStore) {
-        let base_blob = incumbent.base_blob;
-        if let Some((previous_base, task)) = self.incumbent_task.take() {
-            task.abort();
-            blobs.retain_blobs(|hash| Some(hash) != previous_base || previous_base == base_blob);
-        }
-        let task = self.tasks.spawn(job_tasks::load_incumbent(blobs.clone(), incumbent));
-        self.incumbent_task = Some((base_blob, task));
     }
 }

@@ -1,0 +1,119 @@
+//! Sends the incumbent's vector to the workers that ask for it, as differences where possible.
+//!
+//! A request names the vector that the worker holds by its objective, which no two incumbents of a
+//! job share. So no state has to survive a reconnection, and a slow worker skips versions.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use shunter_ledger::JobRecord;
+use shunter_protocol::{SharingUpdate, ToWorker, VectorEncoding, VectorUpdate};
+
+use super::{EncodedVector, SharingTask};
+use crate::{ConnectionId, outbox::Outbox};
+
+/// Leaves half of a gigabit link to the log and the checkpoints.
+const BYTES_PER_SECOND: f64 = 60e6;
+/// What a message costs the leader besides its payload, in bytes of the budget.
+const MESSAGE_COST_BYTES: usize = 6000;
+const BURST_DURATION: Duration = Duration::from_millis(50);
+const MAX_DIFFERENCE_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct VectorFeed {
+    latest: Option<EncodedVector>,
+    /// Consecutive differences up to `latest`, each with the objective of its base.
+    differences: VecDeque<(f64, Bytes)>,
+    is_encoding: bool,
+    /// The objective that each requester holds.
+    requests: BTreeMap<ConnectionId, Option<f64>>,
+    /// The requesters in order of arrival. May hold stale entries.
+    queue: VecDeque<ConnectionId>,
+    /// The requesters that already hold `latest`.
+    parked: Vec<ConnectionId>,
+    /// The time at which the budget has paid for all bytes sent.
+    paid_at: Duration,
+}
+
+impl VectorFeed {
+    pub fn add_request(&mut self, connection: ConnectionId, held_objective: Option<f64>) {
+        if self.requests.insert(connection, held_objective).is_none() {
+            self.queue.push_back(connection);
+        }
+    }
+
+    pub fn remove_worker(&mut self, connection: ConnectionId) {
+        self.requests.remove(&connection);
+    }
+
+    pub fn start_encoding(&mut self, record: &JobRecord) -> Option<SharingTask> {
+        let incumbent = record.incumbent.as_ref()?;
+        let latest = self.latest.as_ref();
+        let is_current = latest.is_some_and(|latest| latest.objective == incumbent.objective);
+        if is_current || self.requests.is_empty() || std::mem::replace(&mut self.is_encoding, true)
+        {
+            return None;
+        }
+        let previous = latest.map(|latest| latest.complete.clone());
+        Some(SharingTask::EncodeVector { incumbent: incumbent.clone(), previous })
+    }
+
+    pub fn set_vector(&mut self, vector: EncodedVector) {
+        self.is_encoding = false;
+        match self.latest.as_ref().zip(vector.difference.clone()) {
+            Some((base, difference)) => self.differences.push_back((base.objective, difference)),
+            None => self.differences.clear(),
+        }
+        while self.differences.len() > MAX_DIFFERENCE_COUNT
+            || count_bytes(self.differences.iter()) > vector.complete.len()
+        {
+            self.differences.pop_front();
+        }
+        self.latest = Some(vector);
+        self.queue.extend(self.parked.drain(..));
+    }
+
+    /// Returns the bytes sent. It waits for an encoding in progress, which takes milliseconds.
+    pub fn answer_requests(&mut self, now: Duration, outbox: &mut Outbox) -> u64 {
+        let mut sent_bytes = 0;
+        while self.poll_timeout().is_some_and(|timeout| now >= timeout)
+            && let Some(latest) = &self.latest
+            && let Some(connection) = self.queue.pop_front()
+        {
+            let Some(&held_objective) = self.requests.get(&connection) else { continue };
+            if held_objective.is_some_and(|held| held <= latest.objective) {
+                self.parked.push(connection);
+                continue;
+            }
+            self.requests.remove(&connection);
+            let missing =
+                self.differences.iter().skip_while(|(base, _)| Some(*base) != held_objective);
+            let (byte_count, encoding) = match count_bytes(missing.clone()) {
+                0 => (latest.complete.len(), VectorEncoding::Complete(latest.complete.clone())),
+                byte_count => {
+                    let differences = missing.map(|(_, bytes)| bytes.clone()).collect();
+                    (byte_count, VectorEncoding::Differences(differences))
+                }
+            };
+            let EncodedVector { objective, column_count, .. } = *latest;
+            let update = SharingUpdate::Vector(VectorUpdate { objective, column_count, encoding });
+            outbox.send_message(connection, ToWorker::Sharing(update));
+            let cost = (byte_count + MESSAGE_COST_BYTES) as f64 / BYTES_PER_SECOND;
+            self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(cost);
+            sent_bytes += byte_count as u64;
+        }
+        sent_bytes
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        (self.latest.is_some() && !self.is_encoding && !self.queue.is_empty())
+            .then(|| self.paid_at.saturating_sub(BURST_DURATION))
+    }
+}
+
+fn count_bytes<'a>(differences: impl Iterator<Item = &'a (f64, Bytes)>) -> usize {
+    differences.map(|(_, bytes)| bytes.len()).sum()
+}
