@@ -19,7 +19,7 @@ mod node;
 mod primal;
 mod private_search;
 mod scaling;
-mod simd;
+use shunter_simd as simd;
 mod simplex;
 mod subset_table;
 mod suitability;

@@ -130,26 +130,26 @@ impl InstructionSet {
 
 /// Evaluates `$body` with `$simd` bound to the token of `$instruction_set`, and its features
 /// enabled.
+#[macro_export]
 macro_rules! dispatch {
     ($instruction_set:expr, $simd:ident => $body:expr) => {
         match $instruction_set {
             #[cfg(target_arch = "x86_64")]
-            $crate::simd::InstructionSet::Avx512($simd) => $crate::simd::Simd::vectorize(
+            $crate::InstructionSet::Avx512($simd) => $crate::Simd::vectorize(
                 $simd,
                 #[inline(always)]
                 || $body,
             ),
             #[cfg(target_arch = "x86_64")]
-            $crate::simd::InstructionSet::Avx2($simd) => $crate::simd::Simd::vectorize(
+            $crate::InstructionSet::Avx2($simd) => $crate::Simd::vectorize(
                 $simd,
                 #[inline(always)]
                 || $body,
             ),
-            $crate::simd::InstructionSet::Scalar($simd) => $body,
+            $crate::InstructionSet::Scalar($simd) => $body,
         }
     };
 }
-pub(crate) use dispatch;
 
 /// Iterates over the set lanes of `mask` in ascending order.
 #[inline(always)]
