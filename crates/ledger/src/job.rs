@@ -16,6 +16,8 @@ use crate::{
 
 /// Without a new incumbent, the history gets at most one point in this interval.
 const HISTORY_INTERVAL_MS: u64 = 250;
+/// Enough leaves to overlap their cache misses, and few enough for their pages to stay in the TLB.
+const PREFETCH_COUNT: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -148,7 +150,30 @@ impl Job {
         Reply::Done
     }
 
-    pub(crate) fn apply_batch(&mut self, batch: RefinementBatch) -> RefinementOutcome {
+    pub(crate) fn apply_batches(
+        &mut self,
+        batches: Vec<RefinementBatch>,
+    ) -> Vec<RefinementOutcome> {
+        let refinements = batches.iter().flat_map(|batch| &batch.refinements);
+        let ids = Vec::from_iter(refinements.map(|refinement| refinement.leaf_id));
+        let (cutoff, mut index) = (self.get_cutoff().value, 0);
+        let mut outcomes = Vec::with_capacity(batches.len());
+        for batch in batches {
+            let refinement_count = batch.refinements.len();
+            outcomes.push(self.apply_batch(batch, cutoff, (&ids, index)));
+            index += refinement_count;
+        }
+        outcomes
+    }
+
+    /// `command_ids` are the leaves of all refinements of the command, and those of `batch` start
+    /// at `first_index`.
+    fn apply_batch(
+        &mut self,
+        batch: RefinementBatch,
+        justified_cutoff: f64,
+        (command_ids, first_index): (&[LeafId], usize),
+    ) -> RefinementOutcome {
         let expected_sequence = self.get_next_sequence(batch.worker);
         if batch.sequence > expected_sequence {
             return RefinementOutcome::NotYetApplicable { expected_sequence };
@@ -163,19 +188,20 @@ impl Job {
             return RefinementOutcome::AlreadyApplied;
         }
         self.next_sequences.insert(batch.worker, expected_sequence + 1);
-        let justified_cutoff = self.get_cutoff().value;
         let (mut superseded, mut rejected, mut applied_count) = (Vec::new(), Vec::new(), 0);
-        for refinement in batch.refinements {
+        for (index, refinement) in (first_index..).zip(batch.refinements) {
+            if let Some(tree) = self.tree.as_ref().filter(|_| index % PREFETCH_COUNT == 0) {
+                tree.prefetch_leaves(command_ids[index..].iter().copied().take(PREFETCH_COUNT));
+            }
             let leaf_id = refinement.leaf_id;
             let is_justified = refinement.cutoff >= justified_cutoff
                 || is_enabled(Defect::AcceptUncommittedCutoff);
-            if !self.tree.as_ref().is_some_and(|tree| tree.is_open(leaf_id)) {
-                superseded.push(leaf_id);
-            } else if is_justified {
-                self.apply_refinement(refinement);
+            if is_justified && self.apply_refinement(refinement) {
                 applied_count += 1;
-            } else {
+            } else if self.tree.as_ref().is_some_and(|tree| tree.is_open(leaf_id)) {
                 rejected.push(leaf_id);
+            } else {
+                superseded.push(leaf_id);
             }
         }
         // Work whose every refinement was refused is another worker's work done twice.
@@ -284,22 +310,31 @@ impl Job {
     }
 
     fn prune_leaves(&mut self, cutoff: Cutoff) {
-        while let Some((leaf_id, bound)) =
-            self.tree.as_ref().and_then(|tree| tree.iter_leaves().next_back())
-            && cutoff.prunes(bound)
-        {
+        let Some(tree) = &self.tree else { return };
+        let mut ids = tree.list_pruned_leaves(cutoff);
+        if self.record.spec.options.is_audited {
+            // Every replica has to record the same order.
+            ids.sort_unstable();
+        }
+        for leaf_id in ids {
             let subtree = Subtree::closed(0);
             self.apply_refinement(Refinement { leaf_id, subtree, cutoff: cutoff.value });
         }
     }
 
-    fn apply_refinement(&mut self, refinement: Refinement) {
-        let tree = self.tree.as_mut().expect("an open leaf has a tree");
-        tree.refine_leaf(refinement.leaf_id, &refinement.subtree);
-        if !tree.is_open(refinement.leaf_id) {
+    /// Returns false if the leaf is not open.
+    fn apply_refinement(&mut self, refinement: Refinement) -> bool {
+        let Some(tree) = &mut self.tree else { return false };
+        if !tree.refine_leaf(refinement.leaf_id, &refinement.subtree) {
+            return false;
+        }
+        if self.quarantined_leaves.contains(&refinement.leaf_id)
+            && !tree.is_open(refinement.leaf_id)
+        {
             self.quarantined_leaves.remove(&refinement.leaf_id);
         }
         self.record_refinement(refinement);
+        true
     }
 
     fn record_refinement(&mut self, refinement: Refinement) {

@@ -72,9 +72,7 @@ impl Ledger {
                     .commit_solution(solution, unix_ms));
             }
             Action::Refine(id, batches) => {
-                let job = self.get_running_job_mut(id)?;
-                let outcomes = batches.into_iter().map(|batch| job.apply_batch(batch));
-                return Ok(Reply::Refined(outcomes.collect()));
+                return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));
             }
             Action::Cancel(id) => self.cancel_job(id, unix_ms)?,
             Action::Update(id, change) => {

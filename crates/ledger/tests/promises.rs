@@ -39,7 +39,7 @@ impl Fixture {
     }
 
     fn get_best_leaf(&self) -> LeafId {
-        self.0.get_job(JOB).unwrap().tree.as_ref().unwrap().iter_leaves().next().unwrap().0
+        self.0.get_job(JOB).unwrap().tree.as_ref().unwrap().list_lowest_leaves(1, |_| true)[0].0
     }
 
     fn send_batch(

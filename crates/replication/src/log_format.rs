@@ -12,7 +12,7 @@ use shunter_transport::{ClusterId, ReplicaId, decode_message};
 use crate::log_image::{LogImage, Record};
 
 /// The version of everything in a data directory, the commands and the state included.
-pub const STORAGE_FORMAT_VERSION: u32 = 1;
+pub const STORAGE_FORMAT_VERSION: u32 = 2;
 pub(crate) const LOG_FILE_NAME: &str = "log";
 const MAGIC: &[u8; 8] = b"SHNTLOG\0";
 const FILE_HEADER_BYTES: usize = 40;
@@ -161,6 +161,7 @@ mod tests {
     #[test]
     fn unknown_version_is_refused_by_number() {
         let error = decode_log(&encode_header(99, IDENTITY)).err().unwrap();
-        assert!(error.to_string().contains("storage format version 99, expected 1"), "{error}");
+        let expected = format!("storage format version 99, expected {STORAGE_FORMAT_VERSION}");
+        assert!(error.to_string().contains(&expected), "{error}");
     }
 }

@@ -59,6 +59,7 @@ impl LeafId {
         Self(xxh3_128(identity).to_le_bytes())
     }
 
+    #[inline]
     pub fn derive_child(self, decision: Decision) -> Self {
         let mut bytes = [0; 29];
         bytes[..16].copy_from_slice(&self.0);

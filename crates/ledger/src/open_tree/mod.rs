@@ -1,50 +1,123 @@
 //! The open leaves of one job, and the branches on their paths. Closed subtrees are freed.
 
-mod node_store;
+mod bound_index;
+mod id_index;
+mod paths;
+mod slab;
+mod snapshot;
 
-use std::{collections::BTreeSet, sync::OnceLock};
+use std::sync::OnceLock;
 
-use bytes::Bytes;
-use ordered_float::OrderedFloat;
-use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use shunter_tree::{
-    Branch, Decision, LeafId, Side, Subtree, SubtreeError, SubtreeNode, decode_nodes, encode_nodes,
-};
+use shunter_tree::{Branch, Cutoff, Decision, LeafId, Side, Subtree, SubtreeNode};
 
-use node_store::{NO_NODE, Node, NodeIndex, NodeStore};
+use bound_index::BoundIndex;
+use id_index::IdIndex;
+use slab::Slab;
 
-/// Derived from the nodes.
-struct LeafIndex {
-    by_id: FxHashMap<LeafId, NodeIndex>,
-    by_bound: BTreeSet<(OrderedFloat<f64>, NodeIndex)>,
+/// Where a node hangs: twice the index of its parent, plus its side.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Slot(u32);
+
+impl Slot {
+    const ROOT: Self = Self(u32::MAX);
+
+    fn new(branch_index: u32, side: Side) -> Self {
+        Self(branch_index << 1 | side as u32)
+    }
+
+    fn branch_index(self) -> u32 {
+        self.0 >> 1
+    }
+
+    fn side_index(self) -> usize {
+        self.0 as usize & 1
+    }
 }
 
-/// Serialized as the one subtree that rebuilds it from its root.
+/// What a slot holds: twice the index of a node, plus 1 for a leaf.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Child(u32);
+
+impl Child {
+    const CLOSED: Self = Self(u32::MAX);
+    /// The rest of the subtree that is being inserted fills this slot.
+    const VACANT: Self = Self(u32::MAX - 1);
+
+    fn from_branch(index: u32) -> Self {
+        Self(index << 1)
+    }
+
+    fn from_leaf(index: u32) -> Self {
+        Self(index << 1 | 1)
+    }
+
+    fn is_leaf(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    fn node_index(self) -> u32 {
+        self.0 >> 1
+    }
+}
+
+/// At least one child is not closed.
+#[derive(Clone, Copy)]
+struct BranchNode {
+    parent: Slot,
+    children: [Child; 2],
+    column: u32,
+    value: i64,
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct LeafNode {
+    parent: Slot,
+    id: LeafId,
+    bound: f64,
+}
+
+/// Derived from the leaves.
+struct Indexes {
+    by_id: IdIndex,
+    by_bound: BoundIndex,
+}
+
 pub struct OpenTree {
     root_id: LeafId,
-    root: NodeIndex,
-    nodes: NodeStore,
-    /// Built on first use, in bulk. A clone that is only serialized never needs it.
-    index: OnceLock<LeafIndex>,
+    root: Child,
+    branches: Slab<BranchNode>,
+    leaves: Slab<LeafNode>,
+    /// Built on first use, in bulk. A clone that is only serialized never needs them.
+    indexes: OnceLock<Indexes>,
+    /// Empty between calls. Kept for its allocation.
+    vacancies: Vec<(Slot, LeafId)>,
 }
 
 impl Clone for OpenTree {
     fn clone(&self) -> Self {
-        Self { nodes: self.nodes.clone(), index: OnceLock::new(), ..*self }
+        let (branches, leaves) = (self.branches.clone(), self.leaves.clone());
+        Self { root: self.root, branches, leaves, ..Self::new_empty(self.root_id) }
     }
 }
 
 impl OpenTree {
     /// Returns a tree whose root is its only leaf.
     pub(crate) fn new(root_id: LeafId) -> Self {
-        let mut nodes = NodeStore::new();
-        let root = nodes.insert_node(Node::Leaf {
-            parent: NO_NODE,
-            id: root_id,
-            bound: f64::NEG_INFINITY,
-        });
-        Self { root_id, root, nodes, index: OnceLock::new() }
+        let mut tree = Self::new_empty(root_id);
+        tree.root = tree.insert_leaf(Slot::ROOT, root_id, f64::NEG_INFINITY);
+        tree
+    }
+
+    fn new_empty(root_id: LeafId) -> Self {
+        Self {
+            root_id,
+            root: Child::CLOSED,
+            branches: Slab::new(),
+            leaves: Slab::new(),
+            indexes: OnceLock::new(),
+            vacancies: Vec::new(),
+        }
     }
 
     pub fn root_id(&self) -> LeafId {
@@ -52,195 +125,169 @@ impl OpenTree {
     }
 
     pub fn leaf_count(&self) -> usize {
-        self.get_index().by_id.len()
+        self.leaves.value_count()
     }
 
     pub fn is_open(&self, id: LeafId) -> bool {
-        self.get_index().by_id.contains_key(&id)
+        self.find_leaf(id).is_some()
     }
 
     pub fn get_leaf_bound(&self, id: LeafId) -> Option<f64> {
-        self.get_index().by_id.get(&id).map(|&index| self.describe_leaf(index).1)
-    }
-
-    /// Returns the part of the tree that leads from the root to the open leaves among `ids`. Every
-    /// other region is a closed node of it. The leaves of one worker share most of their paths.
-    pub fn extract_leaves(&self, ids: &[LeafId]) -> Subtree {
-        let mut included = FxHashSet::default();
-        for mut index in ids.iter().filter_map(|id| self.get_index().by_id.get(id).copied()) {
-            while index != NO_NODE && included.insert(index) {
-                index = self.nodes.get_node(index).get_parent();
-            }
-        }
-        let nodes: Vec<_> = self.iter_preorder(|index| included.contains(&index)).collect();
-        Subtree::try_from(nodes).expect("each branch has two children")
-    }
-
-    /// Iterates over the ids and bounds of the open leaves, in ascending order of bound.
-    pub fn iter_leaves(&self) -> impl DoubleEndedIterator<Item = (LeafId, f64)> {
-        self.get_index().by_bound.iter().map(|&(_, index)| self.describe_leaf(index))
+        self.find_leaf(id).map(|leaf| leaf.bound)
     }
 
     /// Returns the lowest bound of an open leaf, or infinity.
     pub fn get_lowest_bound(&self) -> f64 {
-        self.get_index().by_bound.first().map_or(f64::INFINITY, |(bound, _)| bound.0)
+        self.get_indexes().by_bound.get_lowest_bound()
+    }
+
+    /// Iterates over the ids and bounds of the open leaves. The order differs between replicas.
+    pub fn iter_leaves(&self) -> impl Iterator<Item = (LeafId, f64)> {
+        self.leaves.iter_values().map(|(_, leaf)| (leaf.id, leaf.bound))
+    }
+
+    /// Returns the `count` lowest of the leaves that satisfy `is_included`, in ascending order of
+    /// bound. `is_included` is only called for leaves whose bound qualifies.
+    pub fn list_lowest_leaves(
+        &self,
+        count: usize,
+        mut is_included: impl FnMut(LeafId) -> bool,
+    ) -> Vec<(LeafId, f64)> {
+        let compare_bounds = |left: &(_, f64), right: &(_, f64)| left.1.total_cmp(&right.1);
+        let (mut lowest, mut excluded_bound) = (Vec::new(), None);
+        for (id, bound) in self.iter_leaves() {
+            if excluded_bound.is_none_or(|excluded| bound < excluded) && is_included(id) {
+                lowest.push((id, bound));
+                if lowest.len() / 2 > count {
+                    excluded_bound = Some(lowest.select_nth_unstable_by(count, compare_bounds).1.1);
+                    lowest.truncate(count);
+                }
+            }
+        }
+        lowest.sort_unstable_by(compare_bounds);
+        lowest.truncate(count);
+        lowest
+    }
+
+    pub(crate) fn list_pruned_leaves(&self, cutoff: Cutoff) -> Vec<LeafId> {
+        let indices = self.get_indexes().by_bound.list_high_leaves(|bound| cutoff.prunes(bound));
+        indices.into_iter().map(|index| self.leaves.get_value(index).id).collect()
+    }
+
+    /// Loads into the cache what a query or a refinement of `ids` reads. These cache misses overlap,
+    /// and those of one call after another would not. Pass about 64 ids.
+    pub fn prefetch_leaves(&self, ids: impl Iterator<Item = LeafId> + Clone) {
+        let Indexes { by_id, by_bound } = self.get_indexes();
+        ids.clone().for_each(|id| by_id.prefetch_entry(id));
+        let candidates = ids.filter_map(|id| by_id.find_candidate(id, |_| true));
+        let indices = Vec::from_iter(candidates.inspect(|&index| {
+            self.leaves.prefetch_value(index);
+            by_bound.prefetch_leaf(index);
+        }));
+        let slots = indices.into_iter().map(|index| self.leaves.get_value(index).parent);
+        for slot in slots.filter(|&slot| slot != Slot::ROOT) {
+            self.branches.prefetch_value(slot.branch_index());
+        }
     }
 
     /// Replaces the leaf `id` with `subtree`. Returns false if that leaf is not open.
     pub(crate) fn refine_leaf(&mut self, id: LeafId, subtree: &Subtree) -> bool {
-        self.get_index();
-        let leaf_index = self.index.get_mut().expect("the index is built");
-        let Some(index) = leaf_index.by_id.remove(&id) else { return false };
-        let Node::Leaf { bound, .. } = *self.nodes.get_node(index) else {
-            unreachable!("node {index} is indexed as a leaf")
+        let Some(index) = self.get_indexes().by_id.find_leaf(id, &self.leaves) else {
+            return false;
         };
-        leaf_index.by_bound.remove(&(bound.into(), index));
-        self.graft_nodes(index, subtree.nodes().iter().copied().map(Ok))
-            .expect("a subtree is valid");
+        let LeafNode { parent, bound, .. } = *self.leaves.get_value(index);
+        self.leaves.remove_value(index);
+        let indexes = self.indexes.get_mut().expect("the indexes are built");
+        indexes.by_id.remove_leaf(id, index);
+        indexes.by_bound.remove_leaf(index);
+        let mut vacancies = std::mem::take(&mut self.vacancies);
+        vacancies.push((parent, id));
+        for &node in subtree.nodes() {
+            self.fill_vacancy(&mut vacancies, node, bound);
+        }
+        self.vacancies = vacancies;
         true
     }
 
-    /// Replaces the unindexed leaf at `leaf` with `nodes`, which are in preorder.
-    fn graft_nodes(
+    /// Inserts the next node of a preorder. `vacancies` is the stack of the slots that are left.
+    fn fill_vacancy(
         &mut self,
-        leaf: NodeIndex,
-        nodes: impl Iterator<Item = Result<SubtreeNode, SubtreeError>>,
-    ) -> Result<(), SubtreeError> {
-        let (leaf_id, leaf_bound) = self.describe_leaf(leaf);
-        let parent = self.nodes.remove_node(leaf).get_parent();
-        let side = self.find_side(parent, leaf);
-        // Each entry is a child slot that the remaining nodes still have to fill.
-        let mut slots = vec![(parent, side, leaf_id)];
-        let mut closed_parents = Vec::new();
-        for (node_index, node) in nodes.enumerate() {
-            let (parent, side, id) =
-                slots.pop().ok_or(SubtreeError::TrailingNode { index: node_index })?;
-            let index = match node? {
-                SubtreeNode::Branch(branch @ Branch { column, value }) => {
-                    let index = self.nodes.insert_node(Node::Branch {
-                        parent,
-                        column,
-                        value,
-                        children: [NO_NODE; 2],
-                    });
-                    let create_slot =
-                        |side| (index, side, id.derive_child(Decision { branch, side }));
-                    slots.extend([Side::Up, Side::Down].map(create_slot));
-                    index
+        vacancies: &mut Vec<(Slot, LeafId)>,
+        node: SubtreeNode,
+        min_bound: f64,
+    ) {
+        let (parent, id) = vacancies.pop().expect("the preorder is not complete");
+        let child = match node {
+            SubtreeNode::Closed { .. } => return self.close_slot(parent),
+            SubtreeNode::Open { bound } => self.insert_leaf(parent, id, bound.max(min_bound)),
+            SubtreeNode::Branch(branch @ Branch { column, value }) => {
+                let node = BranchNode { parent, children: [Child::VACANT; 2], column, value };
+                let index = self.branches.insert_value(node);
+                for side in [Side::Up, Side::Down] {
+                    let child_id = id.derive_child(Decision { branch, side });
+                    vacancies.push((Slot::new(index, side), child_id));
                 }
-                SubtreeNode::Open { bound } => self.insert_leaf(parent, id, bound.max(leaf_bound)),
-                SubtreeNode::Closed { .. } => {
-                    closed_parents.push(parent);
-                    NO_NODE
-                }
-            };
-            *self.get_child_slot(parent, side) = index;
-        }
-        if !slots.is_empty() {
-            return Err(SubtreeError::Incomplete { missing_count: slots.len() });
-        }
-        closed_parents.into_iter().for_each(|index| self.free_childless_nodes(index));
-        Ok(())
+                Child::from_branch(index)
+            }
+        };
+        *self.get_child_mut(parent) = child;
     }
 
-    fn insert_leaf(&mut self, parent: NodeIndex, id: LeafId, bound: f64) -> NodeIndex {
-        let index = self.nodes.insert_node(Node::Leaf { parent, id, bound });
-        if let Some(leaf_index) = self.index.get_mut() {
-            leaf_index.by_id.insert(id, index);
-            leaf_index.by_bound.insert((bound.into(), index));
+    fn insert_leaf(&mut self, parent: Slot, id: LeafId, bound: f64) -> Child {
+        let index = self.leaves.insert_value(LeafNode { parent, id, bound });
+        if let Some(indexes) = self.indexes.get_mut() {
+            indexes.by_id.insert_leaf(id, index);
+            indexes.by_bound.insert_leaf(index, bound);
         }
-        index
+        Child::from_leaf(index)
     }
 
-    /// Frees the node at `index` if it is a branch with two closed children, and so on upward.
-    fn free_childless_nodes(&mut self, mut index: NodeIndex) {
-        while index != NO_NODE
-            && let Node::Branch { parent, children: [NO_NODE, NO_NODE], .. } =
-                *self.nodes.get_node(index)
+    /// Also frees each ancestor whose other child is closed.
+    fn close_slot(&mut self, mut slot: Slot) {
+        while slot != Slot::ROOT
+            && let branch = *self.branches.get_value(slot.branch_index())
+            && branch.children[1 - slot.side_index()] == Child::CLOSED
         {
-            *self.get_child_slot(parent, self.find_side(parent, index)) = NO_NODE;
-            self.nodes.remove_node(index);
-            index = parent;
+            self.branches.remove_value(slot.branch_index());
+            slot = branch.parent;
+        }
+        *self.get_child_mut(slot) = Child::CLOSED;
+    }
+
+    fn get_child_mut(&mut self, slot: Slot) -> &mut Child {
+        match slot {
+            Slot::ROOT => &mut self.root,
+            _ => &mut self.branches.get_value_mut(slot.branch_index()).children[slot.side_index()],
         }
     }
 
-    fn find_side(&self, parent: NodeIndex, child: NodeIndex) -> Side {
-        let is_up = parent != NO_NODE
-            && matches!(self.nodes.get_node(parent), Node::Branch { children, .. } if children[1] == child);
-        if is_up { Side::Up } else { Side::Down }
+    fn find_leaf(&self, id: LeafId) -> Option<&LeafNode> {
+        let index = self.get_indexes().by_id.find_leaf(id, &self.leaves)?;
+        Some(self.leaves.get_value(index))
     }
 
-    fn get_child_slot(&mut self, parent: NodeIndex, side: Side) -> &mut NodeIndex {
-        if parent == NO_NODE {
-            return &mut self.root;
-        }
-        match self.nodes.get_node_mut(parent) {
-            Node::Branch { children, .. } => &mut children[side as usize],
-            _ => unreachable!("parent {parent} is not a branch"),
-        }
-    }
-
-    fn describe_leaf(&self, index: NodeIndex) -> (LeafId, f64) {
-        match *self.nodes.get_node(index) {
-            Node::Leaf { id, bound, .. } => (id, bound),
-            _ => unreachable!("node {index} is indexed as a leaf"),
-        }
-    }
-
-    fn get_index(&self) -> &LeafIndex {
-        self.index.get_or_init(|| {
-            let iter_leaves = || {
-                self.nodes.iter_nodes().filter_map(|(index, node)| match *node {
-                    Node::Leaf { id, bound, .. } => Some((index, id, bound)),
-                    _ => None,
-                })
-            };
-            let mut bounds: Vec<_> =
-                iter_leaves().map(|(index, _, bound)| (bound.into(), index)).collect();
-            bounds.sort_unstable();
-            let mut by_id = FxHashMap::with_capacity_and_hasher(bounds.len(), Default::default());
-            by_id.extend(iter_leaves().map(|(index, id, _)| (id, index)));
-            LeafIndex { by_id, by_bound: bounds.into_iter().collect() }
+    fn get_indexes(&self) -> &Indexes {
+        self.indexes.get_or_init(|| Indexes {
+            by_id: IdIndex::new(&self.leaves),
+            by_bound: BoundIndex::new(&self.leaves),
         })
     }
 
-    fn iter_preorder(
-        &self,
-        is_included: impl Fn(NodeIndex) -> bool,
-    ) -> impl Iterator<Item = SubtreeNode> {
+    fn iter_preorder(&self) -> impl Iterator<Item = SubtreeNode> {
         let mut pending = vec![self.root];
         std::iter::from_fn(move || {
-            let index = pending.pop()?;
-            Some(
-                match (index != NO_NODE && is_included(index)).then(|| *self.nodes.get_node(index))
-                {
-                    Some(Node::Leaf { bound, .. }) => SubtreeNode::Open { bound },
-                    Some(Node::Branch { column, value, children, .. }) => {
-                        pending.extend([children[1], children[0]]);
-                        SubtreeNode::Branch(Branch { column, value })
-                    }
-                    Some(Node::Free { .. }) => unreachable!("free node {index} is linked"),
-                    None => SubtreeNode::Closed { solution_count: 0 },
-                },
-            )
+            Some(match pending.pop()? {
+                Child::CLOSED => SubtreeNode::Closed { solution_count: 0 },
+                child if child.is_leaf() => {
+                    SubtreeNode::Open { bound: self.leaves.get_value(child.node_index()).bound }
+                }
+                child => {
+                    let BranchNode { children: [down, up], column, value, .. } =
+                        *self.branches.get_value(child.node_index());
+                    pending.extend([up, down]);
+                    SubtreeNode::Branch(Branch { column, value })
+                }
+            })
         })
-    }
-}
-
-impl Serialize for OpenTree {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.root_id, Bytes::from(encode_nodes(self.iter_preorder(|_| true))))
-            .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for OpenTree {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (root_id, bytes): (_, Bytes) = Deserialize::deserialize(deserializer)?;
-        let mut tree = Self::new(root_id);
-        tree.graft_nodes(tree.root, decode_nodes(&bytes)).map_err(D::Error::custom)?;
-        // Restoring runs off the async threads, and the first use would not.
-        tree.get_index();
-        Ok(tree)
     }
 }

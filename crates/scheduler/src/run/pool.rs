@@ -70,7 +70,7 @@ impl Pool {
         });
         self.bundles = bundles.into();
         let previous_count = self.bundles.len();
-        let mut leaves = tree.iter_leaves().filter(|&(id, _)| is_available(id));
+        let mut leaves = tree.list_lowest_leaves(REBUILD_LIMIT + 1, is_available).into_iter();
         for (id, bound) in leaves.by_ref().take(REBUILD_LIMIT) {
             if !pooled_leaves.contains(&id) {
                 self.push_bundle(smallvec![id], bound);
