@@ -4,9 +4,7 @@
 use std::{io, time::Duration};
 
 use shunter_ledger::{Action, BlobHash, JobId, Preparation};
-use shunter_protocol::{
-    Admission, BlobSource, Request, ToCoordinator, ToWorker, receive_blob, send_blob,
-};
+use shunter_protocol::{Admission, BlobSource, Request, ToCoordinator, ToWorker, receive_blob};
 use shunter_scheduler::Departure;
 use shunter_transport::Connection;
 use shunter_tree::ObjectiveLattice;
@@ -62,13 +60,10 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
                 None => Ok(()),
             }
         }
-        Request::FetchBlob(hash) => {
-            let blob = coordinator.get_blob(hash).await.map_err(io::Error::other)?;
-            send_blob(&mut connection.writer, hash, &blob).await
-        }
+        Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
         Request::SubmitHint => {
-            let (hash, blob) = receive_blob(&mut connection.reader).await?;
-            coordinator.shared.sharing.insert_hint(hash, blob);
+            let (packed, _) = receive_blob(&mut connection.reader).await?;
+            coordinator.shared.served_blobs.insert_hint(packed);
             connection.writer.send(&()).await
         }
         Request::SubmitPresolve { job_id, lattice } => {
@@ -105,13 +100,17 @@ async fn commit_presolve(
     lattice: Option<ObjectiveLattice>,
     blob: bytes::Bytes,
 ) -> Result<(), CoordinatorError> {
-    let blob = coordinator.put_blob(blob).await?;
+    let (bytes, blob) = (blob.len(), coordinator.put_blob(blob).await?);
     match coordinator
         .propose(Action::Prepare(job_id, Preparation::Presolved { blob, lattice }))
         .await
     {
+        Ok(_) => {
+            tracing::info!(job = job_id.0, %blob, bytes, "committed the presolved model");
+            Ok(())
+        }
         // The job has ended, which the worker hears on its control connection.
-        Ok(_) | Err(CoordinatorError::Ledger(_)) => Ok(()),
+        Err(CoordinatorError::Ledger(_)) => Ok(()),
         Err(error) => Err(error),
     }
 }
@@ -163,6 +162,9 @@ async fn answer_locally(
     message: ToCoordinator,
 ) -> Result<ToWorker, ToCoordinator> {
     let get_small_blob = async |hash: BlobHash| {
+        if coordinator.shared.served_blobs.contains_blob(hash) {
+            return None;
+        }
         coordinator.get_blob(hash).await.ok().filter(|blob| blob.len() <= MAX_INLINE_BLOB_BYTES)
     };
     if let ToCoordinator::LocateBlob(hash) = message

@@ -19,7 +19,9 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{LedgerMachine, LedgerReplica, connections, sharing::SharingState, term};
+use crate::{
+    LedgerMachine, LedgerReplica, connections, served_blobs::ServedBlobs, sharing::Merger, term,
+};
 
 /// The model, the presolved model, a solution base and a starting solution.
 const CACHED_BLOB_COUNT: usize = 4;
@@ -69,7 +71,9 @@ pub(crate) struct Shared {
     pub job_clock: Mutex<Option<(JobClock, Instant)>>,
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, Problem)>>,
-    pub sharing: SharingState,
+    /// Absent while a merge is in progress.
+    pub merger: Mutex<Option<Merger>>,
+    pub served_blobs: ServedBlobs,
     /// Most recently added first. Thousands of workers ask for the same blob at once.
     blobs: Mutex<VecDeque<(BlobHash, Arc<OnceCell<Bytes>>)>>,
     changes: watch::Sender<u64>,
@@ -94,7 +98,8 @@ impl Coordinator {
             summary: Mutex::default(),
             job_clock: Mutex::default(),
             problem: Mutex::default(),
-            sharing: SharingState::default(),
+            merger: Mutex::default(),
+            served_blobs: ServedBlobs::default(),
             blobs: Mutex::default(),
             changes: watch::Sender::new(0),
             stop: CancellationToken::new(),
@@ -134,9 +139,6 @@ impl Coordinator {
     }
 
     pub async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, CoordinatorError> {
-        if let Some(hint) = self.shared.sharing.get_hint(hash) {
-            return Ok(hint);
-        }
         let cell = {
             let mut blobs = self.shared.blobs.lock();
             let index = blobs.iter().position(|(cached_hash, _)| *cached_hash == hash);

@@ -9,6 +9,7 @@
 mod connections;
 mod coordinator;
 mod machine;
+mod served_blobs;
 mod sharing;
 mod solutions;
 mod term;

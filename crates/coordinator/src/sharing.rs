@@ -1,10 +1,7 @@
 //! The scheduler's sharing tasks: merges the moves of all workers, and encodes the incumbent for them.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
-use parking_lot::Mutex;
-use shunter_ledger::{BlobHash, Incumbent, JobId};
+use shunter_ledger::{Incumbent, JobId};
 use shunter_lns::{WorkingPoint, decode_moves};
 use shunter_model::{
     Array, DecodeError, decode_solution, encode_solution, encode_solution_difference,
@@ -15,31 +12,8 @@ use shunter_transport::run_blocking;
 
 use crate::{Coordinator, CoordinatorError, SolutionOutcome};
 
-/// The latest root snapshot, and one whose distribution may be unfinished.
-const RETAINED_HINT_COUNT: usize = 2;
-
-/// Recomputable state of the leader.
-#[derive(Default)]
-pub(crate) struct SharingState {
-    merger: Mutex<Option<Merger>>,
-    /// Blobs that only this replica's memory holds, newest first.
-    hints: Mutex<VecDeque<(BlobHash, Bytes)>>,
-}
-
-impl SharingState {
-    pub fn insert_hint(&self, hash: BlobHash, blob: Bytes) {
-        let mut hints = self.hints.lock();
-        hints.push_front((hash, blob));
-        hints.truncate(RETAINED_HINT_COUNT);
-    }
-
-    pub fn get_hint(&self, hash: BlobHash) -> Option<Bytes> {
-        self.hints.lock().iter().find(|(other, _)| *other == hash).map(|(_, blob)| blob.clone())
-    }
-}
-
 /// The incumbent in the presolved columns, where the workers' moves apply.
-struct Merger {
+pub(crate) struct Merger {
     job_id: JobId,
     postsolve: Postsolve,
     point: WorkingPoint,
@@ -114,7 +88,7 @@ impl Coordinator {
             };
             outcome.merged_count *= u64::from(merger.objective.is_some());
         }
-        *self.shared.sharing.merger.lock() = Some(merger);
+        *self.shared.merger.lock() = Some(merger);
         Ok(outcome)
     }
 
@@ -126,7 +100,7 @@ impl Coordinator {
         }) else {
             return Ok(None);
         };
-        let mut merger = self.shared.sharing.merger.lock().take().filter(|m| m.job_id == job_id);
+        let mut merger = self.shared.merger.lock().take().filter(|m| m.job_id == job_id);
         if merger.is_none() {
             let blob = self.get_blob(presolved_blob).await?;
             merger = run_blocking(move || Merger::decode(job_id, blob)).await?;

@@ -1,8 +1,9 @@
-//! A blob on a connection: its length and hash, then chunks.
+//! A blob on a connection: a header, then chunks of its bytes or of their compressed form.
 
 use std::{io, time::Duration};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use shunter_ledger::BlobHash;
 use shunter_transport::{FrameReader, FrameWriter, run_blocking};
 use tokio::time::timeout;
@@ -11,60 +12,124 @@ const CHUNK_BYTES: usize = 256 << 10;
 const MAX_BLOB_BYTES: u64 = 16 << 30;
 /// A paused peer must not hold a transfer slot for long.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// It shrinks a model to about a sixth, faster than a gigabit link would send the rest.
+const COMPRESSION_LEVEL: i32 = 1;
 
-pub async fn send_blob(writer: &mut FrameWriter, hash: BlobHash, blob: &[u8]) -> io::Result<()> {
-    writer.enqueue(&(blob.len() as u64, hash))?;
-    for chunk in blob.chunks(CHUNK_BYTES) {
+#[derive(Serialize, Deserialize)]
+struct Header {
+    hash: BlobHash,
+    payload_length: u64,
+    /// The length of the blob, if the payload is compressed.
+    unpacked_length: Option<u64>,
+}
+
+/// A blob as it travels. A receiver can pass it on without compressing it again.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PackedBlob {
+    pub hash: BlobHash,
+    payload: Bytes,
+    unpacked_length: Option<u64>,
+}
+
+impl PackedBlob {
+    /// For a blob that travels too few times to pay for its compression.
+    pub fn from_plain(hash: BlobHash, blob: Bytes) -> Self {
+        Self { hash, payload: blob, unpacked_length: None }
+    }
+
+    pub async fn compress_blob(hash: BlobHash, blob: Bytes) -> io::Result<Self> {
+        let unpacked_length = Some(blob.len() as u64);
+        let payload = run_blocking(move || zstd::encode_all(&*blob, COMPRESSION_LEVEL)).await?;
+        Ok(Self { hash, payload: payload.into(), unpacked_length })
+    }
+
+    pub fn is_compressed(&self) -> bool {
+        self.unpacked_length.is_some()
+    }
+
+    pub fn payload_length(&self) -> usize {
+        self.payload.len()
+    }
+
+    /// Returns the blob, if it has the announced hash.
+    pub async fn unpack_blob(&self) -> io::Result<Bytes> {
+        let Self { hash: expected_hash, payload, unpacked_length } = self.clone();
+        run_blocking(move || {
+            let blob = match unpacked_length {
+                Some(length) => zstd::bulk::decompress(&payload, length as usize)?.into(),
+                None => payload,
+            };
+            let hash = BlobHash::hash_bytes(&blob);
+            if hash != expected_hash {
+                let message = format!("received blob has hash {hash}, expected {expected_hash}");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            Ok(blob)
+        })
+        .await
+    }
+}
+
+pub async fn send_blob(writer: &mut FrameWriter, blob: &PackedBlob) -> io::Result<()> {
+    let PackedBlob { hash, ref payload, unpacked_length } = *blob;
+    writer.enqueue(&Header { hash, payload_length: payload.len() as u64, unpacked_length })?;
+    for chunk in payload.chunks(CHUNK_BYTES) {
         writer.enqueue_payload(chunk)?;
         timeout(CHUNK_TIMEOUT, writer.flush()).await??;
     }
     timeout(CHUNK_TIMEOUT, writer.flush()).await?
 }
 
-/// Returns a blob and its verified hash.
-pub async fn receive_blob(reader: &mut FrameReader) -> io::Result<(BlobHash, Bytes)> {
-    let (length, expected_hash): (u64, BlobHash) =
+/// Returns a blob as it arrived, and its verified contents.
+pub async fn receive_blob(reader: &mut FrameReader) -> io::Result<(PackedBlob, Bytes)> {
+    let Header { hash, payload_length, unpacked_length } =
         timeout(CHUNK_TIMEOUT, reader.receive()).await??;
+    let length = payload_length.max(unpacked_length.unwrap_or(0));
     if length > MAX_BLOB_BYTES {
         let message = format!("blob of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    let mut blob = Vec::new();
-    while (blob.len() as u64) < length {
-        blob.extend_from_slice(&timeout(CHUNK_TIMEOUT, reader.receive_payload()).await??);
+    let mut payload = Vec::new();
+    while (payload.len() as u64) < payload_length {
+        payload.extend_from_slice(&timeout(CHUNK_TIMEOUT, reader.receive_payload()).await??);
     }
-    let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
-    if hash != expected_hash {
-        let message = format!("received blob has hash {hash}, expected {expected_hash}");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
-    Ok((hash, blob.into()))
+    let packed = PackedBlob { hash, payload: payload.into(), unpacked_length };
+    let blob = packed.unpack_blob().await?;
+    Ok((packed, blob))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    async fn transfer_blob(hash: BlobHash, blob: &[u8]) -> io::Result<(BlobHash, Bytes)> {
+    async fn transfer_blob(blob: &PackedBlob) -> io::Result<(PackedBlob, Bytes)> {
         let (sender, receiver) = tokio::io::duplex(4096);
         let (mut writer, mut reader) = (FrameWriter::new(sender), FrameReader::new(receiver));
         let (sent, received) =
-            tokio::join!(send_blob(&mut writer, hash, blob), receive_blob(&mut reader));
+            tokio::join!(send_blob(&mut writer, blob), receive_blob(&mut reader));
         sent.and(received)
+    }
+
+    async fn pack_both_ways(hash: BlobHash, blob: Bytes) -> [PackedBlob; 2] {
+        let compressed = PackedBlob::compress_blob(hash, blob.clone()).await.unwrap();
+        [PackedBlob::from_plain(hash, blob), compressed]
     }
 
     #[tokio::test]
     async fn blobs_of_any_chunk_count_arrive_unchanged() {
         for length in [0, 1, CHUNK_BYTES, 2 * CHUNK_BYTES + 1] {
-            let blob: Vec<_> = (0..length).map(|index| (index % 251) as u8).collect();
-            let hash = BlobHash::hash_bytes(&blob);
-            assert_eq!(transfer_blob(hash, &blob).await.unwrap(), (hash, blob.into()));
+            let blob: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
+            for packed in pack_both_ways(BlobHash::hash_bytes(&blob), blob.clone()).await {
+                assert_eq!(transfer_blob(&packed).await.unwrap(), (packed, blob.clone()));
+            }
         }
     }
 
     #[tokio::test]
     async fn blob_with_another_hash_is_refused() {
-        let error = transfer_blob(BlobHash::hash_bytes(b"model"), b"nodel").await.unwrap_err();
-        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+        for packed in pack_both_ways(BlobHash::hash_bytes(b"model"), "nodel".into()).await {
+            let error = transfer_blob(&packed).await.unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+        }
     }
 }

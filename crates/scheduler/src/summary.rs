@@ -71,4 +71,7 @@ pub struct SchedulerMetrics {
     pub merged_move_count: u64,
     /// Incumbent vectors and their differences, sent to workers.
     pub sent_vector_bytes: u64,
+    /// Blob transfers that were started, by their source.
+    pub leader_transfer_count: u64,
+    pub peer_transfer_count: u64,
 }

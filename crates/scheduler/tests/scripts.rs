@@ -288,13 +288,11 @@ fn finished_transfer_adds_a_source_and_a_failed_source_is_dropped() {
         fixture.register_worker(connection, connection.into(), None);
         fixture.send_message(connection, ToCoordinator::LocateBlob(hash));
     }
-    assert_eq!(
-        [4, 5].map(|connection| get_source(&fixture, connection)),
-        [Some(BlobSource::Leader), None]
-    );
+    let expected = [Some(BlobSource::Leader), None];
+    assert_eq!([6, 7].map(|connection| get_source(&fixture, connection)), expected);
     fixture.send_message(1, ToCoordinator::BlobStored(hash));
-    let expected = [Some(BlobSource::Peer("worker1:1".into())), Some(BlobSource::Leader), None];
-    assert_eq!([5, 6, 7].map(|connection| get_source(&fixture, connection)), expected);
-    fixture.send_message(5, ToCoordinator::LocateBlob(hash));
-    assert_eq!(get_source(&fixture, 7), None);
+    assert_eq!(get_source(&fixture, 7), Some(BlobSource::Peer("worker1:1".into())));
+    fixture.crash_worker(1);
+    fixture.send_message(7, ToCoordinator::LocateBlob(hash));
+    assert_eq!(get_source(&fixture, 7), Some(BlobSource::Leader));
 }

@@ -50,11 +50,16 @@ impl BlobCache {
         self.map_blob(hash).ok().filter(|blob| BlobHash::hash_bytes(blob) == hash)
     }
 
-    /// Returns the mapping of the stored file.
-    pub fn store_blob(&self, hash: BlobHash, blob: &[u8]) -> io::Result<Bytes> {
+    /// Returns the mapping of the stored file. It evicts the oldest files other than `used_hashes`.
+    pub fn store_blob(
+        &self,
+        hash: BlobHash,
+        blob: &[u8],
+        used_hashes: &[BlobHash],
+    ) -> io::Result<Bytes> {
         write_temporary_file(&self.directory, blob)?.persist(self.get_path(hash))?;
         let mapping = self.map_blob(hash)?;
-        self.evict_blobs()?;
+        self.evict_blobs(used_hashes)?;
         Ok(mapping)
     }
 
@@ -63,11 +68,13 @@ impl BlobCache {
     }
 
     /// A mapping stays valid after its file is removed.
-    fn evict_blobs(&self) -> io::Result<()> {
+    fn evict_blobs(&self, used_hashes: &[BlobHash]) -> io::Result<()> {
+        let used_paths: Vec<_> = used_hashes.iter().map(|&hash| self.get_path(hash)).collect();
         let mut blobs: Vec<_> = fs::read_dir(&self.directory)?
             .filter_map(|entry| Some(entry.ok()?.path()))
             .filter(|path| path.extension().is_some_and(|extension| extension == BLOB_EXTENSION))
             .filter(|path| path.file_stem().is_some_and(|stem| stem.len() == 64))
+            .filter(|path| !used_paths.contains(path))
             .filter_map(|path| Some((Reverse(path.metadata().ok()?.modified().ok()?), path)))
             .collect();
         blobs.sort();
@@ -98,7 +105,7 @@ mod tests {
         assert_eq!((first.id, second.id), (1, 1));
         let hash = BlobHash::hash_bytes(b"model");
         assert_eq!(second.load_blob(hash), None);
-        first.store_blob(hash, b"model").unwrap();
+        first.store_blob(hash, b"model", &[]).unwrap();
         assert_eq!(second.load_blob(hash).unwrap(), &b"model"[..]);
     }
 
@@ -116,12 +123,15 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let cache = BlobCache::open(directory.path(), 1).unwrap();
         fs::write(directory.path().join("notes.blob"), b"not a cached blob").unwrap();
+        let used_hash = BlobHash::hash_bytes(b"model");
+        cache.store_blob(used_hash, b"model", &[]).unwrap();
         for byte in 0..2 * RETAINED_BLOB_COUNT as u8 {
             assert_eq!(
-                cache.store_blob(BlobHash::hash_bytes(&[byte]), &[byte]).unwrap(),
+                cache.store_blob(BlobHash::hash_bytes(&[byte]), &[byte], &[used_hash]).unwrap(),
                 &[byte][..]
             );
         }
-        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), RETAINED_BLOB_COUNT + 2);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), RETAINED_BLOB_COUNT + 3);
+        assert!(cache.load_blob(used_hash).is_some());
     }
 }

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
-use shunter_protocol::{BlobSource, Request, ToCoordinator, receive_blob, send_blob};
+use shunter_protocol::{BlobSource, PackedBlob, Request, ToCoordinator, receive_blob, send_blob};
 use shunter_transport::{Acceptor, Connection, Endpoint, Role, run_blocking};
 use tokio::{
-    sync::{Notify, SetOnce, mpsc, oneshot},
+    sync::{Notify, OnceCell, SetOnce, mpsc, oneshot},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -18,14 +18,16 @@ use crate::blob_cache::BlobCache;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A source that is paused or unreachable has to be replaced quickly.
-const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// An unreachable source has to be replaced quickly, but a first packet in a tunnel can take seconds.
+const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SERVED_TRANSFERS: usize = 16;
 /// Sharing a smaller blob saves less than its file costs.
 const MIN_CACHED_BYTES: usize = 64 << 10;
 
 struct Entry {
     blob: Arc<SetOnce<Bytes>>,
+    /// What peers receive.
+    packed: Arc<OnceCell<PackedBlob>>,
     /// Present while the fetch waits for the leader to name a source.
     source_sender: Option<oneshot::Sender<BlobSource>>,
     _fetch_task: Option<AbortOnDropHandle<()>>,
@@ -66,7 +68,8 @@ impl BlobStore {
                 _ = target.set(store.fetch_blob(hash).await);
                 store.send_message(ToCoordinator::BlobStored(hash));
             });
-            Entry { blob, source_sender: None, _fetch_task: Some(AbortOnDropHandle::new(task)) }
+            let _fetch_task = Some(AbortOnDropHandle::new(task));
+            Entry { blob, packed: Arc::default(), source_sender: None, _fetch_task }
         };
         let blob = self.state.lock().entries.entry(hash).or_insert_with(create_entry).blob.clone();
         async move { blob.wait().await.clone() }
@@ -75,7 +78,7 @@ impl BlobStore {
     /// Adds a blob that this worker has computed.
     pub async fn insert_blob(&self, hash: BlobHash, blob: Bytes) {
         let blob = Arc::new(SetOnce::new_with(Some(self.cache_blob(hash, blob).await)));
-        let entry = Entry { blob, source_sender: None, _fetch_task: None };
+        let entry = Entry { blob, packed: Arc::default(), source_sender: None, _fetch_task: None };
         self.state.lock().entries.entry(hash).or_insert(entry);
     }
 
@@ -137,8 +140,11 @@ impl BlobStore {
     async fn serve_peer(self, mut connection: Connection) -> io::Result<()> {
         let request = timeout(REQUEST_TIMEOUT, connection.reader.receive()).await??;
         let Request::FetchBlob(hash) = request else { return Ok(()) };
-        let blob = self.state.lock().entries.get(&hash).and_then(|entry| entry.blob.get().cloned());
-        send_blob(&mut connection.writer, hash, &blob.ok_or(io::ErrorKind::NotFound)?).await
+        let get_parts = |entry: &Entry| Some((entry.blob.get()?.clone(), entry.packed.clone()));
+        let parts = self.state.lock().entries.get(&hash).and_then(get_parts);
+        let (blob, packed) = parts.ok_or(io::ErrorKind::NotFound)?;
+        let packed = packed.get_or_try_init(|| PackedBlob::compress_blob(hash, blob)).await?;
+        send_blob(&mut connection.writer, packed).await
     }
 
     async fn fetch_blob(&self, hash: BlobHash) -> Bytes {
@@ -191,8 +197,15 @@ impl BlobStore {
             }
         };
         connection.writer.send(&Request::FetchBlob(hash)).await?;
-        let (received_hash, blob) = receive_blob(&mut connection.reader).await?;
-        Ok((received_hash == hash).then_some(blob))
+        let (packed, blob) = receive_blob(&mut connection.reader).await?;
+        if packed.hash != hash {
+            return Ok(None);
+        }
+        if let Some(entry) = self.state.lock().entries.get(&hash).filter(|_| packed.is_compressed())
+        {
+            _ = entry.packed.set(packed);
+        }
+        Ok(Some(blob))
     }
 
     /// Returns the shared mapping, or `blob` itself if the cache cannot take it.
@@ -200,8 +213,9 @@ impl BlobStore {
         let Some(cache) = self.cache.clone().filter(|_| blob.len() >= MIN_CACHED_BYTES) else {
             return blob;
         };
+        let used_hashes = self.list_stored_blobs();
         run_blocking(move || {
-            cache.store_blob(hash, &blob).unwrap_or_else(|error| {
+            cache.store_blob(hash, &blob, &used_hashes).unwrap_or_else(|error| {
                 tracing::warn!(%hash, %error, "cannot cache a blob; keeping it in memory");
                 blob
             })

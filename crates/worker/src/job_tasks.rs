@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, JobId};
-use shunter_protocol::{JobDescription, Request, ToCoordinator, send_blob};
+use shunter_protocol::{JobDescription, PackedBlob, Request, ToCoordinator, send_blob};
 use shunter_transport::run_blocking;
 use shunter_tree::ObjectiveLattice;
 use tokio::time::{sleep, timeout};
@@ -54,7 +54,8 @@ pub(crate) async fn presolve_job(
         Ok(PreparedJob::Presolved { blob, lattice }) => {
             let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
             blobs.insert_blob(hash, blob.clone()).await;
-            while let Err(error) = submit_presolve(&blobs, job_id, lattice, hash, &blob).await {
+            let blob = PackedBlob::from_plain(hash, blob);
+            while let Err(error) = submit_presolve(&blobs, job_id, lattice, &blob).await {
                 tracing::info!(%error, "cannot submit the presolved model; retrying");
                 sleep(SUBMIT_RETRY_DELAY).await;
             }
@@ -67,12 +68,11 @@ async fn submit_presolve(
     blobs: &BlobStore,
     job_id: JobId,
     lattice: Option<ObjectiveLattice>,
-    hash: BlobHash,
-    blob: &[u8],
+    blob: &PackedBlob,
 ) -> io::Result<()> {
     let mut connection = blobs.connect_to_leader().await?;
     connection.writer.enqueue(&Request::SubmitPresolve { job_id, lattice })?;
-    send_blob(&mut connection.writer, hash, blob).await?;
+    send_blob(&mut connection.writer, blob).await?;
     tokio::select! {
         biased;
         reply = timeout(SUBMIT_TIMEOUT, connection.reader.receive()) => reply?,

@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use shunter_ledger::BlobHash;
-use shunter_protocol::{Request, RunId, SharingReport, ToCoordinator, send_blob};
+use shunter_protocol::{PackedBlob, Request, RunId, SharingReport, Team, ToCoordinator, send_blob};
 use shunter_transport::run_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,8 +29,10 @@ impl RootSnapshots {
         let upload = async move {
             let (hash, snapshot) =
                 run_blocking(move || (BlobHash::hash_bytes(&snapshot), snapshot)).await;
+            let Ok(snapshot) = PackedBlob::compress_blob(hash, snapshot).await else { return };
+            tracing::debug!(bytes = snapshot.payload_length(), "publishing a root snapshot");
             loop {
-                if let Err(error) = upload_snapshot(&blobs, hash, &snapshot).await {
+                if let Err(error) = upload_snapshot(&blobs, &snapshot).await {
                     tracing::debug!(%error, "cannot submit the root snapshot; retrying");
                     sleep(RETRY_DELAY).await;
                     continue;
@@ -44,7 +46,7 @@ impl RootSnapshots {
     }
 
     /// Starts to fetch the snapshot that the leader announces, unless this worker solves the root.
-    pub fn follow_team(&mut self, team: &shunter_protocol::Team, blobs: &BlobStore) {
+    pub fn follow_team(&mut self, team: &Team, blobs: &BlobStore) {
         self.upload.take_if(|_| !team.solves_root);
         let Some(hash) = team.root_snapshot.filter(|_| self.upload.is_none()) else { return };
         let previous_hash = self.announced_hash.replace(hash);
@@ -62,9 +64,9 @@ impl RootSnapshots {
     }
 }
 
-async fn upload_snapshot(blobs: &BlobStore, hash: BlobHash, snapshot: &[u8]) -> io::Result<()> {
+async fn upload_snapshot(blobs: &BlobStore, snapshot: &PackedBlob) -> io::Result<()> {
     let mut connection = blobs.connect_to_leader().await?;
     connection.writer.enqueue(&Request::SubmitHint)?;
-    send_blob(&mut connection.writer, hash, snapshot).await?;
+    send_blob(&mut connection.writer, snapshot).await?;
     timeout(REPLY_TIMEOUT, connection.reader.receive()).await?
 }

@@ -16,6 +16,8 @@ impl Service {
         let replica = self.coordinator.get_replica();
         let mut registry = Registry::with_prefix("shunter");
         register_replica(&mut registry, &replica.get_health());
+        let sent_bytes = ConstCounter::new(self.coordinator.get_sent_blob_bytes());
+        registry.register("sent_blob_bytes", "Models and other blobs sent to workers", sent_bytes);
         if replica.watch_leadership().borrow().is_leader {
             register_scheduler(&mut registry, &self.coordinator.get_summary());
             let (record, job_count) = replica.with_state(|LedgerMachine(ledger)| {
@@ -92,6 +94,8 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
         ("lost_workers", "Workers that disconnected or timed out", metrics.lost_worker_count),
         ("offered_moves", "Solution differences from workers", metrics.offered_move_count),
         ("merged_moves", "Solution differences that were committed", metrics.merged_move_count),
+        ("leader_blob_transfers", "Blob transfers from the leader", metrics.leader_transfer_count),
+        ("peer_blob_transfers", "Blob transfers between workers", metrics.peer_transfer_count),
         ("sent_vector_bytes", "Incumbent vectors sent to workers", metrics.sent_vector_bytes),
     ] {
         registry.register(name, help, ConstCounter::new(count));

@@ -82,7 +82,7 @@ impl Scheduler {
             open_node_count = record.open_node_count;
             let mut blobs = record.list_blobs();
             blobs.extend(active.sharing.get_root_snapshot());
-            self.blobs.retain_blobs(&blobs);
+            self.blobs.expire_blobs(&blobs);
         }
         self.pacing.update_pacing(&self.config, &self.workers, &self.metrics, open_node_count);
         self.update_run(None, ledger, |run, context| run.maintain_run(interval, context));

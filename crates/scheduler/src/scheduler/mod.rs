@@ -190,7 +190,7 @@ impl Scheduler {
                 self.outbox.push_output(Output::Close(connection));
             }
             ToCoordinator::LocateBlob(hash) => {
-                self.blobs.handle_request(hash, connection, description.cache_id);
+                self.blobs.handle_request(hash, connection, description);
             }
             ToCoordinator::BlobStored(hash) => {
                 self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
@@ -262,7 +262,7 @@ impl Scheduler {
         }
         self.solutions.advance(&self.workers, self.now, &mut self.outbox);
         self.update_run(None, ledger, |run, context| run.advance(context));
-        self.blobs.start_transfers(&mut self.outbox);
+        self.blobs.start_transfers(&mut self.outbox, &mut self.metrics);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
