@@ -1,5 +1,6 @@
 """Reads the JSON Lines export."""
 
+import gzip
 import json
 import math
 from dataclasses import dataclass
@@ -65,7 +66,8 @@ class Export:
 
 
 def read_export(path: Path) -> Export:
-    with path.open(encoding="utf-8") as file:
+    open_file = gzip.open if path.suffix == ".gz" else open
+    with open_file(path, "rt", encoding="utf-8") as file:
         records = [json.loads(line) for line in file]
     require(bool(records) and records[0]["type"] == "header", "the first line is not a header")
     header, end = records[0], records[-1]

@@ -4,6 +4,7 @@ The model minimizes -5 c0 - 4 c1 - 3 c2 over binaries with 2 c0 + 3 c1 + c2 <= 4
 at (1, 0, 1), and it has 6 feasible points. The column c3 is continuous and fixed.
 """
 
+import gzip
 import json
 
 import pytest
@@ -186,3 +187,10 @@ def test_damaged_file_is_refused(tmp_path, edit, message):
     path.write_text("".join(edit(path.read_text().splitlines(True))))
     with pytest.raises(AuditError, match=message):
         check_export(read_export(path), Options())
+
+
+def test_compressed_export_is_read(tmp_path):
+    path = Proof("optimal").write(tmp_path / "audit.jsonl")
+    compressed_path = tmp_path / "audit.jsonl.gz"
+    compressed_path.write_bytes(gzip.compress(path.read_bytes()))
+    assert read_export(compressed_path) == read_export(path)

@@ -13,7 +13,7 @@ from typing import IO
 
 from .client import CommandClient, HttpClient, read_credentials
 from .history import Recorder
-from .network import Network
+from .network import LOOPBACK, Network
 
 EXIT_TIMEOUT_SECONDS = 60.0
 
@@ -116,15 +116,20 @@ class LocalCluster:
         command = ["init", "--coordinators", addresses, "--output", str(self.directory)]
         subprocess.run([self.binary, *command], check=True, capture_output=True)
         self.credentials = read_credentials(self.directory / "credentials")
-        for index, thread_count in enumerate(worker_thread_counts, start=1):
-            worker = self._create_node(f"worker-{index}", "worker", "--cache-dir")
-            worker.command += ["--threads", str(thread_count), "--listen", "127.0.0.1:0"]
-            if index == 2:
-                # Room for few open nodes makes this worker search depth-first.
-                worker.command += ["--memory-limit", "1MiB"]
-            self.workers.append(worker)
+        for thread_count in worker_thread_counts:
+            self.create_worker(thread_count)
         for node in self.nodes:
             node.start()
+
+    def create_worker(self, thread_count: int) -> Node:
+        worker = self._create_node(f"worker-{len(self.workers) + 1}", "worker", "--cache-dir")
+        worker.command += ["--threads", str(thread_count)]
+        worker.command += ["--listen", f"{LOOPBACK}:0", "--advertise", LOOPBACK]
+        self.workers.append(worker)
+        if len(self.workers) == 2:
+            # Room for few open nodes makes this worker search depth-first.
+            worker.command += ["--memory-limit", "1MiB"]
+        return worker
 
     def create_replica(self) -> Node:
         replica_id = 1 + sum(1 for node in self.nodes if node.replica_id)

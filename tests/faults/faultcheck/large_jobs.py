@@ -10,12 +10,15 @@ RUNNING_SECONDS = (8.0, 25.0)
 #: The running time within which a job must have both, although its workers keep failing.
 FIRST_RESULT_TIMEOUT_SECONDS = 60.0
 SOLUTION_GAP_SECONDS = 1.0
+#: This fraction of the jobs gets the reference as a start while the workers are improving theirs.
+LATE_START_FRACTION = 0.25
 
 
 class LargeJobWatcher:
     def __init__(
         self,
         request: JsonObject,
+        reference_solution: str,
         generator: random.Random,
         send: Callable[..., Operation],
         recorder: Recorder,
@@ -24,6 +27,8 @@ class LargeJobWatcher:
         has_cutoff = "cutoff" in request["options"]
         self._expected_fields = ["bound"] if has_cutoff else ["bound", "objective"]
         self._running_seconds = generator.uniform(*RUNNING_SECONDS)
+        has_late_start = generator.random() < LATE_START_FRACTION
+        self._late_start = reference_solution if has_late_start else None
         self._send = send
         self._recorder = recorder
         self._fetched_objective: float | None = None
@@ -35,6 +40,9 @@ class LargeJobWatcher:
         if is_due and job["objective"] != self._fetched_objective:
             self._send("solution", job["job_id"])
             self._fetched_objective, self._fetch_time = job["objective"], get_time()
+        if self._late_start and job["elapsed_seconds"] > self._running_seconds / 2:
+            self._send("update", job["job_id"], {"start": self._late_start})
+            self._late_start = None
         has_result = all(job[name] is not None for name in self._expected_fields)
         limit = self._running_seconds if has_result else FIRST_RESULT_TIMEOUT_SECONDS
         if job["elapsed_seconds"] < limit:

@@ -50,17 +50,24 @@ class LargeModel:
 def create_large_models(binary: Path, directory: Path, seed: int, count: int) -> list[LargeModel]:
     """Writes `count` models of each family to `directory`, each with its reference solution."""
     models = []
-    for index in range(seed, seed + count):
-        generator = random.Random(f"large-{index}")
-        row_count = WEIGHTED_ROW_COUNTS[index % len(WEIGHTED_ROW_COUNTS)]
-        banded = draw_banded_model(generator, BANDED_ITEM_COUNT, row_count)
-        path = directory / f"banded-{index}.mps"
-        models.append(save_model(banded, solve_banded_model(banded), path, is_optimal=True))
-        path = directory / f"rail-{index}.mps"
-        rail, plan = generate_rail_model(binary, path, index)
-        add_surcharge(rail, plan, SURCHARGE_FRACTIONS[index % len(SURCHARGE_FRACTIONS)])
-        models.append(save_model(rail, plan, path, is_optimal=False))
+    for model_seed in range(seed, seed + count):
+        models.append(create_banded_model(directory, model_seed))
+        models.append(create_rail_model(binary, directory, model_seed))
     return models
+
+
+def create_banded_model(directory: Path, seed: int) -> LargeModel:
+    row_count = WEIGHTED_ROW_COUNTS[seed % len(WEIGHTED_ROW_COUNTS)]
+    model = draw_banded_model(random.Random(f"large-{seed}"), BANDED_ITEM_COUNT, row_count)
+    path = directory / f"banded-{seed}.mps"
+    return save_model(model, solve_banded_model(model), path, is_optimal=True)
+
+
+def create_rail_model(binary: Path, directory: Path, seed: int) -> LargeModel:
+    path = directory / f"rail-{seed}.mps"
+    model, plan = generate_rail_model(binary, path, seed)
+    add_surcharge(model, plan, SURCHARGE_FRACTIONS[seed % len(SURCHARGE_FRACTIONS)])
+    return save_model(model, plan, path, is_optimal=False)
 
 
 def save_model(

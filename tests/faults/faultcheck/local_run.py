@@ -34,6 +34,7 @@ class RunOptions:
     job_search_seconds: float = 20.0
     fault_names: tuple[str, ...] = ()
     pause_seconds: float | None = None
+    worker_thread_counts: tuple[int, ...] = ()
     large_model_count: int = 0
     is_soak: bool = False
 
@@ -95,8 +96,8 @@ def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
 
 def choose_thread_counts(options: RunOptions) -> list[int]:
     """Only a worker with several threads takes the large-model path below 20,000 rows."""
-    if options.is_soak:
-        return [2, 2, 2]
+    if options.worker_thread_counts:
+        return list(options.worker_thread_counts)
     if options.large_model_count:
         return random.Random(options.seed).choice([[2, 2, 2], [3, 2], [2, 2, 1]])
     return random.Random(options.seed).choice([[2, 1, 1], [2, 2], [3, 1]])

@@ -25,6 +25,7 @@ from .soak import run_soak
 from .workload import WorkloadOptions
 
 SOAK_LARGE_MODEL_COUNT = 4
+SOAK_THREAD_COUNTS = (2, 2, 2)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--replicas", type=int, choices=[3, 5], help="default: 5 for odd seeds")
     run.add_argument("--faults", nargs="+", default=[], choices=list(REPLICA_FAULT_WEIGHTS))
     run.add_argument("--pause-seconds", type=float, help="length of pauses and quorum losses")
+    run.add_argument("--threads", type=int, nargs="+", default=[], help="one count per worker")
     run.add_argument("--large-models", action="store_true", help="add jobs of over 4,000 rows")
     run.add_argument("--keep", action="store_true", help="also keep the files of passed runs")
     soak = commands.add_parser("soak", help="run one cluster for long, and check its resources")
@@ -103,6 +105,7 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> Report:
         job_search_seconds=arguments.job_seconds,
         fault_names=tuple(arguments.faults),
         pause_seconds=arguments.pause_seconds,
+        worker_thread_counts=tuple(arguments.threads),
         large_model_count=int(arguments.large_models),
     )
     try:
@@ -140,6 +143,7 @@ def soak_cluster(arguments: argparse.Namespace) -> int:
         fault_seconds=arguments.seconds,
         job_search_seconds=arguments.job_seconds,
         large_model_count=SOAK_LARGE_MODEL_COUNT,
+        worker_thread_counts=SOAK_THREAD_COUNTS,
         is_soak=True,
     )
     return print_report(run_soak(options, arguments.audit_sample))

@@ -40,6 +40,7 @@ REPLICA_FAULT_WEIGHTS = {
     "replace_replica": 2,
     "grow_cluster": 1,
 }
+SOAK_SNAPSHOT_GAP_SECONDS = 120.0
 
 
 def get_names(nodes: list[Node]) -> list[str]:
@@ -60,16 +61,13 @@ class ReplicaFaults:
         self._recorder = recorder
         self._generator = random.Random(f"replicas-{seed}")
         self._pause_seconds = pause_seconds
+        self._next_snapshot_time = time.monotonic() + SOAK_SNAPSHOT_GAP_SECONDS
         for replica in cluster.replicas:
             back_up_disk(replica)
 
     def inject(self, name: str | None) -> None:
         """Runs the fault `name`, or a random one, and waits until the cluster has recovered."""
-        weights = dict(REPLICA_FAULT_WEIGHTS)
-        if any(replica.is_long_lived for replica in self._cluster.replicas):
-            # The override needs every replica stopped.
-            del weights["override_barrier"]
-        name = name or self._generator.choices(list(weights), list(weights.values()))[0]
+        name = name or self._draw_fault()
         with self._recorder.record_interval("fault", description=name):
             getattr(self, name)()
         self._expect_ready(f"after {name}")
@@ -77,6 +75,17 @@ class ReplicaFaults:
         if self._generator.random() < 0.3:
             back_up_disk(self._generator.choice(self._cluster.replicas))
         self._sleep(0.0, 1.0)
+
+    def _draw_fault(self) -> str:
+        weights = dict(REPLICA_FAULT_WEIGHTS)
+        if any(replica.is_long_lived for replica in self._cluster.replicas):
+            # The override needs every replica stopped. Snapshots come at a fixed rate, since each
+            # leaves 70 MB on disk for 10 minutes, and a random number of them would hide a leak.
+            del weights["override_barrier"], weights["take_snapshot"]
+            if time.monotonic() > self._next_snapshot_time:
+                self._next_snapshot_time += SOAK_SNAPSHOT_GAP_SECONDS
+                return "take_snapshot"
+        return self._generator.choices(list(weights), list(weights.values()))[0]
 
     def kill_minority(self) -> None:
         with self._keep_killed(self._choose_killable_minority()):

@@ -183,12 +183,13 @@ class Workload(ClientPool):
         index = generator.randrange(len(models))
         while not self._is_draining.is_set():
             index += 1
-            request = self._create_large_request(generator, models[index % len(models)])
+            model = models[index % len(models)]
+            request = self._create_large_request(generator, model)
             submit = self._send_until_answered(partial(send, "submit", None, request))
             if submit is None:
                 return
             job_id = self._long_job_ids[LARGE_FAMILY] = submit.jobs[0]["job_id"]
-            watcher = LargeJobWatcher(request, generator, send, self._recorder)
+            watcher = LargeJobWatcher(request, model.solution, generator, send, self._recorder)
             if self._follow_job(job_id, send, watcher.should_cancel):
                 self._send_until_answered(partial(send, "solution", job_id))
                 self._send_until_answered(partial(send, "audit", job_id))

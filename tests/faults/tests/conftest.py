@@ -6,6 +6,7 @@ import pytest
 
 from faultcheck.cluster import LocalCluster
 from faultcheck.history import Recorder
+from faultcheck.large_models import create_banded_model
 from faultcheck.local_run import bootstrap_cluster
 
 
@@ -26,3 +27,9 @@ def cluster(binary, tmp_path):
         cluster.start(3, [1])
         bootstrap_cluster(cluster)
         yield cluster
+
+
+@pytest.fixture(scope="session")
+def banded_model(tmp_path_factory):
+    """A large model with a known optimum, which takes minutes to prove."""
+    return create_banded_model(tmp_path_factory.mktemp("models"), seed=3)

@@ -13,6 +13,7 @@ from faultcheck.models import ModelSpec, create_model, get_answer
 BLOCKS = next(s for s in (ModelSpec("blocks", 12, i) for i in range(9)) if create_model(s).sign > 0)
 COUNTING = ModelSpec("count", 12, 1)
 EMPTY_OBJECTIVE = create_model(BLOCKS).constant
+EMPTY_SOLUTION = f"=obj= {EMPTY_OBJECTIVE}\n"
 OPTIMUM = create_model(BLOCKS).to_objective(get_answer(BLOCKS))
 POINT_COUNT = get_answer(COUNTING)
 
@@ -68,7 +69,7 @@ LATE_REFUSAL = create_operation("status", 1, outcome="no_quorum", seconds=11)
 CORRECT_HISTORIES = {
     "solve": [
         SUBMIT,
-        create_solution_read(f"=obj= {EMPTY_OBJECTIVE}\n", EMPTY_OBJECTIVE),
+        create_solution_read(EMPTY_SOLUTION, EMPTY_OBJECTIVE),
         create_read(2, objective=OPTIMUM - 1, bound=OPTIMUM + 5),
         create_read(3, "optimal", **OPTIMAL),
     ],
@@ -149,7 +150,7 @@ DOCTORED_HISTORIES = {
     "solution of another instant": (
         "check_solutions",
         "P1",
-        [SUBMIT, create_solution_read(f"=obj= {EMPTY_OBJECTIVE}\n", OPTIMUM)],
+        [SUBMIT, create_solution_read(EMPTY_SOLUTION, OPTIMUM)],
     ),
     "lost solution": (
         "check_solutions",
@@ -163,7 +164,20 @@ DOCTORED_HISTORIES = {
     "lost start": (
         "check_starts",
         "P2",
-        [replace(SUBMIT, request={**SUBMIT.request, "start": ""})],
+        [replace(SUBMIT, request={**SUBMIT.request, "start": EMPTY_SOLUTION})],
+    ),
+    "lost start of an update": (
+        "check_starts",
+        "P2",
+        [
+            SUBMIT,
+            create_operation(
+                "update",
+                1,
+                create_status(objective=EMPTY_OBJECTIVE - 1),
+                request={"start": EMPTY_SOLUTION},
+            ),
+        ],
     ),
     "worse objective": (
         "check_monotonicity",
@@ -285,6 +299,11 @@ DOCTORED_HISTORIES = {
         "check_silence",
         "P5",
         [SUBMIT, Interval("no_quorum", 1, 3, ["replica"]), create_read(2)],
+    ),
+    "late export of a small job": (
+        "check_reply_times",
+        "reply_time",
+        [SUBMIT, replace(LATE_REFUSAL, kind="audit")],
     ),
     "late refusal": ("check_reply_times", "reply_time", [SUBMIT, LATE_REFUSAL]),
     "no resumption": (

@@ -155,7 +155,7 @@ def test_time_limit_must_have_expired(model_path, elapsed_seconds, promises):
 @pytest.mark.parametrize("objective", [None, 12])
 def test_large_job_must_find_a_solution(tmp_path, objective):
     recorder = Recorder(tmp_path / "history.jsonl")
-    watcher = LargeJobWatcher({"options": {}}, random.Random(1), lambda *_: None, recorder)
+    watcher = LargeJobWatcher({"options": {}}, "", random.Random(1), lambda *_: None, recorder)
     status = create_status(objective=objective, bound=1)
     assert not watcher.should_cancel({**status, "elapsed_seconds": 1})
     assert watcher.should_cancel({**status, "elapsed_seconds": FIRST_RESULT_TIMEOUT_SECONDS})

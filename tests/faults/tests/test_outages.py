@@ -4,37 +4,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
-from helpers import run_json, wait_until, write_model
+from helpers import ENDLESS_MODEL, get_cpu_ticks, get_status, run_json, submit_count, wait_until
 
 from faultcheck.client import HttpClient
 from faultcheck.models import ModelSpec, get_answer
 from faultcheck.network import Rule
-
-#: Far too many points to enumerate during a test.
-ENDLESS_MODEL = ModelSpec("count", 70, 1)
-
-
-def get_cpu_ticks(node):
-    fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()
-    return int(fields[11]) + int(fields[12])
 
 
 def is_idle(node):
     ticks = get_cpu_ticks(node)
     time.sleep(1)
     return get_cpu_ticks(node) - ticks <= 3
-
-
-def get_status(cluster, job_id):
-    return wait_until(
-        lambda: "error" not in (reply := run_json(cluster, "status", job_id)) and reply
-    )
-
-
-def submit_count(cluster, directory, spec, *options):
-    return run_json(cluster, "submit", write_model(directory, spec), "--count", *options)["job_id"]
 
 
 def test_outage_suspends_workers_and_counts_for_the_deadline_only(cluster, tmp_path):

@@ -1,14 +1,17 @@
 """Promises about stored data that lie outside the random fault runs."""
 
 import json
+import math
 import signal
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
 from helpers import SMALL_MODEL, run_json, wait_until, write_model
 
+from faultcheck.checks.oracles import create_file_oracle
 from faultcheck.models import ModelSpec, create_model, evaluate_solution, get_answer
 
 OPTIMUM = create_model(SMALL_MODEL).to_objective(get_answer(SMALL_MODEL))
@@ -111,3 +114,29 @@ def test_interrupted_local_solve_resumes_to_the_exact_count(binary, tmp_path, st
         if interruption_count == 2:
             return
     pytest.fail("no model was large enough to be interrupted")
+
+
+def test_killed_large_solve_keeps_a_whole_solution_file_and_a_valid_bound(
+    binary, tmp_path, banded_model
+):
+    """Reads the file at any time during three runs, each of which is killed after it improves."""
+    oracle = create_file_oracle(banded_model.path, banded_model.objective, False, [])
+    solution_path, profits = tmp_path / "best.sol", [-math.inf]
+    command = [binary, "solve", banded_model.path, "--threads", "2", "--json", "--quiet"]
+    command += ["--data-dir", tmp_path / "state", "--solution", solution_path]
+
+    def has_improved(value_count):
+        if solution_path.exists():
+            profits.append(oracle.sign * oracle.evaluate(solution_path.read_text()))
+        return len(set(profits)) > value_count or profits[-1] == oracle.best_profit
+
+    for value_count in (1, 2, 3):
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                wait_until(partial(has_improved, value_count), timeout_seconds=300)
+            finally:
+                process.kill()
+    status = json.loads(subprocess.check_output([*command, "--time-limit", "3"]))
+    profits += [oracle.sign * status["objective"], oracle.best_profit]
+    assert profits == sorted(profits)
+    assert status["bound"] is None or oracle.sign * status["bound"] >= oracle.best_profit

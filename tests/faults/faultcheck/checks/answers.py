@@ -95,10 +95,14 @@ def check_solutions(index: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_starts(index: HistoryIndex) -> Iterator[Violation]:
-    """Checks that a feasible start is the job's solution by the time its submit returns."""
+    """Checks that the reply to a request with a feasible start has a solution at least as good."""
     for job in index.jobs:
+        oracle = job.oracle
         for seen in job.observations:
-            is_submit = seen.operation.kind == "submit"
-            if is_submit and "start" in job.request and seen.job["objective"] is None:
-                message = f"{seen.operation.describe()} returned job {job.job_id} without its start"
-                yield Violation("P2", message)
+            if "start" not in seen.operation.request:
+                continue
+            start_objective = oracle.evaluate(seen.operation.request["start"])
+            objective = seen.job["objective"]
+            if objective is None or oracle.sign * (start_objective - objective) > oracle.tolerance:
+                message = f"has the objective {objective}, but its start has {start_objective}"
+                yield Violation("P2", f"job {job.job_id} in {seen.operation.describe()} {message}")

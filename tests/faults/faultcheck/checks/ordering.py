@@ -107,7 +107,8 @@ def check_register(index: HistoryIndex) -> Iterator[Violation]:
     overlap, and a value without a zone needs an instant outside the zones of all others.
     """
     for job in index.jobs:
-        writes = {write.request["time_limit"]: write for write in job.list_writes("update")}
+        updates = [write for write in job.list_writes("update") if "time_limit" in write.request]
+        writes = {write.request["time_limit"]: write for write in updates}
         first_value = job.request["options"].get("time_limit")
         reads: dict[float | None, list[Operation]] = defaultdict(list)
         for seen in job.observations:
