@@ -30,7 +30,11 @@ fn get_server_name(role: Role) -> ServerName<'static> {
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
 pub(crate) fn get_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // A server selects P-384 whenever both sides have it, and it takes several times as long as the
+    // rest of a handshake.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(rustls::crypto::CryptoProvider { kx_groups, ..default_provider() })
 }
 
 impl NodeTls {
