@@ -36,6 +36,10 @@ type CommandResult = Result<ExitCode, ApiError>;
 /// Every other process has one I/O thread, since its search threads do the work.
 const COORDINATOR_IO_THREAD_LIMIT: usize = 8;
 
+/// The system allocator took 13% of a leader, and 20% of the time in frontiers.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,

@@ -170,10 +170,12 @@ impl Threads {
         let queued_count = self.frontier.queued_count();
         let is_depth_first = queued_count >= self.open_node_limit || self.cutoff_rule.is_counting;
         let selection = if is_depth_first { Selection::Newest } else { Selection::BestBound };
-        let Some(task) = self.frontier.take_task(selection) else { return false };
+        let Some((task, hint)) = self.frontier.start_task(selection) else { return false };
+        let region = hint.and_then(|hint| hint.downcast_ref().copied());
         let mut slice = Slice {
-            task: task.id,
-            region: self.tree.get_region(&task.path),
+            task,
+            region: region
+                .unwrap_or_else(|| self.tree.get_region(&self.frontier.collect_path(task))),
             cutoff: self.frontier.get_cutoff(),
             budget: TIME_SLICE.mul_f64(self.speed),
             started_at: self.now,

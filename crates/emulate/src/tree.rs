@@ -83,10 +83,6 @@ impl Region {
         self.end.saturating_sub(self.start)
     }
 
-    pub fn contains_point(self, point: u64) -> bool {
-        (self.start..self.end).contains(&point)
-    }
-
     pub fn split_at(self, point: u64) -> [Self; 2] {
         [Self { end: point, ..self }, Self { start: point, ..self }]
     }

@@ -1,10 +1,12 @@
 //! What a depth-first search of a synthetic subtree achieves within a time budget.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use shunter_tree::{Branch, Cutoff, Exploration, OpenLeaf, Subtree, SubtreeNode};
 
 use crate::{Fault, Region, SyntheticTree};
+
+const TYPICAL_NODE_COUNT: usize = 32;
 
 pub(crate) struct Walk<'a> {
     tree: &'a SyntheticTree,
@@ -12,7 +14,8 @@ pub(crate) struct Walk<'a> {
     cutoff: Cutoff,
     is_counting: bool,
     nodes: Vec<SubtreeNode>,
-    open_leaves: Vec<OpenLeaf>,
+    /// With whether each one is unsolvable.
+    open_regions: Vec<(Region, bool)>,
     /// Exceeds the budget by the rest of the last node, unless the subtree ends earlier.
     pub elapsed: Duration,
     pub node_count: u64,
@@ -34,8 +37,8 @@ impl<'a> Walk<'a> {
             budget,
             cutoff,
             is_counting,
-            nodes: Vec::new(),
-            open_leaves: Vec::new(),
+            nodes: Vec::with_capacity(TYPICAL_NODE_COUNT),
+            open_regions: Vec::new(),
             elapsed: Duration::ZERO,
             node_count: 0,
             best_point: None,
@@ -47,7 +50,12 @@ impl<'a> Walk<'a> {
 
     pub fn into_exploration(self) -> Exploration {
         let subtree = Subtree::try_from(self.nodes).expect("each branch has two children");
-        Exploration { subtree, open_leaves: self.open_leaves }
+        let create_leaf =
+            |(region, is_unsolvable)| OpenLeaf { hint: Some(Arc::new(region)), is_unsolvable };
+        Exploration {
+            subtree,
+            open_leaves: self.open_regions.into_iter().map(create_leaf).collect(),
+        }
     }
 
     fn visit_node(&mut self, region: Region) {
@@ -60,15 +68,15 @@ impl<'a> Walk<'a> {
         let is_out_of_time = self.node_count > 0 && self.elapsed >= self.budget;
         // The gated node is always a task of its own, so that its thread can wait for the gate.
         if is_out_of_time || (self.node_count > 0 && region == tree.get_gated_region()) {
-            return self.push_open_leaf(bound, false);
+            return self.push_open_leaf(region, bound, false);
         }
         match fault {
             Some(Fault::UnsolvablePoint(point)) if is_unsolvable(point) => {
-                return self.push_open_leaf(bound, true);
+                return self.push_open_leaf(region, bound, true);
             }
             Some(Fault::CrashAtNode(node)) if node == region => {
                 (self.has_crashed, self.budget) = (true, Duration::ZERO);
-                return self.push_open_leaf(bound, false);
+                return self.push_open_leaf(region, bound, false);
             }
             _ => {}
         }
@@ -111,9 +119,9 @@ impl<'a> Walk<'a> {
         self.nodes.push(SubtreeNode::Closed { solution_count });
     }
 
-    fn push_open_leaf(&mut self, bound: f64, is_unsolvable: bool) {
+    fn push_open_leaf(&mut self, region: Region, bound: f64, is_unsolvable: bool) {
         self.nodes.push(SubtreeNode::Open { bound });
-        self.open_leaves.push(OpenLeaf { hint: None, is_unsolvable });
+        self.open_regions.push((region, is_unsolvable));
     }
 }
 

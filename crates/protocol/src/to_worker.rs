@@ -93,9 +93,6 @@ pub struct Pacing {
     pub checkpoint_interval: Duration,
     /// The shortest time between two load reports of a worker that still has work.
     pub load_interval: Duration,
-    /// How long a worker searches a new assignment before it releases any of it. A subtree that
-    /// ends sooner is not worth its transfer.
-    pub release_delay: Duration,
     pub open_node_limit_per_thread: u32,
 }
 
@@ -113,7 +110,6 @@ impl Default for Pacing {
             heartbeat_interval: Duration::from_millis(400),
             checkpoint_interval: Duration::from_secs(1),
             load_interval: Duration::from_millis(5),
-            release_delay: Duration::from_millis(2),
             open_node_limit_per_thread: 4096,
         }
     }

@@ -12,6 +12,7 @@
 mod blobs;
 mod clock;
 mod config;
+mod exposure;
 mod outbox;
 mod pacing;
 mod presolve;

@@ -8,8 +8,6 @@ use crate::{SchedulerConfig, SchedulerMetrics, workers::Workers};
 
 const HEARTBEATS_PER_SECOND: u32 = 8_000;
 const LOAD_REPORTS_PER_SECOND: u32 = 20_000;
-/// Bounds the transfers when every worker is splitting, as in ramp-down.
-const RELEASES_PER_SECOND: u32 = 500_000;
 /// A checkpoint carries about one stack for each thread, however long its interval was.
 const CHECKPOINT_INTERVAL_PER_THREAD: Duration = Duration::from_micros(100);
 /// With the flush interval of the search threads, this bounds the work that a crash loses.
@@ -66,7 +64,6 @@ impl PacingController {
             heartbeat_interval,
             checkpoint_interval: (checkpoint_interval * stretch).min(MAX_CHECKPOINT_INTERVAL),
             load_interval: base.load_interval.max(get_interval(LOAD_REPORTS_PER_SECOND)),
-            release_delay: base.release_delay.max(get_interval(RELEASES_PER_SECOND)),
             open_node_limit_per_thread: node_limit.max(MIN_OPEN_NODES_PER_THREAD) as u32,
         };
     }

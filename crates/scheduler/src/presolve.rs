@@ -1,19 +1,29 @@
 //! Assigns the presolve of a job to one worker, and retries it elsewhere.
 
+use std::time::Duration;
+
 use shunter_ledger::{Action, JobId};
 use shunter_protocol::ToWorker;
 
-use crate::{ConnectionId, Departure, outbox::Outbox, workers::Workers};
+use crate::{
+    ConnectionId, Departure,
+    exposure::Exposure,
+    outbox::Outbox,
+    workers::{Worker, Workers},
+};
 
-/// From this many crashes on, presolve runs without its optional reductions.
+/// From this many crashes on, presolve runs without its optional reductions, and only conclusive
+/// crashes count.
 const MINIMAL_CRASH_COUNT: u32 = 4;
 const FAILED_CRASH_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct PresolveTask {
-    pub assignee: Option<ConnectionId>,
+    /// With the time of the assignment.
+    pub assignee: Option<(ConnectionId, Duration)>,
     /// The processes that were lost during presolve, and have not returned.
     crashed_processes: Vec<u64>,
+    required_uptime: Duration,
     error_count: u32,
     last_error: Option<String>,
     has_failed_job: bool,
@@ -24,12 +34,28 @@ impl PresolveTask {
         &mut self,
         connection: ConnectionId,
         departure: Departure,
-        process_id: u64,
+        worker: &Worker,
+        now: Duration,
     ) {
-        if self.assignee.take_if(|assignee| *assignee == connection).is_some()
-            && departure == Departure::Crash
-        {
-            self.crashed_processes.push(process_id);
+        let assignment = self.assignee.take_if(|(assignee, _)| *assignee == connection);
+        match assignment {
+            _ if departure != Departure::Crash => {}
+            Some((_, assigned_at)) => {
+                let exposure = Exposure::new(worker.joined_at, assigned_at, now);
+                let is_minimal = self.count_crashes() >= MINIMAL_CRASH_COUNT;
+                if is_minimal {
+                    self.required_uptime = exposure.get_required_uptime();
+                }
+                if !is_minimal || exposure.is_conclusive() {
+                    self.crashed_processes.push(worker.description.process_id);
+                }
+            }
+            // A worker crashed while the task waited for its uptime, so the task is not the cause.
+            None if self.assignee.is_none() && !self.required_uptime.is_zero() => {
+                self.crashed_processes.clear();
+                self.required_uptime = Duration::ZERO;
+            }
+            None => {}
         }
     }
 
@@ -39,18 +65,23 @@ impl PresolveTask {
 
     /// A reported error is reproducible, so the same settings are not tried again.
     pub fn handle_error(&mut self, connection: ConnectionId, message: String) {
-        if self.assignee.take_if(|assignee| *assignee == connection).is_some() {
+        if self.assignee.take_if(|(assignee, _)| *assignee == connection).is_some() {
             self.error_count += 1;
             self.last_error = Some(message);
         }
     }
 
-    pub fn assign_task(&mut self, job_id: JobId, workers: &Workers, outbox: &mut Outbox) {
+    pub fn assign_task(
+        &mut self,
+        job_id: JobId,
+        workers: &Workers,
+        now: Duration,
+        outbox: &mut Outbox,
+    ) {
         if self.assignee.is_some() || self.has_failed_job {
             return;
         }
-        let crash_count =
-            self.crashed_processes.len() as u32 + MINIMAL_CRASH_COUNT * self.error_count;
+        let crash_count = self.count_crashes();
         if crash_count >= FAILED_CRASH_COUNT {
             self.has_failed_job = true;
             let cause = self.last_error.take();
@@ -58,13 +89,19 @@ impl PresolveTask {
             return outbox
                 .propose_action(Action::Fail(job_id, format!("presolve failed: {cause}")));
         }
-        let largest = workers.iter_workers().max_by_key(|(connection, worker)| {
+        let is_eligible = |worker: &Worker| now - worker.joined_at >= self.required_uptime;
+        let eligible = workers.iter_workers().filter(|(_, worker)| is_eligible(worker));
+        let largest = eligible.max_by_key(|(connection, worker)| {
             (worker.description.thread_count, std::cmp::Reverse(*connection))
         });
         if let Some((connection, _)) = largest {
-            self.assignee = Some(connection);
+            self.assignee = Some((connection, now));
             let is_minimal = crash_count >= MINIMAL_CRASH_COUNT;
             outbox.send_message(connection, ToWorker::Presolve { is_minimal });
         }
+    }
+
+    fn count_crashes(&self) -> u32 {
+        self.crashed_processes.len() as u32 + MINIMAL_CRASH_COUNT * self.error_count
     }
 }

@@ -59,6 +59,7 @@ pub struct SchedulerMetrics {
     pub max_commit_latency_seconds: f64,
     /// Checkpoints that have arrived and are not committed.
     pub checkpoint_queue_depth: usize,
+    pub assignment_count: u64,
     pub assigned_leaf_count: u64,
     pub released_leaf_count: u64,
     pub revoked_leaf_count: u64,

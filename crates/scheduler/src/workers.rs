@@ -22,6 +22,7 @@ pub enum Departure {
 
 pub(crate) struct Worker {
     pub description: WorkerDescription,
+    pub joined_at: Duration,
     pub last_message_at: Duration,
     /// The pacing that the worker was last sent.
     pub pacing: Pacing,

@@ -71,17 +71,23 @@ fn create_branching() -> Subtree {
 impl Fixture {
     /// Returns a presolved counting job whose root is open.
     fn new() -> Self {
+        let mut fixture = Self::create_unprepared();
+        let preparation = Preparation::Presolved { blob: get_model_hash(), lattice: None };
+        apply_action(&mut fixture.ledger, Action::Prepare(RUN.job_id, preparation));
+        fixture.root = fixture.ledger.get_running_job().unwrap().get_root_id().unwrap();
+        fixture.run_scheduler();
+        fixture
+    }
+
+    /// Returns a counting job that waits for presolve. `root` is not its root yet.
+    fn create_unprepared() -> Self {
         let (mut ledger, time) = (Ledger::default(), Time::default());
         let scheduler = Scheduler::new(SchedulerConfig::default(), &ledger, time);
         let options = JobOptions { is_counting: true, ..JobOptions::default() };
         let (request_id, name, model) = (String::new(), String::new(), get_model_hash());
         let spec = JobSpec { request_id, name, model, options, metadata: Default::default() };
         apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
-        apply_action(
-            &mut ledger,
-            Action::Prepare(RUN.job_id, Preparation::Presolved { blob: model, lattice: None }),
-        );
-        let root = ledger.get_running_job().unwrap().get_root_id().unwrap();
+        let root = LeafId::derive_root(&[]);
         let mut fixture =
             Self { ledger, scheduler, time, root, inboxes: BTreeMap::new(), closed: Vec::new() };
         fixture.run_scheduler();
@@ -169,6 +175,15 @@ impl Fixture {
             _ => None,
         });
         sets.flatten().map(|leaf| leaf.id).collect()
+    }
+
+    fn has_assignment(&self, connection: u32) -> bool {
+        self.inboxes[&connection].iter().any(|message| {
+            matches!(
+                message,
+                ToWorker::Assign { .. } | ToWorker::Split(_) | ToWorker::Presolve { .. }
+            )
+        })
     }
 
     fn list_children(&self) -> Vec<LeafId> {
@@ -273,6 +288,57 @@ fn leaf_that_kills_every_holder_is_split_before_it_fails_the_job() {
     }
     let record = &fixture.ledger.get_job(RUN.job_id).unwrap().record;
     assert_eq!((record.status, record.quarantined_leaf_count), (JobStatus::Failed, 1));
+}
+
+#[test]
+fn workers_that_are_killed_one_after_another_do_not_fail_the_job() {
+    let mut fixture = Fixture::new();
+    for connection in 1..100 {
+        fixture.add_idle_worker(connection, connection.into());
+        fixture.advance_time(1 + connection % 3, &[connection]);
+        fixture.crash_worker(connection);
+    }
+    fixture.add_idle_worker(100, 100);
+    fixture.advance_time(30, &[100]);
+    assert_eq!(fixture.ledger.get_running_job().unwrap().record.quarantined_leaf_count, 0);
+    assert!(fixture.has_assignment(100));
+}
+
+#[test]
+fn leaf_that_kills_each_holder_after_a_delay_fails_the_job() {
+    let mut fixture = Fixture::new();
+    for connection in 1..=9 {
+        fixture.add_idle_worker(connection, connection.into());
+        for _ in 0..10 {
+            if !fixture.has_assignment(connection) {
+                fixture.advance_time(1, &[connection]);
+            }
+        }
+        assert!(fixture.has_assignment(connection), "connection {connection}");
+        fixture.advance_time(1, &[connection]);
+        fixture.crash_worker(connection);
+    }
+    fixture.add_idle_worker(10, 10);
+    assert_eq!(fixture.ledger.get_job(RUN.job_id).unwrap().record.status, JobStatus::Failed);
+}
+
+#[test]
+fn presolve_fails_only_if_its_workers_crash_while_they_run_it() {
+    for is_poison in [false, true] {
+        let mut fixture = Fixture::create_unprepared();
+        for connection in 1..30 {
+            fixture.register_worker(connection, connection.into(), None);
+            for _ in 0..10 {
+                if is_poison && !fixture.has_assignment(connection) {
+                    fixture.advance_time(1, &[connection]);
+                }
+            }
+            fixture.advance_time(1, &[connection]);
+            fixture.crash_worker(connection);
+        }
+        let expected = if is_poison { JobStatus::Failed } else { JobStatus::Running };
+        assert_eq!(fixture.ledger.get_job(RUN.job_id).unwrap().record.status, expected);
+    }
 }
 
 #[test]

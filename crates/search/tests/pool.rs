@@ -116,8 +116,11 @@ impl Harness {
         while !self.open_leaves.is_empty() {
             std::thread::sleep(Duration::from_millis(2));
             self.flush_threads();
-            let checkpoint =
-                self.pool.with_frontier(|frontier| frontier.release_leaves(2, |node| -node.bound));
+            let checkpoint = self.pool.with_frontier(|frontier| {
+                let mut checkpoint = frontier.take_checkpoint();
+                frontier.release_leaves(2, |node| -node.bound, &mut checkpoint);
+                checkpoint
+            });
             assert!(checkpoint.unsolvable_leaves.is_empty());
             checkpoint.refinements.iter().for_each(|refinement| self.commit_refinement(refinement));
             let revoked: Vec<_> = self

@@ -79,7 +79,9 @@ proptest! {
                     prop_assert!(frontier.complete_task(task.id, exploration, Cutoff::NONE));
                 }
                 _ => {
-                    let checkpoint = frontier.release_leaves(usize::from(choice % 4), |node| node.bound);
+                    let is_complete = choice & 12 == 0;
+                    let mut checkpoint = if is_complete { frontier.take_checkpoint() } else { Checkpoint::default() };
+                    frontier.release_leaves(usize::from(choice % 4), |node| node.bound, &mut checkpoint);
                     ledger.apply_checkpoint(checkpoint, &mut frontier);
                     prop_assert_eq!(frontier.iter_held_leaves().len(), ledger.open_paths.len());
                 }
@@ -102,6 +104,22 @@ proptest! {
             prop_assert_eq!(subtree.nodes().len(), 2 * branch_count + 1);
         }
     }
+}
+
+#[test]
+fn release_commits_only_the_paths_to_its_leaves() {
+    let (mut frontier, _) = make_root_frontier();
+    for depth in 0..5 {
+        let task = frontier.take_task(Selection::Newest).unwrap();
+        frontier.complete_task(task.id, explore_randomly(depth, 255), Cutoff::NONE);
+    }
+    let mut checkpoint = Checkpoint::default();
+    frontier.release_leaves(1, |node| -(node.depth as f64), &mut checkpoint);
+    let count_nodes = |checkpoint: &Checkpoint| -> Vec<_> {
+        checkpoint.refinements.iter().map(|refinement| refinement.subtree.nodes().len()).collect()
+    };
+    assert_eq!((count_nodes(&checkpoint), checkpoint.released_leaves.len()), (vec![3], 1));
+    assert_eq!(count_nodes(&frontier.take_checkpoint()), [9]);
 }
 
 #[test]

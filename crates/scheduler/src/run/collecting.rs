@@ -11,15 +11,16 @@ use crate::ConnectionId;
 const WORKERS_PER_RESERVE_BUNDLE: usize = 64;
 /// Demand comes in bursts, so the reserve covers several refill times.
 const RESERVE_FACTOR: usize = 4;
-/// A donor releases half of its surplus, up to this limit. See `journal/collecting.md`.
-const RELEASED_LEAVES_PER_THREAD: u32 = 16;
+/// A donor releases half of its surplus, up to this limit for each bundle. See `journal/collecting.md`.
+const RELEASED_LEAVES_PER_THREAD: u32 = 6;
 const MAX_RELEASED_LEAVES: u32 = 64;
 const MAX_BUNDLES_PER_RELEASE: u32 = 4;
 /// Bounds the releases under way, whose checkpoints grow with the donor's threads. More would only
 /// queue at the leader, and would come from lighter donors.
-const IN_FLIGHT_THREAD_LIMIT: usize = 2048;
-const MIN_IN_FLIGHT_LIMIT: usize = 32;
-const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(5);
+const IN_FLIGHT_THREAD_LIMIT: usize = 5120;
+const MIN_IN_FLIGHT_LIMIT: usize = 64;
+const MAX_IN_FLIGHT_LIMIT: usize = 1024;
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(7);
 /// A donor in a long node says nothing about the next donor, so it must not stretch the timeout.
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -29,6 +30,8 @@ pub(super) struct Collector {
     reply_timeouts: BinaryHeap<Reverse<(Duration, ConnectionId, u32)>>,
     /// Moving averages.
     reply_time: Duration,
+    /// Without the limit [`MAX_REPLY_TIMEOUT`] on each reply.
+    pub full_reply_time: Duration,
     assignments_per_second: f64,
     assigned_count: usize,
 }
@@ -36,6 +39,7 @@ pub(super) struct Collector {
 impl Collector {
     pub fn record_reply(&mut self, reply_time: Duration) {
         self.reply_time = (self.reply_time * 15 + reply_time.min(MAX_REPLY_TIMEOUT)) / 16;
+        self.full_reply_time = (self.full_reply_time * 15 + reply_time) / 16;
     }
 
     pub fn record_assignment(&mut self) {
@@ -77,12 +81,12 @@ impl Run {
         let in_flight_count = self.commits.bundle_count + self.searchers.expected_bundle_count();
         let threads_per_worker =
             self.searchers.thread_count().div_ceil(self.searchers.searcher_count());
-        let in_flight_limit =
-            (IN_FLIGHT_THREAD_LIMIT / threads_per_worker).max(MIN_IN_FLIGHT_LIMIT);
+        let in_flight_limit = (IN_FLIGHT_THREAD_LIMIT / threads_per_worker)
+            .clamp(MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT);
         let mut deficit =
             demand.saturating_sub(supply).min(in_flight_limit.saturating_sub(in_flight_count));
-        let reply_timeout = context.pacing.release_delay
-            + (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
+        let reply_timeout =
+            (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
         while deficit > 0
             && let Some(donor) = self.searchers.find_heaviest_donor()
         {
@@ -90,7 +94,8 @@ impl Run {
             let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
             let request = self.searchers.update_searcher(donor, |searcher| {
                 let leaf_count =
-                    (RELEASED_LEAVES_PER_THREAD * searcher.thread_count).min(MAX_RELEASED_LEAVES);
+                    (RELEASED_LEAVES_PER_THREAD * searcher.thread_count * bundle_count)
+                        .min(MAX_RELEASED_LEAVES);
                 searcher.release_serial += 1;
                 searcher.release_request = Some(ReleaseRequest {
                     sent_at: context.now,

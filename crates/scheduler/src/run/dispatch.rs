@@ -10,6 +10,10 @@ use crate::ConnectionId;
 
 /// While demand takes the best bundles more often than this, pushing them only adds transfers.
 const STALE_POOL_AGE: Duration = Duration::from_millis(500);
+/// When all replies are late, the leader is the straggler, and backups would only add to its load.
+const STRAGGLER_REPLY_FACTOR: u32 = 8;
+/// Bounds the backups of one maintenance interval, for a stall that no reply has revealed yet.
+const WORKERS_PER_BACKUP: usize = 256;
 
 impl Run {
     pub(super) fn dispatch_leaves(&mut self, context: &mut Context) {
@@ -27,9 +31,10 @@ impl Run {
                 _ => self.pool.bundle_count().div_ceil(self.searchers.starved_count()),
             };
             let leaf_count = (load.idle_thread_count + load.prefetch_count) as usize;
+            let isolated_count = self.isolated_leaves.len();
             let leaves = self.take_leaves(leaf_count, share, f64::INFINITY, context);
             if leaves.is_empty() {
-                if demand == Demand::NoWork && !self.isolated_leaves.is_empty() {
+                if demand == Demand::NoWork && self.isolated_leaves.len() > isolated_count {
                     continue;
                 }
                 return;
@@ -67,12 +72,13 @@ impl Run {
             .filter(|(_, searcher)| {
                 let delay =
                     context.config.backup_delay / if searcher.is_straggler { 16 } else { 1 };
+                let delay = delay.max(STRAGGLER_REPLY_FACTOR * self.collector.full_reply_time);
                 (searcher.release_request).is_some_and(|request| {
-                    !request.has_backup
-                        && context.now >= request.sent_at + context.pacing.release_delay + delay
+                    !request.has_backup && context.now >= request.sent_at + delay
                 })
             })
             .map(|(connection, _)| connection)
+            .take(1 + self.searchers.searcher_count() / WORKERS_PER_BACKUP)
             .collect();
         for straggler in stragglers {
             let Some(backup) = self.searchers.find_empty_worker() else { return };
@@ -138,6 +144,7 @@ impl Run {
             self.holdings.add_holder(id, connection, assignment_number);
         }
         self.collector.record_assignment();
+        context.metrics.assignment_count += 1;
         context.metrics.assigned_leaf_count += ids.len() as u64;
         self.relay.update_worker(connection, context.now, context.outbox);
         LeafSet { root_id: context.tree.root_id(), subtree }
@@ -175,7 +182,11 @@ impl Run {
     }
 
     fn assign_suspect(&mut self, connection: ConnectionId, context: &mut Context) -> bool {
-        while let Some(id) = self.isolated_leaves.pop_first() {
+        let joined_at = self.searchers.get_searcher(connection).expect("it has a demand").joined_at;
+        while let Some(&id) = (self.isolated_leaves.iter())
+            .find(|&&id| joined_at + self.suspects.get_required_uptime(id) <= context.now)
+        {
+            self.isolated_leaves.remove(&id);
             if !self.is_assignable(id, context) {
                 continue;
             }

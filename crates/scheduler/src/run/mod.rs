@@ -12,12 +12,12 @@ mod suspects;
 use std::{collections::BTreeSet, time::Duration};
 
 use shunter_ledger::{Job, OpenTree};
-use shunter_protocol::{Load, Pacing, RunId};
+use shunter_protocol::{Load, RunId};
 use shunter_tree::LeafId;
 
 use crate::{
     ConnectionId, Departure, Phase, SchedulerConfig, SchedulerMetrics, WorkerSummary,
-    outbox::Outbox, relay::Relay,
+    exposure::Exposure, outbox::Outbox, relay::Relay,
 };
 use checkpoints::CommitQueue;
 use collecting::Collector;
@@ -33,16 +33,15 @@ const MIN_RECONCILIATION_INTERVAL: Duration = Duration::from_secs(10);
 /// Keeps reconciliation under 1% of the leader's time.
 const RECONCILIATION_INTERVAL_PER_LEAF: Duration = Duration::from_micros(20);
 /// Each returning holder extends the reclaim period by this time.
-const RECLAIM_EXTENSION: Duration = Duration::from_millis(300);
+const RECLAIM_EXTENSION: Duration = Duration::from_millis(500);
 /// The longest reclaim period, as a multiple of the reclaim delay.
-const MAX_RECLAIM_FACTOR: u32 = 4;
+const MAX_RECLAIM_FACTOR: u32 = 10;
 
 /// What the methods of a [`Run`] read and write besides the run.
 pub(crate) struct Context<'a> {
     pub config: &'a SchedulerConfig,
     pub job: &'a Job,
     pub tree: &'a OpenTree,
-    pub pacing: Pacing,
     pub now: Duration,
     pub outbox: &'a mut Outbox,
     pub metrics: &'a mut SchedulerMetrics,
@@ -93,8 +92,8 @@ impl Run {
         }
     }
 
-    pub fn add_searcher(&mut self, connection: ConnectionId, thread_count: u32) {
-        self.searchers.insert_searcher(connection, thread_count);
+    pub fn add_searcher(&mut self, connection: ConnectionId, thread_count: u32, now: Duration) {
+        self.searchers.insert_searcher(connection, thread_count, now);
     }
 
     pub fn handle_load(&mut self, connection: ConnectionId, load: Load, context: &mut Context) {
@@ -124,11 +123,16 @@ impl Run {
     ) {
         let searcher = self.searchers.get_searcher(connection);
         let is_root_solved = searcher.is_some_and(|searcher| searcher.load.is_root_solved);
-        let unconfirmed_process = (departure == Departure::Crash).then_some(process_id);
+        let unreported = searcher.filter(|_| departure == Departure::Crash).map(|searcher| {
+            (process_id, Exposure::new(searcher.joined_at, searcher.assigned_at, context.now))
+        });
         self.searchers.remove_searcher(connection);
         self.relay.remove_worker(connection);
         self.remove_racer(connection);
         let leaves = self.holdings.remove_worker(connection);
+        if departure == Departure::Crash && leaves.is_empty() {
+            self.clear_waiting_suspects(context);
+        }
         for &id in &leaves {
             // A worker solves the root relaxation whatever it holds, so no leaf explains a crash in
             // it. Nor does a leaf that has another holder, which is still alive.
@@ -138,12 +142,22 @@ impl Run {
                 Departure::Other => false,
             };
             if is_suspicious && let Some(bound) = context.tree.get_leaf_bound(id) {
-                self.suspects.record_crash(id, bound, unconfirmed_process);
+                self.suspects.record_crash(id, bound, unreported);
             }
         }
         leaves
             .chunks(ORPHAN_BUNDLE_SIZE)
             .for_each(|ids| self.pool_leaves(ids.iter().copied(), context));
+    }
+
+    /// A worker crashed without any leaf, so the crashes of the suspects need no other explanation.
+    fn clear_waiting_suspects(&mut self, context: &Context) {
+        for id in std::mem::take(&mut self.isolated_leaves) {
+            if !self.suspects.get_required_uptime(id).is_zero() {
+                self.suspects.clear_suspicion(id);
+            }
+            self.pool_leaves([id], context);
+        }
     }
 
     /// The process is alive, so the end of its last connection was no crash.

@@ -39,6 +39,8 @@ pub(super) struct Searcher {
     pub is_racing: bool,
     /// The worker needed a backup, and has not answered a release request in time since.
     pub is_straggler: bool,
+    /// When the worker became ready for leaves.
+    pub joined_at: Duration,
     /// When the worker last received leaves.
     pub assigned_at: Duration,
 }
@@ -110,10 +112,10 @@ impl Searchers {
     }
 
     /// Adds a worker without demand or supply, unless it is present.
-    pub fn insert_searcher(&mut self, connection: ConnectionId, thread_count: u32) {
+    pub fn insert_searcher(&mut self, connection: ConnectionId, thread_count: u32, now: Duration) {
         self.by_connection.entry(connection).or_insert_with(|| {
             self.thread_count += thread_count as usize;
-            Searcher { thread_count, ..Searcher::default() }
+            Searcher { thread_count, joined_at: now, ..Searcher::default() }
         });
     }
 

@@ -1,12 +1,16 @@
 //! Finds the leaves that crash workers, from the leaves that each crashed worker held.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use shunter_tree::LeafId;
+
+use crate::exposure::Exposure;
 
 /// A machine fault explains one crash, and so does any other leaf of the same worker.
 const ISOLATION_CRASH_COUNT: u32 = 2;
 const SPLIT_CRASH_COUNT: u32 = 3;
-/// High, because machines that are preempted one after another look the same.
+/// Beyond the split, only reported failures and conclusive crashes count.
 const QUARANTINE_CRASH_COUNT: u32 = 8;
 
 /// How to hand out a leaf.
@@ -28,6 +32,8 @@ struct Suspicion {
     has_crashed: bool,
     /// Whether a worker was asked to split this leaf or the one that it was split from.
     is_split_tried: bool,
+    /// Of the latest crash. It is zero for a reported failure.
+    exposure: Exposure,
 }
 
 #[derive(Default)]
@@ -38,18 +44,23 @@ pub(super) struct Suspects {
 }
 
 impl Suspects {
-    pub fn record_crash(&mut self, id: LeafId, bound: f64, unconfirmed_process: Option<u64>) {
-        if let Some(process_id) = unconfirmed_process {
+    /// `unreported` is the process and the timing of a crash that the worker did not report.
+    pub fn record_crash(&mut self, id: LeafId, bound: f64, unreported: Option<(u64, Exposure)>) {
+        let exposure = unreported.map(|(_, exposure)| exposure).unwrap_or_default();
+        if let Some((process_id, _)) = unreported {
             self.by_process.entry(process_id).or_default().push(id);
         }
         let previous = self.by_leaf.get(&id).filter(|suspicion| suspicion.bound >= bound);
         let is_split_tried = previous.is_some_and(|suspicion| suspicion.is_split_tried);
         // Holders that crash together must not take a leaf past the split.
-        let count_limit = if is_split_tried { u32::MAX } else { SPLIT_CRASH_COUNT };
-        let crash_count =
-            count_limit.min(previous.map_or(0, |suspicion| suspicion.crash_count) + 1);
-        self.by_leaf
-            .insert(id, Suspicion { crash_count, bound, has_crashed: true, is_split_tried });
+        let count_limit =
+            if is_split_tried && exposure.is_conclusive() { u32::MAX } else { SPLIT_CRASH_COUNT };
+        let previous_count = previous.map_or(0, |suspicion| suspicion.crash_count);
+        let crash_count = count_limit.min(previous_count + 1).max(previous_count);
+        self.by_leaf.insert(
+            id,
+            Suspicion { crash_count, bound, has_crashed: true, is_split_tried, exposure },
+        );
     }
 
     pub fn record_split(&mut self, id: LeafId) {
@@ -80,6 +91,12 @@ impl Suspects {
     pub fn retain_leaves(&mut self, is_open: impl Fn(LeafId) -> bool) {
         self.by_leaf.retain(|&id, _| is_open(id));
         self.by_process.retain(|_, ids| ids.iter().any(|&id| is_open(id)));
+    }
+
+    /// Returns the uptime that a worker needs to receive the leaf.
+    pub fn get_required_uptime(&self, id: LeafId) -> Duration {
+        (self.by_leaf.get(&id).filter(|suspicion| suspicion.is_split_tried))
+            .map_or(Duration::ZERO, |suspicion| suspicion.exposure.get_required_uptime())
     }
 
     pub fn get_treatment(&self, id: LeafId) -> Treatment {

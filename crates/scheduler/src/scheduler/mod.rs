@@ -100,20 +100,20 @@ impl Scheduler {
             self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
         }
         let WorkerDescription { thread_count, process_id, .. } = description;
-        let worker = Worker { description, last_message_at: self.now, pacing };
+        let worker = Worker { description, joined_at: self.now, last_message_at: self.now, pacing };
         self.workers.insert_worker(connection, worker);
         if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
             active.description.objective = job.record.get_objective();
             active.presolve.withdraw_crash(process_id);
             active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
             if presolving_run == Some(active.description.run_id) {
-                active.presolve.assignee.get_or_insert(connection);
+                active.presolve.assignee.get_or_insert((connection, self.now));
             }
         }
         self.send_job(connection);
         if let Some(resumption) = resumption {
             self.update_run(Some(resumption.run_id), ledger, |run, context| {
-                run.add_searcher(connection, thread_count);
+                run.add_searcher(connection, thread_count, context.now);
                 run.handle_resumption(connection, resumption, context);
             });
         }
@@ -138,12 +138,12 @@ impl Scheduler {
         match message {
             ToCoordinator::Heartbeat => self.outbox.send_message(connection, ToWorker::Heartbeat),
             ToCoordinator::Load(id, load) => self.update_run(Some(id), ledger, |run, context| {
-                run.add_searcher(connection, thread_count);
+                run.add_searcher(connection, thread_count, context.now);
                 run.handle_load(connection, load, context);
             }),
             ToCoordinator::Checkpoint(id, report, load) => {
                 self.update_run(Some(id), ledger, |run, context| {
-                    run.add_searcher(connection, thread_count);
+                    run.add_searcher(connection, thread_count, context.now);
                     run.handle_checkpoint(connection, report, load, context);
                     run.relay.update_worker(connection, context.now, context.outbox);
                 });
@@ -208,14 +208,15 @@ impl Scheduler {
         departure: Departure,
         ledger: &Ledger,
     ) {
-        let Some(Worker { description, .. }) = self.workers.remove_worker(connection) else {
+        let Some(worker) = self.workers.remove_worker(connection) else {
             return;
         };
+        let description = &worker.description;
         tracing::debug!(name = description.name, ?departure, "a worker left");
         self.metrics.lost_worker_count += 1;
         self.blobs.remove_worker(connection, description.cache_id);
         if let Some(active) = &mut self.job {
-            active.presolve.handle_departure(connection, departure, description.process_id);
+            active.presolve.handle_departure(connection, departure, &worker, self.now);
             active.sharing.remove_worker(connection);
             active.start_assignees.retain(|_, assignee| *assignee != connection);
         }
@@ -311,7 +312,6 @@ impl Scheduler {
                 config: &self.config,
                 job,
                 tree,
-                pacing: self.pacing.pacing,
                 now: self.now,
                 outbox: &mut self.outbox,
                 metrics: &mut self.metrics,
@@ -373,7 +373,12 @@ impl Scheduler {
             self.outbox.propose_action(Action::Tick);
         }
         let Some(run) = &mut active.run else {
-            return active.presolve.assign_task(record.id, &self.workers, &mut self.outbox);
+            return active.presolve.assign_task(
+                record.id,
+                &self.workers,
+                self.now,
+                &mut self.outbox,
+            );
         };
         let outputs = (&mut self.outbox, &mut self.metrics);
         active.sharing.advance(

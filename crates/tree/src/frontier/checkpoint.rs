@@ -1,6 +1,7 @@
 //! Turns the changes of a frontier into refinements, and gives leaves back to the pool.
 
 use ordered_float::OrderedFloat;
+use rustc_hash::FxHashSet;
 
 use super::{Frontier, State, TaskId};
 use crate::{Hint, LeafId, Refinement, Subtree, SubtreeNode};
@@ -43,51 +44,76 @@ impl Frontier {
         let mut checkpoint = Checkpoint::default();
         for root in std::mem::take(&mut self.changed_leaves) {
             let Some(node) = self.nodes.get(root) else { continue };
-            let leaf_id = node.link.id;
-            let subtree = match self.get_withheld_bound(root) {
+            match self.get_withheld_bound(root) {
                 Some(bound) => {
                     self.changed_leaves.push(root);
-                    Subtree::open(bound)
+                    let (leaf_id, subtree) = (node.link.id, Subtree::open(bound));
+                    let cutoff = self.cutoff.value;
+                    checkpoint.refinements.push(Refinement { leaf_id, subtree, cutoff });
                 }
-                None => self.flatten_subtree(root, &mut checkpoint.unsolvable_leaves),
-            };
-            checkpoint.refinements.push(Refinement { leaf_id, subtree, cutoff: self.cutoff.value });
+                None => self.flatten_subtree(root, |_| true, &mut checkpoint),
+            }
         }
         checkpoint
     }
 
-    /// Takes a checkpoint and releases up to `release_count` queued nodes. It ranks them by
-    /// `get_weight` and releases every second one from the heaviest down, and only then the others,
-    /// so that the donor keeps work as heavy as the work that it gives away.
+    /// Releases up to `release_count` queued nodes. It ranks them by `get_weight` and releases every
+    /// second one from the heaviest down, and only then the others, so that the donor keeps work as
+    /// heavy as the work that it gives away.
+    ///
+    /// It adds only the paths to those nodes to `checkpoint`. Each subtree beside a path appears as one
+    /// open leaf, and its changes wait for [`Self::take_checkpoint`].
     pub fn release_leaves(
         &mut self,
         release_count: usize,
         get_weight: impl Fn(QueuedNode) -> f64,
-    ) -> Checkpoint {
-        let mut checkpoint = self.take_checkpoint();
+        checkpoint: &mut Checkpoint,
+    ) {
         let mut keys: Vec<_> = self.queue.iter_keys().take(self.releasable_count()).collect();
         keys.sort_by_cached_key(|&key| OrderedFloat(-get_weight(self.describe_node(key))));
         let release_order = keys.iter().step_by(2).chain(keys.iter().skip(1).step_by(2).rev());
-        for &key in release_order.take(release_count) {
-            let id = self.nodes[key].link.id;
+        let released_keys: Vec<_> = release_order.copied().take(release_count).collect();
+        let mut path_keys = FxHashSet::default();
+        for &key in &released_keys {
+            let mut ancestor = Some(key);
+            while let Some(key) = ancestor.filter(|&key| path_keys.insert(key)) {
+                ancestor = self.nodes[key].parent;
+            }
+        }
+        for root in std::mem::take(&mut self.changed_leaves) {
+            if path_keys.contains(&root) {
+                self.flatten_subtree(root, |key| path_keys.contains(&key), checkpoint);
+            } else if self.nodes.contains_key(root) {
+                self.changed_leaves.push(root);
+            }
+        }
+        for key in released_keys {
+            // Flattening drops the second copy of a leaf.
+            let Some(id) = self.nodes.get(key).map(|node| node.link.id) else { continue };
             if let State::Queued { hint, .. } = self.remove_node(key) {
                 checkpoint.released_leaves.push((id, hint));
             }
         }
-        checkpoint
     }
 
     fn describe_node(&self, key: TaskId) -> QueuedNode {
         QueuedNode { bound: self.nodes[key].bound, depth: self.nodes[key].link.depth }
     }
 
-    /// Encodes the subtree below the held leaf `root`, whose open leaves become held leaves.
-    fn flatten_subtree(&mut self, root: TaskId, unsolvable_leaves: &mut Vec<LeafId>) -> Subtree {
+    /// Adds the refinement of the held leaf `root`, whose open leaves become held leaves. A branched
+    /// node is one of them unless `is_expanded`.
+    fn flatten_subtree(
+        &mut self,
+        root: TaskId,
+        is_expanded: impl Fn(TaskId) -> bool,
+        checkpoint: &mut Checkpoint,
+    ) {
+        let leaf_id = self.nodes[root].link.id;
         let (mut preorder, mut pending) = (Vec::new(), vec![root]);
         while let Some(key) = pending.pop() {
-            let node = &mut self.nodes[key];
+            let node = &self.nodes[key];
             match node.state {
-                State::Branched { branch, children } => {
+                State::Branched { branch, children } if is_expanded(key) => {
                     preorder.push(SubtreeNode::Branch(branch));
                     pending.extend([children[1], children[0]]);
                 }
@@ -96,20 +122,31 @@ impl Frontier {
                 }
                 State::Unsolvable => {
                     preorder.push(SubtreeNode::Open { bound: node.bound });
-                    unsolvable_leaves.push(node.link.id);
+                    checkpoint.unsolvable_leaves.push(node.link.id);
                 }
-                State::Queued { .. } | State::Running => {
+                State::Queued { .. } | State::Running | State::Branched { .. } => {
                     preorder.push(SubtreeNode::Open { bound: node.bound });
-                    // The scheduler can assign a leaf that this frontier also derives from another
-                    // held leaf. One copy is enough, and the first one stays.
-                    if *self.held_leaves.entry(node.link.id).or_insert(key) == key {
-                        (node.parent, node.is_changed) = (None, false);
-                        continue;
-                    }
+                    self.hold_node(key);
+                    continue;
                 }
             }
             self.remove_node(key);
         }
-        Subtree::try_from(preorder).expect("a frontier holds full binary trees")
+        let subtree = Subtree::try_from(preorder).expect("a frontier holds full binary trees");
+        checkpoint.refinements.push(Refinement { leaf_id, subtree, cutoff: self.cutoff.value });
+    }
+
+    /// Makes a node a held leaf. Its subtree, if it has one, is a change for the next checkpoint.
+    fn hold_node(&mut self, key: TaskId) {
+        let node = &mut self.nodes[key];
+        // The scheduler can assign a leaf that this frontier also derives from another held leaf.
+        // One copy is enough, and the first one stays.
+        if *self.held_leaves.entry(node.link.id).or_insert(key) != key {
+            return self.remove_subtrees(vec![key]);
+        }
+        (node.parent, node.is_changed) = (None, false);
+        if matches!(node.state, State::Branched { .. }) {
+            self.mark_changed(key);
+        }
     }
 }

@@ -128,12 +128,22 @@ impl Frontier {
     }
 
     pub fn take_task(&mut self, selection: Selection) -> Option<Task> {
+        let (id, hint) = self.start_task(selection)?;
+        Some(Task { id, path: self.collect_path(id), bound: self.nodes[id].bound, hint })
+    }
+
+    /// As [`Self::take_task`], for a caller that needs no path if there is a hint.
+    pub fn start_task(&mut self, selection: Selection) -> Option<(TaskId, Option<Hint>)> {
         let id = self.queue.select_key(selection)?;
         let State::Queued { hint } = self.replace_state(id, State::Running) else {
             unreachable!("the queue holds only queued nodes")
         };
-        let node = &self.nodes[id];
-        Some(Task { id, path: node.link.collect_decisions(), bound: node.bound, hint })
+        Some((id, hint))
+    }
+
+    /// Returns the decisions from the root of the job to a running task.
+    pub fn collect_path(&self, id: TaskId) -> Vec<Decision> {
+        self.nodes[id].link.collect_decisions()
     }
 
     /// Replaces a running task with `exploration`, which assumes no cutoff below `cutoff`.

@@ -97,7 +97,8 @@ mod tests {
     fn provisional_subtree_commits_only_its_bound_until_it_is_kept() {
         let (mut frontier, subtree) = create_frontier();
         assert_eq!(frontier.releasable_count(), 0);
-        let checkpoint = frontier.release_leaves(2, |node| node.bound);
+        let mut checkpoint = frontier.take_checkpoint();
+        frontier.release_leaves(2, |node| node.bound, &mut checkpoint);
         assert!(checkpoint.released_leaves.is_empty());
         assert_eq!(checkpoint.refinements[0].subtree, Subtree::open(3.0));
         frontier.raise_bounds(4.0);

@@ -7,7 +7,8 @@ use shunter_defects::{Defect, is_enabled};
 use shunter_ledger::RefinementBatch;
 use shunter_protocol::{CheckpointReport, Heaviness, Load, ToCoordinator};
 use shunter_tree::{
-    Branch, Checkpoint, Frontier, Leaf, LeafId, QueuedNode, Refinement, Subtree, SubtreeNode,
+    Branch, Checkpoint, Frontier, Leaf, LeafId, QueuedNode, Refinement, Statistics, Subtree,
+    SubtreeNode,
 };
 use tokio::time::Instant;
 
@@ -17,6 +18,9 @@ use crate::Search;
 pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_secs(60);
 /// Bounds what one worker can queue at the leader.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 4;
+/// How long a worker searches a new assignment before it releases any of it. A subtree that ends
+/// sooner is not worth its transfer.
+const RELEASE_DELAY: Duration = Duration::from_millis(2);
 /// How long a release waits for threads that are inside a node.
 const RELEASE_FLUSH_TIMEOUT: Duration = Duration::from_millis(10);
 /// The lowest depth is taken from this many nodes of the lowest bounds, to keep the lock short.
@@ -28,6 +32,8 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct Inspection {
     /// With the inventory, if that is due.
     checkpoint: Option<(Checkpoint, Option<Vec<LeafId>>)>,
+    /// Whether the checkpoint holds all changes, and not only the paths of a release.
+    is_complete: bool,
     load: Load,
     /// A checkpoint has to wait for an acknowledgement or for the commit of a solution.
     is_blocked: bool,
@@ -39,7 +45,8 @@ impl<S: Search> Session<S> {
     pub(super) fn inspect_frontier(&mut self, now: Instant) {
         self.flush_for_release(now);
         let inspection = self.search.with_frontier(|frontier| self.take_inspection(frontier, now));
-        let Inspection { checkpoint, mut load, is_blocked, has_only_running_nodes } = inspection;
+        let Inspection { checkpoint, is_complete, mut load, is_blocked, has_only_running_nodes } =
+            inspection;
         let has_released =
             checkpoint.as_ref().is_some_and(|(taken, _)| !taken.released_leaves.is_empty());
         let is_drained = load.open_node_count == 0;
@@ -54,7 +61,9 @@ impl<S: Search> Session<S> {
         let mut report_at = self.demand.get_report_time(load, is_racing, &self.pacing);
         if let Some((checkpoint, inventory)) = checkpoint {
             self.raced_leaf.take_if(|_| is_drained);
-            self.send_checkpoint(checkpoint, inventory, load, now);
+            let statistics =
+                if is_complete { self.finish_interval(now) } else { Statistics::default() };
+            self.send_checkpoint(checkpoint, inventory, statistics, load, now);
             report_at = None;
         } else if report_at.take_if(|report_at| now >= *report_at).is_some() {
             self.demand.record_report(load, now);
@@ -96,18 +105,20 @@ impl<S: Search> Session<S> {
         let is_blocked = (awaits_solution && !is_enabled(Defect::AcceptUncommittedCutoff))
             || self.unacknowledged.len() >= MAX_UNACKNOWLEDGED_COUNT;
         let release_count = self.count_releasable_leaves(frontier, now);
-        let is_due = release_count > 0
-            || now >= self.checkpoint_at
+        let is_complete = now >= self.checkpoint_at
             || (is_drained && frontier.has_changes())
             || !self.leaves_to_split.is_empty()
             || self.is_final_checkpoint_due(frontier, now);
-        let checkpoint = (is_due && !is_blocked).then(|| {
-            let checkpoint = match (self.raced_leaf, &self.release_request) {
-                (Some(root), _) if !is_drained => summarize_race(frontier, root),
-                (_, Some(request)) if release_count > 0 => frontier
-                    .release_leaves(release_count, |node| get_weight(node, request.heaviness)),
-                _ => frontier.take_checkpoint(),
+        let checkpoint = ((is_complete || release_count > 0) && !is_blocked).then(|| {
+            let mut checkpoint = match self.raced_leaf {
+                Some(root) if !is_drained => summarize_race(frontier, root),
+                _ if is_complete => frontier.take_checkpoint(),
+                _ => Checkpoint::default(),
             };
+            if let Some(request) = self.release_request.as_ref().filter(|_| release_count > 0) {
+                let get_weight = |node| get_weight(node, request.heaviness);
+                frontier.release_leaves(release_count, get_weight, &mut checkpoint);
+            }
             let is_inventory_due =
                 now >= self.inventory_at || frontier.iter_held_leaves().len() == 0;
             (checkpoint, is_inventory_due.then(|| frontier.iter_held_leaves().collect()))
@@ -119,7 +130,7 @@ impl<S: Search> Session<S> {
             load.lowest_depth = depths.min().unwrap_or(load.lowest_depth);
         }
         let has_only_running_nodes = frontier.queued_count() == 0 && !is_drained;
-        Inspection { checkpoint, load, is_blocked, has_only_running_nodes }
+        Inspection { checkpoint, is_complete, load, is_blocked, has_only_running_nodes }
     }
 
     fn is_final_checkpoint_due(&self, frontier: &Frontier, now: Instant) -> bool {
@@ -130,7 +141,7 @@ impl<S: Search> Session<S> {
 
     fn get_release_time(&self) -> Option<Instant> {
         let request = self.release_request.as_ref().filter(|_| self.raced_leaf.is_none())?;
-        Some(request.flush_limit.unwrap_or(self.demand.started_at + self.pacing.release_delay))
+        Some(request.flush_limit.unwrap_or(self.demand.started_at + RELEASE_DELAY))
     }
 
     /// The heaviest nodes are running, so a release without their stacks would be light.
@@ -157,6 +168,7 @@ impl<S: Search> Session<S> {
         &mut self,
         mut checkpoint: Checkpoint,
         inventory: Option<Vec<LeafId>>,
+        statistics: Statistics,
         load: Load,
         now: Instant,
     ) {
@@ -174,16 +186,6 @@ impl<S: Search> Session<S> {
                 cutoff: f64::INFINITY,
             });
         }
-        self.statistics += self.search.take_statistics();
-        let mut statistics = std::mem::take(&mut self.statistics);
-        if self.raced_leaf.is_some() {
-            // A racer's nodes count only if its tree wins.
-            self.statistics.node_count = std::mem::take(&mut statistics.node_count);
-            if self.is_challenger {
-                statistics.thread_seconds.racing +=
-                    std::mem::take(&mut statistics.thread_seconds.search);
-            }
-        }
         if inventory.is_some() {
             self.inventory_at = now + INVENTORY_INTERVAL;
         }
@@ -198,18 +200,33 @@ impl<S: Search> Session<S> {
         self.unacknowledged.push_back(report.clone());
         self.messages.push_back(ToCoordinator::Checkpoint(self.job.run_id, report, load));
         self.demand.record_report(load, now);
+    }
+
+    /// Starts the next checkpoint interval, and returns the work of the one that ends.
+    fn finish_interval(&mut self, now: Instant) -> Statistics {
         self.has_final_checkpoint |= self.shutdown_flush_limit.is_some_and(|limit| {
             now >= limit
                 || self.search.with_frontier(|frontier| {
                     frontier.running_count() == 0 && !frontier.has_changes()
                 })
         });
-
         self.checkpoint_interval =
             (2 * self.checkpoint_interval).min(self.pacing.checkpoint_interval);
         // The jitter spreads the checkpoints of workers that started together.
         self.checkpoint_at =
             now + self.checkpoint_interval.mul_f64(self.random.random_range(0.75..1.0));
+
+        self.statistics += self.search.take_statistics();
+        let mut statistics = std::mem::take(&mut self.statistics);
+        if self.raced_leaf.is_some() {
+            // A racer's nodes count only if its tree wins.
+            self.statistics.node_count = std::mem::take(&mut statistics.node_count);
+            if self.is_challenger {
+                statistics.thread_seconds.racing +=
+                    std::mem::take(&mut statistics.thread_seconds.search);
+            }
+        }
+        statistics
     }
 }
 

@@ -271,6 +271,9 @@ impl<S: Search> Session<S> {
     }
 
     pub fn set_incumbent(&mut self, objective: f64, values: Option<Arc<[f64]>>) {
+        if self.job.objective.is_none_or(|known| objective < known) {
+            tracing::info!(job = self.job.run_id.job_id.0, objective, "received an incumbent");
+        }
         self.job.objective =
             Some(self.job.objective.map_or(objective, |known| known.min(objective)));
         self.findings.drop_candidate(objective);
