@@ -16,6 +16,7 @@ mod blob_transfer;
 mod disk;
 mod error;
 mod health;
+mod identity;
 mod log_format;
 mod log_image;
 mod log_store;

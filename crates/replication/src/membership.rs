@@ -19,6 +19,8 @@ use crate::peer_client::PeerClient;
 use crate::types::{Entry, Membership, Raft, Types, create_log_id};
 
 const ELECTION_WAIT: Duration = Duration::from_secs(8);
+/// A change needs a quorum of the new voters, which may lag although they answer heartbeats.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A joint membership that lasts this long was left behind by an interrupted change.
@@ -99,7 +101,7 @@ pub(crate) async fn add_member(
     }
     if !peers.iter().any(|peer| peer.member.id == id && peer.is_voter) {
         poll_member(node, &member).await?;
-        let index = raft.add_learner(id, member, false).await.map_err(convert_error)?.log_id.index;
+        let index = await_change(raft.add_learner(id, member, false)).await?.log_id.index;
         let has_caught_up =
             |peer: &PeerHealth| peer.member.id == id && peer.matched_index >= Some(index);
         let catch_up = async {
@@ -185,15 +187,19 @@ async fn change_members(
     raft: &Raft,
     change: ChangeMembers<ReplicaId, Member>,
 ) -> Result<(), ReplicaError> {
-    raft.change_membership(change, false).await.map(drop).map_err(convert_error)
+    await_change(raft.change_membership(change, false)).await.map(drop)
 }
 
-/// A change has several steps, so the loss of leadership says nothing about the earlier ones.
-fn convert_error(error: RaftError<Types, ClientWriteError<Types>>) -> ReplicaError {
-    match error {
-        RaftError::APIError(ClientWriteError::ChangeMembershipError(cause)) => {
-            Rejected(cause.to_string())
+/// A change has several steps, so a timeout or the loss of leadership says nothing about the
+/// earlier ones.
+async fn await_change<T>(
+    change: impl Future<Output = Result<T, RaftError<Types, ClientWriteError<Types>>>>,
+) -> Result<T, ReplicaError> {
+    match timeout(CHANGE_TIMEOUT, change).await {
+        Ok(Ok(response)) => Ok(response),
+        Ok(Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(cause)))) => {
+            Err(Rejected(cause.to_string()))
         }
-        _ => ReplicaError::OutcomeUnknown,
+        _ => Err(ReplicaError::OutcomeUnknown),
     }
 }

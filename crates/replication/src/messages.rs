@@ -15,6 +15,7 @@ use crate::types::{LogId, Snapshot, Types, Vote};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub sender_id: ReplicaId,
+    pub sender_boot_id: u64,
     /// Tells a replica with an empty disk where the cluster is.
     pub sender_address: Option<String>,
     pub receiver_id: ReplicaId,

@@ -10,6 +10,7 @@ use openraft::{Config, SnapshotPolicy};
 use tokio::time::{sleep, timeout};
 
 use crate::health::derive_leadership;
+use crate::identity::detect_duplicate;
 use crate::membership::complete_membership_change;
 use crate::node::Node;
 use crate::peer_client::PeerClientFactory;
@@ -56,7 +57,13 @@ pub(crate) fn spawn_main_task(node: Arc<Node>, compaction_bytes: u64) {
             let writes = node.storage.log.write_batches(&*node.disk, node.get_identity());
             node.stop_signal.stop_on_error(writes.await).ok();
         });
-        let run = run_replica(&node, compaction_bytes);
+        let run = async {
+            tokio::select! {
+                biased;
+                error = detect_duplicate(&node) => Err(error),
+                result = run_replica(&node, compaction_bytes) => result,
+            }
+        };
         if let Some(Err(error)) = node.stop_signal.token.run_until_cancelled(run).await {
             tracing::error!(%error, "this replica stops");
             node.stop_signal.stop(error.to_string());

@@ -39,6 +39,8 @@ pub(crate) struct Node {
     pub leadership: watch::Sender<Leadership>,
     /// The node addresses of the replicas to ask during recovery.
     pub contacts: watch::Sender<BTreeMap<ReplicaId, String>>,
+    /// The boot that last answered a poll at the address of each replica.
+    pub peer_boot_ids: Mutex<BTreeMap<ReplicaId, u64>>,
     /// Why the recovery barrier has not been passed.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
@@ -94,6 +96,7 @@ impl Node {
             raft: SetOnce::new(),
             leadership: Default::default(),
             contacts: Default::default(),
+            peer_boot_ids: Default::default(),
             obstacle: Default::default(),
             image_lock: Default::default(),
             is_damaged: log.is_damaged.into(),

@@ -63,6 +63,7 @@ impl PeerClient {
         let mut connection = timeout(CONTROL_TIMEOUT, connect).await??;
         connection.writer.enqueue(&Hello {
             sender_id: self.node.id,
+            sender_boot_id: self.node.seed,
             sender_address: self.node.find_own_address(),
             receiver_id: self.peer_id,
         })?;
@@ -99,7 +100,10 @@ impl PeerClient {
 
     pub async fn fetch_report(&mut self) -> io::Result<Report> {
         match self.call_peer(&Request::Poll, CONTROL_TIMEOUT).await? {
-            Reply::Poll(report) => Ok(report),
+            Reply::Poll(report) => {
+                self.node.peer_boot_ids.lock().insert(self.peer_id, report.boot_id);
+                Ok(report)
+            }
             _ => Err(create_unexpected_reply_error()),
         }
     }

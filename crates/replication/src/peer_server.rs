@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::blob_store::BlobReference;
 use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, receive_blob, send_blob};
+use crate::identity::verify_sender;
 use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
@@ -66,11 +67,13 @@ impl PeerSession {
             );
             return Ok(());
         }
-        self.node.add_contacts(hello.sender_address.map(|address| (hello.sender_id, address)));
+        let contact = hello.sender_address.clone().map(|address| (hello.sender_id, address));
+        self.node.add_contacts(contact);
         loop {
             match timeout(IDLE_TIMEOUT, self.connection.reader.receive()).await?? {
                 Request::Raft(request) => {
                     let node = self.node.clone();
+                    verify_sender(&node, &hello).await?;
                     let reply = match timeout(RECOVERY_WAIT, node.raft.wait()).await {
                         Ok(raft) => self.handle_raft_request(raft, request).await?,
                         Err(_) => Reply::Unavailable,

@@ -1,12 +1,13 @@
 //! The recovery barrier, with disks that are empty, old, truncated or corrupt.
 
 use std::path::Path;
+use std::time::Duration;
 
 use shunter_replication::{
     Replica, ReplicaError, ReplicaOptions, force_recovery, read_offline_state,
 };
 
-use crate::fixture::{Cluster, History, copy_directory, create_member};
+use crate::fixture::{Cluster, History, copy_directory, create_member, wait_until};
 
 fn edit_file(directory: &Path, prefix: &str, edit: impl Fn(&mut Vec<u8>)) {
     let mut entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
@@ -125,4 +126,43 @@ async fn damaged_standalone_replica_is_refused_but_readable_offline() {
     let offline = read_offline_state(disk, History::default()).await.unwrap();
     assert!(offline.is_damaged && (1..20).contains(&offline.state.values.len()));
     assert_eq!(offline.get_blob(offline.state.blob.unwrap()).await.unwrap(), &b"model"[..]);
+}
+
+/// Starts a second process for replica `id`, from a copy of its directory and at another address.
+async fn start_duplicate(cluster: &mut Cluster, id: u64) -> Replica<History> {
+    const DUPLICATE_DIRECTORY_ID: u64 = 99;
+    cluster.stop_replica(id).await;
+    copy_directory(&cluster.get_directory(id), &cluster.get_directory(DUPLICATE_DIRECTORY_ID));
+    let mut options = cluster.create_options(id, cluster.open_disk(DUPLICATE_DIRECTORY_ID).await);
+    options.listen_address = "elsewhere:1".into();
+    Replica::start(options, History::default()).await.unwrap()
+}
+
+#[tokio::test]
+async fn duplicate_replica_stops_when_the_original_answers() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    let duplicate = start_duplicate(&mut cluster, 3).await;
+    cluster.start_replica(3).await;
+    let error = duplicate.wait_for_failure().await.to_string();
+    assert!(error.contains("another coordinator with id 3 is running"), "{error}");
+    cluster.append_value(2, None).await;
+    cluster.assert_converges(&[1, 2], None).await;
+}
+
+/// The original may be alive in a partition that the duplicate cannot reach.
+#[tokio::test]
+async fn duplicate_replica_gets_no_vote() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    let leader_id = cluster.wait_for_leader().await.get_id();
+    let duplicate = start_duplicate(&mut cluster, leader_id % 3 + 1).await;
+    let has_recovered = async || duplicate.with_state(|state| state.values == [1]).then_some(());
+    wait_until("the duplicate has passed the barrier", has_recovered).await;
+    cluster.stop_replica(leader_id).await;
+    // Longer than two election timeouts.
+    let leadership = &mut duplicate.watch_leadership();
+    let election = leadership.wait_for(|view| view.is_leader);
+    assert!(tokio::time::timeout(Duration::from_secs(4), election).await.is_err());
 }
