@@ -1,21 +1,24 @@
 //! Leader discovery and retries.
 //!
-//! A request has no timeout of its own, because uploads and long polls take any amount of time.
-//! Instead, the client probes the leader while the request is in flight.
+//! Uploads and long polls have long timeouts, so the client also probes the leader while a request
+//! is in flight.
 
 use std::{collections::BTreeMap, error::Error, io, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Body, Method, RequestBuilder};
 use shunter_transport::{Credentials, Member};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{ApiError, ErrorCode, NO_FORWARD_HEADER, format_error_chain};
+use crate::{ApiError, ErrorCode, NO_FORWARD_HEADER, format_error_chain, send_with_timeout};
 
 /// Time without a confirmed leader after which a call fails. Users are promised 10 s.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
+/// Only ends a request to a leader that still answers its probes, so it allows for a busy one.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Interval of the probes that accompany a slow request.
@@ -75,7 +78,7 @@ pub fn build_base_url(member: &Member) -> String {
 }
 
 /// Classifies a transport failure by whether the server may have received the request.
-pub fn convert_transport_error(error: reqwest::Error) -> ApiError {
+pub(crate) fn convert_transport_error(error: reqwest::Error) -> ApiError {
     if is_certificate_error(&error) {
         let cause = format_error_chain(&error.without_url());
         let remedy =
@@ -99,9 +102,14 @@ fn is_certificate_error(error: &(dyn Error + 'static)) -> bool {
 
 /// Sends `request` once, and returns the body of a successful response.
 pub(crate) async fn send_request(request: RequestBuilder) -> Result<Bytes, ApiError> {
-    let response = request.send().await.map_err(convert_transport_error)?;
+    // A streamed body cannot be cloned, and has an unknown size.
+    let body_bytes = (request.try_clone().and_then(|request| request.build().ok()))
+        .map(|request| request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len) as u64);
+    let response = send_with_timeout(request, body_bytes, REQUEST_TIMEOUT).await?;
     let status = response.status();
-    let body = response.bytes().await.map_err(convert_transport_error)?;
+    let body = (response.into_body().collect().await)
+        .map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, format_error_chain(&*error)))?
+        .to_bytes();
     if status.is_success() {
         return Ok(body);
     }

@@ -2,6 +2,7 @@
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use shunter_tree::ThreadSeconds;
 use utoipa::ToSchema;
 
 /// The options of a new job.
@@ -74,32 +75,6 @@ impl JobState {
 impl std::fmt::Display for JobState {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.serialize(formatter)
-    }
-}
-
-/// Thread time by state, summed over all workers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct ThreadSeconds {
-    pub search: f64,
-    pub heuristics: f64,
-    pub racing: f64,
-    pub waiting: f64,
-    pub discarded: f64,
-}
-
-impl ThreadSeconds {
-    pub fn list_states(&self) -> [(&'static str, f64); 5] {
-        [
-            ("search", self.search),
-            ("heuristics", self.heuristics),
-            ("racing", self.racing),
-            ("waiting", self.waiting),
-            ("discarded", self.discarded),
-        ]
-    }
-
-    pub fn get_total(&self) -> f64 {
-        self.list_states().iter().map(|(_, seconds)| seconds).sum()
     }
 }
 

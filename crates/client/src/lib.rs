@@ -3,7 +3,8 @@
 //! Invariants:
 //! - `no_quorum` means that no attempt of the call has changed, or will change, anything. If an
 //!   attempt of a write may have reached a leader, the error is `outcome_unknown`.
-//! - A call ends less than 10 s after the last confirmation of a leader.
+//! - A call ends less than 10 s after the last confirmation of a leader, and no request waits on a
+//!   silent connection without a timeout.
 
 mod client;
 mod cluster;
@@ -11,16 +12,18 @@ mod error;
 mod failover;
 mod format;
 mod job;
+mod timeouts;
 
 pub use client::{Client, Upload};
 pub use cluster::{ClusterStatus, MachineStatus, NewReplica, ReplicaStatus};
 pub use error::{ApiError, ErrorCode, format_error_chain};
-pub use failover::{HttpTransport, build_base_url, convert_transport_error};
+pub use failover::{HttpTransport, build_base_url};
 pub use format::{format_count, format_duration, format_gap, format_objective};
 pub use job::{
     JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate, ModelSummary,
-    Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, ThreadSeconds, UtilizationPoint,
+    Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
+pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, send_with_timeout};
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.
 pub const MAX_UPLOAD_BYTES: usize = 2 << 30;

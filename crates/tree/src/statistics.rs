@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Thread time by state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ThreadSeconds {
     pub search: f64,
     pub heuristics: f64,
@@ -16,6 +17,16 @@ pub struct ThreadSeconds {
 }
 
 impl ThreadSeconds {
+    pub fn list_states(&self) -> [(&'static str, f64); 5] {
+        [
+            ("search", self.search),
+            ("heuristics", self.heuristics),
+            ("racing", self.racing),
+            ("waiting", self.waiting),
+            ("discarded", self.discarded),
+        ]
+    }
+
     pub fn get_total(&self) -> f64 {
         self.search + self.heuristics + self.racing + self.waiting + self.discarded
     }

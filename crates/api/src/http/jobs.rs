@@ -9,7 +9,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use shunter_client::{ApiError, JobHistory, JobList, JobSolution, JobStatus, JobUpdate};
+use shunter_client::{
+    ApiError, JobHistory, JobList, JobSolution, JobStatus, JobUpdate, MAX_POLL_TIMEOUT,
+};
 use utoipa::IntoParams;
 
 use super::{
@@ -18,7 +20,7 @@ use super::{
 };
 use crate::Service;
 
-const MAX_POLL_TIMEOUT_SECONDS: f64 = 60.0;
+const MAX_POLL_TIMEOUT_SECONDS: f64 = MAX_POLL_TIMEOUT.as_secs_f64();
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

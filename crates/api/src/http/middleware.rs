@@ -11,18 +11,19 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use shunter_client::{
-    ApiError, ErrorCode, HttpTransport, NO_FORWARD_HEADER, build_base_url, convert_transport_error,
+    ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, NO_FORWARD_HEADER, build_base_url,
+    send_with_timeout,
 };
 use subtle::ConstantTimeEq;
+use tower_http::timeout::TimeoutBody;
 
 use crate::Service;
 
 /// Covers an election, so that a plain HTTP client does not see a failover.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The leader's probes use other connections, so only this ends a request on a silent one. With
-/// [`LEADER_TIMEOUT`], it stays below the promised 10 s.
+/// For a request that does not wait by design. With [`LEADER_TIMEOUT`], it stays below the promised
+/// 10 s.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(7);
-const MAX_SHORT_BODY_BYTES: u64 = 1 << 20;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// An [`ApiError`] as an HTTP response.
@@ -83,8 +84,8 @@ pub async fn forward_to_leader(
     let Some(leader) = service.wait_for_other_leader(LEADER_TIMEOUT).await? else {
         return Ok(next.run(request).await);
     };
-    let has_timeout = !is_long_running(&request);
     let (head, body) = request.into_parts();
+    let body_bytes = body.size_hint().upper();
     let leader_url = build_base_url(&leader);
     let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
     let mut forwarded = transport.build_request(head.method.clone(), &leader_url, path);
@@ -95,28 +96,21 @@ pub async fn forward_to_leader(
         forwarded = forwarded.header(header::CONTENT_TYPE, content_type);
     }
     let result = tokio::select! {
-        result = forwarded.send() => result.map_err(convert_transport_error),
+        result = send_with_timeout(forwarded, body_bytes, FORWARD_TIMEOUT) => result,
         () = transport.wait_for_leader_loss(&leader_url, || ()) => {
             Err(ApiError::new(ErrorCode::OutcomeUnknown, "it has no quorum or does not respond"))
-        }
-        () = tokio::time::sleep(FORWARD_TIMEOUT), if has_timeout => {
-            Err(ApiError::new(ErrorCode::OutcomeUnknown, format!("no reply in {FORWARD_TIMEOUT:?}")))
         }
     };
     let response = result.map_err(|error| {
         let code = if head.method.is_safe() { ErrorCode::NoQuorum } else { error.code };
         ApiError::new(code, format!("lost the leader at {leader_url}, try again: {error}"))
     })?;
-    Ok(axum::http::Response::from(response).map(Body::new))
+    Ok(response.map(Body::new))
 }
 
-/// Whether a healthy leader may need longer than [`FORWARD_TIMEOUT`] to reply.
-fn is_long_running(request: &Request) -> bool {
-    let (path, query) = (request.uri().path(), request.uri().query().unwrap_or_default());
-    request.body().size_hint().upper().is_none_or(|bytes| bytes > MAX_SHORT_BODY_BYTES)
-        || query.contains("revision=")
-        || path.ends_with("/audit")
-        || path.contains("/replicas")
+/// Ends a request whose body stalls, so that it releases its connection and its upload permit.
+pub async fn limit_body_stall(request: Request) -> Request {
+    request.map(|body| Body::new(TimeoutBody::new(BODY_STALL_TIMEOUT, body)))
 }
 
 pub async fn add_security_headers(mut response: Response) -> Response {

@@ -12,7 +12,7 @@ use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
     http::{Method, StatusCode, Uri, header},
-    middleware::{from_fn_with_state, map_response},
+    middleware::{from_fn_with_state, map_request, map_response},
     response::{Html, IntoResponse, Response},
     routing::get,
 };
@@ -83,6 +83,7 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .layer(map_request(middleware::limit_body_stall))
         .layer(map_response(middleware::add_security_headers))
         .with_state(service)
 }

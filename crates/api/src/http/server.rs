@@ -6,9 +6,10 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use shunter_client::{ApiError, HttpTransport};
+use shunter_client::{ApiError, BODY_STALL_TIMEOUT, HttpTransport};
 use shunter_transport::{ApiClient, Credentials, Endpoint};
 use tokio::sync::{Semaphore, mpsc};
+use tokio_io_timeout::TimeoutWriter;
 
 use crate::Service;
 
@@ -46,6 +47,8 @@ impl ApiServer {
         while let Ok(permit) = permits.clone().acquire_owned().await
             && let Some(ApiClient { stream, peer_address }) = self.clients.recv().await
         {
+            let mut stream = Box::pin(TimeoutWriter::new(stream));
+            stream.as_mut().set_timeout_pinned(Some(BODY_STALL_TIMEOUT));
             let connection = hyper::server::conn::http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)

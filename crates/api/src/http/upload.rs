@@ -2,22 +2,24 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    error::Error,
     io,
-    time::Duration,
 };
 
 use axum::{
-    extract::{FromRequest, FromRequestParts, Multipart, Query, Request},
+    extract::{
+        FromRequest, FromRequestParts, Multipart, Query, Request, multipart::MultipartError,
+    },
     http::{StatusCode, header, request::Parts},
 };
 use bytes::Bytes;
 use clap::ValueEnum;
 use futures::channel::{mpsc, oneshot};
 use serde::de::DeserializeOwned;
-use shunter_client::{ApiError, JobOptions, MAX_UPLOAD_BYTES, Upload};
+use shunter_client::{ApiError, JobOptions, MAX_UPLOAD_BYTES, Upload, format_error_chain};
 use shunter_model::{Format, parse_model};
 use shunter_transport::run_blocking;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::sync::Semaphore;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::ToSchema;
 
@@ -26,8 +28,6 @@ use crate::Submission;
 
 /// Bounds the memory that uploads occupy. Further submits wait.
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
-/// An upload that sends nothing for this long gives up its permit.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const FIELD_NAMES: [&str; 4] = ["model", "options", "start", "fix"];
 
 /// The file name of a model, and its content as it arrives.
@@ -84,7 +84,7 @@ async fn receive_fields(
 ) -> Result<BTreeMap<String, Upload>, ApiError> {
     let (mut options_sender, mut model_sender) = (Some(options_sender), Some(model_sender));
     let (mut uploads, mut missing_names) = (BTreeMap::new(), BTreeSet::from(FIELD_NAMES));
-    while let Some(mut field) = await_progress(multipart.next_field()).await? {
+    while let Some(mut field) = multipart.next_field().await.map_err(convert_form_error)? {
         let name = field.name().unwrap_or_default().to_owned();
         if !missing_names.remove(name.as_str()) {
             let message =
@@ -96,13 +96,13 @@ async fn receive_fields(
             // The limit on the body bounds this queue.
             let (chunk_sender, chunks) = mpsc::unbounded();
             let _ = sender.send((file_name, chunks));
-            while let Some(chunk) = await_progress(field.chunk()).await? {
+            while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
                 let _ = chunk_sender.unbounded_send(Ok(chunk));
             }
             continue;
         }
         let mut content = Vec::new();
-        while let Some(chunk) = await_progress(field.chunk()).await? {
+        while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
             content.extend_from_slice(&chunk);
         }
         match options_sender.take_if(|_| name == "options") {
@@ -113,13 +113,8 @@ async fn receive_fields(
     Ok(uploads)
 }
 
-async fn await_progress<T>(
-    step: impl Future<Output = Result<T, axum::extract::multipart::MultipartError>>,
-) -> Result<T, ApiError> {
-    let result = timeout(STALL_TIMEOUT, step).await.map_err(|_| {
-        ApiError::bad_input(format!("the upload sent nothing for {STALL_TIMEOUT:?}; submit again"))
-    })?;
-    result.map_err(|error| convert_body_error(error.status(), error.body_text(), MAX_UPLOAD_BYTES))
+fn convert_form_error(error: MultipartError) -> ApiError {
+    convert_body_error(error.status(), &error, MAX_UPLOAD_BYTES)
 }
 
 fn parse_format(name: &str) -> Result<Format, ApiError> {
@@ -140,10 +135,17 @@ fn reject_declared_length(request: &Request, limit_bytes: usize) -> Result<(), A
     }
 }
 
-fn convert_body_error(status: StatusCode, cause: String, limit_bytes: usize) -> ApiError {
+fn convert_body_error(
+    status: StatusCode,
+    error: &(dyn Error + 'static),
+    limit_bytes: usize,
+) -> ApiError {
     match status {
         StatusCode::PAYLOAD_TOO_LARGE => ApiError::too_large(limit_bytes),
-        _ => ApiError::bad_input(format!("cannot read the request body: {cause}")),
+        _ => ApiError::bad_input(format!(
+            "cannot read the request body: {}",
+            format_error_chain(error)
+        )),
     }
 }
 
@@ -162,7 +164,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, ErrorResponse> {
         reject_declared_length(&request, MAX_JSON_BYTES)?;
         let body = Bytes::from_request(request, state).await.map_err(|rejection| {
-            convert_body_error(rejection.status(), rejection.body_text(), MAX_JSON_BYTES)
+            convert_body_error(rejection.status(), &rejection, MAX_JSON_BYTES)
         })?;
         Ok(Self(parse_json(&body)?))
     }

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use shunter_client::{
     ApiError, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage, ProgressPoint,
-    StartMatch, StartOutcome, StartReport, ThreadSeconds, UtilizationPoint,
+    StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
 use shunter_ledger::{self as ledger, History, JobRecord};
 use shunter_model::Sense;
@@ -58,9 +58,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let sense = get_sense(&metadata.model);
     let objective = record.get_objective().and_then(|value| convert_finite(sense, value));
     let bound = convert_finite(sense, record.bound);
-    let shunter_tree::ThreadSeconds { search, heuristics, racing, waiting, discarded } =
-        record.statistics.thread_seconds;
-    let total_seconds = record.statistics.thread_seconds.get_total();
+    let thread_seconds = record.statistics.thread_seconds;
+    let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
     let options = JobOptions {
         gap: record.spec.options.gap,
@@ -87,8 +86,12 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         elapsed_seconds: record.running_seconds,
         worker_count: 0,
         thread_count: 0,
-        busy_fraction: if total_seconds > 0.0 { search / total_seconds } else { 0.0 },
-        thread_seconds: ThreadSeconds { search, heuristics, racing, waiting, discarded },
+        busy_fraction: if total_seconds > 0.0 {
+            thread_seconds.search / total_seconds
+        } else {
+            0.0
+        },
+        thread_seconds,
         submitted_at: convert_time(record.submitted_unix_ms),
         finished_at: record.finished_unix_ms.map(convert_time),
         is_resumable: record.is_resumable(),
