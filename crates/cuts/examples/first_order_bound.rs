@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .map_err(|_| "the model is infeasible")?;
     let should_stop = || start.elapsed().as_secs_f64() > seconds;
     let mut root = FirstOrderRoot::new(&presolved);
-    while !should_stop() && !root.has_stalled() {
+    while !should_stop() && !root.has_stalled() && !root.get_solver().is_diverging() {
         root.run_round(thread_count, &should_stop, &mut |_| {});
         let progress = root.get_solver().get_progress();
         println!(

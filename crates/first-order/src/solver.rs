@@ -20,6 +20,8 @@ const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
 /// Certification runs on one thread, so it waits until the iteration count has grown by this share.
 const CERTIFICATION_GROWTH: f64 = 0.15;
 
+const DIVERGENCE_FACTOR: f64 = 2.0;
+
 /// The linear relaxation of a problem. All arguments and results are unscaled, offset included.
 #[derive(Debug)]
 pub struct FirstOrderSolver {
@@ -185,9 +187,19 @@ impl FirstOrderSolver {
         &self.current.duals
     }
 
-    /// Returns the uncertified reduced costs of all columns at the end of the last run.
-    pub fn get_reduced_cost_estimates(&self) -> &[f64] {
-        &self.current.reduced_costs
+    /// Returns the duals of the last [`Self::certify`], which it adjusted for the unbounded columns.
+    pub fn get_repaired_duals(&self) -> &[f64] {
+        &self.multipliers
+    }
+
+    /// Returns whether the dual objective is so far above the primal one that the problem is likely to
+    /// be infeasible. With unbounded columns, an approximate ray proves only a finite bound or none.
+    pub fn is_diverging(&self) -> bool {
+        let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
+        let magnitude = 1.0 + (primal_objective - self.problem.objective_offset).abs();
+        self.bound.reaches(f64::INFINITY)
+            || self.bound.get_value().max(dual_objective)
+                > primal_objective + DIVERGENCE_FACTOR * magnitude
     }
 
     /// Returns the certified reduced costs behind the best bound.

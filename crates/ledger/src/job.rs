@@ -100,6 +100,12 @@ impl Job {
 
     pub(crate) fn apply_preparation(&mut self, preparation: Preparation, unix_ms: u64) -> Reply {
         if self.record.presolved_blob.is_some() {
+            // The search explains an infeasible root, which it then closes like any leaf.
+            if let (Preparation::Infeasible { message }, None) =
+                (preparation, &self.record.incumbent)
+            {
+                self.record.message = Some(message);
+            }
             return Reply::Ignored;
         }
         match preparation {

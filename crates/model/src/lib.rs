@@ -10,6 +10,7 @@ mod named_solution;
 mod problem;
 mod read;
 mod solution_encoding;
+mod subsystem;
 mod summary;
 mod validate;
 mod verify;

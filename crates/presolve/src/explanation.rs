@@ -2,8 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustc_hash::FxHashMap;
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::Problem;
 
 use crate::{
     Mode,
@@ -70,23 +69,7 @@ impl Explainer<'_> {
     }
 
     fn is_infeasible(&mut self, rows: &[usize]) -> bool {
-        let mut builder = ProblemBuilder::default();
-        let mut columns = FxHashMap::default();
-        for &row in rows {
-            let add_entry = |(column, value): (usize, f64)| {
-                let (lower, upper, is_integer) =
-                    (self.lower[column], self.upper[column], self.problem.is_integer[column]);
-                (
-                    *columns
-                        .entry(column)
-                        .or_insert_with(|| builder.add_column(0.0, lower, upper, is_integer)),
-                    value,
-                )
-            };
-            let entries: Vec<_> = self.problem.get_row(row).iter().map(add_entry).collect();
-            builder.add_row(self.problem.row_lower[row], self.problem.row_upper[row], entries);
-        }
-        let subsystem = builder.build();
+        let subsystem = self.problem.extract_subsystem(rows, self.lower, self.upper);
         self.work += 1000 + 10 * subsystem.nonzero_count() as u64;
         let (lower, upper) = (&subsystem.column_lower, &subsystem.column_upper);
         let Ok(mut working) = WorkingProblem::new(&subsystem, lower, upper, Mode::Full, self.stop)

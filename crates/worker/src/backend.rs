@@ -26,6 +26,8 @@ pub enum SearchEvent {
     RunningDry,
     RootBoundRaised,
     UnboundedRay,
+    /// Names the rows that make the problem infeasible. It precedes the closing of the root.
+    Conflict(String),
     StartProcessed(StartOutcome),
     /// The search has stopped, and its frontier is not to be trusted.
     Failed(String),

@@ -27,6 +27,7 @@ pub struct SolverBackend;
 pub struct SolverSearch {
     pool: SearchPool,
     config: PoolConfig,
+    model: Array<u8>,
     link: Arc<ClusterLink>,
     settings_variant: u32,
     events: EventSender,
@@ -46,7 +47,9 @@ impl SearchBackend for SolverBackend {
             let original = Problem::decode_blob(model.clone())?;
             let prepared = prepare(&original, &PrepareOptions { is_counting }, &stop);
             Ok(match prepared.get_conflicting_rows() {
-                Some(rows) => PreparedJob::Infeasible { message: describe_conflict(model, rows) },
+                Some(rows) => {
+                    PreparedJob::Infeasible { message: describe_conflict("presolve", model, rows) }
+                }
                 None => PreparedJob::Presolved {
                     blob: prepared.encode().into(),
                     lattice: prepared.get_lattice(),
@@ -65,9 +68,10 @@ impl SearchBackend for SolverBackend {
                     LinkEvent::RootSnapshot(bytes) => SearchEvent::RootSnapshot(bytes.into()),
                 });
             }));
+            let model = Array::from_owner(setup.model);
             let config = PoolConfig {
                 link: Some(link.clone()),
-                original: Problem::decode_blob(Array::from_owner(setup.model))?,
+                original: Problem::decode_blob(model.clone())?,
                 prepared: Arc::new(Prepared::decode(Array::from_owner(setup.presolved))?),
                 cutoff_rule: setup.cutoff_rule,
                 thread_count: setup.thread_count,
@@ -75,8 +79,15 @@ impl SearchBackend for SolverBackend {
                 settings: Settings::default(),
                 max_open_node_count: usize::MAX,
             };
-            let pool = start_pool(config.clone(), setup.events.clone());
-            Ok(SolverSearch { pool, config, link, settings_variant: 0, events: setup.events })
+            let pool = start_pool(config.clone(), model.clone(), setup.events.clone());
+            Ok(SolverSearch {
+                pool,
+                config,
+                model,
+                link,
+                settings_variant: 0,
+                events: setup.events,
+            })
         })
         .await
     }
@@ -101,7 +112,7 @@ impl Search for SolverSearch {
             && !self.link.is_in_use()
         {
             self.config.settings = Settings::for_racing_variant(variant);
-            self.pool = start_pool(self.config.clone(), self.events.clone());
+            self.pool = start_pool(self.config.clone(), self.model.clone(), self.events.clone());
         }
     }
 
@@ -183,12 +194,12 @@ impl Search for SolverSearch {
     }
 }
 
-fn start_pool(config: PoolConfig, events: EventSender) -> SearchPool {
+fn start_pool(config: PoolConfig, model: Array<u8>, events: EventSender) -> SearchPool {
     // A closed channel means that the session has ended, and the pool is about to stop.
-    SearchPool::start(config, move |event| _ = events.send(convert_event(event)))
+    SearchPool::start(config, move |event| _ = events.send(convert_event(event, &model)))
 }
 
-fn convert_event(event: shunter_search::SearchEvent) -> SearchEvent {
+fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> SearchEvent {
     use shunter_search::{SearchEvent as Event, StartOutcome as Outcome};
     match event {
         Event::Solution { objective, values } => SearchEvent::Solution { objective, values },
@@ -198,6 +209,9 @@ fn convert_event(event: shunter_search::SearchEvent) -> SearchEvent {
         }
         Event::RootBoundRaised => SearchEvent::RootBoundRaised,
         Event::Unbounded { .. } => SearchEvent::UnboundedRay,
+        Event::Conflict { rows } => {
+            SearchEvent::Conflict(describe_conflict("the LP relaxation", model.clone(), &rows))
+        }
         Event::StartSolutionProcessed { outcome } => SearchEvent::StartProcessed(match outcome {
             Outcome::Accepted => StartOutcome::Accepted,
             Outcome::Repaired => StartOutcome::Repaired,
@@ -207,15 +221,15 @@ fn convert_event(event: shunter_search::SearchEvent) -> SearchEvent {
     }
 }
 
-fn describe_conflict(model: Array<u8>, rows: &[usize]) -> String {
+fn describe_conflict(method: &str, model: Array<u8>, rows: &[usize]) -> String {
     let row_names = Model::decode_blob(model).map(|model| model.row_names).unwrap_or_default();
     let names: Vec<_> =
         rows.iter().filter_map(|&row| row_names.get(row).cloned()).take(MAX_NAMED_ROWS).collect();
     match (names.join(", "), rows.len() - names.len()) {
-        (names, _) if names.is_empty() => "presolve proved infeasibility".to_owned(),
-        (names, 0) => format!("presolve proved infeasibility from the rows {names}"),
+        (names, _) if names.is_empty() => format!("{method} proved infeasibility"),
+        (names, 0) => format!("{method} proved infeasibility from the rows {names}"),
         (names, rest) => {
-            format!("presolve proved infeasibility from the rows {names} and {rest} more")
+            format!("{method} proved infeasibility from the rows {names} and {rest} more")
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod conflicts;
 mod documents;
 mod embedded;
 mod faults;

@@ -67,7 +67,7 @@ impl FirstOrderRoot {
     }
 
     /// Separates the solution of the previous round, if there is one, and solves the new relaxation.
-    /// `on_bound` receives each improved bound. An interrupted round continues with the next call.
+    /// `on_bound` receives each improved finite bound. An interrupted round continues with the next call.
     pub fn run_round(
         &mut self,
         thread_count: usize,
@@ -95,7 +95,9 @@ impl FirstOrderRoot {
             };
             if bound.get_value() > self.bound.get_value() {
                 self.bound = bound;
-                on_bound(bound);
+                if bound.get_value().is_finite() {
+                    on_bound(bound);
+                }
             }
         };
         let status = self.solver.run(&options, |progress| raise_bound(progress.bound));

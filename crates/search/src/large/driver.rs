@@ -21,7 +21,10 @@ use super::{
         FUTILE_ATTEMPT_LIMIT, ThreadLoan, improve_or_wait, improve_until_futile, run_queued_job,
     },
 };
-use crate::pool::{Activity, Heuristic, Shared, ThreadContext};
+use crate::{
+    pool::{Activity, Heuristic, Shared, ThreadContext},
+    root::report_conflict,
+};
 
 /// The time between two snapshots, as a share of the time since the root began. A snapshot costs each
 /// process a transfer and some tenths of a second, and the root changes ever more slowly.
@@ -118,7 +121,12 @@ impl Driver<'_> {
         let mut next_snapshot_at = started_at;
         while !(context.should_stop() || root.has_stalled() || is_overtaken(shared, &root)) {
             let round_started_at = Instant::now();
-            match self.run_round(context, &mut root, &mut balance) {
+            let status = self.run_round(context, &mut root, &mut balance);
+            if root.get_solver().is_diverging() {
+                report_conflict(context);
+                shared.raise_root_bound(root.get_bound().get_value());
+            }
+            match status {
                 RunStatus::Infeasible => break,
                 RunStatus::Interrupted => return link.get_assignment().solves_root,
                 _ => {}

@@ -69,6 +69,10 @@ pub enum SearchEvent {
     Unbounded {
         is_feasible: bool,
     },
+    /// The linear relaxation of these original rows is infeasible. The root closes next.
+    Conflict {
+        rows: Vec<usize>,
+    },
     StartSolutionProcessed {
         outcome: StartOutcome,
     },

@@ -3,6 +3,7 @@
 //! Every pool processes the root by itself, without holding the root leaf. Its results are a bound
 //! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
 
+mod conflict;
 mod cover;
 mod cuts;
 mod dense;
@@ -11,7 +12,6 @@ mod knapsack;
 mod model;
 mod race;
 mod special;
-
 mod unbounded;
 
 use std::{
@@ -19,12 +19,10 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-pub(crate) use model::RootModel;
-
 use shunter_engine::SearchContext;
-
 use shunter_relax::LpStatus;
 
+pub(crate) use self::{conflict::report_conflict, model::RootModel};
 use self::{model::RootInput, race::CutRace};
 use crate::{
     count::CountEngine,
@@ -249,6 +247,9 @@ fn solve_root_lp(
             _ => {}
         }
         let bound = relaxation.certify_bound(context).get_value();
+        if status == LpStatus::Infeasible {
+            report_conflict(context);
+        }
         context.shared.raise_root_bound(bound);
         let (columns, rows) =
             (relaxation.problem.column_count(), relaxation.lp.get_problem().row_count());

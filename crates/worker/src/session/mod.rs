@@ -264,6 +264,10 @@ impl<S: Search> Session<S> {
             SearchEvent::RootBoundRaised | SearchEvent::RootSnapshot(_) => {}
             SearchEvent::Moves(moves) => self.send_sharing_report(SharingReport::Moves(moves)),
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
+            SearchEvent::Conflict(message) => {
+                let job_id = self.job.run_id.job_id;
+                self.messages.push_back(ToCoordinator::PresolveInfeasible { job_id, message });
+            }
             SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
             SearchEvent::Failed(message) => return Err(message),
         }

@@ -1,0 +1,169 @@
+//! Finds rows of the original problem whose linear relaxation is infeasible, to name them to the user.
+//!
+//! Presolve changes rows, so the Farkas ray of the root says nothing about the original ones. The
+//! search therefore starts again from the original problem, and each set that it returns has a
+//! certificate of its own.
+
+use std::time::{Duration, Instant};
+
+use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_relax::{Certifier, Limits, LpStatus, Simplex};
+
+use crate::{SearchEvent, pool::ThreadContext};
+
+/// The search returns its best set after this long, plus `DURATION_PER_NONZERO`.
+const BASE_DURATION: Duration = Duration::from_secs(10);
+const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
+/// The first pass has this many first-order iterations, and tries the simplex method on at most this
+/// many rows. Each further pass doubles it.
+const FIRST_PASS_SIZE: usize = 1000;
+/// From this pass on, a certified first-order ray is returned although it is dense.
+const LAST_PASS_SIZE: usize = 2000;
+const THREAD_LIMIT: usize = 8;
+/// Up to this size, a set is made irreducible by trying it without each row.
+const FILTER_ROW_LIMIT: usize = 200;
+
+/// `(row, multiplier)`, without zeros.
+type Ray = Vec<(usize, f64)>;
+
+/// Looks for conflicting rows of a problem that is known or suspected to have an infeasible relaxation.
+/// If it finds some, it reports them and closes the root.
+pub(crate) fn report_conflict(context: &ThreadContext) {
+    let shared = context.shared;
+    if shared.settings.sub_mip_depth > 0 || shared.lock_state().incumbent_objective.is_some() {
+        return;
+    }
+    let problem = &shared.original;
+    let deadline =
+        Instant::now() + BASE_DURATION + DURATION_PER_NONZERO * problem.nonzero_count() as u32;
+    let search = ConflictSearch {
+        problem,
+        thread_count: shared.thread_count.min(THREAD_LIMIT),
+        should_stop: &|| context.should_stop() || Instant::now() > deadline,
+    };
+    if let Some(rows) = search.find_conflict() {
+        shared.emit_event(SearchEvent::Conflict { rows });
+        shared.raise_root_bound(f64::INFINITY);
+    }
+}
+
+fn list_rows(ray: &[(usize, f64)]) -> Vec<usize> {
+    ray.iter().map(|entry| entry.0).collect()
+}
+
+fn get_row_scale(problem: &Problem, row: usize) -> f64 {
+    problem.get_row(row).values.iter().map(|value| value.abs()).reduce(f64::max).unwrap_or(1.0)
+}
+
+/// Returns the problem that minimizes the scaled violation of the rows. Its duals are a Farkas ray.
+fn build_elastic_problem(problem: &Problem) -> Problem {
+    let mut builder = ProblemBuilder::default();
+    for (&lower, &upper) in problem.column_lower.iter().zip(&*problem.column_upper) {
+        builder.add_column(0.0, lower, upper, false);
+    }
+    for row in 0..problem.row_count() {
+        let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
+        let scale = get_row_scale(problem, row);
+        let sides = [(lower, scale), (upper, -scale)].into_iter().filter(|side| side.0.is_finite());
+        let add_slack = |(_, value)| (builder.add_column(1.0, 0.0, f64::INFINITY, false), value);
+        let slacks: Vec<_> = sides.map(add_slack).collect();
+        builder.add_row(lower, upper, problem.get_row(row).iter().chain(slacks));
+    }
+    builder.build()
+}
+
+struct ConflictSearch<'a> {
+    problem: &'a Problem,
+    thread_count: usize,
+    should_stop: &'a dyn Fn() -> bool,
+}
+
+impl ConflictSearch<'_> {
+    /// Returns the rows, those whose sides contribute most to the contradiction first.
+    fn find_conflict(&self) -> Option<Vec<usize>> {
+        let mut ray = match self.problem.row_count() {
+            row_count @ ..=FIRST_PASS_SIZE => self.find_simplex_ray(&Vec::from_iter(0..row_count)),
+            _ => self.find_first_order_ray(),
+        }?;
+        let candidates = if ray.len() <= FILTER_ROW_LIMIT { list_rows(&ray) } else { Vec::new() };
+        for row in candidates {
+            let mut rows = list_rows(&ray);
+            if rows.extract_if(.., |other| *other == row).count() > 0 {
+                ray = self.find_simplex_ray(&rows).unwrap_or(ray);
+            }
+        }
+        let Problem { row_lower, row_upper, .. } = self.problem;
+        let get_contribution = |&(row, multiplier): &(usize, f64)| {
+            (multiplier * if multiplier > 0.0 { row_lower[row] } else { row_upper[row] }).abs()
+        };
+        ray.sort_by(|first, second| get_contribution(second).total_cmp(&get_contribution(first)));
+        Some(list_rows(&ray))
+    }
+
+    /// A first-order ray has noise in most rows, which with unbounded columns also keeps it from being
+    /// certified. The simplex method therefore tries the rows with the highest multipliers.
+    fn find_first_order_ray(&self) -> Option<Ray> {
+        let mut solver = FirstOrderSolver::new(&build_elastic_problem(self.problem));
+        let Problem { column_lower, column_upper, .. } = self.problem;
+        let mut certifier = Certifier::new(self.problem);
+        let (mut pass_size, mut certified_ray) = (FIRST_PASS_SIZE, None);
+        loop {
+            let options = RunOptions {
+                thread_count: self.thread_count,
+                iteration_limit: pass_size as u64,
+                tolerance: 1e-9,
+                should_stop: Some(self.should_stop),
+            };
+            let status = solver.run(&options, |_| {});
+            solver.certify();
+            let duals = solver.get_repaired_duals();
+            let is_certified =
+                certifier.certify_ray(column_lower, column_upper, duals).reaches(f64::INFINITY);
+            let ray = self.rank_multipliers(duals);
+            tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
+            let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
+            if certified_ray.is_none() && !is_certified && dual_objective <= 0.1 * primal_objective
+            {
+                // The violation is heading for 0.
+                return None;
+            }
+            let is_last_pass = status != RunStatus::IterationLimit;
+            let row_limit = if is_last_pass { ray.len() } else { ray.len().min(pass_size) };
+            let sparse_ray = [64, 16, 4, 1]
+                .into_iter()
+                .find_map(|divisor| self.find_simplex_ray(&list_rows(&ray[..row_limit / divisor])));
+            certified_ray = is_certified.then_some(ray).or(certified_ray);
+            if sparse_ray.is_some() || is_last_pass || (is_certified && pass_size >= LAST_PASS_SIZE)
+            {
+                return sparse_ray.or(certified_ray);
+            }
+            pass_size *= 2;
+        }
+    }
+
+    fn rank_multipliers(&self, multipliers: &[f64]) -> Ray {
+        let mut ray: Ray =
+            (0..).zip(multipliers.iter().copied()).filter(|entry| entry.1 != 0.0).collect();
+        // Nonnegative doubles order like their bits.
+        ray.sort_by_cached_key(|&(row, multiplier)| {
+            std::cmp::Reverse((multiplier.abs() * get_row_scale(self.problem, row)).to_bits())
+        });
+        ray
+    }
+
+    /// Returns a certified ray of `rows`.
+    fn find_simplex_ray(&self, rows: &[usize]) -> Option<Ray> {
+        if (self.should_stop)() {
+            return None;
+        }
+        let Problem { column_lower, column_upper, .. } = self.problem;
+        let mut simplex =
+            Simplex::new(&self.problem.extract_subsystem(rows, column_lower, column_upper));
+        let limits = Limits { should_stop: Some(self.should_stop), ..Limits::default() };
+        let is_certified = simplex.solve(&limits) == LpStatus::Infeasible
+            && simplex.certify(f64::INFINITY).bound.reaches(f64::INFINITY);
+        let entries = rows.iter().copied().zip(simplex.get_farkas_ray().iter().copied());
+        is_certified.then(|| entries.filter(|entry| entry.1 != 0.0).collect())
+    }
+}
