@@ -8,9 +8,10 @@ import signal
 import sys
 import traceback
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import closing
 from dataclasses import asdict
+from functools import partial
+from multiprocessing import Pool
 from pathlib import Path
 
 from .checks import Violation
@@ -94,7 +95,7 @@ def add_audit_arguments(command: argparse.ArgumentParser) -> None:
     )
 
 
-def run_seed(seed: int, arguments: argparse.Namespace) -> Report:
+def run_seed(seed: int, arguments: argparse.Namespace) -> tuple[int, Report]:
     directory = arguments.output.resolve() / f"seed-{seed}"
     options = RunOptions(
         binary=arguments.binary.resolve(),
@@ -112,23 +113,23 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> Report:
         record_local_run(options)
         report = check_run(directory, arguments.audit_sample)
     except Exception:
-        return Report([Violation("harness", traceback.format_exc())])
+        return seed, Report([Violation("harness", traceback.format_exc())])
     if not report.violations and not arguments.keep:
         shutil.rmtree(directory)
-    return report
+    return seed, report
 
 
 def run_seeds(arguments: argparse.Namespace) -> int:
     seeds = range(arguments.seed, arguments.seed + arguments.run_count)
     counts, failed_seeds = Counter[str](), []
-    with ProcessPoolExecutor(arguments.parallel) as executor:
-        futures = {executor.submit(run_seed, seed, arguments): seed for seed in seeds}
-        for future in as_completed(futures):
-            report = future.result()
-            print(f"seed {futures[future]}: {report.format_violations()}", file=sys.stderr)
+    with Pool(arguments.parallel) as pool:
+        for seed, report in pool.imap_unordered(partial(run_seed, arguments=arguments), seeds):
+            print(f"seed {seed}: {report.format_violations()}", file=sys.stderr)
             counts += report.counts
             if report.violations:
-                failed_seeds.append(futures[future])
+                failed_seeds.append(seed)
+        pool.close()
+        pool.join()
     summary = {"run_count": len(seeds), "failed_seeds": sorted(failed_seeds), "counts": counts}
     print(json.dumps(summary, sort_keys=True))
     return 1 if failed_seeds else 0
