@@ -140,6 +140,14 @@ class LocalCluster:
         replica.command += ["--advertise", replica.advertised_address]
         return replica
 
+    def create_clone(self, replica: Node) -> Node:
+        """Returns a node with the id and the advertised address of `replica`, on another port."""
+        clone = self._create_node(f"clone-{len(self.nodes)}", "coordinator", "--data-dir")
+        clone.address = self.network.add_proxy(clone.name)[0]
+        clone.command += ["--id", str(replica.replica_id), "--listen", clone.address]
+        clone.command += ["--advertise", replica.advertised_address]
+        return clone
+
     def _create_node(self, name: str, role: str, directory_option: str) -> Node:
         node = Node(name, self.directory, self._recorder)
         node.command = [str(self.binary), role, "--cluster", str(self.cluster_file)]

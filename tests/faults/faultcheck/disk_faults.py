@@ -21,10 +21,19 @@ def write_large_model(path: Path, generator: random.Random, column_count: int = 
         file.write("ENDATA\n")
 
 
-def back_up_disk(node: Node) -> None:
-    shutil.rmtree(get_backup_directory(node), ignore_errors=True)
+def copy_disk(node: Node, directory: Path) -> None:
+    shutil.rmtree(directory, ignore_errors=True)
     with node.pause():
-        shutil.copytree(node.data_directory, get_backup_directory(node))
+        shutil.copytree(node.data_directory, directory)
+
+
+def back_up_disk(node: Node) -> None:
+    copy_disk(node, get_backup_directory(node))
+
+
+def delete_disks(node: Node) -> None:
+    node.empty_disk()
+    shutil.rmtree(get_backup_directory(node), ignore_errors=True)
 
 
 def corrupt_file(path: Path, generator: random.Random) -> None:

@@ -14,7 +14,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 
 from .cluster import LocalCluster, Node
-from .disk_faults import DISK_FAULTS, back_up_disk, damage_disk, write_large_model
+from .disk_faults import (
+    DISK_FAULTS,
+    back_up_disk,
+    copy_disk,
+    damage_disk,
+    delete_disks,
+    write_large_model,
+)
 from .history import COMMAND_LINE, JsonObject, Recorder
 from .network import Link, Rule, list_links, list_two_way_links
 from .workload import Workload
@@ -38,6 +45,7 @@ REPLICA_FAULT_WEIGHTS = {
     "take_snapshot": 2,
     "overlap_faults": 2,
     "replace_replica": 2,
+    "clone_replica": 1,
     "grow_cluster": 1,
 }
 SOAK_SNAPSHOT_GAP_SECONDS = 120.0
@@ -272,12 +280,29 @@ class ReplicaFaults:
             self._damage_disks([removed], ("roll_back",))
             removed.start()
         self._sleep(1.0, 3.0)
-        removed.kill(may_have_exited=True)
-        self._workload.remove_address(removed.address)
+        self._retire_node(removed)
+
+    def clone_replica(self) -> None:
+        """Starts a second process with a replica's id and disk, as a cloned machine does."""
+        original = self._choose_minority()[0]
+        clone = self._cluster.create_clone(original)
+        copy_disk(original, clone.data_directory)
+        self._workload.add_address(clone.address)
+        with self._keep_paused([original] if self._flip_coin() else []):
+            clone.start()
+            self._workload.expect_write("while a replica has a clone")
+            self._sleep(0.0, 3.0)
+        self._workload.expect("clone", "the clone of a replica exits", clone.has_exited)
+        self._retire_node(clone)
 
     def grow_cluster(self) -> None:
         while len(self._cluster.replicas) < 5:
             self._add_replica()
+
+    def _retire_node(self, node: Node) -> None:
+        node.kill(may_have_exited=True)
+        self._workload.remove_address(node.address)
+        delete_disks(node)
 
     def _add_replica(self) -> None:
         replica = self._cluster.create_replica()

@@ -27,7 +27,7 @@ SCHEDULES = {
         "isolate_minority cut_one_way cut_one_link drop_connections delay_links lose_quorum",
     ),
     "disks": (5, "take_snapshot damage_minority tempt_stale_majority fill_disk"),
-    "membership": (3, "replace_replica grow_cluster overlap_faults"),
+    "membership": (3, "replace_replica clone_replica grow_cluster overlap_faults"),
 }
 
 
