@@ -9,6 +9,8 @@
 //! - No move increases the violation of a row, so a feasible point stays feasible.
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
+mod closure;
+mod fusion;
 mod guide;
 mod parts;
 mod point;
@@ -17,9 +19,10 @@ mod strategy;
 mod structure;
 mod subproblem;
 
+pub use fusion::{Fusion, find_fusion_move};
 pub use guide::Guide;
 pub use point::{Move, WorkingPoint, decode_moves, encode_moves};
 pub use selection::{Region, Shape, select_columns};
-pub use strategy::{Strategy, StrategyTable, get_work_limit};
+pub use strategy::{Method, Strategy, StrategyTable, get_work_limit};
 pub use structure::{ClassSet, RowStructure};
 pub use subproblem::Subproblem;

@@ -186,6 +186,10 @@ impl WorkingPoint {
         Some(gain)
     }
 
+    pub(crate) fn get_slack_column(&self, row: usize) -> Option<usize> {
+        self.slack_columns.get(&row).copied()
+    }
+
     pub(crate) fn is_slack(&self, column: usize) -> bool {
         get_only_entry(&self.problem, column)
             .is_some_and(|(row, _)| self.slack_columns.get(&row) == Some(&column))

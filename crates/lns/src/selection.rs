@@ -193,14 +193,15 @@ impl<R: Rng> Growth<'_, R> {
         }
     }
 
-    /// Adds the slack columns of the rows that the free columns touch.
+    /// Adds the singleton columns of the rows that the free columns touch.
     fn collect_columns(self) -> Vec<u32> {
         let problem = &self.point.problem;
         let list_rows = |&column: &u32| problem.get_column(column as usize).indices;
         let rows: FxHashSet<_> = self.free_columns.iter().flat_map(list_rows).collect();
-        let row_columns = rows.into_iter().flat_map(|&row| problem.get_row(row as usize).indices);
-        let slack_columns = row_columns.filter(|&column| list_rows(column).len() == 1);
-        let mut columns: Vec<_> = self.free_columns.iter().chain(slack_columns).copied().collect();
+        let mut columns: Vec<_> = self.free_columns.iter().copied().collect();
+        for row in rows.into_iter().map(|&row| row as usize) {
+            columns.extend(self.structure.singleton_columns.get(&row).into_iter().flatten());
+        }
         columns.sort_unstable();
         columns.dedup();
         columns

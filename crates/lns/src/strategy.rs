@@ -1,100 +1,135 @@
-//! Chooses the row classes and size of the next neighbourhood from the gain per work of earlier ones.
+//! Chooses the method, row classes and size of the next neighbourhood from the gain per second of
+//! earlier ones.
 
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{ClassSet, Region, RowStructure, Shape};
 
-const SMALLEST_SIZE: usize = 2000;
-const SIZE_LEVEL_COUNT: usize = 6;
-/// A record forgets this share of its past at each of its successes.
-const DISCOUNT: f64 = 0.05;
-/// All records forget this share of their gain at each success.
-const GLOBAL_DISCOUNT: f64 = 0.002;
-/// The work of an attempt for each matrix entry, at 1,000 entries.
+/// The work of a sub-MIP for each matrix entry, at 1,000 entries.
 const WORK_PER_ENTRY: f64 = 40.0;
+/// The records remember about this share of all the time that was recorded.
+const MEMORY_SHARE: f64 = 0.15;
+const MIN_MEMORY_SECONDS: f64 = 5.0;
+/// Each record starts with at least this much time at the mean rate of gain.
+const MIN_PRIOR_SECONDS: f64 = 0.2;
+/// A size is open once the size below has had this many attempts.
+const OPENING_ATTEMPT_COUNT: u64 = 2;
+/// It closes while the size below gains less than this share of the rate of the size below that.
+const CLOSING_RATE_SHARE: f64 = 0.6;
 
-/// Returns the work limit of a neighbourhood with `size` matrix entries, in estimated microseconds.
+/// Returns the work limit of a sub-MIP with `size` matrix entries, in estimated microseconds.
 pub fn get_work_limit(size: usize) -> f64 {
     WORK_PER_ENTRY * size as f64 * (size as f64 / 1000.0).powf(0.25)
 }
 
+/// How a neighbourhood is searched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    SubMip,
+    /// Wedelin's heuristic, for choice rows.
+    Wedelin,
+}
+
+impl Method {
+    /// Returns the smallest size in matrix entries, and the number of sizes, which double.
+    fn get_sizes(self) -> (usize, usize) {
+        match self {
+            Self::SubMip => (2000, 6),
+            Self::Wedelin => (80_000, 4),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Strategy {
+    pub method: Method,
     pub region: Region,
-    /// Whether local search on the binary columns takes the place of a sub-MIP.
-    pub uses_local_search: bool,
-    index: usize,
+    /// The indices of its record in [`StrategyTable::kinds`].
+    indices: (usize, usize),
 }
 
 struct Record {
     strategy: Strategy,
+    attempt_count: u64,
+    mean_seconds: f64,
     /// Discounted sums over the attempts.
-    attempt_count: f64,
     gain: f64,
-    work: f64,
+    seconds: f64,
 }
 
 pub struct StrategyTable {
-    /// By size, then by kind: the row classes and the method.
-    records: Vec<Record>,
-    /// The moving average of the gain of a successful attempt.
-    typical_gain: f64,
+    /// For each combination of method and row classes, its records by increasing size.
+    kinds: Vec<Vec<Record>>,
+    total_seconds: f64,
 }
 
 impl StrategyTable {
     pub fn new(structure: &RowStructure) -> Self {
-        let class_sets = structure.list_class_sets();
-        let kinds: Vec<_> = [false, true]
-            .iter()
-            .flat_map(|&uses_local_search| {
-                let is_suitable =
-                    move |classes: &&ClassSet| !uses_local_search || classes.suits_local_search();
-                class_sets
-                    .iter()
-                    .filter(is_suitable)
-                    .map(move |&classes| (classes, uses_local_search))
-            })
-            .collect();
-        let create_record = |index: usize| {
-            let ((classes, uses_local_search), size) =
-                (kinds[index % kinds.len()], SMALLEST_SIZE << (index / kinds.len()));
-            let region = Region { shape: Shape::Paths, classes, size };
-            let strategy = Strategy { region, uses_local_search, index };
-            Record { strategy, attempt_count: 0.0, gain: 0.0, work: 0.0 }
+        let sub_mips = structure.list_class_sets().into_iter().map(|set| (Method::SubMip, set));
+        let wedelin = structure.get_choice_classes().map(|set| (Method::Wedelin, set));
+        let create_records = |(kind, (method, classes)): (usize, (Method, ClassSet))| {
+            let (smallest_size, size_count) = method.get_sizes();
+            let create_record = |level: usize| {
+                let region = Region { shape: Shape::Paths, classes, size: smallest_size << level };
+                let strategy = Strategy { method, region, indices: (kind, level) };
+                let mean_seconds = 1e-6 * region.size as f64;
+                Record { strategy, attempt_count: 0, mean_seconds, gain: 0.0, seconds: 0.0 }
+            };
+            let is_useful =
+                |&level: &usize| level == 0 || smallest_size << (level - 1) < structure.entry_count;
+            (0..size_count).filter(is_useful).map(create_record).collect()
         };
-        let records = (0..SIZE_LEVEL_COUNT * kinds.len()).map(create_record).collect();
-        Self { records, typical_gain: 1.0 }
+        let kinds = sub_mips.chain(wedelin).enumerate().map(create_records).collect();
+        Self { kinds, total_seconds: 0.0 }
     }
 
-    /// Gives each strategy a share of the work that grows with the square of its rate of gain.
-    ///
-    /// Each record starts with one imagined attempt that gained the typical amount, so an expensive
-    /// strategy is tried only once the cheap ones gain too rarely.
+    /// Gives each open strategy a share of the time that grows with the cube of its rate of gain.
     pub fn choose_strategy(&self, random: &mut impl Rng) -> Strategy {
-        let get_weight = |record: &Record| {
-            let work = record.work + 0.2 * get_work_limit(record.strategy.region.size);
-            let rate = (record.gain / self.typical_gain + 1.0) / work;
-            rate * rate * (record.attempt_count + 1.0) / work
-        };
-        let record =
-            self.records.choose_weighted(random, get_weight).expect("the weights are positive");
-        let mut strategy = record.strategy;
-        strategy.region.shape = Shape::ALL[random.random_range(0..Shape::ALL.len())];
+        let records = || self.kinds.iter().flatten();
+        let mean_rate = (records().map(|record| record.gain).sum::<f64>() + 1e-9)
+            / (records().map(|record| record.seconds).sum::<f64>() + 1e-9);
+        let mut candidates = Vec::new();
+        for records in &self.kinds {
+            let mut smaller_rate = 0.0;
+            for record in records {
+                let prior_seconds = record.mean_seconds.max(MIN_PRIOR_SECONDS);
+                let rate =
+                    (record.gain / mean_rate + prior_seconds) / (record.seconds + prior_seconds);
+                candidates.push((record.strategy, rate.powi(3) / record.mean_seconds));
+                if record.attempt_count < OPENING_ATTEMPT_COUNT
+                    || rate < CLOSING_RATE_SHARE * smaller_rate
+                {
+                    break;
+                }
+                smaller_rate = rate;
+            }
+        }
+        let chosen = candidates.choose_weighted(random, |candidate| candidate.1);
+        let mut strategy = chosen.expect("the weights are positive").0;
+        strategy.region.shape = *Shape::ALL.choose(random).expect("there is a shape");
         strategy
     }
 
-    pub fn record_attempt(&mut self, strategy: Strategy, gain: f64, work: f64) {
-        // Only a success discounts the past, so the work of failed attempts keeps adding up.
-        let retention = if gain > 0.0 { 1.0 - DISCOUNT } else { 1.0 };
-        if gain > 0.0 {
-            // A gain counts for less as the point improves, also in a record that is rarely used.
-            self.records.iter_mut().for_each(|record| record.gain *= 1.0 - GLOBAL_DISCOUNT);
-            self.typical_gain += 5.0 * GLOBAL_DISCOUNT * (gain - self.typical_gain);
+    pub fn record_attempt(&mut self, strategy: Strategy, gain: f64, seconds: f64) {
+        self.total_seconds += seconds;
+        let memory_seconds = MIN_MEMORY_SECONDS + MEMORY_SHARE * self.total_seconds;
+        let retention = (-seconds / memory_seconds).exp();
+        for record in self.kinds.iter_mut().flatten() {
+            record.gain *= retention;
+            record.seconds *= retention;
         }
-        let record = &mut self.records[strategy.index];
-        let update = |sum: &mut f64, sample: f64| *sum = retention * *sum + sample;
-        update(&mut record.attempt_count, 1.0);
-        update(&mut record.gain, gain);
-        update(&mut record.work, work);
+        let (kind, level) = strategy.indices;
+        let record = &mut self.kinds[kind][level];
+        record.attempt_count += 1;
+        record.mean_seconds +=
+            (seconds.max(1e-6) - record.mean_seconds) / record.attempt_count.min(20) as f64;
+        record.gain += gain;
+        record.seconds += seconds;
+        let larger_seconds = 3.0 * record.mean_seconds;
+        if let Some(larger) = self.kinds[kind].get_mut(level + 1)
+            && larger.attempt_count == 0
+        {
+            larger.mean_seconds = larger_seconds;
+        }
     }
 }

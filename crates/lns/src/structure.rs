@@ -4,6 +4,7 @@
 //! qualifications. Each uses its own kind of row, so a search through some classes of rows stays
 //! inside a submodel, where a neighbourhood of a given size reaches much further.
 
+use rustc_hash::FxHashMap;
 use shunter_model::Problem;
 
 const CLASS_COUNT: u8 = 4;
@@ -18,18 +19,15 @@ pub struct ClassSet(u8);
 
 impl ClassSet {
     pub const ALL: Self = Self((1 << CLASS_COUNT) - 1);
-
-    /// Returns whether the set has the covering and partitioning rows and no flow rows, which no
-    /// short sequence of flips can satisfy.
-    pub(crate) fn suits_local_search(self) -> bool {
-        self.0 & CHOICE_ROWS != 0 && self.0 & FLOW_ROWS == 0
-    }
 }
 
 pub struct RowStructure {
     /// The bit of each row's class, or 0 for a row so long that it links the whole model.
     class_bits: Vec<u8>,
     pub(crate) max_row_length: usize,
+    pub(crate) entry_count: usize,
+    /// By row, the columns that have no other entry.
+    pub(crate) singleton_columns: FxHashMap<usize, Vec<u32>>,
 }
 
 impl RowStructure {
@@ -53,21 +51,35 @@ impl RowStructure {
                 false => LINK_ROWS,
             }
         };
-        Self { class_bits: (0..problem.row_count()).map(classify_row).collect(), max_row_length }
+        let class_bits = (0..problem.row_count()).map(classify_row).collect();
+        let mut singleton_columns = FxHashMap::<usize, Vec<u32>>::default();
+        for column in 0..problem.column_count() {
+            if let &[row] = problem.get_column(column).indices {
+                singleton_columns.entry(row as usize).or_default().push(column as u32);
+            }
+        }
+        Self { class_bits, max_row_length, entry_count: problem.nonzero_count(), singleton_columns }
     }
 
     /// Returns the sets worth searching: each common class alone, all but one class, and all.
     pub fn list_class_sets(&self) -> Vec<ClassSet> {
-        let is_common = |bit: &u8| {
-            50 * self.class_bits.iter().filter(|&class_bit| class_bit == bit).count()
-                > self.class_bits.len()
-        };
-        let bits: Vec<u8> = (0..CLASS_COUNT).map(|class| 1 << class).filter(is_common).collect();
+        let bits = (0..CLASS_COUNT).map(|class| 1 << class);
+        let bits: Vec<u8> = bits.filter(|&bit| self.is_common(bit)).collect();
         let all = ClassSet::ALL.0;
         let partial_sets =
             bits.iter().flat_map(|&bit| [bit, all & !bit]).take(if bits.len() > 2 { 8 } else { 0 });
         let single_sets = bits.iter().copied().filter(|_| bits.len() == 2);
         partial_sets.chain(single_sets).chain([all]).map(ClassSet).collect()
+    }
+
+    /// Returns the class of the covering, partitioning and packing rows, if those are common.
+    pub(crate) fn get_choice_classes(&self) -> Option<ClassSet> {
+        self.is_common(CHOICE_ROWS).then_some(ClassSet(CHOICE_ROWS))
+    }
+
+    fn is_common(&self, bit: u8) -> bool {
+        let count = self.class_bits.iter().filter(|&&class_bit| class_bit == bit).count();
+        50 * count > self.class_bits.len()
     }
 
     #[inline]

@@ -3,9 +3,6 @@
 //! Each column keeps one jump, its best move when last computed, and the score of that jump is kept
 //! exact. At a local minimum the weights of the violated rows rise.
 
-mod budget_search;
-
-pub use budget_search::BudgetSearch;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_engine::{Request, SearchContext, Submission};

@@ -5,25 +5,25 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use parking_lot::{Mutex, RwLock};
-use rand::Rng;
-use shunter_heuristics::BudgetSearch;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_lns::{
-    Guide, RowStructure, StrategyTable, Subproblem, WorkingPoint, get_work_limit, select_columns,
+    Guide, RowStructure, Strategy, StrategyTable, Subproblem, WorkingPoint, find_fusion_move,
 };
 use shunter_model::Problem;
 
-use super::{ClusterLink, exchange::Exchange, repair::Repair};
-use crate::{
-    domain::Domain,
-    pool::{Heuristic, Shared, ThreadContext},
-    sub_mip::SubMip,
+use super::{
+    ClusterLink,
+    exchange::Exchange,
+    neighbourhood::{Neighbourhood, solve_sub_mip},
+    repair::Repair,
 };
+use crate::pool::{Heuristic, Shared, ThreadContext};
 
-const LOCAL_SEARCH_WORK_PER_NONZERO: u64 = 2000;
 /// A point that violates more than this share of the rows is not worth a repair.
 const MAX_VIOLATED_SHARE: f64 = 0.3;
 
@@ -82,17 +82,20 @@ impl Improvement {
         self.point.read().as_ref().is_some_and(|point| point.violated_row_count() > 0)
     }
 
-    /// Continues from `values`, feasible or not, if they are cheaper than the working point.
-    /// Returns whether it did.
+    /// Continues from `values`, feasible or not, if they are cheaper than the working point, and
+    /// otherwise takes their good parts. Returns whether the working point changed.
     pub fn offer_point(&self, values: Vec<f64>) -> bool {
         self.guide
             .lock()
             .get_or_insert_with(|| Guide::from_point(&self.problem, values.clone()).into());
-        let other = WorkingPoint::new(&self.problem, values);
+        let mut other = WorkingPoint::new(&self.problem, values);
         let (objective, violated_row_count) = (other.get_objective(), other.violated_row_count());
         tracing::debug!(objective, violated_row_count, "offered point");
         if violated_row_count as f64 > MAX_VIOLATED_SHARE * self.problem.row_count() as f64 {
             return false;
+        }
+        if self.fuse_point(&mut other) {
+            return true;
         }
         let mut point = self.point.write();
         self.has_point.store(true, Relaxed);
@@ -100,6 +103,23 @@ impl Improvement {
             Some(point) => point.merge_point(other),
             empty => empty.replace(other).is_none(),
         }
+    }
+
+    /// Lets the cheaper feasible one of the working point and `other` take what improves it from the
+    /// second. Returns whether the working point gained.
+    fn fuse_point(&self, other: &mut WorkingPoint) -> bool {
+        let guard = self.point.read();
+        let Some(point) = guard.as_ref().filter(|point| point.violated_row_count() == 0) else {
+            return false;
+        };
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(other.get_objective().to_bits());
+        if other.violated_row_count() == 0 && other.get_objective() < point.get_objective() {
+            other.apply_move(&find_fusion_move(other, point.get_values(), random));
+            return false;
+        }
+        let step = find_fusion_move(point, other.get_values(), random);
+        drop(guard);
+        self.point.write().as_mut().and_then(|point| point.apply_move(&step)).is_some()
     }
 
     /// Absorbs a newer incumbent from elsewhere, and passes on what the point has gained.
@@ -160,36 +180,28 @@ impl Improvement {
                 attempt.penalty_factor * self.largest_cost,
             );
             drop(guard);
-            let values = self.solve_subproblem(context, &subproblem, attempt.size);
+            let values = solve_sub_mip(context, &subproblem, attempt.size, self.get_min_gain());
             let outcome = values.and_then(|values| self.apply_solution(&subproblem, &values));
             tracing::trace!(size = attempt.size, ?outcome, "repair");
             self.repair.record_attempt(outcome.is_some_and(|(_, is_repairing)| is_repairing));
             return Some(());
         }
         let strategy = self.strategies.lock().choose_strategy(&mut context.random);
-        let (start_work, point, region) = (context.get_work(), guard.as_ref()?, strategy.region);
-        let columns = select_columns(point, &guide, &self.structure, region, &mut context.random);
-        let subproblem = Subproblem::new(point, columns, 0.0);
+        let (start, start_work) = (Instant::now(), context.get_work());
+        let neighbourhood =
+            Neighbourhood::select(context, guard.as_ref()?, &guide, &self.structure, strategy);
         drop(guard);
-        context.add_work(region.size as f64);
-        let values = match strategy.uses_local_search {
-            true => self.search_locally(context, &subproblem),
-            false => self.solve_subproblem(context, &subproblem, region.size),
-        };
-        let outcome = values.and_then(|values| self.apply_solution(&subproblem, &values));
-        let (gain, work) = (outcome.map_or(0.0, |(gain, _)| gain), context.get_work() - start_work);
-        match outcome {
+        let step = neighbourhood.find_move(context, self.get_min_gain(), &self.point);
+        let gain = step.and_then(|step| self.point.write().as_mut()?.apply_move(&step));
+        match gain {
             Some(_) => self.futile_count.store(0, Relaxed),
             None => _ = self.futile_count.fetch_add(1, Relaxed),
         }
-        tracing::trace!(
-            ?region,
-            uses_local_search = strategy.uses_local_search,
-            gain,
-            work,
-            "neighbourhood"
-        );
-        self.strategies.lock().record_attempt(strategy, gain.max(0.0), work);
+        let (gain, seconds) = (gain.unwrap_or(0.0).max(0.0), start.elapsed().as_secs_f64());
+        context.add_work((1e6 * seconds - (context.get_work() - start_work)).max(0.0));
+        let Strategy { region, method, .. } = strategy;
+        tracing::trace!(?region, ?method, gain, seconds, "neighbourhood");
+        self.strategies.lock().record_attempt(strategy, gain, seconds);
         Some(())
     }
 
@@ -204,50 +216,6 @@ impl Improvement {
 
     fn get_min_gain(&self) -> f64 {
         1e-5 * self.largest_cost.min(100.0)
-    }
-
-    fn search_locally(
-        &self,
-        context: &mut ThreadContext,
-        subproblem: &Subproblem,
-    ) -> Option<Vec<f64>> {
-        let problem = &subproblem.problem;
-        let mut domain = Domain::new(problem);
-        domain.propagate().ok()?;
-        let (lower, upper) = domain.get_integer_bounds();
-        let mut search = BudgetSearch::new(
-            problem,
-            (&lower, &upper),
-            &subproblem.start_values,
-            context.random.random(),
-        );
-        let stall_work = LOCAL_SEARCH_WORK_PER_NONZERO * problem.nonzero_count() as u64;
-        let values =
-            search.improve_point(self.get_min_gain(), stall_work, &|| context.should_stop());
-        context.add_work(0.003 * search.get_work() as f64);
-        values
-    }
-
-    fn solve_subproblem(
-        &self,
-        context: &mut ThreadContext,
-        subproblem: &Subproblem,
-        size: usize,
-    ) -> Option<Vec<f64>> {
-        let problem = &subproblem.problem;
-        let start = Some(&subproblem.start_values[..])
-            .filter(|start| start.len() == problem.column_count());
-        let work_limit = get_work_limit(size);
-        let deadline = Some(Instant::now() + Duration::from_micros(2 * work_limit as u64));
-        let bounds = (&problem.column_lower[..], &problem.column_upper[..]);
-        let threshold = -self.get_min_gain();
-        let sub_mip = SubMip {
-            threshold,
-            start,
-            deadline,
-            ..SubMip::new(context, problem, bounds, work_limit)
-        };
-        super::solve_for_best(context, &sub_mip)
     }
 }
 

@@ -13,6 +13,7 @@ mod exchange;
 mod improvement;
 mod link;
 mod loan;
+mod neighbourhood;
 mod remainder;
 mod repair;
 mod start;
