@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shunter_ledger::{Incumbent, JobId};
-use shunter_lns::{WorkingPoint, decode_moves};
+use shunter_lns::{MoveMerger, WorkingPoint, decode_moves};
 use shunter_model::{
     Array, DecodeError, decode_solution, encode_solution, encode_solution_difference,
 };
@@ -16,8 +16,8 @@ use crate::{Coordinator, CoordinatorError, SolutionOutcome};
 pub(crate) struct Merger {
     job_id: JobId,
     postsolve: Postsolve,
-    point: WorkingPoint,
-    /// The objective of the incumbent that `point` equals.
+    moves: MoveMerger,
+    /// The objective of the incumbent that the point of `moves` equals.
     objective: Option<f64>,
 }
 
@@ -30,7 +30,12 @@ impl Merger {
         };
         let point =
             WorkingPoint::new(&presolved.problem, vec![0.0; presolved.problem.column_count()]);
-        Ok(Some(Self { job_id, postsolve: presolved.postsolve.clone(), point, objective: None }))
+        Ok(Some(Self {
+            job_id,
+            postsolve: presolved.postsolve.clone(),
+            moves: MoveMerger::new(point),
+            objective: None,
+        }))
     }
 
     /// Returns the merged point in the original columns, unless no move applied.
@@ -38,16 +43,22 @@ impl Merger {
         let mut batches: Vec<_> = batches.iter().filter_map(|bytes| decode_moves(bytes)).collect();
         // The larger gain wins a conflict. The moves of one batch may depend on each other.
         batches.sort_by_cached_key(|moves| {
-            let gain: f64 = moves.iter().map(|step| self.point.estimate_gain(step)).sum();
+            let gain: f64 =
+                moves.iter().map(|step| self.moves.get_point().estimate_gain(step)).sum();
             ordered_float::OrderedFloat(-gain)
         });
         let mut outcome = MergeOutcome::default();
+        let previous_objective = self.moves.get_point().get_objective();
         for step in batches.iter().flatten() {
             outcome.offered_count += 1;
-            outcome.merged_count += u64::from(self.point.apply_move(step).is_some());
+            outcome.merged_count += u64::from(self.moves.merge_move(step).is_some());
         }
-        self.point.take_moves();
-        let restore = || self.postsolve.restore_solution(self.point.get_values());
+        let point = self.moves.get_point();
+        let offered_gain: f64 =
+            batches.iter().flatten().map(|step| point.estimate_gain(step)).sum();
+        let gain = previous_objective - point.get_objective();
+        tracing::debug!(?outcome, offered_gain, gain, "merged moves");
+        let restore = || self.postsolve.restore_solution(point.get_values());
         (outcome, (outcome.merged_count > 0).then(restore))
     }
 }
@@ -111,7 +122,7 @@ impl Coordinator {
         }
         let values = self.get_solution_values(&incumbent).await?;
         Ok(run_blocking(move || {
-            merger.point.set_values(&merger.postsolve.reduce_solution(&values));
+            merger.moves.set_values(&merger.postsolve.reduce_solution(&values));
             Some(merger)
         })
         .await)

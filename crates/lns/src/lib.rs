@@ -12,6 +12,7 @@
 mod closure;
 mod fusion;
 mod guide;
+mod merging;
 mod parts;
 mod point;
 mod selection;
@@ -21,6 +22,7 @@ mod subproblem;
 
 pub use fusion::{Fusion, find_fusion_move};
 pub use guide::Guide;
+pub use merging::MoveMerger;
 pub use point::{Move, WorkingPoint, decode_moves, encode_moves};
 pub use selection::{Region, Shape, select_columns};
 pub use strategy::{Method, Strategy, StrategyTable, get_work_limit};

@@ -45,8 +45,8 @@ pub fn decode_solution(bytes: &[u8], column_count: usize) -> Result<Vec<f64>, De
 }
 
 /// Decodes the result of [`encode_solution_difference`] against the same `base`.
-pub fn decode_solution_difference(bytes: &[u8], base: &[f64]) -> Result<Vec<f64>, DecodeError> {
-    apply_entries(bytes, Base::Solution, base.to_vec())
+pub fn decode_solution_difference(bytes: &[u8], base: Vec<f64>) -> Result<Vec<f64>, DecodeError> {
+    apply_entries(bytes, Base::Solution, base)
 }
 
 fn encode_entries<'a>(

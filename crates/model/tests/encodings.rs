@@ -79,7 +79,7 @@ proptest! {
     fn solutions_round_trip(values in generate_values(), base in generate_values()) {
         let (sparse, difference) = (encode_solution(&values), encode_solution_difference(&values, &base));
         prop_assert_eq!(&decode_solution(&sparse, 20).unwrap(), &values);
-        prop_assert_eq!(&decode_solution_difference(&difference, &base).unwrap(), &values);
+        prop_assert_eq!(&decode_solution_difference(&difference, base.clone()).unwrap(), &values);
         prop_assert!(decode_solution(&sparse, 21).is_err() && decode_solution(&difference, 20).is_err());
         prop_assert!(decode_solution(&sparse[..sparse.len() - 1], 20).is_err());
     }

@@ -11,7 +11,7 @@ pub fn decode_incumbent(
     match base {
         Some(base) => {
             let base_values = decode_solution(base, incumbent.column_count)?;
-            decode_solution_difference(&incumbent.difference, &base_values)
+            decode_solution_difference(&incumbent.difference, base_values)
         }
         None => decode_solution(&incumbent.difference, incumbent.column_count),
     }

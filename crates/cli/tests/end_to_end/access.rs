@@ -14,14 +14,14 @@ use crate::{
 };
 
 /// An HTTP client of one replica.
-struct Replica {
+pub struct Replica {
     client: Client,
     address: String,
     token: String,
 }
 
 impl Replica {
-    fn new(cluster: &Cluster, index: usize) -> Self {
+    pub fn new(cluster: &Cluster, index: usize) -> Self {
         let config = ClusterConfig::load(&cluster.get_path("cluster/cluster.toml")).unwrap();
         let credentials = config.get_credentials();
         let tls = credentials.create_api_client_config().unwrap();
@@ -36,7 +36,7 @@ impl Replica {
         self.client.request(method, format!("https://{}{path}", self.address))
     }
 
-    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+    pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         self.build_anonymous(method, path).bearer_auth(&self.token)
     }
 }

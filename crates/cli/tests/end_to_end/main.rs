@@ -8,6 +8,7 @@ mod embedded;
 mod faults;
 mod files;
 mod jobs;
+mod large_model;
 mod maintenance;
 mod models;
 mod plans;

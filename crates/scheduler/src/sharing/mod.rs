@@ -2,6 +2,8 @@
 
 mod moves;
 mod team;
+#[cfg(test)]
+mod tests;
 mod vectors;
 
 use std::time::Duration;

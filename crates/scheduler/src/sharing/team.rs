@@ -3,6 +3,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use ordered_float::OrderedFloat;
 use shunter_ledger::BlobHash;
 use shunter_protocol::{MemberStatus, RootProgress, SharingUpdate, Team, ToWorker};
 
@@ -85,7 +86,7 @@ impl TeamRoles {
         let mut ranking: Vec<_> = self.members.keys().copied().collect();
         ranking.sort_by_key(|connection| {
             let member = &self.members[connection];
-            Reverse((member.thread_count, member.status.root.is_some()))
+            Reverse((member.thread_count, member.status.root.map(|root| OrderedFloat(root.bound))))
         });
         self.elect_solver(&ranking, workers, now);
         self.is_update_pending = self.solver.is_none() && !ranking.is_empty();
@@ -106,7 +107,7 @@ impl TeamRoles {
             .then(|| elected_at + FIRST_SNAPSHOT_TIMEOUT)
     }
 
-    /// `ranking` lists the strongest member first, and among equals one that solves the root.
+    /// `ranking` lists the strongest member first, and among equals the most advanced root solver.
     fn elect_solver(&mut self, ranking: &[ConnectionId], workers: &Workers, now: Duration) {
         let Some(&strongest) = ranking.first() else { return };
         let candidate = &self.members[&strongest];

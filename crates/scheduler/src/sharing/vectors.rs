@@ -117,3 +117,59 @@ impl VectorFeed {
 fn count_bytes<'a>(differences: impl Iterator<Item = &'a (f64, Bytes)>) -> usize {
     differences.map(|(_, bytes)| bytes.len()).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+
+    /// Versions count down like objectives. The complete encoding is as long as three differences.
+    fn publish_version(feed: &mut VectorFeed, version: u8) {
+        feed.set_vector(EncodedVector {
+            objective: version.into(),
+            column_count: 1,
+            complete: vec![version; 3].into(),
+            difference: Some(vec![version].into()),
+        });
+    }
+
+    fn take_answers(feed: &mut VectorFeed, now: Duration) -> Vec<VectorEncoding> {
+        let mut outbox = Outbox::default();
+        feed.answer_requests(now, &mut outbox);
+        let get_encoding = |output| match output {
+            Output::Send(_, ToWorker::Sharing(SharingUpdate::Vector(update))) => update.encoding,
+            output => panic!("unexpected output {output:?}"),
+        };
+        std::iter::from_fn(|| outbox.pop_output()).map(get_encoding).collect()
+    }
+
+    #[test]
+    fn worker_gets_the_differences_that_it_lacks_or_else_the_complete_vector() {
+        let mut feed = VectorFeed::default();
+        (5..=9).rev().for_each(|version| publish_version(&mut feed, version));
+        for (index, held) in (0..).zip([Some(7.0), Some(9.0), Some(6.5), None, Some(5.0)]) {
+            feed.add_request(ConnectionId(index), held);
+        }
+        let list_differences = |versions: &[u8]| {
+            VectorEncoding::Differences(versions.chunks(1).map(Bytes::copy_from_slice).collect())
+        };
+        let mut expected = vec![VectorEncoding::Complete(vec![5; 3].into()); 4];
+        expected[0] = list_differences(&[6, 5]);
+        assert_eq!(take_answers(&mut feed, Duration::ZERO), expected);
+        publish_version(&mut feed, 4);
+        assert_eq!(take_answers(&mut feed, Duration::ZERO), [list_differences(&[4])]);
+    }
+
+    #[test]
+    fn budget_spreads_the_answers_over_time() {
+        let mut feed = VectorFeed::default();
+        publish_version(&mut feed, 1);
+        (0..2000).for_each(|index| feed.add_request(ConnectionId(index), None));
+        let mut counts = Vec::new();
+        while let Some(timeout) = feed.poll_timeout() {
+            counts.push(take_answers(&mut feed, timeout).len());
+        }
+        assert!(counts[0] < 1000, "the first burst has {} answers", counts[0]);
+        assert_eq!(counts.iter().sum::<usize>(), 2000);
+    }
+}

@@ -17,6 +17,7 @@ mod neighbourhood;
 mod remainder;
 mod repair;
 mod start;
+mod throttle;
 
 use std::sync::Arc;
 
@@ -24,7 +25,7 @@ use parking_lot::Mutex;
 use shunter_model::Problem;
 
 pub use self::link::{Assignment, ClusterLink, LinkEvent};
-pub(crate) use self::{improvement::Improvement, start::repair_start};
+pub(crate) use self::{improvement::Improvement, start::repair_start, throttle::SimplexThrottle};
 use crate::{
     PoolConfig,
     pool::{Activity, ThreadContext},

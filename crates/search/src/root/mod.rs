@@ -216,6 +216,7 @@ fn solve_root_lp(
     context: &mut ThreadContext,
     relaxation: &mut Relaxation,
 ) -> Result<LpStatus, RootEnd> {
+    let mut throttle = crate::large::SimplexThrottle::start();
     loop {
         if let Some((witness, columns)) = context.shared.get_witness().zip(context.columns.as_ref())
         {
@@ -266,6 +267,7 @@ fn solve_root_lp(
             relaxation.push_bounds_to_lp();
             return Ok(status);
         }
+        throttle.yield_thread(context);
     }
 }
 

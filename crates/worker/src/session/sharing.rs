@@ -43,7 +43,7 @@ impl SharingState {
         match (&update.encoding, &self.vector) {
             (VectorEncoding::Complete(bytes), _) => decode_solution(bytes, update.column_count),
             (VectorEncoding::Differences(differences), Some((_, base))) => (differences.iter())
-                .try_fold(base.to_vec(), |base, bytes| decode_solution_difference(bytes, &base)),
+                .try_fold(base.to_vec(), |base, bytes| decode_solution_difference(bytes, base)),
             (VectorEncoding::Differences(_), None) => {
                 Err(DecodeError("received a difference without its base".into()))
             }
