@@ -1,8 +1,20 @@
 //! A data directory with an unfinished job, which later versions must still be able to finish.
+//!
+//! It holds a snapshot with open leaves, later log entries, the model blobs and an incumbent. After
+//! a change of `STORAGE_FORMAT_VERSION`, write it again:
+//!
+//!     cargo test -p shunter-cli --test end_to_end -- --ignored write_fixture
+
+use std::{path::Path, sync::Arc};
+
+use serde_json::Value;
+use shunter_coordinator::LedgerMachine;
+use shunter_replication::{FileDisk, Health, Replica, ReplicaOptions};
+use shunter_transport::{ClusterId, Endpoint, MemoryNetwork, Role};
 
 use crate::{
     models::Knapsack,
-    process::{Sandbox, assert_contains},
+    process::{Sandbox, assert_contains, wait_until},
 };
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/unfinished-job");
@@ -20,16 +32,65 @@ fn copy_directory(sandbox: &Sandbox, source: &str, destination: &str) {
     assert!(output.status.success(), "{output:?}");
 }
 
+/// Runs the replica of a local solve until it is the leader and `condition` holds.
+fn run_replica(directory: &Path, compaction_bytes: u64, condition: fn(&Health) -> bool) -> Health {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let network = Arc::new(MemoryNetwork::default());
+    let endpoint = Endpoint::new_in_process(network, ClusterId(0), Role::Coordinator);
+    let disk = Arc::new(FileDisk::open(directory).unwrap());
+    let mut options = ReplicaOptions::new(1, "embedded:1", endpoint, disk);
+    (options.is_standalone, options.compaction_bytes) = (true, compaction_bytes);
+    let replica = runtime.block_on(Replica::start(options, LedgerMachine::default())).unwrap();
+    let health = wait_until("the replica", || {
+        Some(replica.get_health()).filter(|health| health.leader_id.is_some() && condition(health))
+    });
+    runtime.block_on(replica.shutdown());
+    health
+}
+
+fn get_count(job: &Value) -> u64 {
+    job["solution_count"].as_u64().unwrap_or(0)
+}
+
 #[test]
-fn stored_count_resumes_to_the_exact_total() {
+fn fixture_has_a_snapshot_and_later_log_entries() {
     let sandbox = Sandbox::new();
-    let knapsack = write_model(&sandbox);
     copy_directory(&sandbox, FIXTURE, "state");
+    let health = run_replica(&sandbox.get_path("state"), u64::MAX, |_| true);
+    let snapshot_index = health.snapshot_index.expect("the fixture has no snapshot");
+    // The start of the replica appends one entry.
+    assert!(health.last_log_index > Some(snapshot_index + 1), "{health:?}");
+}
+
+#[test]
+fn stored_count_keeps_its_incumbent_and_resumes_to_the_exact_total() {
+    let sandbox = Sandbox::new();
+    let expected_count = write_model(&sandbox).solve_exactly().1;
+    copy_directory(&sandbox, FIXTURE, "state");
+    let stored = sandbox.run_json("recover --data-dir state --solution stored.sol");
+    assert_eq!(stored["status"], "time_limit");
+    assert!((1..expected_count).contains(&get_count(&stored)), "{stored}");
+    assert!(stored["open_node_count"].as_u64() > Some(1), "{stored}");
+    assert_eq!(sandbox.run_json("check knapsack.lp stored.sol")["objective"], stored["objective"]);
+
     let outcome = sandbox.run_command(&format!("{SOLVE_COMMAND} --json"));
     let job = outcome.expect_json(0);
     assert_contains(&outcome.stderr, "Resuming after");
-    assert_eq!(job["status"], "counted");
-    assert_eq!(job["solution_count"], knapsack.solve_exactly().1);
+    assert_eq!((&job["job_id"], &job["status"]), (&stored["job_id"], &"counted".into()));
+    assert_eq!(get_count(&job), expected_count);
+    assert!(job["objective"].as_f64() >= stored["objective"].as_f64());
+}
+
+/// Counts in runs of growing length, until the count exceeds `previous_count`.
+fn advance_count(sandbox: &Sandbox, previous_count: u64) -> u64 {
+    for time_limit in (0..16).map(|step| 0.05 * 1.4f64.powi(step)) {
+        let job = sandbox.run_json(&format!("{SOLVE_COMMAND} --time-limit {time_limit}"));
+        assert_eq!(job["status"], "time_limit", "the count ended before it could be stored");
+        if get_count(&job) > previous_count && job["open_node_count"].as_u64() > Some(4) {
+            return get_count(&job);
+        }
+    }
+    panic!("no run stopped with more than 4 open leaves and a count above {previous_count}");
 }
 
 #[test]
@@ -37,13 +98,9 @@ fn stored_count_resumes_to_the_exact_total() {
 fn write_fixture() {
     let sandbox = Sandbox::new();
     write_model(&sandbox);
-    loop {
-        let job = sandbox.run_json(&format!("{SOLVE_COMMAND} --time-limit 0.1"));
-        assert_eq!(job["status"], "time_limit", "the count ended before it could be stored");
-        if job["solution_count"].as_u64() > Some(0) && job["open_node_count"].as_u64() > Some(4) {
-            break;
-        }
-    }
+    let count = advance_count(&sandbox, 0);
+    run_replica(&sandbox.get_path("state"), 1, |health| health.snapshot_index.is_some());
+    advance_count(&sandbox, count);
     let _ = std::fs::remove_dir_all(FIXTURE);
     copy_directory(&sandbox, "state", FIXTURE);
 }
