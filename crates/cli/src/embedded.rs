@@ -13,7 +13,7 @@ use std::{
 use shunter_api::{Service, Submission};
 use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
-use shunter_replication::ReplicaOptions;
+use shunter_replication::{Disk, FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
 use shunter_worker::{SolverBackend, WorkerConfig, run_worker};
 use tokio_util::sync::CancellationToken;
@@ -32,7 +32,7 @@ use crate::{
 const CLUSTER_ID: ClusterId = ClusterId(0);
 const REPLICA_ID: u64 = 1;
 const ADDRESS: &str = "embedded:1";
-/// A solve that ends sooner never needs its temporary directory on disk.
+/// A solve that finishes sooner never needs its temporary directory on disk.
 const SYNC_DELAY: Duration = Duration::from_secs(1);
 /// Only a stalled disk delays the only replica from becoming the leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -40,12 +40,13 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
     let (start, fix) = read_start_and_fix(&arguments.job)?;
     let mut directory = DataDirectory::create(arguments.data_dir.clone())?;
+    let disk = directory.open_disk()?;
     let model_file = arguments.job.model.clone();
     let stop = crate::watch_stop_signals()?;
     let network = Arc::new(MemoryNetwork::default());
     let startup = async {
         let model = run_blocking(move || parse_model_file(&model_file));
-        tokio::try_join!(model, start_coordinator(&directory, network.clone()))
+        tokio::try_join!(model, start_coordinator(&directory.path, disk.clone(), network.clone()))
     };
     let (model, (coordinator, service)) = (stop.run_until_cancelled(startup).await)
         .ok_or_else(|| ApiError::failed("interrupted before the solve started"))??;
@@ -70,6 +71,11 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         }
     };
     directory.is_removable = directory.is_temporary && !job.is_resumable;
+    if directory.is_temporary && job.is_resumable {
+        // The first operation after a deferral syncs all files.
+        disk.defer_syncs(Duration::ZERO);
+        disk.list_files().await.map_err(ApiError::failed)?;
+    }
     // The only copy of a temporary directory's name must not depend on `--quiet`.
     if job.is_resumable && (directory.is_temporary || !output.is_quiet) {
         print_notice(&format!("Stopped with the status {}. {resume_hint}", job.status));
@@ -86,8 +92,7 @@ pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
             format!("{} is missing or empty; give the --data-dir of a solve", path.display());
         return Err(ApiError::bad_input(message));
     }
-    let directory = DataDirectory::create(Some(path.to_owned()))?;
-    Ok(start_coordinator(&directory, Arc::default()).await?.1)
+    Ok(start_coordinator(path, open_data_directory(path)?, Arc::default()).await?.1)
 }
 
 /// The state of a solve. Dropping it removes the directory if `is_removable`.
@@ -111,6 +116,14 @@ impl DataDirectory {
         };
         Ok(Self { path, is_temporary, is_removable: is_temporary })
     }
+
+    fn open_disk(&self) -> Result<Arc<FileDisk>, ApiError> {
+        let disk = open_data_directory(&self.path)?;
+        if self.is_temporary {
+            disk.defer_syncs(SYNC_DELAY);
+        }
+        Ok(disk)
+    }
 }
 
 impl Drop for DataDirectory {
@@ -122,20 +135,17 @@ impl Drop for DataDirectory {
 }
 
 async fn start_coordinator(
-    directory: &DataDirectory,
+    directory: &Path,
+    disk: Arc<FileDisk>,
     network: Arc<MemoryNetwork>,
 ) -> Result<(Coordinator, Service), ApiError> {
-    let disk = open_data_directory(&directory.path)?;
-    if directory.is_temporary {
-        disk.defer_syncs(SYNC_DELAY);
-    }
     let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Coordinator);
     let mut replica = ReplicaOptions::new(REPLICA_ID, ADDRESS, endpoint, disk);
     replica.is_standalone = true;
     let mut config = CoordinatorConfig::new(replica);
     config.scheduler.reclaim_delay = Duration::ZERO;
     let coordinator = Coordinator::start(config).await.map_err(|error| {
-        let directory = directory.path.display();
+        let directory = directory.display();
         ApiError::bad_input(format!("cannot use {directory}: {error}; pass another --data-dir"))
     })?;
     let members = vec![Member { id: REPLICA_ID, address: ADDRESS.to_owned() }];
