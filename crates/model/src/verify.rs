@@ -135,7 +135,20 @@ impl Problem {
                 .all(|(row, estimate)| self.is_row_certainly_satisfied(row, estimate, 0.0))
     }
 
-    /// Returns the objective of `values`, offset included, accurate to the last place or so.
+    /// Returns the largest violation of a row or a column bound that rounding error cannot explain.
+    pub fn compute_largest_violation(&self, values: &[f64]) -> f64 {
+        let columns = values.iter().enumerate().map(|(column, value)| {
+            (self.column_lower[column] - value).max(value - self.column_upper[column])
+        });
+        let rows = self.estimate_rows(values).into_iter().enumerate().map(|(row, estimate)| {
+            let RowEstimate { activity, magnitude, .. } = estimate;
+            let violation = (self.row_lower[row] - activity).max(activity - self.row_upper[row]);
+            violation - 2.0 * f64::EPSILON * magnitude
+        });
+        columns.chain(rows).fold(0.0, f64::max)
+    }
+
+    /// Returns the objective of `values`, offset included, to within about one ulp.
     pub fn compute_objective(&self, values: &[f64]) -> f64 {
         let mut objective = CompensatedSum { sum: self.objective_offset, error: 0.0 };
         for (&cost, &value) in self.objective.iter().zip(values) {

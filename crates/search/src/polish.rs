@@ -1,57 +1,93 @@
-//! Repairs a point that is feasible after presolve but misses the tolerance in the original model.
+//! Solves again for the continuous columns of a solution, with its integer columns fixed.
 //!
-//! Postsolve can amplify an error in a continuous column. Solving for the continuous columns of the
-//! original model, with the integer columns fixed, removes it.
+//! Rounding the integer columns, cuts and postsolve leave errors in the continuous ones. A point
+//! that misses the feasibility tolerance would be lost, and one that uses it can undercut the exact
+//! optimum (`journal/differential-testing.md`).
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use shunter_model::{Problem, Violation};
+use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 /// A larger relative violation is not a numerical error.
 const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
+/// A solution with no larger violation is not refined.
+const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
+/// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
+const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Polisher {
-    /// The requests since the last success. Only the powers of two are served.
+    /// The requests since the last success. After the first ones, only the powers of two are served.
     request_count: AtomicU64,
 }
 
 impl Polisher {
     /// Returns the best completion of the integer columns of `values`, which has `violations`.
-    pub fn polish_solution(
+    pub fn repair_solution(
         &self,
         problem: &Problem,
         values: &[f64],
         violations: &[Violation],
-        should_stop: &dyn Fn() -> bool,
+        stop: &AtomicBool,
     ) -> Option<(f64, Vec<f64>)> {
         let is_small = |violation: &Violation| {
             (violation.value - violation.limit).abs()
                 <= MAX_RELATIVE_VIOLATION * (1.0 + violation.limit.abs())
         };
-        if !violations.iter().all(is_small)
-            || !problem.is_integer.contains(&false)
-            || !(self.request_count.fetch_add(1, Relaxed) + 1).is_power_of_two()
-        {
+        if !violations.iter().all(is_small) || !problem.is_integer.contains(&false) {
             return None;
         }
-        let mut lp = Simplex::new(problem);
-        for column in (0..values.len()).filter(|&column| problem.is_integer[column]) {
-            let value =
-                values[column].max(problem.column_lower[column]).min(problem.column_upper[column]);
-            lp.set_column_bounds(column, value, value);
-        }
-        if lp.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() })
-            != LpStatus::Optimal
-        {
+        let request_count = self.request_count.fetch_add(1, Relaxed) + 1;
+        if request_count > UNTHROTTLED_REQUEST_COUNT && !request_count.is_power_of_two() {
             return None;
         }
-        let mut values = lp.get_column_values().to_vec();
-        let objective = problem.verify_solution(&mut values).ok()?;
-        self.request_count.store(0, Relaxed);
-        Some((objective, values))
+        complete_solution(problem, values, stop).inspect(|_| self.request_count.store(0, Relaxed))
     }
+}
+
+/// Returns a more accurate solution if the verified `values` uses the feasibility tolerance.
+pub(crate) fn refine_solution(
+    problem: &Problem,
+    values: &[f64],
+    stop: &AtomicBool,
+) -> Option<(f64, Vec<f64>)> {
+    let is_mixed = problem.is_integer.contains(&false) && problem.is_integer.contains(&true);
+    let violation = is_mixed
+        .then(|| problem.compute_largest_violation(values))
+        .filter(|&violation| violation > NEGLIGIBLE_VIOLATION)?;
+    complete_solution(problem, values, stop)
+        .filter(|(_, values)| problem.compute_largest_violation(values) < violation)
+}
+
+/// Returns the best verified solution with the integer columns of `values`.
+fn complete_solution(
+    problem: &Problem,
+    values: &[f64],
+    stop: &AtomicBool,
+) -> Option<(f64, Vec<f64>)> {
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for column in (0..values.len()).filter(|&column| problem.is_integer[column]) {
+        lower[column] = values[column].max(lower[column].ceil()).min(upper[column].floor());
+        upper[column] = lower[column];
+    }
+    let fixed =
+        Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() };
+    let verify = |mut values: Vec<f64>| Some((problem.verify_solution(&mut values).ok()?, values));
+    // The coefficients of the fixed columns distort the scaling of the LP, so presolve removes them.
+    // It also adds rounding error to the sides, which can matter above 1e8.
+    let solve_presolved = || {
+        let presolved = presolve(&fixed, &Options::new(Mode::ColumnPreserving), stop).ok()?;
+        verify(presolved.postsolve.restore_solution(&solve_lp(&presolved.problem, stop)?))
+    };
+    solve_presolved().or_else(|| verify(solve_lp(&fixed, stop)?))
+}
+
+fn solve_lp(problem: &Problem, stop: &AtomicBool) -> Option<Vec<f64>> {
+    let (mut lp, should_stop) = (Simplex::new(problem), || stop.load(Relaxed));
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    (status == LpStatus::Optimal).then(|| lp.get_column_values().to_vec())
 }
 
 #[cfg(test)]
@@ -60,19 +96,30 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn small_violation_is_repaired_and_large_one_is_not() {
+    fn build_problem() -> Problem {
         let mut builder = ProblemBuilder::default();
         let count = builder.add_column(1.0, 0.0, 9.0, true);
         let amount = builder.add_column(2.0, 0.0, 9.0, false);
         builder.add_row(3.5, 3.5, [(count, 1.0), (amount, 1.0)]);
-        let problem = builder.build();
+        builder.build()
+    }
+
+    #[test]
+    fn small_violation_is_repaired_and_large_one_is_not() {
+        let (problem, stop) = (build_problem(), AtomicBool::new(false));
         for (amount, expected) in [(0.5001, Some((4.0, vec![3.0, 0.5]))), (0.7, None)] {
             let violations = problem.verify_solution(&mut [3.0, amount]).unwrap_err();
-            let polished =
-                Polisher::default()
-                    .polish_solution(&problem, &[3.0, amount], &violations, &|| false);
-            assert_eq!(polished, expected);
+            let repaired =
+                Polisher::default().repair_solution(&problem, &[3.0, amount], &violations, &stop);
+            assert_eq!(repaired, expected);
+        }
+    }
+
+    #[test]
+    fn solution_that_uses_the_tolerance_is_refined_and_exact_one_is_not() {
+        let (problem, stop) = (build_problem(), AtomicBool::new(false));
+        for (amount, expected) in [(0.5 - 9e-7, Some((4.0, vec![3.0, 0.5]))), (0.5, None)] {
+            assert_eq!(refine_solution(&problem, &[3.0, amount], &stop), expected);
         }
     }
 }

@@ -20,8 +20,13 @@ use super::{
     schedule::{Attempt, Funding, HeuristicSchedule},
 };
 use crate::{
-    Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
-    heuristics::NeighbourhoodSizes, polish::Polisher, pseudocosts::Pseudocosts, root,
+    Prepared, Settings, Witness,
+    atomic_float::AtomicFloat,
+    formulation::Formulation,
+    heuristics::NeighbourhoodSizes,
+    polish::{Polisher, refine_solution},
+    pseudocosts::Pseudocosts,
+    root,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -358,12 +363,15 @@ impl Shared {
     /// As [`Self::submit_original_solution`], for a point in the presolved columns.
     pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
         let mut values = self.prepared.restore_solution(values);
+        let stop = &self.signals.is_finished;
         let solution = match self.original.verify_solution(&mut values) {
+            Ok(objective) if objective <= self.signals.threshold.load() => {
+                refine_solution(&self.original, &values, stop).or(Some((objective, values)))
+            }
             Ok(objective) => Some((objective, values)),
             Err(_) if self.settings.sub_mip_depth > 0 => None,
             Err(violations) => {
-                let should_stop = || self.signals.is_finished.load(Relaxed);
-                self.polisher.polish_solution(&self.original, &values, &violations, &should_stop)
+                self.polisher.repair_solution(&self.original, &values, &violations, stop)
             }
         };
         solution.map_or(Submission::Rejected, |(objective, values)| {

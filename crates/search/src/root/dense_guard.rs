@@ -10,6 +10,7 @@ use std::sync::{
 };
 
 use shunter_engine::Submission;
+use shunter_tree::get_optimality_tolerance;
 
 use super::RootInput;
 use crate::{
@@ -63,17 +64,24 @@ impl Heuristic for GeneralAttempts {
         );
         let is_solution_lost = Arc::new(AtomicBool::new(false));
         let (submit_solution, flag) = (context.create_solution_sink(), is_solution_lost.clone());
+        let searched_problem = problem.clone();
         let end = SubMip { is_general_proof: true, ..sub_mip }.solve(context, move |values| {
-            flag.fetch_or(submit_solution(values) == Submission::Rejected, Relaxed);
+            // The sub-MIP prunes with this objective, but polishing may give the pool a worse one.
+            let expected = searched_problem.compute_objective(values);
+            let limit = expected + 0.1 * get_optimality_tolerance(expected);
+            let is_kept = matches!(
+                submit_solution(values),
+                Submission::Feasible { objective } if objective <= limit
+            );
+            flag.fetch_or(!is_kept, Relaxed);
         });
         // A sub-MIP that misses the objective lattice prunes with the tolerance, which has to be
         // far below one step.
         let step =
             context.shared.prepared.get_lattice().map_or(f64::INFINITY, |lattice| lattice.step);
         let incumbent = context.shared.lock_state().incumbent_objective;
-        let is_exact = incumbent.is_none_or(|objective| {
-            shunter_tree::get_optimality_tolerance(objective) < 0.01 * step
-        });
+        let is_exact =
+            incumbent.is_none_or(|objective| get_optimality_tolerance(objective) < 0.01 * step);
         if end == SubMipEnd::Exhausted && is_exact && !is_solution_lost.load(Relaxed) {
             context.shared.raise_root_bound(f64::INFINITY);
         }
