@@ -19,17 +19,6 @@ unsafe impl<T: Sync> Send for Array<T> {}
 // SAFETY: as for `Send`.
 unsafe impl<T: Sync> Sync for Array<T> {}
 
-impl<T: CheckedBitPattern> Array<T> {
-    /// Views `byte_range` of `owner` as elements, without copying.
-    pub fn from_shared_bytes<Owner: AsRef<[u8]> + Send + Sync + 'static>(
-        owner: &Arc<Owner>,
-        byte_range: Range<usize>,
-    ) -> Result<Self, CheckedCastError> {
-        let elements = try_cast_slice(&owner.as_ref().as_ref()[byte_range])?;
-        Ok(Self { elements: NonNull::from(elements), _owner: owner.clone() })
-    }
-}
-
 impl Array<u8> {
     /// Wraps a byte buffer, such as `Bytes` or a memory map, without copying.
     pub fn from_owner(owner: impl AsRef<[u8]> + Send + Sync + 'static) -> Self {

@@ -33,5 +33,5 @@ pub use verify::{FEASIBILITY_TOLERANCE, Violation, ViolationKind};
 pub use write::{
     file::write_file_atomically,
     mps::{write_mps, write_mps_file},
-    solution::{write_solution, write_solution_file},
+    solution::write_solution,
 };

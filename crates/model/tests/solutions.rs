@@ -5,7 +5,7 @@ use std::{fs, io, path::Path};
 use shunter_generate::random::{RandomOptions, enumerate_feasible_points, generate_random_model};
 use shunter_model::{
     Model, ViolationKind, parse_model, parse_solution, read_model, read_solution,
-    write_file_atomically, write_solution_file,
+    write_file_atomically, write_solution,
 };
 
 fn parse_lp(text: &str) -> Model {
@@ -155,7 +155,7 @@ fn solution_file_is_replaced_atomically_and_reads_back() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("plan.sol");
     let values = [2.0, 0.0, 0.1 + 0.2];
-    write_solution_file(&model, &values, &path).unwrap();
+    write_file_atomically(&path, |output| write_solution(&model, &values, output)).unwrap();
     let write_part = |output: &mut dyn io::Write| {
         output.write_all(b"part").and(Err(io::Error::other("disk full")))
     };

@@ -19,6 +19,7 @@ const MAX_LINE_BYTES: usize = 256 << 20;
 const MAX_COMPRESSION_RATIO: u64 = 300;
 /// The ratio limit applies beyond this decompressed size.
 const UNRESTRICTED_BYTES: u64 = 32 << 20;
+const MAX_PEEK_BYTES: usize = 8 << 10;
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
@@ -136,6 +137,14 @@ impl<'a> LineReader<'a> {
     #[inline]
     pub fn get_line(&self) -> &[u8] {
         &self.buffer[self.line_start..self.line_end]
+    }
+
+    /// Returns some of the next lines without consuming them: those that are buffered and end in LF.
+    pub fn peek_lines(&self) -> impl Iterator<Item = &[u8]> {
+        let (unread, mut start) = (&self.buffer[self.position..], 0);
+        let unread = &unread[..unread.len().min(MAX_PEEK_BYTES)];
+        memchr::memchr_iter(b'\n', unread)
+            .map(move |end| &unread[std::mem::replace(&mut start, end + 1)..end])
     }
 
     /// Makes `read_line` return its last line again.

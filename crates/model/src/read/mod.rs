@@ -6,7 +6,6 @@ mod lines;
 mod lp;
 mod lp_lexer;
 mod mps;
-mod mps_fields;
 mod names;
 mod or_library;
 pub(crate) mod solution;

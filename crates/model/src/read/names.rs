@@ -14,6 +14,9 @@ use super::{
 
 /// The limit on rows and on columns; 250 times the full-size weekly model.
 pub(super) const MAX_DIMENSION: usize = 100_000_000;
+pub(super) const PREFETCH_BATCH_SIZE: usize = 64;
+/// A smaller table stays in the cache.
+const MIN_PREFETCHED_NAME_COUNT: usize = 100_000;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -42,6 +45,23 @@ impl NameTable {
     pub fn find_index(&self, name: &[u8]) -> Option<usize> {
         let is_match = |slot: &Slot| self.bytes[slot.get_range()] == *name;
         self.slots.find(self.hasher.hash_one(name), is_match).map(|slot| slot.index as usize)
+    }
+
+    /// Loads into the cache what a lookup of each of the first `names` reads. The loops have no
+    /// unpredictable branch, so their cache misses overlap, unlike those of single lookups.
+    pub fn prefetch_names<'a>(&self, names: impl Iterator<Item = &'a [u8]>) {
+        if self.ends.len() < MIN_PREFETCHED_NAME_COUNT {
+            return;
+        }
+        let (mut hashes, mut count) = ([0; PREFETCH_BATCH_SIZE], 0);
+        for (hash, name) in hashes.iter_mut().zip(names) {
+            (*hash, count) = (self.hasher.hash_one(name), count + 1);
+        }
+        let mut starts = [0; PREFETCH_BATCH_SIZE];
+        for (start, &hash) in starts.iter_mut().zip(&hashes[..count]) {
+            *start = self.slots.find(hash, |_| true).map_or(0, |slot| slot.start as usize);
+        }
+        std::hint::black_box(starts.map(|start| self.bytes.get(start).copied()));
     }
 
     #[inline]

@@ -1,11 +1,8 @@
 //! The MIPLIB solution format.
 
-use std::{
-    io::{self, Write},
-    path::Path,
-};
+use std::io::{self, Write};
 
-use super::{Number, file::write_file_atomically};
+use super::Number;
 use crate::Model;
 
 /// Writes `=obj= VALUE` in the model's own sense, then `NAME VALUE` for each nonzero of `values`.
@@ -19,9 +16,4 @@ pub fn write_solution(model: &Model, values: &[f64], mut output: impl Write) -> 
         }
     }
     Ok(())
-}
-
-/// As [`write_solution`], replacing `path` atomically.
-pub fn write_solution_file(model: &Model, values: &[f64], path: &Path) -> io::Result<()> {
-    write_file_atomically(path, |output| write_solution(model, values, output))
 }

@@ -4,15 +4,18 @@
 //! fixed format, because a name has a space, switches the rest of the file to that format. So a line
 //! handler changes no state before it has resolved all of its fields.
 
+mod bounds;
+mod fields;
+
+use self::fields::{Fields, Section};
 use super::{
     draft::ModelDraft,
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SEMICONTINUOUS, SOS, bail},
+    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SOS, bail},
     lines::LineReader,
-    mps_fields::{Fields, Section},
-    names::NameTable,
+    names::{NameTable, PREFETCH_BATCH_SIZE},
     text::{
         check_bounds, check_coefficient, decode_text, is_keyword, normalize_bound, parse_number,
-        quote_text,
+        quote_text, split_words,
     },
 };
 
@@ -78,6 +81,9 @@ pub(super) fn parse_mps(lines: &mut LineReader) -> ParseResult<ModelDraft> {
     while lines.read_line()?.is_some() {
         parser.line_number = lines.line_number;
         parser.handle_line(lines.get_line())?;
+        if lines.line_number.is_multiple_of(PREFETCH_BATCH_SIZE as u64) {
+            parser.prefetch_names(lines);
+        }
     }
     parser.finish_draft()
 }
@@ -87,6 +93,17 @@ fn is_comment(field: &[u8]) -> bool {
 }
 
 impl MpsParser {
+    /// Prefetches the names that the next lines most likely refer to (`journal/model-readers.md`).
+    fn prefetch_names(&self, lines: &LineReader) {
+        let (names, field_index) = match self.section {
+            Section::Bounds => (&self.draft.column_names, 2),
+            _ => (&self.draft.row_names, 1),
+        };
+        names.prefetch_names(
+            lines.peek_lines().filter_map(|line| split_words(line).nth(field_index)),
+        );
+    }
+
     fn handle_line(&mut self, line: &[u8]) -> ParseResult {
         if line.first() == Some(&b'*') {
             if line.trim_ascii_end().eq_ignore_ascii_case(b"*SENSE:Maximize") {
@@ -328,59 +345,6 @@ impl MpsParser {
             self.draft.add_warning(OTHER_SET_WARNING, self.line_number, set_name);
         }
         is_first
-    }
-
-    fn handle_bound(&mut self, kind_field: &[u8], fields: &[&[u8]]) -> ParseResult {
-        let kind = <[u8; 2]>::try_from(kind_field).unwrap_or_default().map(|byte| byte & !0x20);
-        let needs_value = match &kind {
-            b"UP" | b"LO" | b"FX" | b"UI" | b"LI" => true,
-            b"FR" | b"MI" | b"PL" | b"BV" => false,
-            b"SC" | b"SI" => return Err(ParseError::refuse_feature(SEMICONTINUOUS)),
-            _ => bail!("unknown bound type {}", quote_text(kind_field)),
-        };
-        let (set_name, (column, value)) = match self.resolve_bound(&fields[1..], needs_value) {
-            Ok(bound) => (Some(fields[0]), bound),
-            Err(error) => match self.resolve_bound(fields, needs_value) {
-                Ok(bound) => (None, bound),
-                Err(error_without_set) if fields.len() == 1 => return Err(error_without_set),
-                Err(_) => return Err(error),
-            },
-        };
-        if !self.select_set(set_name) {
-            return Ok(());
-        }
-        let (lower, upper) = match &kind {
-            b"UP" | b"UI" => (None, Some(value)),
-            b"LO" | b"LI" => (Some(value), None),
-            b"FX" => (Some(value), Some(value)),
-            b"FR" => (Some(-INFINITY), Some(INFINITY)),
-            b"MI" => (Some(-INFINITY), None),
-            b"PL" => (None, Some(INFINITY)),
-            _ => (Some(0.0), Some(1.0)),
-        };
-        let (draft, state) = (&mut self.draft, &mut self.columns[column]);
-        state.line_number = self.line_number;
-        state.has_bound = true;
-        state.has_lower_bound |= lower.is_some();
-        draft.is_integer[column] |= matches!(&kind, b"UI" | b"LI" | b"BV");
-        draft.column_lower[column] = lower.unwrap_or(draft.column_lower[column]);
-        draft.column_upper[column] = upper.unwrap_or(draft.column_upper[column]);
-        let name = draft.column_names.get_name(column);
-        check_bounds(draft.column_lower[column], draft.column_upper[column], name)
-    }
-
-    /// Resolves `COLUMN [VALUE] [COMMENT]`.
-    fn resolve_bound(&self, fields: &[&[u8]], needs_value: bool) -> ParseResult<(usize, f64)> {
-        let [name, rest @ ..] = fields else { bail!("the bound has no column") };
-        let Some(column) = self.draft.column_names.find_index(name) else {
-            bail!("column {} is not defined in COLUMNS", quote_text(name));
-        };
-        match &rest[..rest.iter().take_while(|field| !is_comment(field)).count()] {
-            [] if needs_value => bail!("the bound of column {} has no value", quote_text(name)),
-            [] => Ok((column, 0.0)),
-            [value] => Ok((column, normalize_bound(parse_number(value)?))),
-            [_, field, ..] => bail!("unexpected field {}", quote_text(field)),
-        }
     }
 
     fn finish_draft(mut self) -> ParseResult<ModelDraft> {

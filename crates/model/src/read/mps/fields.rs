@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{
+use crate::read::{
     error::{INDICATOR, NONLINEAR, QUADRATIC, SOS},
     text::split_words,
 };
