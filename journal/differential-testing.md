@@ -28,14 +28,46 @@ knapsacks of 15 to 40 columns were compared with dynamic programming: 660 matche
 The first guess for the big-M models was the branching score, because a fraction of 1e-5 inflates the mean
 pseudocost. The general engine needed only 7 to 700 nodes, so that was not the cause.
 
+## Solutions that use the tolerance
+
+On 7,500 models of five families (seeds 0 to 1,499, one thread, 1 s), 417 solutions violated a row by 1e-9 to
+1e-6. Their objectives undercut the exact optimum, mostly by under 1e-5, but once by 7.7 in 5 million: a binary of
+1e-12 under a big-M of 1e5 is rounded to 0 and leaves the continuous columns where they were.
+
+An improving solution with a violation above 1e-9 is now solved again with its integer columns fixed. This had been
+rejected because a node whose LP stays below the refined value could not be closed. The general engine already
+branches on arbitrarily small fractions in that case, so the fear was unfounded.
+
+| Version | Solutions with a violation | Ended as `failed` |
+|---|---:|---:|
+| Before | 417 of 7,500 (87 of another 2,700) | 0 |
+| Solve again after removing the fixed columns | 17 of those 2,700 | 1 |
+| And without that removal if the first result fails; the first 64 repairs in a row are never skipped | 44 of 7,500 | 0 |
+
+The failure had sides of 1e14. The same function repairs rejected points, and there the shifted sides of the
+reduced LP lost the last digits that the verifier needs.
+
+Reading this code showed a possible wrong answer. The search that guards the dense engine closes the root when its
+sub-MIP is exhausted, but a repair could give the pool a worse objective than the one that the sub-MIP had pruned
+with. It now closes the root only if the pool kept every objective. No model is known that triggered it.
+
+## Integer rays of zero cost
+
+Ten of 300 `general` models kept a constant bound. An LP over the recession cone found an integer direction of zero
+cost in nine: the optimal face is unbounded, so every branch leaves a child with the same bound. HiGHS or SCIP solved
+four of the ten within 1 s.
+
+Presolve now looks for such a ray with entries up to 10,000, drops the rows and bounds that it moves away from, and
+restricts one column to a single period. That solves five of the ten, in 45 to 354 nodes, among them all four that a
+peer solves. On 1,500 seeds with 3 s, 24 more models finish and one no longer does: it has many rays, only one is short
+enough, and the old search had found its optimum by luck. 498 new models agree with the peers or miss the time limit.
+
 ## What remains
 
-- Under heavy scaling, about 5% of the optimal solutions violate a row by 1e-9 to 1e-6. That is within the
-  tolerance, but the objective can undercut the exact optimum (by up to 1e-5 here). `--cutoff` at that value then
-  answers `cutoff`, and `--fix` with the continuous values can force a worse optimum. Polishing each solution was
-  considered and not built: a node whose LP stays below the polished value could no longer be closed.
+- About 0.6% of the solutions still violate a row by 1e-9 to 1e-6.
+- Models whose rays all have entries above 10,000 still end at the time limit, as they do in HiGHS and SCIP. A
+  lattice basis reduction of the equalities would shorten the rays; it is not built.
 - Without an objective lattice, `--count --cutoff` includes points within the optimality tolerance of the cutoff:
   2.3 at an objective of 2.3e9.
-- Some models with free integer columns keep a constant bound and end at the time limit; the peers solve a few.
 - A sub-MIP that ignored a stop request was seen once on `rail` with 20,000 variables. Ten seeds of 12 s on
   8 threads all stopped within 0.1 s of the limit, so its cause is unknown.

@@ -27,6 +27,7 @@ mod parallel;
 mod postsolve;
 mod probing;
 mod propagator;
+mod rays;
 mod rows;
 mod schedule;
 mod small_blocks;

@@ -116,13 +116,17 @@ impl WorkingProblem<'_> {
     }
 
     /// Drops the implications on columns that the steps from `first_step` on have redefined.
-    pub fn drop_merged_implications(&self, implications: &mut Vec<Implication>, first_step: usize) {
-        let mut is_merged = vec![false; self.columns.len()];
+    pub fn drop_stale_implications(&self, implications: &mut Vec<Implication>, first_step: usize) {
+        let mut is_redefined = vec![false; self.columns.len()];
         for step in &self.steps[first_step..] {
-            if let Step::Merge { kept, .. } = step {
-                is_merged[*kept as usize] = true;
+            match step {
+                Step::Fix { .. } | Step::Solve { .. } => {}
+                Step::Merge { kept, .. } => is_redefined[*kept as usize] = true,
+                Step::Shift(shift) => {
+                    shift.ray.iter().for_each(|entry| is_redefined[entry.0 as usize] = true);
+                }
             }
         }
-        implications.retain(|implication| !is_merged[implication.column as usize]);
+        implications.retain(|implication| !is_redefined[implication.column as usize]);
     }
 }

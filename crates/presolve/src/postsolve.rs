@@ -44,6 +44,24 @@ pub(crate) enum Step {
         scale: f64,
         domains: Box<[Domain; 2]>,
     },
+    Shift(Box<Shift>),
+}
+
+/// The point moves by the integer multiple of `ray` that satisfies `constraints`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shift {
+    pub ray: Vec<Entry>,
+    /// The eliminated column of each is the multiple.
+    pub constraints: Vec<Constraint>,
+    /// The entry of `ray` whose column is restricted to one period, from `anchor_lower` up.
+    pub anchor: Entry,
+    pub anchor_lower: f64,
+}
+
+impl Shift {
+    fn add_multiple(&self, multiple: f64, values: &mut [f64]) {
+        self.ray.iter().for_each(|&(column, step)| values[column as usize] += multiple * step);
+    }
 }
 
 /// The inverse of the reductions.
@@ -85,8 +103,16 @@ impl Postsolve {
         let mut values: Vec<f64> =
             self.original_columns.iter().map(|&column| original_values[column as usize]).collect();
         for step in &self.steps {
-            if let Step::Merge { kept, removed, scale, .. } = *step {
-                values[kept as usize] += scale * values[removed as usize];
+            match step {
+                Step::Fix { .. } | Step::Solve { .. } => {}
+                Step::Merge { kept, removed, scale, .. } => {
+                    values[*kept as usize] += scale * values[*removed as usize];
+                }
+                Step::Shift(shift) => {
+                    let (column, step) = shift.anchor;
+                    let distance = values[column as usize].round() - shift.anchor_lower;
+                    shift.add_multiple(-distance.div_euclid(step), &mut values);
+                }
             }
         }
         let mut reduced_values: Vec<f64> =
@@ -123,6 +149,11 @@ fn undo_step(step: &Step, values: &mut [f64]) {
             let value = solve_constraints(removed_domain, &[constraint], values);
             values[*removed as usize] = value;
             values[*kept as usize] = total - scale * value;
+        }
+        Step::Shift(shift) => {
+            let domain =
+                Domain { lower: f64::NEG_INFINITY, upper: f64::INFINITY, is_integer: true };
+            shift.add_multiple(solve_constraints(&domain, &shift.constraints, values), values);
         }
     }
 }

@@ -56,6 +56,12 @@ impl WorkingProblem<'_> {
             self.propagate_changes()?;
         }
         if self.mode == Mode::Full && !self.is_knapsack() && !self.is_set_cover() {
+            let first_step = self.steps.len();
+            self.remove_zero_cost_rays();
+            self.drop_stale_implications(&mut probing.implications, first_step);
+            if self.steps.len() > first_step {
+                self.propagate_changes()?;
+            }
             self.break_symmetry();
         }
         self.scale_small_rows();
@@ -123,7 +129,7 @@ impl WorkingProblem<'_> {
             Reduction::DominatedColumns => {
                 let first_step = self.steps.len();
                 self.merge_parallel_columns();
-                self.drop_merged_implications(&mut probing.implications, first_step);
+                self.drop_stale_implications(&mut probing.implications, first_step);
                 self.fix_replaceable_columns();
                 self.fix_dominated_columns(self.get_work_limit(10, base_work));
             }

@@ -44,6 +44,34 @@ pub struct Column {
 }
 
 impl Column {
+    /// Copies `column` of `problem` with other bounds, which are rounded if it is integer.
+    fn new(
+        problem: &Problem,
+        column: usize,
+        (mut lower, mut upper): (f64, f64),
+        entries: Vec<Entry>,
+    ) -> Outcome<Self> {
+        let kind = if problem.is_integer[column] { Kind::Integer } else { Kind::Continuous };
+        if kind == Kind::Integer {
+            lower = (lower - FEASIBILITY_TOLERANCE).ceil() + 0.0;
+            upper = (upper + FEASIBILITY_TOLERANCE).floor();
+        }
+        if lower > upper + FEASIBILITY_TOLERANCE || lower == f64::INFINITY || upper < f64::MIN {
+            return Err(Conflict(None));
+        }
+        let cost = problem.objective[column];
+        Ok(Self {
+            cost,
+            cost_magnitude: cost.abs(),
+            lower: lower.min(upper),
+            upper,
+            kind,
+            length: entries.len() as u32,
+            is_dirty: true,
+            entries,
+        })
+    }
+
     pub fn is_integral(&self) -> bool {
         self.kind != Kind::Continuous
     }
@@ -148,27 +176,7 @@ impl<'a> WorkingProblem<'a> {
             for &(row, value) in &entries {
                 rows[row as usize].entries.push((columns.len() as u32, value));
             }
-            let (mut lower, mut upper, mut kind) = (lower[column], upper[column], Kind::Continuous);
-            if problem.is_integer[column] {
-                lower = (lower - FEASIBILITY_TOLERANCE).ceil() + 0.0;
-                upper = (upper + FEASIBILITY_TOLERANCE).floor();
-                kind = Kind::Integer;
-            }
-            if lower > upper + FEASIBILITY_TOLERANCE || lower == f64::INFINITY || upper < f64::MIN {
-                return Err(Conflict(None));
-            }
-            let (cost, length, lower) =
-                (problem.objective[column], entries.len() as u32, lower.min(upper));
-            columns.push(Column {
-                cost,
-                cost_magnitude: cost.abs(),
-                lower,
-                upper,
-                kind,
-                length,
-                is_dirty: true,
-                entries,
-            });
+            columns.push(Column::new(problem, column, (lower[column], upper[column]), entries)?);
         }
         Ok(Self {
             mode,

@@ -1,4 +1,4 @@
-//! Compares presolved random problems with the exact oracle. `PRESOLVE_SEED_COUNT` lengthens the run.
+//! Compares presolved random problems with the exact oracle. `SHUNTER_SEED_COUNT` lengthens the run.
 
 mod common;
 
@@ -12,7 +12,7 @@ use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::{Infeasible, Mode, Options, Presolved, is_integer, presolve};
 
 fn get_seed_count() -> u64 {
-    std::env::var("PRESOLVE_SEED_COUNT").map_or(1500, |text| text.parse().unwrap())
+    std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |text| text.parse().unwrap())
 }
 
 fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, Problem)> {

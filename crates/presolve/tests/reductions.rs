@@ -153,3 +153,24 @@ fn costs_that_cancel_over_several_substitutions_leave_no_improving_ray() {
         assert!(solve_through_presolve(&text).abs() < 1e-9, "{objective}");
     }
 }
+
+/// The ray is `(x, y) = (3, 2)`. The optimum needs `2 x - 3 y = 1`.
+#[test]
+fn zero_cost_ray_is_cut_to_one_period() {
+    let start = "min; 2 x - 3 y + 5 z; st; 2 x - 3 y + 4 z >= 1; 4 x - 6 y - z <= 7";
+    for rest in ["bounds; x free; y free", "5 x + 7 y - z >= 100; bounds; x >= 20; y >= -4"] {
+        let text = format!("{start}; {rest}; general; x y; binary; z");
+        let Presolved { problem, postsolve, .. } = run_presolve(&text, Mode::Full).unwrap();
+        assert!(problem.column_upper.iter().all(|bound| bound.is_finite()), "{rest}");
+        assert_eq!(solve_through_presolve(&text), 1.0, "{rest}");
+        let mut start = postsolve.reduce_solution(&[302.0, 201.0, 0.0]);
+        assert_eq!(problem.verify_solution(&mut start), Ok(1.0), "{rest}");
+    }
+}
+
+#[test]
+fn ray_with_a_small_cost_stays() {
+    let text = "min; 2 x - 3.000001 y + 5 z; st; 2 x - 3 y + 4 z >= 1; 4 x - 6 y - z <= 7;
+        general; x y; binary; z";
+    assert!(run_presolve(text, Mode::Full).unwrap().problem.column_upper.contains(&f64::INFINITY));
+}
