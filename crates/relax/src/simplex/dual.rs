@@ -94,7 +94,7 @@ impl Simplex {
             }
             self.pivot_threshold = self.pivot_threshold.max(if is_accurate { 0.1 } else { 0.5 });
             if row_pivot * column_pivot <= 0.0 {
-                // The entry is noise. Hiding it until the next placement lets another one enter.
+                // The entry is noise. Hiding it until its direction is set again lets another one enter.
                 self.working_set.directions[slot] = 0.0;
                 self.pending.set(self.working_set.variables[slot] as usize, true);
                 return DualOutcome::Rejected;
@@ -172,7 +172,7 @@ impl Simplex {
         let index = self.working_set.variables[slot] as usize;
         let old_value = self.variables[index].value;
         self.basis.is_at_upper.set(index, self.working_set.directions[slot] > 0.0);
-        self.place_variable(index);
+        self.move_to_bound(index);
         self.objective +=
             self.working_set.reduced_costs[slot] * (self.variables[index].value - old_value);
     }
@@ -223,8 +223,8 @@ impl Simplex {
 
         self.set_basic_value(position, self.variables[entering].value + length);
         self.basis.record_exchange(entering, leaving, leaves_at_upper);
-        self.place_variable(entering);
-        self.place_variable(leaving);
+        self.move_to_bound(entering);
+        self.move_to_bound(leaving);
         self.solver.replace_column(position, self.entering_column.values[position]);
         self.has_row_duals = false;
         self.iteration_count += 1;

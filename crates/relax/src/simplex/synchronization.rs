@@ -58,7 +58,7 @@ impl Simplex {
             self.is_unfixed.set(index, lower < upper);
         }
         (self.variables[index].lower, self.variables[index].upper) = (lower, upper);
-        self.place_variable(index);
+        self.move_to_bound(index);
         if self.working_set.slots[index] == NO_SLOT && self.needs_slot(index) {
             self.column_list.push(index as u32);
         }
@@ -70,7 +70,7 @@ impl Simplex {
 
     /// Sets the value and direction of `index` from its status and bounds.
     #[inline]
-    pub(super) fn place_variable(&mut self, index: usize) {
+    pub(super) fn move_to_bound(&mut self, index: usize) {
         let variable = &self.variables[index];
         let (value, direction) = if self.basis.is_basic.contains(index) || variable.is_free() {
             (0.0, 0.0)
@@ -150,7 +150,7 @@ impl Simplex {
             self.working_set.append(&self.scaled, columns);
         }
         self.has_reduced_costs &= !is_rebuild && columns.is_empty();
-        columns.iter().for_each(|&column| self.place_variable(column as usize));
+        columns.iter().for_each(|&column| self.move_to_bound(column as usize));
     }
 
     pub(super) fn ensure_factorized(&mut self) {
