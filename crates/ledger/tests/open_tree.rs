@@ -46,11 +46,8 @@ fn get_tree(ledger: &Ledger) -> Option<&OpenTree> {
 
 fn list_leaves(ledger: &Ledger) -> BTreeMap<LeafId, Leaf> {
     let Some(tree) = get_tree(ledger) else { return BTreeMap::new() };
-    let mut bounds = Vec::from_iter(tree.iter_leaves().map(|(_, bound)| bound));
-    bounds.sort_by(f64::total_cmp);
-    assert_eq!(tree.get_lowest_bound(), bounds[0]);
-    let lowest_leaves = tree.list_lowest_leaves(2, |_| true);
-    assert!(lowest_leaves.iter().map(|(_, bound)| bound).eq(bounds.iter().take(2)));
+    let lowest_bound = tree.iter_leaves().map(|(_, bound)| bound).reduce(f64::min);
+    assert_eq!(Some(tree.get_lowest_bound()), lowest_bound);
     let ids: Vec<_> = tree.iter_leaves().map(|(id, _)| id).collect();
     let leaves = ids.chunks(3).flat_map(|ids| tree.extract_leaves(ids).list_leaves(tree.root_id()));
     leaves.map(|leaf| (leaf.id, leaf)).collect()

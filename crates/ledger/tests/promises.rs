@@ -39,7 +39,8 @@ impl Fixture {
     }
 
     fn get_best_leaf(&self) -> LeafId {
-        self.0.get_job(JOB).unwrap().tree.as_ref().unwrap().list_lowest_leaves(1, |_| true)[0].0
+        let leaves = self.0.get_job(JOB).unwrap().tree.as_ref().unwrap().iter_leaves();
+        leaves.min_by(|left, right| left.1.total_cmp(&right.1)).unwrap().0
     }
 
     fn send_batch(

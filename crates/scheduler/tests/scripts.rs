@@ -1,6 +1,9 @@
 //! Fault scripts against the scheduler and a real ledger, with scripted workers and no I/O.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use shunter_ledger::{
     Action, BlobHash, Command, JobId, JobOptions, JobSpec, JobStatus, Ledger, Preparation,
@@ -263,6 +266,49 @@ fn reconciliation_finds_leaves_that_no_message_announced() {
     fixture.advance_time(11, &[1]);
     assert_eq!(fixture.list_assigned_leaves(1).len(), 1);
     assert_eq!(fixture.scheduler.build_summary(&fixture.ledger).metrics.recovered_leaf_count, 2);
+}
+
+/// Returns a balanced tree whose leaf `index` has the bound `get_bound(index)`.
+fn create_balanced_tree(depth: u32, get_bound: fn(u32) -> f64) -> Subtree {
+    let nodes = (0..1_u32 << depth).flat_map(|index| {
+        let columns = (0..index.trailing_zeros().min(depth)).rev();
+        let branches = columns.map(|column| SubtreeNode::Branch(Branch { column, value: 0 }));
+        branches.chain([SubtreeNode::Open { bound: get_bound(index) }])
+    });
+    Subtree::try_from(Vec::from_iter(nodes)).unwrap()
+}
+
+#[test]
+fn tree_that_exceeds_the_pool_is_assigned_once_in_order_of_bound() {
+    const DEPTH: u32 = 18;
+    for get_bound in [|index| f64::from(index % 1009), |_| 0.0] as [fn(u32) -> f64; 2] {
+        let mut fixture = Fixture::new();
+        let subtree = create_balanced_tree(DEPTH, get_bound);
+        let batch = create_report(9, 0, fixture.root, subtree).batch;
+        apply_action(&mut fixture.ledger, Action::Refine(RUN.job_id, vec![batch]));
+        fixture.advance_time(12, &[]);
+        let pool_size = fixture.scheduler.build_summary(&fixture.ledger).job.unwrap().pool_size;
+        assert!((1..1 << (DEPTH - 1)).contains(&pool_size), "pool_size is {pool_size}");
+        let mut assigned = Vec::new();
+        // A further worker would get backups, because these workers answer no release.
+        for connection in 1..=24 {
+            if assigned.len() >= 1 << DEPTH {
+                break;
+            }
+            fixture.register_worker(connection, connection.into(), None);
+            let load = Load { idle_thread_count: 1 << (DEPTH - 3), ..create_load(0, 0) };
+            fixture.send_message(connection, ToCoordinator::Load(RUN, load));
+            fixture.advance_time(1, &Vec::from_iter(1..=connection));
+            assigned.extend(fixture.list_assigned_leaves(connection));
+        }
+        let tree = fixture.ledger.get_running_job().unwrap().tree.as_ref().unwrap();
+        let is_low = |&id: &LeafId| tree.get_leaf_bound(id).unwrap() < 1009.0 / 7.0;
+        assert!(assigned[..1 << (DEPTH - 3)].iter().all(is_low));
+        assert_eq!(
+            (assigned.len(), BTreeSet::from_iter(&assigned).len()),
+            (1 << DEPTH, 1 << DEPTH)
+        );
+    }
 }
 
 #[test]

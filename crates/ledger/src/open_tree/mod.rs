@@ -143,30 +143,18 @@ impl OpenTree {
 
     /// Iterates over the ids and bounds of the open leaves. The order differs between replicas.
     pub fn iter_leaves(&self) -> impl Iterator<Item = (LeafId, f64)> {
-        self.leaves.iter_values().map(|(_, leaf)| (leaf.id, leaf.bound))
+        (0..self.partition_count()).flat_map(|index| self.iter_partition(index))
     }
 
-    /// Returns the `count` lowest of the leaves that satisfy `is_included`, in ascending order of
-    /// bound. `is_included` is only called for leaves whose bound qualifies.
-    pub fn list_lowest_leaves(
-        &self,
-        count: usize,
-        mut is_included: impl FnMut(LeafId) -> bool,
-    ) -> Vec<(LeafId, f64)> {
-        let compare_bounds = |left: &(_, f64), right: &(_, f64)| left.1.total_cmp(&right.1);
-        let (mut lowest, mut excluded_bound) = (Vec::new(), None);
-        for (id, bound) in self.iter_leaves() {
-            if excluded_bound.is_none_or(|excluded| bound < excluded) && is_included(id) {
-                lowest.push((id, bound));
-                if lowest.len() / 2 > count {
-                    excluded_bound = Some(lowest.select_nth_unstable_by(count, compare_bounds).1.1);
-                    lowest.truncate(count);
-                }
-            }
-        }
-        lowest.sort_unstable_by(compare_bounds);
-        lowest.truncate(count);
-        lowest
+    /// The leaves are stored in this many partitions of at most 64. A leaf stays in its partition
+    /// until a refinement names it, so a scan can continue after other refinements.
+    pub fn partition_count(&self) -> usize {
+        self.leaves.word_count()
+    }
+
+    /// Iterates over the ids and bounds of the open leaves in partition `index`.
+    pub fn iter_partition(&self, index: usize) -> impl Iterator<Item = (LeafId, f64)> {
+        self.leaves.iter_word(index).map(|(_, leaf)| (leaf.id, leaf.bound))
     }
 
     pub(crate) fn list_pruned_leaves(&self, cutoff: Cutoff) -> Vec<LeafId> {

@@ -82,12 +82,20 @@ impl<T: Copy> Slab<T> {
     }
 
     pub fn iter_values(&self) -> impl Iterator<Item = (u32, &T)> {
-        self.occupied_words.iter().enumerate().flat_map(move |(word_index, &(mut word))| {
-            std::iter::from_fn(move || {
-                let index = (word_index * WORD_BITS) as u32 + NonZero::new(word)?.trailing_zeros();
-                word &= word - 1;
-                Some((index, self.get_value(index)))
-            })
+        (0..self.word_count()).flat_map(|word_index| self.iter_word(word_index))
+    }
+
+    pub fn word_count(&self) -> usize {
+        self.occupied_words.len()
+    }
+
+    /// Iterates over the values of one word of the occupancy bitmap.
+    pub fn iter_word(&self, word_index: usize) -> impl Iterator<Item = (u32, &T)> {
+        let mut word = self.occupied_words[word_index];
+        std::iter::from_fn(move || {
+            let index = (word_index * WORD_BITS) as u32 + NonZero::new(word)?.trailing_zeros();
+            word &= word - 1;
+            Some((index, self.get_value(index)))
         })
     }
 

@@ -87,7 +87,7 @@ impl Run {
         resumption: Resumption,
         context: &mut Context,
     ) {
-        self.extend_reclaim_period(context.now);
+        self.reconciliation.extend_reclaim_period(context.now);
         let has_checkpoints = !resumption.checkpoints.is_empty();
         for report in resumption.checkpoints {
             let report = CheckpointReport { inventory: None, ..report };

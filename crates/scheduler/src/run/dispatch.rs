@@ -203,7 +203,7 @@ impl Run {
         false
     }
 
-    fn is_assignable(&self, id: LeafId, context: &Context) -> bool {
+    pub(super) fn is_assignable(&self, id: LeafId, context: &Context) -> bool {
         self.is_available(id, context.job) && context.tree.is_open(id)
     }
 }

@@ -6,6 +6,7 @@ mod dispatch;
 mod holdings;
 mod pool;
 mod racing;
+mod reconciliation;
 mod searchers;
 mod suspects;
 
@@ -24,18 +25,12 @@ use collecting::Collector;
 use holdings::Holdings;
 use pool::{Bundle, Pool};
 use racing::Race;
+use reconciliation::Reconciliation;
 use searchers::Searchers;
 use suspects::Suspects;
 
 /// The leaves of a lost worker are spread over many others, which also narrows down a suspect.
 const ORPHAN_BUNDLE_SIZE: usize = 8;
-const MIN_RECONCILIATION_INTERVAL: Duration = Duration::from_secs(10);
-/// Keeps reconciliation under 1% of the leader's time.
-const RECONCILIATION_INTERVAL_PER_LEAF: Duration = Duration::from_micros(20);
-/// Each returning holder extends the reclaim period by this time.
-const RECLAIM_EXTENSION: Duration = Duration::from_millis(500);
-/// The longest reclaim period, as a multiple of the reclaim delay.
-const MAX_RECLAIM_FACTOR: u32 = 10;
 
 /// What the methods of a [`Run`] read and write besides the run.
 pub(crate) struct Context<'a> {
@@ -65,14 +60,11 @@ pub(crate) struct Run {
     pub relay: Relay,
     /// When the pool last served a demand.
     dispatched_at: Duration,
-    reconcile_at: Duration,
-    /// The latest end of the period in which holders reclaim their leaves after a failover.
-    reclaim_limit: Option<Duration>,
+    reconciliation: Reconciliation,
 }
 
 impl Run {
     pub fn new(id: RunId, config: &SchedulerConfig, is_inherited: bool, now: Duration) -> Self {
-        let reclaim_delay = if is_inherited { config.reclaim_delay } else { Duration::ZERO };
         Self {
             id,
             holdings: Holdings::default(),
@@ -87,8 +79,7 @@ impl Run {
             quarantined_leaves: BTreeSet::new(),
             relay: Relay::default(),
             dispatched_at: now,
-            reconcile_at: now + reclaim_delay,
-            reclaim_limit: Some(now + MAX_RECLAIM_FACTOR * reclaim_delay),
+            reconciliation: Reconciliation::new(config, is_inherited, now),
         }
     }
 
@@ -167,9 +158,7 @@ impl Run {
 
     pub fn advance(&mut self, context: &mut Context) {
         self.propose_checkpoints(context);
-        if context.now >= self.reconcile_at || self.pool.lacks_best_leaf() {
-            self.reconcile_pool(context);
-        }
+        self.advance_reconciliation(context);
         self.advance_race(context);
         self.dispatch_leaves(context);
         self.request_releases(context);
@@ -187,7 +176,7 @@ impl Run {
             self.collector.poll_timeout(),
             self.race.as_ref().and_then(Race::poll_timeout),
         ];
-        timeouts.into_iter().flatten().fold(self.reconcile_at, Duration::min)
+        timeouts.into_iter().flatten().fold(self.reconciliation.due_at, Duration::min)
     }
 
     /// Returns a ready worker, preferably one without work.
@@ -241,32 +230,6 @@ impl Run {
         }
         if !bundle.is_empty() {
             self.pool.push_bundle(bundle, lowest_bound);
-        }
-    }
-
-    /// Finds every open leaf that nobody holds.
-    fn reconcile_pool(&mut self, context: &mut Context) {
-        let mut pool = std::mem::take(&mut self.pool);
-        let was_complete =
-            self.reclaim_limit.is_none() && pool.is_complete() && self.isolated_leaves.is_empty();
-        let added_count =
-            pool.reconcile_pool(context.tree, |id| self.is_available(id, context.job));
-        if was_complete && added_count > 0 {
-            tracing::warn!(added_count, "reconciliation found open leaves that nobody held");
-            context.metrics.recovered_leaf_count += added_count as u64;
-        }
-        self.pool = pool;
-        self.suspects.retain_leaves(|id| context.tree.is_open(id));
-        self.reclaim_limit = None;
-        let scanned_count = self.holdings.claimed_count() + self.pool.bundle_count();
-        self.reconcile_at = context.now
-            + MIN_RECONCILIATION_INTERVAL
-                .max(RECONCILIATION_INTERVAL_PER_LEAF * scanned_count as u32);
-    }
-
-    fn extend_reclaim_period(&mut self, now: Duration) {
-        if let Some(limit) = self.reclaim_limit {
-            self.reconcile_at = self.reconcile_at.max(now + RECLAIM_EXTENSION).min(limit);
         }
     }
 }

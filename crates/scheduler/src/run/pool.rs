@@ -7,12 +7,8 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use ordered_float::OrderedFloat;
 use rustc_hash::FxHashSet;
-use shunter_ledger::OpenTree;
 use shunter_tree::LeafId;
-use smallvec::{SmallVec, smallvec};
-
-/// A rebuild takes at most this many leaves, so that its time does not grow with the tree.
-const REBUILD_LIMIT: usize = 200_000;
+use smallvec::SmallVec;
 
 /// Its leaves are candidates only: they may have been closed or claimed since.
 pub(super) type Bundle = SmallVec<[LeafId; 1]>;
@@ -22,13 +18,16 @@ pub(super) struct Pool {
     /// The sequence number makes the order of equal bounds first in, first out.
     bundles: BinaryHeap<Reverse<(OrderedFloat<f64>, u64, Bundle)>>,
     last_sequence: u64,
-    /// The lowest bound among the leaves that the last rebuild left out.
-    omitted_bound: Option<f64>,
+    /// During a reconciliation, the leaves that have been in the pool since it started.
+    tracked_leaves: Option<FxHashSet<LeafId>>,
 }
 
 impl Pool {
     /// `bound` is the lowest one in `bundle`.
     pub fn push_bundle(&mut self, bundle: Bundle, bound: f64) {
+        if let Some(tracked_leaves) = &mut self.tracked_leaves {
+            tracked_leaves.extend(&bundle);
+        }
         self.last_sequence += 1;
         self.bundles.push(Reverse((bound.into(), self.last_sequence, bundle)));
     }
@@ -45,38 +44,22 @@ impl Pool {
         self.bundles.len()
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.omitted_bound.is_none()
-    }
-
-    /// Returns whether the best leaf that waits for a worker is missing from the pool.
-    pub fn lacks_best_leaf(&self) -> bool {
-        self.omitted_bound
-            .is_some_and(|omitted| self.get_lowest_bound().is_none_or(|lowest| lowest > omitted))
-    }
-
-    /// Adds the leaves of `tree` that are available and missing, and drops those that are not.
-    /// Returns the number of leaves added.
-    pub fn reconcile_pool(
-        &mut self,
-        tree: &OpenTree,
-        is_available: impl Fn(LeafId) -> bool,
-    ) -> usize {
-        let mut pooled_leaves = FxHashSet::default();
+    /// Drops duplicates and the leaves that fail `is_assignable`, and enables [`Self::was_pooled`].
+    pub fn start_tracking(&mut self, is_assignable: impl Fn(LeafId) -> bool) {
+        let mut tracked_leaves = FxHashSet::default();
         let mut bundles = std::mem::take(&mut self.bundles).into_vec();
         bundles.retain_mut(|Reverse((.., bundle))| {
-            bundle.retain(|id| tree.is_open(*id) && is_available(*id) && pooled_leaves.insert(*id));
+            bundle.retain(|id| is_assignable(*id) && tracked_leaves.insert(*id));
             !bundle.is_empty()
         });
-        self.bundles = bundles.into();
-        let previous_count = self.bundles.len();
-        let mut leaves = tree.list_lowest_leaves(REBUILD_LIMIT + 1, is_available).into_iter();
-        for (id, bound) in leaves.by_ref().take(REBUILD_LIMIT) {
-            if !pooled_leaves.contains(&id) {
-                self.push_bundle(smallvec![id], bound);
-            }
-        }
-        self.omitted_bound = leaves.next().map(|(_, bound)| bound);
-        self.bundles.len() - previous_count
+        (self.bundles, self.tracked_leaves) = (bundles.into(), Some(tracked_leaves));
+    }
+
+    pub fn was_pooled(&self, id: LeafId) -> bool {
+        self.tracked_leaves.as_ref().expect("tracking has started").contains(&id)
+    }
+
+    pub fn stop_tracking(&mut self) {
+        self.tracked_leaves = None;
     }
 }
