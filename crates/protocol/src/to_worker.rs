@@ -35,7 +35,6 @@ pub enum ToWorker {
     /// Stands until the worker has released at least one leaf, or has run out of work.
     Release {
         serial: u32,
-        leaf_count: u32,
         heaviness: Heaviness,
     },
     /// The job is about to reach a limit.
@@ -100,6 +99,12 @@ impl Pacing {
     /// Returns the silence after which either side closes a control connection.
     pub fn get_connection_timeout(&self) -> Duration {
         Duration::from_secs(3) + 3 * self.heartbeat_interval
+    }
+
+    /// Returns the time over which busy workers spread their handshakes after a failover. It is zero
+    /// for a small cluster.
+    pub fn get_reconnection_spread(&self) -> Duration {
+        2 * self.heartbeat_interval.saturating_sub(Self::default().heartbeat_interval)
     }
 }
 

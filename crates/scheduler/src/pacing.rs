@@ -17,16 +17,37 @@ const OVERLOAD_COMMIT_SECONDS: f64 = 0.25;
 /// The ledger's size, relative to the open node budget, above which all search is depth-first.
 const LEDGER_CAP_FACTOR: u64 = 20;
 const MAX_STRETCH: f64 = 64.0;
+/// The assignments per worker and second at which the end of the tree counts as near, and at which
+/// that is revoked. The rate is about the inverse of the remaining time.
+const FINISHING_RATES: [f64; 2] = [0.1, 0.03];
+/// Workers that finish their leaves gain little from best-first order, and its small leftover nodes
+/// would all reach the leader during ramp-down. See `journal/leader-load.md`.
+const FINISHING_STRETCH: f64 = 4.0;
+/// The ramp-down of a smaller cluster does not saturate the leader.
+const MIN_FINISHING_THREAD_COUNT: u64 = 4096;
+/// A new leader keeps the pacing of its predecessor for this long, while the workers return.
+const INHERITANCE_PERIOD: Duration = Duration::from_secs(15);
 
 pub(crate) struct PacingController {
     pub pacing: Pacing,
     /// At least 1. It rises while the log is over its budget or commits are slow.
     stretch: f64,
+    is_finishing: bool,
+    inherited_until: Duration,
 }
 
 impl PacingController {
-    pub fn new() -> Self {
-        Self { pacing: Pacing::default(), stretch: 1.0 }
+    pub fn new(now: Duration) -> Self {
+        let inherited_until = now + INHERITANCE_PERIOD;
+        Self { pacing: Pacing::default(), stretch: 1.0, is_finishing: false, inherited_until }
+    }
+
+    /// Adopts the pacing of a returning worker if it is that of a larger cluster.
+    pub fn inherit_pacing(&mut self, pacing: Pacing, now: Duration) {
+        if now < self.inherited_until && pacing.heartbeat_interval > self.pacing.heartbeat_interval
+        {
+            self.pacing = pacing;
+        }
     }
 
     /// Called at each maintenance interval.
@@ -36,15 +57,20 @@ impl PacingController {
         workers: &Workers,
         metrics: &SchedulerMetrics,
         open_node_count: u64,
+        now: Duration,
     ) {
         let is_overloaded = metrics.checkpoint_bytes_per_second
             > config.log_bytes_per_second as f64
             || metrics.commit_latency_seconds > OVERLOAD_COMMIT_SECONDS;
         self.stretch =
             (self.stretch * if is_overloaded { 1.1 } else { 0.98 }).clamp(1.0, MAX_STRETCH);
+        let finishing_rate = FINISHING_RATES[usize::from(self.is_finishing)];
+        self.is_finishing = workers.thread_count() >= MIN_FINISHING_THREAD_COUNT
+            && metrics.assignments_per_second > finishing_rate * workers.worker_count() as f64;
+        let stretch = self.stretch.max(if self.is_finishing { FINISHING_STRETCH } else { 1.0 });
 
         // Rounding keeps the pacing constant, and unsent, while the inputs only fluctuate.
-        let stretch = 1_u32 << self.stretch.log2().round() as u32;
+        let stretch = 1_u32 << stretch.log2().round() as u32;
         let worker_count = (workers.worker_count() as u32).next_power_of_two();
         let get_interval = |rate: u32| Duration::from_secs(1) * worker_count / rate;
         let base = Pacing::default();
@@ -60,11 +86,13 @@ impl PacingController {
         };
         let node_limit =
             node_share.min(base.open_node_limit_per_thread.into()) / u64::from(stretch);
+        let previous = self.pacing;
         self.pacing = Pacing {
             heartbeat_interval,
             checkpoint_interval: (checkpoint_interval * stretch).min(MAX_CHECKPOINT_INTERVAL),
             load_interval: base.load_interval.max(get_interval(LOAD_REPORTS_PER_SECOND)),
             open_node_limit_per_thread: node_limit.max(MIN_OPEN_NODES_PER_THREAD) as u32,
         };
+        self.inherit_pacing(previous, now);
     }
 }

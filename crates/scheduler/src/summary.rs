@@ -60,6 +60,8 @@ pub struct SchedulerMetrics {
     /// Checkpoints that have arrived and are not committed.
     pub checkpoint_queue_depth: usize,
     pub assignment_count: u64,
+    /// Only those that serve a demand.
+    pub assignments_per_second: f64,
     pub assigned_leaf_count: u64,
     pub released_leaf_count: u64,
     pub revoked_leaf_count: u64,

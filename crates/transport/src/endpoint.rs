@@ -127,6 +127,8 @@ impl Endpoint {
                     Err(error) => tracing::debug!(peer_address, %error, "handshake interrupted"),
                 }
             });
+            // When all workers reconnect at once, their handshakes must not queue ahead of Raft.
+            tokio::task::yield_now().await;
         }
     }
 

@@ -64,7 +64,9 @@ impl Recording {
         let events: Vec<_> = self
             .events
             .iter()
-            .map(|&(seconds, event)| self.summarize_event(seconds, event))
+            .map(|&(seconds, event)| {
+                self.summarize_event(seconds, event, arguments.time_limit.is_some())
+            })
             .collect();
         json!({
             "cluster": format!("{} x {} emulated threads", arguments.workers, arguments.threads),
@@ -100,14 +102,17 @@ impl Recording {
         cpu_seconds / wall_seconds
     }
 
-    fn summarize_event(&self, event_seconds: f64, event: Event) -> Value {
+    fn summarize_event(&self, event_seconds: f64, event: Event, has_time_limit: bool) -> Value {
         let next_event_seconds =
             self.events.iter().map(|event| event.0).find(|&seconds| seconds > event_seconds);
-        let last_saturated = self.samples.iter().rfind(|sample| sample.get_busy_fraction() >= 0.95);
-        let window_end = (next_event_seconds
-            .or(last_saturated.map(|sample| sample.seconds))
-            .unwrap_or(f64::INFINITY))
-        .min(event_seconds + EVENT_WINDOW_SECONDS);
+        // The samples of the last second may show workers that have heard of the time limit.
+        let is_steady = |sample: &&Sample| match has_time_limit {
+            true => self.samples.last().is_some_and(|last| sample.seconds < last.seconds - 1.0),
+            false => sample.get_busy_fraction() >= 0.95,
+        };
+        let steady_end = self.samples.iter().rfind(is_steady).map(|sample| sample.seconds);
+        let window_end = (next_event_seconds.or(steady_end).unwrap_or(f64::INFINITY))
+            .min(event_seconds + EVENT_WINDOW_SECONDS);
         let after = || self.samples.iter().filter(move |sample| sample.seconds > event_seconds);
         let window = || after().take_while(|sample| sample.seconds < window_end);
         let last_dip = window().filter(|sample| sample.get_busy_fraction() < 0.95).last();

@@ -12,7 +12,7 @@ use std::{
 use rustc_hash::FxHashSet;
 use shunter_ledger::{Action, RefinementBatch, RefinementOutcome};
 use shunter_protocol::{CheckpointReport, Load, Resumption, ToWorker};
-use shunter_tree::LeafId;
+use shunter_tree::{LeafId, Refinement, SubtreeNode};
 
 use super::{Context, Run};
 use crate::{ConnectionId, Output};
@@ -31,6 +31,8 @@ struct PendingCheckpoint {
     connection: ConnectionId,
     sequence: u64,
     arrived_at: Duration,
+    /// Pinned, and known not to be open if all refinements apply.
+    consumed_leaves: Vec<LeafId>,
     pinned_leaves: Vec<LeafId>,
     /// The worker holds these, but they exist only if the refinements apply.
     opened_leaves: Vec<LeafId>,
@@ -173,12 +175,16 @@ impl Run {
         context: &mut Context,
     ) {
         let CheckpointReport { batch, released_leaves, unsolvable_leaves, inventory } = report;
-        let (mut pinned_leaves, mut opened_leaves) = (Vec::new(), Vec::new());
-        for refinement in &batch.refinements {
-            pinned_leaves.push(refinement.leaf_id);
-            self.holdings.pin_leaf(refinement.leaf_id);
-            self.holdings.remove_holder(refinement.leaf_id, connection);
+        let (mut consumed_leaves, mut pinned_leaves) = (Vec::new(), Vec::new());
+        for Refinement { leaf_id, subtree, .. } in &batch.refinements {
+            match subtree.nodes() {
+                [SubtreeNode::Open { .. }] => pinned_leaves.push(*leaf_id),
+                _ => consumed_leaves.push(*leaf_id),
+            }
         }
+        self.holdings.pin_leaves(&consumed_leaves, connection);
+        self.holdings.pin_leaves(&pinned_leaves, connection);
+        let mut opened_leaves = Vec::new();
         for refinement in &batch.refinements {
             for (id, _) in refinement.subtree.list_open_leaves(refinement.leaf_id) {
                 self.holdings.add_holder(id, connection, 0);
@@ -187,10 +193,8 @@ impl Run {
             }
         }
         pinned_leaves.extend(&unsolvable_leaves);
-        for &id in released_leaves.iter().chain(&unsolvable_leaves) {
-            self.holdings.pin_leaf(id);
-            self.holdings.remove_holder(id, connection);
-        }
+        self.holdings.pin_leaves(&released_leaves, connection);
+        self.holdings.pin_leaves(&unsolvable_leaves, connection);
         if let Some(inventory) = inventory {
             pinned_leaves.extend(self.apply_inventory(connection, &inventory, assignment_count));
         }
@@ -207,6 +211,7 @@ impl Run {
             connection,
             sequence: batch.sequence,
             arrived_at: context.now,
+            consumed_leaves,
             pinned_leaves,
             opened_leaves,
             released_leaves,
@@ -229,17 +234,14 @@ impl Run {
             .filter(|&(id, number)| !unknown_leaves.remove(&id) && number <= assignment_count)
             .map(|(id, _)| id)
             .collect();
-        for &id in &dropped_leaves {
-            self.holdings.pin_leaf(id);
-            self.holdings.remove_holder(id, connection);
-        }
+        self.holdings.pin_leaves(&dropped_leaves, connection);
         unknown_leaves.into_iter().for_each(|id| self.holdings.add_holder(id, connection, 0));
         dropped_leaves
     }
 
     fn finish_checkpoint(
         &mut self,
-        pending: PendingCheckpoint,
+        mut pending: PendingCheckpoint,
         outcome: RefinementOutcome,
         context: &mut Context,
     ) {
@@ -248,10 +250,22 @@ impl Run {
         let mut revoked = self.list_stale_claims(connection, &pending.reclaimed_leaves, context);
         let is_fully_applied = matches!(&outcome, RefinementOutcome::Applied { superseded, rejected }
             if superseded.is_empty() && rejected.is_empty());
-        if !is_fully_applied {
+        if is_fully_applied {
+            // Most leaves have no other claim, and need no look at the ledger.
+            pending.consumed_leaves.retain(|&id| {
+                self.suspects.clear_suspicion(id);
+                self.holdings.unpin_leaf(id)
+            });
+            for &id in &pending.consumed_leaves {
+                revoked.extend(self.holdings.get_holders(id).iter().map(|&holder| (holder, id)));
+            }
+        } else {
+            pending.pinned_leaves.append(&mut pending.consumed_leaves);
             revoked.extend(self.list_stale_claims(connection, &pending.opened_leaves, context));
         }
-        for &id in pending.pinned_leaves.iter().chain(&pending.released_leaves) {
+        let unpinned_leaves = pending.pinned_leaves.iter().chain(&pending.released_leaves).copied();
+        context.tree.prefetch_leaves(unpinned_leaves.clone());
+        for id in unpinned_leaves {
             self.holdings.unpin_leaf(id);
             if !context.tree.is_open(id) {
                 self.suspects.clear_suspicion(id);

@@ -11,13 +11,10 @@ use crate::ConnectionId;
 const WORKERS_PER_RESERVE_BUNDLE: usize = 64;
 /// Demand comes in bursts, so the reserve covers several refill times.
 const RESERVE_FACTOR: usize = 4;
-/// A donor releases half of its surplus, up to this limit for each bundle. See `journal/collecting.md`.
-const RELEASED_LEAVES_PER_THREAD: u32 = 6;
-const MAX_RELEASED_LEAVES: u32 = 64;
 const MAX_BUNDLES_PER_RELEASE: u32 = 4;
 /// Bounds the releases under way, whose checkpoints grow with the donor's threads. More would only
 /// queue at the leader, and would come from lighter donors.
-const IN_FLIGHT_THREAD_LIMIT: usize = 5120;
+const IN_FLIGHT_THREAD_LIMIT: usize = 2560;
 const MIN_IN_FLIGHT_LIMIT: usize = 64;
 const MAX_IN_FLIGHT_LIMIT: usize = 1024;
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(7);
@@ -46,9 +43,11 @@ impl Collector {
         self.assigned_count += 1;
     }
 
-    pub fn update_rate(&mut self, interval: Duration) {
+    /// Returns the assignments per second.
+    pub fn update_rate(&mut self, interval: Duration) -> f64 {
         let rate = std::mem::take(&mut self.assigned_count) as f64 / interval.as_secs_f64();
         self.assignments_per_second = 0.5 * (self.assignments_per_second + rate);
+        self.assignments_per_second
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
@@ -92,10 +91,7 @@ impl Run {
         {
             let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
             let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
-            let request = self.searchers.update_searcher(donor, |searcher| {
-                let leaf_count =
-                    (RELEASED_LEAVES_PER_THREAD * searcher.thread_count * bundle_count)
-                        .min(MAX_RELEASED_LEAVES);
+            let serial = self.searchers.update_searcher(donor, |searcher| {
                 searcher.release_serial += 1;
                 searcher.release_request = Some(ReleaseRequest {
                     sent_at: context.now,
@@ -103,9 +99,9 @@ impl Run {
                     is_overdue: false,
                     has_backup: false,
                 });
-                (searcher.release_serial, leaf_count)
+                searcher.release_serial
             });
-            let (serial, leaf_count) = request.expect("a donor is a searcher");
+            let serial = serial.expect("a donor is a searcher");
             deficit = deficit.saturating_sub(bundle_count as usize);
             self.collector.reply_timeouts.push(Reverse((
                 context.now + reply_timeout,
@@ -113,7 +109,7 @@ impl Run {
                 serial,
             )));
             let heaviness = context.config.heaviness;
-            context.outbox.send_message(donor, ToWorker::Release { serial, leaf_count, heaviness });
+            context.outbox.send_message(donor, ToWorker::Release { serial, heaviness });
         }
     }
 

@@ -40,6 +40,7 @@ impl Run {
                 return;
             }
             self.dispatched_at = context.now;
+            self.collector.record_assignment();
             if !self.start_race(connection, &leaves, context) {
                 self.assign_leaves(connection, leaves, context);
             }
@@ -143,7 +144,6 @@ impl Run {
         for &id in ids {
             self.holdings.add_holder(id, connection, assignment_number);
         }
-        self.collector.record_assignment();
         context.metrics.assignment_count += 1;
         context.metrics.assigned_leaf_count += ids.len() as u64;
         self.relay.update_worker(connection, context.now, context.outbox);

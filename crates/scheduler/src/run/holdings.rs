@@ -30,12 +30,6 @@ impl Holdings {
         }
     }
 
-    pub fn remove_holder(&mut self, id: LeafId, connection: ConnectionId) {
-        if self.by_worker.get_mut(&connection).and_then(|leaves| leaves.remove(&id)).is_some() {
-            self.update_claims(id, |claims| claims.holders.retain(|holder| *holder != connection));
-        }
-    }
-
     /// Returns the leaves that the worker held.
     pub fn remove_worker(&mut self, connection: ConnectionId) -> Vec<LeafId> {
         let leaves = self.by_worker.remove(&connection).unwrap_or_default();
@@ -45,12 +39,22 @@ impl Holdings {
         leaves.into_keys().collect()
     }
 
-    pub fn pin_leaf(&mut self, id: LeafId) {
-        self.by_leaf.entry(id).or_default().pin_count += 1;
+    /// Replaces the claim of `connection`, if it has one, with a pin.
+    pub fn pin_leaves(&mut self, ids: &[LeafId], connection: ConnectionId) {
+        // Short loops let the cache misses of successive leaves overlap.
+        if let Some(leaves) = self.by_worker.get_mut(&connection) {
+            ids.iter().for_each(|id| _ = leaves.remove(id));
+        }
+        for &id in ids {
+            let claims = self.by_leaf.entry(id).or_default();
+            claims.holders.retain(|holder| *holder != connection);
+            claims.pin_count += 1;
+        }
     }
 
-    pub fn unpin_leaf(&mut self, id: LeafId) {
-        self.update_claims(id, |claims| claims.pin_count -= 1);
+    /// Returns whether the leaf is still claimed.
+    pub fn unpin_leaf(&mut self, id: LeafId) -> bool {
+        self.update_claims(id, |claims| claims.pin_count -= 1)
     }
 
     pub fn is_claimed(&self, id: LeafId) -> bool {
@@ -74,12 +78,14 @@ impl Holdings {
         self.by_leaf.len()
     }
 
-    fn update_claims(&mut self, id: LeafId, update: impl FnOnce(&mut Claims)) {
-        if let Entry::Occupied(mut entry) = self.by_leaf.entry(id) {
-            update(entry.get_mut());
-            if entry.get().holders.is_empty() && entry.get().pin_count == 0 {
-                entry.remove();
-            }
+    /// Returns whether the leaf is still claimed.
+    fn update_claims(&mut self, id: LeafId, update: impl FnOnce(&mut Claims)) -> bool {
+        let Entry::Occupied(mut entry) = self.by_leaf.entry(id) else { return false };
+        update(entry.get_mut());
+        let is_claimed = !entry.get().holders.is_empty() || entry.get().pin_count > 0;
+        if !is_claimed {
+            entry.remove();
         }
+        is_claimed
     }
 }

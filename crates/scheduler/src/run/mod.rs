@@ -166,7 +166,7 @@ impl Run {
 
     /// The work that may scan all workers, and so runs only at the maintenance interval.
     pub fn maintain_run(&mut self, interval: Duration, context: &mut Context) {
-        self.collector.update_rate(interval);
+        context.metrics.assignments_per_second = self.collector.update_rate(interval);
         self.assign_backups(context);
     }
 

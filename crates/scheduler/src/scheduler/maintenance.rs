@@ -84,7 +84,13 @@ impl Scheduler {
             blobs.extend(active.sharing.get_root_snapshot());
             self.blobs.expire_blobs(&blobs);
         }
-        self.pacing.update_pacing(&self.config, &self.workers, &self.metrics, open_node_count);
+        self.pacing.update_pacing(
+            &self.config,
+            &self.workers,
+            &self.metrics,
+            open_node_count,
+            self.now,
+        );
         self.update_run(None, ledger, |run, context| run.maintain_run(interval, context));
 
         // After a stall of the leader, the workers' messages are still in its queues.

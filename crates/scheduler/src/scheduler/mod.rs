@@ -68,7 +68,7 @@ impl Scheduler {
             job: None,
             solutions: SolutionIntake::default(),
             blobs: BlobTracker::default(),
-            pacing: PacingController::new(),
+            pacing: PacingController::new(time.monotonic),
             outbox: Outbox::default(),
             metrics: SchedulerMetrics::default(),
             sampled_checkpoint_bytes: 0,
@@ -100,6 +100,7 @@ impl Scheduler {
             self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
         }
         let WorkerDescription { thread_count, process_id, .. } = description;
+        self.pacing.inherit_pacing(pacing, self.now);
         let worker = Worker { description, joined_at: self.now, last_message_at: self.now, pacing };
         self.workers.insert_worker(connection, worker);
         if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {

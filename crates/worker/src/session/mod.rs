@@ -37,7 +37,6 @@ const OPEN_NODES_PER_PUSH: u64 = 128;
 const MAX_EXTRA_LIMIT_FACTOR: u64 = 7;
 
 struct ReleaseRequest {
-    leaf_count: u32,
     heaviness: Heaviness,
     received_at: Instant,
     /// Set when the flush is requested: when to release without waiting for it any longer.
@@ -161,6 +160,16 @@ impl<S: Search> Session<S> {
         self.is_connected = false;
     }
 
+    /// Returns whether the lack of a leader leaves a thread idle, or delays a result.
+    pub fn needs_leader(&self) -> bool {
+        let open_node_count = self
+            .search
+            .with_frontier(|frontier| frontier.queued_count() + frontier.running_count());
+        open_node_count < self.thread_count as usize
+            || self.findings.has_candidate()
+            || self.shutdown_flush_limit.is_some()
+    }
+
     /// The next connection resumes the search.
     pub fn suspend_search(&self) {
         self.search.set_suspended(true);
@@ -194,14 +203,10 @@ impl<S: Search> Session<S> {
             ToWorker::Split(leaves) => self.accept_split(leaves.list_leaves(), now),
             ToWorker::WinRace => (self.raced_leaf, self.checkpoint_at) = (None, now),
             ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
-            ToWorker::Release { serial, leaf_count, heaviness } => {
+            ToWorker::Release { serial, heaviness } => {
                 self.release_serial = serial;
-                self.release_request = Some(ReleaseRequest {
-                    leaf_count,
-                    heaviness,
-                    received_at: now,
-                    flush_limit: None,
-                });
+                self.release_request =
+                    Some(ReleaseRequest { heaviness, received_at: now, flush_limit: None });
             }
             ToWorker::RequestCheckpoint => {
                 self.search.request_flush();

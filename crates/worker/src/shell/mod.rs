@@ -43,6 +43,8 @@ struct Shell<B: SearchBackend> {
     last_leader: Option<String>,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
+    /// Until then, a worker whose threads are all busy does not look for the next leader.
+    reconnect_at: Option<Instant>,
     suspend_at: Option<Instant>,
     idle_since: Option<Instant>,
     shutdown_limit: Option<Instant>,
@@ -92,6 +94,7 @@ pub async fn run_worker(
         last_leader: None,
         pacing: Pacing::default(),
         job: None,
+        reconnect_at: None,
         suspend_at: None,
         idle_since: Some(Instant::now()),
         shutdown_limit: None,
@@ -187,6 +190,10 @@ impl<B: SearchBackend> Shell<B> {
         };
         result.unwrap_or_else(|error| self.close_link(&error));
         let probe_at = self.link.as_ref().map(|link| link.get_probe_time(&pacing));
+        if self.reconnect_at.is_some_and(|time| now >= time || self.needs_leader()) {
+            self.reconnect_at = None;
+        }
+        let probe_at = probe_at.or(self.reconnect_at);
         if probe_at.is_some_and(|probe_at| now < probe_at) {
             self.leader_search = None;
         } else if self.leader_search.is_none() {
@@ -230,7 +237,11 @@ impl<B: SearchBackend> Shell<B> {
         let Some(link) = self.link.take() else { return };
         tracing::info!(leader = link.leader_address, %error, "lost the leader");
         self.leader_search = None;
-        self.suspend_at = Some(link.received_at + self.config.grace_period);
+        let spread = self.pacing.get_reconnection_spread();
+        // A connection that timed out has had its probe, and its silence has spread the workers.
+        self.reconnect_at = (error.kind() != io::ErrorKind::TimedOut)
+            .then(|| Instant::now() + spread.mul_f64(self.random.random()));
+        self.suspend_at = Some(link.received_at + self.config.grace_period + spread);
         self.get_session().into_iter().for_each(Session::handle_disconnection);
     }
 
@@ -240,6 +251,10 @@ impl<B: SearchBackend> Shell<B> {
         {
             self.close_link(&error);
         }
+    }
+
+    fn needs_leader(&self) -> bool {
+        self.job.as_ref().and_then(|job| job.session.as_ref()).is_none_or(Session::needs_leader)
     }
 
     fn get_session(&mut self) -> Option<&mut Session<B::Search>> {
