@@ -31,8 +31,8 @@ pseudocost. The general engine needed only 7 to 700 nodes, so that was not the c
 ## Solutions that use the tolerance
 
 On 7,500 models of five families (seeds 0 to 1,499, one thread, 1 s), 417 solutions violated a row by 1e-9 to
-1e-6. Their objectives undercut the exact optimum, mostly by under 1e-5, but once by 7.7 in 5 million: a binary of
-1e-12 under a big-M of 1e5 is rounded to 0 and leaves the continuous columns where they were.
+1e-6. Their objectives undercut the exact optimum, mostly by under 1e-5, but once by 7.7 in 5 million. The worst
+cases were schedules with big-M rows.
 
 An improving solution with a violation above 1e-9 is now solved again with its integer columns fixed. This had been
 rejected because a node whose LP stays below the refined value could not be closed. The general engine already

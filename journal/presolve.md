@@ -85,6 +85,23 @@ After b-ball, the added rows were limited to 10 plus half the row count.
 | A reduction that found nothing runs again only after 4% of the model has changed | nw04: 0.32 to 0.22 s; air05: 0.12 to 0.10 s and two more columns |
 | No probing with a mean row length above 2,000; no pivot search in long rows | nw04: 0.30 to 0.17 s on a more loaded machine |
 
+## Order of rows and columns
+
+Three shuffled weekly models of 400,000 variables took 4 to 17 s on a loaded machine, most of it in cache misses of
+probing and of row activities. Presolve now starts from the cluster order of the first-order engine, and the reduced
+model keeps it. Times are ranges of three or four runs under a load average of 40 to 70.
+
+| Model | Blocks of 8,192 columns that the rows touch | File order | Cluster order |
+|---|---:|---:|---:|
+| Partition | 1,738,000 to 361,000 | 14.5 to 17.4 s | 10.0 to 10.6 s (two runs) |
+| Connection | 1,531,000 to 509,000 | 7.3 to 11.3 s | 6.1 to 8.5 s |
+| Roster | 1,717,000 to 424,000 | 4.3 to 5.9 s | 3.2 to 4.4 s |
+| Rail, in the generator's order | 962,000 to 456,000 | 2.1 to 3.2 s | 2.3 to 2.7 s |
+
+Keeping a good file order was built and removed: even the generator's order touches twice as many blocks. Ending a
+pass of probing after 60 million entries cut the partition model to 4.2 s, but kept 28,000 columns (10%) that the full
+pass fixes, so it was removed too.
+
 ## Wrong answers found
 
 The exact oracle found one at seed 2,096, after 1,500 seeds had passed. A bounded continuous column was

@@ -5,6 +5,7 @@
 
 mod array;
 mod blob;
+mod locality;
 mod matrix;
 mod named_solution;
 mod problem;
@@ -18,6 +19,7 @@ mod write;
 
 pub use array::Array;
 pub use blob::{BlobReader, BlobWriter, DecodeError};
+pub use locality::order_by_clusters;
 pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
 pub use problem::{Model, Problem, ProblemBuilder, Sense};

@@ -2,13 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use shunter_model::Problem;
+use shunter_model::{Problem, order_by_clusters};
 
 use crate::{
     Mode,
     activity::{FEASIBILITY_TOLERANCE, Sum, is_integer},
     postsolve::Step,
 };
+
+/// A smaller problem fits into the cache in any order (`journal/presolve.md`).
+const MIN_REORDERED_NONZERO_COUNT: usize = 500_000;
 
 /// A nonzero of a row or a column: `(index, coefficient)`.
 pub type Entry = (u32, f64);
@@ -142,7 +145,8 @@ impl<'a> WorkingProblem<'a> {
         let mut fixed_activities = vec![Sum::default(); problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
         let mut original_columns = Vec::new();
-        for column in 0..problem.column_count() {
+        let (column_order, row_order) = choose_order(problem, mode);
+        for column in column_order.into_iter().map(|column| column as usize) {
             if !is_fixed(problem, column, lower[column], upper[column]) {
                 original_columns.push(column as u32);
                 problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
@@ -155,8 +159,8 @@ impl<'a> WorkingProblem<'a> {
         }
         let mut working_rows = vec![0u32; problem.row_count()];
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
-        for (row, &length) in row_lengths.iter().enumerate() {
-            let activity = fixed_activities[row].get_value();
+        for row in row_order.into_iter().map(|row| row as usize) {
+            let (length, activity) = (row_lengths[row], fixed_activities[row].get_value());
             let (lower, upper) = get_effective_sides(problem, row);
             let (lower, upper) = (lower - activity, upper - activity);
             let tolerance = FEASIBILITY_TOLERANCE + fixed_activities[row].get_error();
@@ -172,7 +176,8 @@ impl<'a> WorkingProblem<'a> {
         let mut columns = Vec::with_capacity(original_columns.len());
         for column in original_columns.iter().map(|&column| column as usize) {
             let entries = problem.get_column(column).iter();
-            let entries: Vec<Entry> = entries.map(|(row, a)| (working_rows[row], a)).collect();
+            let mut entries: Vec<Entry> = entries.map(|(row, a)| (working_rows[row], a)).collect();
+            entries.sort_unstable_by_key(|entry| entry.0);
             for &(row, value) in &entries {
                 rows[row as usize].entries.push((columns.len() as u32, value));
             }
@@ -336,6 +341,14 @@ impl<'a> WorkingProblem<'a> {
         set_entry(&mut column_state.entries, &mut column_state.length, row, value);
         (row_state.is_dirty, column_state.is_dirty) = (true, true);
     }
+}
+
+/// Returns the order of the working columns and rows, which the reduced problem keeps.
+fn choose_order(problem: &Problem, mode: Mode) -> (Vec<u32>, Vec<u32>) {
+    if mode == Mode::Full && problem.nonzero_count() >= MIN_REORDERED_NONZERO_COUNT {
+        return order_by_clusters(problem);
+    }
+    ((0..problem.column_count() as u32).collect(), (0..problem.row_count() as u32).collect())
 }
 
 /// Rounds the sides of a row of integers without tolerance, as the verifier does.

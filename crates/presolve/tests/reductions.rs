@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use shunter_generate::random::solve_by_enumeration;
-use shunter_model::{Format, Problem, parse_model};
+use shunter_model::{Format, Problem, ProblemBuilder, parse_model};
 use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve, presolve_with_bounds};
 
 /// Parses LP format in which `;` separates lines.
@@ -173,4 +173,32 @@ fn ray_with_a_small_cost_stays() {
     let text = "min; 2 x - 3.000001 y + 5 z; st; 2 x - 3 y + 4 z >= 1; 4 x - 6 y - z <= 7;
         general; x y; binary; z";
     assert!(run_presolve(text, Mode::Full).unwrap().problem.column_upper.contains(&f64::INFINITY));
+}
+
+/// A cycle of covering rows, in which neighbouring columns have distant indices.
+#[test]
+fn large_shuffled_problem_is_renumbered_and_postsolved() {
+    const COUNT: usize = 170_000;
+    let get_column = |position: usize| position % COUNT * 7_919 % COUNT;
+    let mut builder = ProblemBuilder::default();
+    for column in 0..COUNT {
+        builder.add_column(1.0 + (column % 2) as f64 / 8.0, 0.0, 1.0, true);
+    }
+    for first in (0..COUNT).map(|row| row * 104_729 % COUNT) {
+        builder.add_row(1.0, f64::INFINITY, [0, 1, 3].map(|step| (get_column(first + step), 1.0)));
+    }
+    let problem = builder.build();
+    let Presolved { problem: reduced, postsolve, .. } =
+        presolve(&problem, &Options::new(Mode::Full), &AtomicBool::new(false)).unwrap();
+    let is_local = |&row: &usize| {
+        let columns = reduced.get_row(row).indices;
+        columns[columns.len() - 1] - columns[0] < 100
+    };
+    assert!((0..reduced.row_count()).filter(is_local).count() > COUNT * 9 / 10);
+
+    let mut values = vec![1.0; COUNT];
+    (0..COUNT).step_by(4).for_each(|position| values[get_column(position)] = 0.0);
+    let mut reduced_values = postsolve.reduce_solution(&values);
+    assert_eq!(postsolve.restore_solution(&reduced_values), values);
+    assert_eq!(reduced.verify_solution(&mut reduced_values), problem.verify_solution(&mut values));
 }
