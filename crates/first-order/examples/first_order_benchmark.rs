@@ -7,6 +7,10 @@ use clap::Parser;
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions};
 use shunter_model::{Format, read_model};
 
+/// As in the `shunter` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     model: PathBuf,

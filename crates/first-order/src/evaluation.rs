@@ -57,10 +57,10 @@ pub fn get_dual_range(problem: &Problem, row: usize) -> (f64, f64) {
 }
 
 /// Sets `values[index] = get_value(index)` in parallel.
-pub fn fill_values(
+pub fn fill_values<Value: Send>(
     executor: &Executor,
-    values: &mut [f64],
-    get_value: impl Fn(usize) -> f64 + Sync,
+    values: &mut [Value],
+    get_value: impl Fn(usize) -> Value + Sync,
 ) {
     executor.map(values.chunks_mut(TASK_SIZE).enumerate(), |(task, values)| {
         (task * TASK_SIZE..).zip(values).for_each(|(index, value)| *value = get_value(index));
@@ -68,10 +68,10 @@ pub fn fill_values(
 }
 
 /// Calls `visit(index, output)` in parallel, and adds up what it returns.
-pub fn sum_over<const N: usize>(
+pub fn sum_over<Output: Send, const N: usize>(
     executor: &Executor,
-    outputs: &mut [f64],
-    visit: impl Fn(usize, &mut f64) -> [f64; N] + Sync,
+    outputs: &mut [Output],
+    visit: impl Fn(usize, &mut Output) -> [f64; N] + Sync,
 ) -> [f64; N] {
     add_partial_sums(executor.map(outputs.chunks_mut(TASK_SIZE).enumerate(), |(task, outputs)| {
         let mut sums = [0.0; N];

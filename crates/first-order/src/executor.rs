@@ -10,6 +10,13 @@ pub struct Executor {
     pool: Option<ThreadPool>,
 }
 
+/// A copy starts without threads.
+impl Clone for Executor {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
 impl Executor {
     /// Keeps the current threads if their count matches. If the system refuses new threads, the
     /// calling thread does the work.

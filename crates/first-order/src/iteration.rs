@@ -10,12 +10,12 @@ use shunter_model::Problem;
 use crate::evaluation::Point;
 use crate::executor::{Executor, add_partial_sums};
 use crate::kernel::multiply;
-use crate::locality::order_by_clusters;
+use crate::locality::Locality;
 use crate::preconditioner::Preconditioner;
-use crate::sliced_matrix::{LANE_COUNT, Lanes, NO_VECTOR, Ordering, Packing, SlicedMatrix};
-
-/// Blocks per task.
-const TASK_SIZE: usize = 128;
+use crate::sliced_matrix::{
+    LANE_COUNT, Lanes, NO_VECTOR, Ordering, PART_SIZE, Packing, SlicedMatrix,
+};
+use crate::working_set::WorkingSet;
 
 /// The step size under the preconditioner, which bounds the matrix norm by 1.
 const STEP_SIZE: f64 = 0.999;
@@ -34,10 +34,10 @@ struct Block {
 }
 
 /// The columns or the rows.
-#[derive(Debug)]
+#[derive(Clone, Debug, Default)]
 struct Side {
     ordering: Ordering,
-    matrix: SlicedMatrix,
+    parts: Vec<SlicedMatrix>,
     blocks: Vec<Block>,
     /// The Halpern iterate.
     values: Vec<Lanes>,
@@ -47,12 +47,12 @@ struct Side {
 }
 
 impl Side {
-    fn new(ordering: Ordering, matrix: SlicedMatrix) -> Self {
+    fn new(ordering: Ordering, parts: Vec<SlicedMatrix>) -> Self {
         let zeros = vec![ZEROS; ordering.blocks.len()];
         let blocks = vec![Block::default(); zeros.len()];
         Self {
             ordering,
-            matrix,
+            parts,
             blocks,
             values: zeros.clone(),
             changes: zeros.clone(),
@@ -62,7 +62,7 @@ impl Side {
 
     /// Sets the data of each vector to `get_data(index) = [lower, upper, step, offset]`.
     fn load(&mut self, executor: &Executor, get_data: impl Fn(usize) -> [f64; 4] + Sync) {
-        let tasks = self.blocks.chunks_mut(TASK_SIZE).zip(self.ordering.blocks.chunks(TASK_SIZE));
+        let tasks = self.blocks.chunks_mut(PART_SIZE).zip(self.ordering.blocks.chunks(PART_SIZE));
         executor.map(tasks, |(blocks, indices)| {
             for (block, indices) in blocks.iter_mut().zip(indices) {
                 for (lane, &index) in
@@ -78,7 +78,8 @@ impl Side {
     }
 
     fn get_candidate(&self, index: usize) -> f64 {
-        f64::from(self.candidates.as_flattened()[self.ordering.positions[index] as usize])
+        let candidate = self.candidates.as_flattened().get(self.ordering.positions[index] as usize);
+        f64::from(*candidate.unwrap_or(&0.0))
     }
 }
 
@@ -135,7 +136,7 @@ pub struct StepMeasures {
     pub dual_distance: f64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Iteration {
     columns: Side,
     rows: Side,
@@ -145,17 +146,54 @@ pub struct Iteration {
 }
 
 impl Iteration {
-    pub fn new(executor: &Executor, problem: &Problem) -> Self {
-        let column_packing = Packing::new(problem.row_count());
-        let row_packing = Packing::new(problem.column_count());
-        let (columns, rows) = order_by_clusters(problem);
-        let (column_ordering, row_ordering) = executor.join(
-            || Ordering::new(&problem.columns, column_packing, columns),
-            || Ordering::new(&problem.rows, row_packing, rows),
-        );
+    /// The columns and rows outside `set` keep their values at the anchor.
+    pub fn new(
+        executor: &Executor,
+        problem: &Problem,
+        locality: &Locality,
+        set: &WorkingSet,
+    ) -> Self {
+        let select_vectors = |order: &[u32], flags: &[bool]| -> Vec<u32> {
+            order.iter().copied().filter(|&vector| flags[vector as usize]).collect()
+        };
         let (columns, rows) = executor.join(
-            || SlicedMatrix::new(&problem.columns, column_packing, &column_ordering, &row_ordering),
-            || SlicedMatrix::new(&problem.rows, row_packing, &row_ordering, &column_ordering),
+            || select_vectors(&locality.columns, &set.columns),
+            || select_vectors(&locality.rows, &set.rows),
+        );
+        let (column_packing, row_packing) = (Packing::new(rows.len()), Packing::new(columns.len()));
+        let (column_ordering, row_ordering) = executor.join(
+            || {
+                Ordering::new(
+                    executor,
+                    &problem.columns,
+                    column_packing,
+                    &columns,
+                    (&set.columns, &set.rows),
+                )
+            },
+            || {
+                Ordering::new(
+                    executor,
+                    &problem.rows,
+                    row_packing,
+                    &rows,
+                    (&set.rows, &set.columns),
+                )
+            },
+        );
+        let columns = SlicedMatrix::build_parts(
+            executor,
+            &problem.columns,
+            column_packing,
+            &column_ordering,
+            &row_ordering,
+        );
+        let rows = SlicedMatrix::build_parts(
+            executor,
+            &problem.rows,
+            row_packing,
+            &row_ordering,
+            &column_ordering,
         );
         Self {
             reflected_columns: vec![ZEROS; column_ordering.blocks.len()],
@@ -215,20 +253,15 @@ impl Iteration {
         let weight = self.advance_weight();
         let (columns, rows) = (&mut self.columns, &mut self.rows);
         let tasks =
-            columns.values.chunks_mut(TASK_SIZE).zip(self.reflected_columns.chunks_mut(TASK_SIZE));
+            columns.values.chunks_mut(PART_SIZE).zip(self.reflected_columns.chunks_mut(PART_SIZE));
         executor.map(tasks.enumerate(), |(task, (values, reflected))| {
-            multiply(&columns.matrix, rows.values.as_flattened(), task * TASK_SIZE, reflected);
-            update_values::<false>(&columns.blocks[task * TASK_SIZE..], values, reflected, weight);
+            multiply(&columns.parts[task], rows.values.as_flattened(), reflected);
+            update_values::<false>(&columns.blocks[task * PART_SIZE..], values, reflected, weight);
         });
-        executor.map(rows.values.chunks_mut(TASK_SIZE).enumerate(), |(task, values)| {
-            let products = &mut [ZEROS; TASK_SIZE][..values.len()];
-            multiply(
-                &rows.matrix,
-                self.reflected_columns.as_flattened(),
-                task * TASK_SIZE,
-                products,
-            );
-            update_values::<true>(&rows.blocks[task * TASK_SIZE..], values, products, weight);
+        executor.map(rows.values.chunks_mut(PART_SIZE).enumerate(), |(task, values)| {
+            let products = &mut [ZEROS; PART_SIZE][..values.len()];
+            multiply(&rows.parts[task], self.reflected_columns.as_flattened(), products);
+            update_values::<true>(&rows.blocks[task * PART_SIZE..], values, products, weight);
         });
     }
 
@@ -263,13 +296,12 @@ impl Side {
         other_changes: Option<&[f32]>,
         step: impl Fn(&Block, usize, f32, f32) -> f32 + Sync,
     ) -> [f64; 3] {
-        let tasks = self.candidates.chunks_mut(TASK_SIZE).zip(self.changes.chunks_mut(TASK_SIZE));
+        let tasks = self.candidates.chunks_mut(PART_SIZE).zip(self.changes.chunks_mut(PART_SIZE));
         add_partial_sums(executor.map(tasks.enumerate(), |(task, (candidates, changes))| {
-            let first_block = task * TASK_SIZE;
-            let interactions = &mut [ZEROS; TASK_SIZE][..changes.len()];
-            multiply(&self.matrix, source, first_block, candidates);
-            other_changes
-                .inspect(|source| multiply(&self.matrix, source, first_block, interactions));
+            let first_block = task * PART_SIZE;
+            let interactions = &mut [ZEROS; PART_SIZE][..changes.len()];
+            multiply(&self.parts[task], source, candidates);
+            other_changes.inspect(|source| multiply(&self.parts[task], source, interactions));
             let mut sums = [[0.0; LANE_COUNT]; 3];
             for (index, (candidates, changes)) in candidates.iter_mut().zip(changes).enumerate() {
                 let (block, values) =

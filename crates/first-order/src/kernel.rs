@@ -3,28 +3,23 @@
 
 use crate::sliced_matrix::{LANE_COUNT, Lanes, SlicedMatrix};
 
-/// Writes the products of `source` with the blocks of `matrix` from `first_block` on.
-pub fn multiply(matrix: &SlicedMatrix, source: &[f32], first_block: usize, products: &mut [Lanes]) {
+/// Writes the products of `source` with the blocks of `matrix`.
+pub fn multiply(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
     if matrix.get_source_length() == 0 {
         return products.fill([0.0; LANE_COUNT]);
     }
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the CPU has the feature that the function is compiled for.
-        return unsafe { multiply_avx512(matrix, source, first_block, products) };
+        return unsafe { multiply_avx512(matrix, source, products) };
     }
-    multiply_scalar(matrix, source, first_block, products);
+    multiply_scalar(matrix, source, products);
 }
 
-fn multiply_scalar(
-    matrix: &SlicedMatrix,
-    source: &[f32],
-    first_block: usize,
-    products: &mut [Lanes],
-) {
+fn multiply_scalar(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
     let shift = matrix.get_packing().index_bit_count;
     let index_mask = (1u32 << shift) - 1;
-    matrix.multiply_with(first_block, products, |packed, general| {
+    matrix.multiply_with(products, |packed, general| {
         let mut sums = [0.0; LANE_COUNT];
         for entries in packed {
             for (sum, &entry) in sums.iter_mut().zip(entries) {
@@ -42,12 +37,7 @@ fn multiply_scalar(
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f")]
-fn multiply_avx512(
-    matrix: &SlicedMatrix,
-    source: &[f32],
-    first_block: usize,
-    products: &mut [Lanes],
-) {
+fn multiply_avx512(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
     use std::arch::x86_64::*;
 
     use bytemuck::cast;
@@ -58,7 +48,7 @@ fn multiply_avx512(
         (_mm512_set1_epi32(bit_count as i32), _mm512_set1_epi32(((1u32 << bit_count) - 1) as i32));
     // SAFETY: a `SlicedMatrix` stores only indices below its source length, which `source` has.
     let gather = |indices| unsafe { _mm512_i32gather_ps::<4>(indices, source.as_ptr()) };
-    matrix.multiply_with(first_block, products, |packed, general| {
+    matrix.multiply_with(products, |packed, general| {
         let mut sums = _mm512_setzero_ps();
         for entries in packed {
             // Gathers fill the reorder buffer, so the core does not run far enough ahead by itself.
@@ -81,6 +71,7 @@ mod tests {
     use shunter_model::ProblemBuilder;
 
     use super::*;
+    use crate::executor::Executor;
     use crate::sliced_matrix::{Ordering, Packing};
 
     #[test]
@@ -98,28 +89,40 @@ mod tests {
             builder.add_row(0.0, 0.0, entries);
         }
         let problem = builder.build();
-        let (column_order, row_order) = crate::locality::order_by_clusters(&problem);
-        let packing = Packing::new(problem.column_count());
-        let rows = Ordering::new(&problem.rows, packing, row_order);
-        let columns =
-            Ordering::new(&problem.columns, Packing::new(problem.row_count()), column_order);
-        let matrix = SlicedMatrix::new(&problem.rows, packing, &rows, &columns);
-        let mut source = vec![0.0; matrix.get_source_length()];
-        columns
-            .positions
-            .iter()
-            .zip(&values)
-            .for_each(|(&position, &value)| source[position as usize] = value);
+        let executor = Executor::default();
+        let is_used: Vec<bool> = (0..values.len()).map(|column| column % 7 != 0).collect();
+        let column_order: Vec<u32> =
+            (0..500).rev().filter(|&column| is_used[column as usize]).collect();
+        let packing = Packing::new(column_order.len());
+        let rows = Ordering::new(
+            &executor,
+            &problem.rows,
+            packing,
+            &Vec::from_iter(0..200),
+            (&[true; 200], &is_used),
+        );
+        let columns = Ordering::new(
+            &executor,
+            &problem.columns,
+            Packing::new(200),
+            &column_order,
+            (&is_used, &[true; 200]),
+        );
+        let matrix =
+            &SlicedMatrix::build_parts(&executor, &problem.rows, packing, &rows, &columns)[0];
+        let get_value = |&column: &u32| values.get(column as usize).copied().unwrap_or(0.0);
+        let source: Vec<f32> = columns.blocks.as_flattened().iter().map(get_value).collect();
 
         let [mut products, mut scalar_products] =
             [(); 2].map(|()| vec![[0.0; LANE_COUNT]; rows.blocks.len()]);
-        multiply(&matrix, &source, 0, &mut products);
-        multiply_scalar(&matrix, &source, 0, &mut scalar_products);
+        multiply(matrix, &source, &mut products);
+        multiply_scalar(matrix, &source, &mut scalar_products);
         assert_eq!(products, scalar_products);
         for (row, &position) in rows.positions.iter().enumerate() {
             let terms = problem
                 .get_row(row)
                 .iter()
+                .filter(|entry| is_used[entry.0])
                 .map(|(column, value)| value * f64::from(values[column]));
             let error =
                 f64::from(products.as_flattened()[position as usize]) - terms.clone().sum::<f64>();

@@ -3,6 +3,7 @@
 //! Invariants: only [`Progress::bound`] and [`FirstOrderSolver::certify`] are proven; the iterates
 //! and their objectives are estimates. The iterates do not depend on the thread count.
 
+mod certification;
 mod dual_repair;
 mod evaluation;
 mod executor;
@@ -14,6 +15,7 @@ mod preconditioner;
 mod restart;
 mod sliced_matrix;
 mod solver;
+mod working_set;
 
 pub use options::{Progress, RunOptions, RunStatus};
 pub use solver::FirstOrderSolver;

@@ -16,12 +16,17 @@ const MOVEMENT_FLOOR: f64 = 0.3;
 /// A magnitude stays within this factor of its initial value.
 const ADAPTATION_RANGE: f64 = 3e3;
 
+/// One restart lowers the expected movement to at least this share.
+const MOVEMENT_DECAY: f64 = 0.7;
+
 /// The columns or the rows.
 #[derive(Clone, Debug)]
 pub struct Side {
     initial_magnitudes: Vec<f64>,
     magnitudes: Vec<f64>,
     pub steps: Vec<f64>,
+    /// The recent distance of a restart, in units of the magnitudes.
+    pub movement: f64,
 }
 
 impl Side {
@@ -35,7 +40,17 @@ impl Side {
             (-logarithms.sum::<f64>() / vector.len().max(1) as f64).exp()
         };
         let magnitudes: Vec<f64> = (0..matrix.vector_count()).map(compute_magnitude).collect();
-        Self { initial_magnitudes: magnitudes.clone(), steps: magnitudes.clone(), magnitudes }
+        Self {
+            initial_magnitudes: magnitudes.clone(),
+            steps: magnitudes.clone(),
+            magnitudes,
+            movement: f64::INFINITY,
+        }
+    }
+
+    /// Returns the change of the product of vector `index` if the other side moves by its magnitudes.
+    pub fn get_weighted_norm(&self, index: usize) -> f64 {
+        self.magnitudes[index] / self.steps[index]
     }
 
     fn compute_steps(&mut self, executor: &Executor, matrix: &SparseMatrix, other: &Self) {
@@ -58,6 +73,8 @@ impl Side {
         if !unit.is_normal() {
             return;
         }
+        let decayed = if self.movement.is_finite() { MOVEMENT_DECAY * self.movement } else { 0.0 };
+        self.movement = unit.max(decayed);
         sum_over(executor, &mut self.magnitudes, |k, magnitude| {
             let (ratio, floor) = ((new[k] - old[k]) / (unit * *magnitude), MOVEMENT_FLOOR);
             let factor = ((ratio * ratio + floor * floor) / (1.0 + floor * floor)).sqrt().sqrt();
@@ -104,6 +121,7 @@ impl Preconditioner {
         old_rows: &[Option<usize>],
     ) {
         let old = std::mem::replace(&mut self.rows, Side::new(&problem.rows, |_| 1.0));
+        self.rows.movement = old.movement;
         // A new row gets the median adaptation of the old ones.
         let mut factors: Vec<f64> = old
             .magnitudes

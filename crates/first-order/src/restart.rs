@@ -27,16 +27,27 @@ impl RestartPolicy {
         Self { primal_weight, initial_error: 0.0, previous_error: 0.0, finished_iteration_count: 0 }
     }
 
+    /// Returns the fixed-point error of the last measured step.
+    pub fn get_last_error(&self) -> f64 {
+        if self.previous_error.is_finite() { self.previous_error } else { self.initial_error }
+    }
+
     pub fn start_epoch(&mut self, measures: &StepMeasures) {
         (self.initial_error, self.previous_error) = (measures.fixed_point_error, f64::INFINITY);
     }
 
     /// Returns whether to restart, and then adapts the primal weight.
-    pub fn finish_epoch_if_due(&mut self, measures: &StepMeasures, epoch_length: u64) -> bool {
+    pub fn finish_epoch_if_due(
+        &mut self,
+        measures: &StepMeasures,
+        epoch_length: u64,
+        is_forced: bool,
+    ) -> bool {
         let error = measures.fixed_point_error;
         let has_risen = error > std::mem::replace(&mut self.previous_error, error);
         let total_count = self.finished_iteration_count + epoch_length;
-        let is_due = error <= SUFFICIENT_DECAY * self.initial_error
+        let is_due = is_forced
+            || error <= SUFFICIENT_DECAY * self.initial_error
             || (error <= NECESSARY_DECAY * self.initial_error && has_risen)
             || epoch_length as f64 >= EPOCH_SHARE_LIMIT * total_count as f64;
         if is_due {

@@ -1,15 +1,17 @@
 //! The resumable solver: batches of iterations, restarts, and certification.
 
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
+use shunter_relax::{CertifiedBound, ReducedCosts};
 
-use crate::dual_repair::DualRepair;
+use crate::certification::Certification;
 use crate::evaluation::{Evaluation, Point, fill_values, get_dual_range};
 use crate::executor::Executor;
-use crate::iteration::Iteration;
+use crate::iteration::{Iteration, StepMeasures};
+use crate::locality::Locality;
 use crate::options::{Progress, RunOptions, RunStatus};
 use crate::preconditioner::Preconditioner;
 use crate::restart::RestartPolicy;
+use crate::working_set::{Screening, WorkingSet};
 
 /// Iterations between restart checks and progress reports.
 const BATCH_SIZE: u64 = 100;
@@ -23,13 +25,16 @@ const CERTIFICATION_GROWTH: f64 = 0.15;
 const DIVERGENCE_FACTOR: f64 = 2.0;
 
 /// The linear relaxation of a problem. All arguments and results are unscaled, offset included.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct FirstOrderSolver {
     problem: Problem,
     lower: Vec<f64>,
     upper: Vec<f64>,
     preconditioner: Preconditioner,
     executor: Executor,
+    locality: Locality,
+    /// Empty until the first run.
+    working_set: WorkingSet,
     iteration: Iteration,
     policy: RestartPolicy,
     anchor: Point,
@@ -39,44 +44,40 @@ pub struct FirstOrderSolver {
     /// Whether the next run must start a new epoch from `current`.
     is_modified: bool,
     iteration_count: u64,
-    repair: DualRepair,
-    certifier: Certifier,
-    multipliers: Vec<f64>,
-    farkas_ray: Vec<f64>,
-    bound: CertifiedBound,
-    /// The reduced costs behind `bound`.
-    reduced_costs: ReducedCosts,
-    /// Whether `bound` accounts for `current`.
+    certification: Certification,
+    /// Whether the bound accounts for `current`.
     is_certified: bool,
 }
 
 impl FirstOrderSolver {
     /// Creates a solver at the point nearest to 0.
     pub fn new(problem: &Problem) -> Self {
-        Self::from_parts(problem, Executor::default(), |_| Preconditioner::new(problem))
+        Self::from_parts(
+            problem,
+            Executor::default(),
+            || Locality::new(problem),
+            |_| Preconditioner::new(problem),
+        )
     }
 
     /// Builds the parts concurrently: a cut loop rebuilds them about every 1,000 iterations.
     fn from_parts(
         problem: &Problem,
         executor: Executor,
+        build_locality: impl FnOnce() -> Locality + Send,
         build_preconditioner: impl FnOnce(&Executor) -> Preconditioner + Send,
     ) -> Self {
-        let (iteration, (preconditioner, (repair, certifier))) = executor.join(
-            || Iteration::new(&executor, problem),
-            || {
-                executor.join(
-                    || build_preconditioner(&executor),
-                    || (DualRepair::new(problem), Certifier::new(problem)),
-                )
-            },
-        );
+        let (locality, (preconditioner, certification)) = executor.join(build_locality, || {
+            executor.join(|| build_preconditioner(&executor), || Certification::new(problem))
+        });
         let mut solver = Self {
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
             upper: problem.column_upper.to_vec(),
             executor,
-            iteration,
+            locality,
+            working_set: WorkingSet::default(),
+            iteration: Iteration::default(),
             policy: RestartPolicy::new(preconditioner.estimate_primal_weight(problem)),
             preconditioner,
             anchor: Point::new(problem),
@@ -90,12 +91,7 @@ impl FirstOrderSolver {
             },
             is_modified: true,
             iteration_count: 0,
-            repair,
-            certifier,
-            multipliers: Vec::new(),
-            farkas_ray: vec![0.0; problem.row_count()],
-            bound: CertifiedBound::TRIVIAL,
-            reduced_costs: ReducedCosts::default(),
+            certification,
             is_certified: false,
         };
         solver.set_iterate(&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
@@ -104,17 +100,29 @@ impl FirstOrderSolver {
 
     /// Switches to `problem`, which has the same columns and bounds and other rows. Its row `k` is
     /// row `old_rows[k]` of the current problem, or new. Keeps the iterate, the adapted step sizes and
-    /// the current column bounds, and discards the certified bound.
+    /// the current column bounds, and discards the certified bound. Later bounds hold for the points
+    /// that also meet the removed rows, as all points of interest do when those are cuts.
     pub fn replace_rows(&mut self, problem: &Problem, old_rows: &[Option<usize>]) {
         assert_eq!(old_rows.len(), problem.row_count(), "expected one entry per new row");
         let duals: Vec<f64> =
             old_rows.iter().map(|row| row.map_or(0.0, |row| self.current.duals[row])).collect();
-        let new = Self::from_parts(problem, std::mem::take(&mut self.executor), |executor| {
-            let mut preconditioner = self.preconditioner.clone();
-            preconditioner.replace_rows(executor, problem, old_rows);
-            preconditioner
-        });
+        let build_locality = || {
+            let mut locality = self.locality.clone();
+            locality.replace_rows(problem, old_rows);
+            locality
+        };
+        let new = Self::from_parts(
+            problem,
+            std::mem::take(&mut self.executor),
+            build_locality,
+            |executor| {
+                let mut preconditioner = self.preconditioner.clone();
+                preconditioner.replace_rows(executor, problem, old_rows);
+                preconditioner
+            },
+        );
         let old = std::mem::replace(self, new);
+        self.certification.certifier.inherit_implied_bounds(&old.certification.certifier);
         (self.lower, self.upper) = (old.lower, old.upper);
         (self.policy.primal_weight, self.iteration_count) =
             (old.policy.primal_weight, old.iteration_count);
@@ -133,7 +141,7 @@ impl FirstOrderSolver {
             "bounds {lower}..={upper} of column {column} exceed those of the problem"
         );
         if lower < self.lower[column] || upper > self.upper[column] {
-            (self.bound, self.reduced_costs) = (CertifiedBound::TRIVIAL, ReducedCosts::default());
+            self.certification.discard_bound();
         }
         if (lower, upper) != (self.lower[column], self.upper[column]) {
             (self.lower[column], self.upper[column]) = (lower, upper);
@@ -189,7 +197,7 @@ impl FirstOrderSolver {
 
     /// Returns the duals of the last [`Self::certify`], which it adjusted for the unbounded columns.
     pub fn get_repaired_duals(&self) -> &[f64] {
-        &self.multipliers
+        &self.certification.duals
     }
 
     /// Returns whether the dual objective is so far above the primal one that the problem is likely to
@@ -197,19 +205,19 @@ impl FirstOrderSolver {
     pub fn is_diverging(&self) -> bool {
         let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
         let magnitude = 1.0 + (primal_objective - self.problem.objective_offset).abs();
-        self.bound.reaches(f64::INFINITY)
-            || self.bound.get_value().max(dual_objective)
+        self.certification.is_infeasible()
+            || self.certification.bound.get_value().max(dual_objective)
                 > primal_objective + DIVERGENCE_FACTOR * magnitude
     }
 
     /// Returns the certified reduced costs behind the best bound.
     pub fn get_reduced_costs(&self) -> &ReducedCosts {
-        &self.reduced_costs
+        &self.certification.reduced_costs
     }
 
     /// Returns the row multipliers behind [`RunStatus::Infeasible`], signed like the duals.
     pub fn get_farkas_ray(&self) -> &[f64] {
-        &self.farkas_ray
+        &self.certification.farkas_ray
     }
 
     pub fn get_progress(&self) -> Progress<'_> {
@@ -221,7 +229,7 @@ impl FirstOrderSolver {
             dual_objective,
             primal_residual,
             dual_residual,
-            bound: self.bound,
+            bound: self.certification.bound,
             primal_values: &self.current.primal,
         }
     }
@@ -235,10 +243,11 @@ impl FirstOrderSolver {
     ) -> RunStatus {
         self.executor.set_thread_count(options.thread_count);
         if std::mem::take(&mut self.is_modified) {
-            self.certify_crossed_bounds();
+            self.certification.certify_crossed_bounds(&self.problem, (&self.lower, &self.upper));
             self.evaluation =
                 self.current.evaluate(&self.executor, &self.problem, (&self.lower, &self.upper));
             self.policy.finished_iteration_count = 0;
+            self.update_working_set();
             self.restart();
         }
         let (first_iteration, mut next_certification) = (self.iteration_count, 2 * BATCH_SIZE);
@@ -246,7 +255,7 @@ impl FirstOrderSolver {
         loop {
             let remaining_count =
                 options.iteration_limit - (self.iteration_count - first_iteration);
-            if self.bound.reaches(f64::INFINITY) {
+            if self.certification.is_infeasible() {
                 return RunStatus::Infeasible;
             } else if self.evaluation.get_relative_error() <= options.tolerance {
                 return RunStatus::Converged;
@@ -269,15 +278,7 @@ impl FirstOrderSolver {
                     used_count + (CERTIFICATION_GROWTH * used_count as f64) as u64 + 2 * BATCH_SIZE;
                 self.certify();
             }
-            if self.policy.finish_epoch_if_due(&measures, self.iteration.epoch_length) {
-                self.preconditioner.adapt(
-                    &self.executor,
-                    &self.problem,
-                    &self.anchor,
-                    &self.current,
-                );
-                self.restart();
-            }
+            self.restart_if_due(&measures);
             on_progress(&self.get_progress());
         }
     }
@@ -300,6 +301,30 @@ impl FirstOrderSolver {
             self.iteration_count += count;
         }
         true
+    }
+
+    fn restart_if_due(&mut self, measures: &StepMeasures) {
+        let omitted_error = self.create_screening().measure_omitted_error(&self.working_set);
+        let is_forced = omitted_error > measures.fixed_point_error;
+        if self.policy.finish_epoch_if_due(measures, self.iteration.epoch_length, is_forced) {
+            self.preconditioner.adapt(&self.executor, &self.problem, &self.anchor, &self.current);
+            self.update_working_set();
+            self.restart();
+        }
+    }
+
+    fn create_screening(&self) -> Screening<'_> {
+        let Self { executor, problem, lower, upper, current: point, preconditioner, .. } = self;
+        let primal_weight = self.policy.primal_weight;
+        Screening { executor, problem, lower, upper, point, preconditioner, primal_weight }
+    }
+
+    fn update_working_set(&mut self) {
+        let error = self.policy.get_last_error();
+        if let Some(set) = self.create_screening().propose_working_set(&self.working_set, error) {
+            self.iteration = Iteration::new(&self.executor, &self.problem, &self.locality, &set);
+            self.working_set = set;
+        }
     }
 
     fn restart(&mut self) {
@@ -338,39 +363,23 @@ impl FirstOrderSolver {
 
     /// Certifies the current duals, and returns the best bound so far.
     pub fn certify(&mut self) -> CertifiedBound {
+        let Self { problem, certification, current, anchor, .. } = self;
         if std::mem::replace(&mut self.is_certified, true) {
-            return self.bound;
+            return certification.bound;
         }
-        let (lower, upper) = (self.lower.as_slice(), self.upper.as_slice());
-        self.multipliers.clone_from(&self.current.duals);
-        self.repair.repair(&self.problem, (lower, upper), 1.0, &mut self.multipliers);
-        let bound = self.certifier.certify_duals(lower, upper, &self.multipliers);
-        if bound > self.bound {
-            (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
-        }
+        let bounds = (self.lower.as_slice(), self.upper.as_slice());
+        certification.certify_duals(problem, bounds, &current.duals);
         // The duals of an infeasible problem diverge along a Farkas ray, and take their objective along.
         let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
         if dual_objective - primal_objective > 0.1 * primal_objective.abs()
-            && !self.bound.reaches(f64::INFINITY)
+            && !certification.is_infeasible()
         {
-            fill_values(&self.executor, &mut self.farkas_ray, |row| {
-                project(
-                    self.current.duals[row] - self.anchor.duals[row],
-                    get_dual_range(&self.problem, row),
-                )
+            fill_values(&self.executor, &mut certification.farkas_ray, |row| {
+                project(current.duals[row] - anchor.duals[row], get_dual_range(problem, row))
             });
-            self.repair.repair(&self.problem, (lower, upper), 0.0, &mut self.farkas_ray);
-            self.bound = self.bound.max(self.certifier.certify_ray(lower, upper, &self.farkas_ray));
+            certification.certify_ray(problem, bounds);
         }
-        self.bound
-    }
-
-    fn certify_crossed_bounds(&mut self) {
-        let rows = self.problem.row_lower.iter().zip(self.problem.row_upper.iter());
-        if self.lower.iter().zip(&self.upper).chain(rows).any(|(lower, upper)| lower > upper) {
-            self.bound = CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound();
-            self.farkas_ray.fill(0.0);
-        }
+        certification.bound
     }
 }
 

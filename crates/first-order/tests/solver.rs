@@ -61,6 +61,25 @@ fn bound_follows_tightened_and_loosened_columns() {
 }
 
 #[test]
+fn omitted_columns_and_rows_return_when_the_optimum_needs_them() {
+    let problem = generate_problem("rail --variables 1500 --seed 8");
+    let (mut solver, mut simplex) = (FirstOrderSolver::new(&problem), Simplex::new(&problem));
+    let root_optimum = solve_by_simplex(&mut simplex);
+    assert_convergence(&mut solver, root_optimum);
+    // Without its cheap duties, the optimum uses columns that had a high reduced cost.
+    for column in 0..problem.column_count() {
+        let is_duty = problem.column_upper[column] == 1.0 && problem.get_column(column).len() > 4;
+        if is_duty && solver.get_primal_values()[column] > 0.0 {
+            solver.set_column_bounds(column, 0.0, 0.0);
+            simplex.set_column_bounds(column, 0.0, 0.0);
+        }
+    }
+    let optimum = solve_by_simplex(&mut simplex);
+    assert!(optimum > 1.02 * root_optimum, "{optimum} against {root_optimum}");
+    assert_convergence(&mut solver, optimum);
+}
+
+#[test]
 fn iterates_do_not_depend_on_threads_or_on_pauses() {
     let problem = generate_problem("rail --variables 9000 --seed 5");
     let run = |thread_count, run_count: u64| {

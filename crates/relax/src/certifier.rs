@@ -102,6 +102,13 @@ impl Certifier {
         }
     }
 
+    /// Reuses the bounds that the rows of `other` imply, which has the same columns and objective. Later
+    /// results then hold only for the points that are feasible in both problems.
+    pub fn inherit_implied_bounds(&mut self, other: &Self) {
+        self.row_implied_bounds.clone_from(&other.row_implied_bounds);
+        self.objective_implied_bounds.clone_from(&other.objective_implied_bounds);
+    }
+
     pub fn set_precision(&mut self, precision: Precision) {
         self.precision = precision;
     }

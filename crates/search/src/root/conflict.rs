@@ -18,7 +18,7 @@ const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
 /// The first pass has this many first-order iterations, and tries the simplex method on at most this
 /// many rows. Each further pass doubles it.
 const FIRST_PASS_SIZE: usize = 1000;
-/// From this pass on, a certified first-order ray is returned although it is dense.
+/// This pass tries the simplex method on all rows with a multiplier.
 const LAST_PASS_SIZE: usize = 2000;
 const THREAD_LIMIT: usize = 8;
 /// Up to this size, a set is made irreducible by trying it without each row.
@@ -107,7 +107,7 @@ impl ConflictSearch<'_> {
         let mut solver = FirstOrderSolver::new(&build_elastic_problem(self.problem));
         let Problem { column_lower, column_upper, .. } = self.problem;
         let mut certifier = Certifier::new(self.problem);
-        let (mut pass_size, mut certified_ray) = (FIRST_PASS_SIZE, None);
+        let mut pass_size = FIRST_PASS_SIZE;
         loop {
             let options = RunOptions {
                 thread_count: self.thread_count,
@@ -123,20 +123,17 @@ impl ConflictSearch<'_> {
             let ray = self.rank_multipliers(duals);
             tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
-            if certified_ray.is_none() && !is_certified && dual_objective <= 0.1 * primal_objective
-            {
+            if !is_certified && dual_objective <= 0.1 * primal_objective {
                 // The violation is heading for 0.
                 return None;
             }
-            let is_last_pass = status != RunStatus::IterationLimit;
+            let is_last_pass = status != RunStatus::IterationLimit || pass_size >= LAST_PASS_SIZE;
             let row_limit = if is_last_pass { ray.len() } else { ray.len().min(pass_size) };
             let sparse_ray = [64, 16, 4, 1]
                 .into_iter()
                 .find_map(|divisor| self.find_simplex_ray(&list_rows(&ray[..row_limit / divisor])));
-            certified_ray = is_certified.then_some(ray).or(certified_ray);
-            if sparse_ray.is_some() || is_last_pass || (is_certified && pass_size >= LAST_PASS_SIZE)
-            {
-                return sparse_ray.or(certified_ray);
+            if sparse_ray.is_some() || is_last_pass {
+                return sparse_ray.or(is_certified.then_some(ray));
             }
             pass_size *= 2;
         }

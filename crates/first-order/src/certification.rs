@@ -1,0 +1,68 @@
+//! Turns approximate duals into a certified bound or a proof of infeasibility.
+
+use shunter_model::Problem;
+use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
+
+use crate::dual_repair::DualRepair;
+
+#[derive(Clone, Debug)]
+pub struct Certification {
+    repair: DualRepair,
+    pub certifier: Certifier,
+    /// The last duals, after their repair.
+    pub duals: Vec<f64>,
+    pub farkas_ray: Vec<f64>,
+    /// The best one so far.
+    pub bound: CertifiedBound,
+    /// The reduced costs behind `bound`.
+    pub reduced_costs: ReducedCosts,
+}
+
+impl Certification {
+    pub fn new(problem: &Problem) -> Self {
+        Self {
+            repair: DualRepair::new(problem),
+            certifier: Certifier::new(problem),
+            duals: Vec::new(),
+            farkas_ray: vec![0.0; problem.row_count()],
+            bound: CertifiedBound::TRIVIAL,
+            reduced_costs: ReducedCosts::default(),
+        }
+    }
+
+    pub fn discard_bound(&mut self) {
+        (self.bound, self.reduced_costs) = (CertifiedBound::TRIVIAL, ReducedCosts::default());
+    }
+
+    pub fn is_infeasible(&self) -> bool {
+        self.bound.reaches(f64::INFINITY)
+    }
+
+    pub fn certify_duals(
+        &mut self,
+        problem: &Problem,
+        (lower, upper): (&[f64], &[f64]),
+        duals: &[f64],
+    ) {
+        duals.clone_into(&mut self.duals);
+        self.repair.repair(problem, (lower, upper), 1.0, &mut self.duals);
+        let bound = self.certifier.certify_duals(lower, upper, &self.duals);
+        if bound > self.bound {
+            (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
+        }
+    }
+
+    /// Repairs and certifies `farkas_ray`.
+    pub fn certify_ray(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {
+        self.repair.repair(problem, (lower, upper), 0.0, &mut self.farkas_ray);
+        self.bound = self.bound.max(self.certifier.certify_ray(lower, upper, &self.farkas_ray));
+    }
+
+    pub fn certify_crossed_bounds(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {
+        let rows = problem.row_lower.iter().zip(problem.row_upper.iter());
+        if lower.iter().zip(upper).chain(rows).any(|(lower, upper)| lower > upper) {
+            self.bound = CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound();
+            self.farkas_ray.fill(0.0);
+        }
+    }
+}
