@@ -8,6 +8,10 @@ use shunter_cuts::FirstOrderRoot;
 use shunter_model::read_model;
 use shunter_presolve::{Mode, Options, presolve};
 
+/// As in the `shunter` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [path, thread_count, seconds] = &arguments[..] else {

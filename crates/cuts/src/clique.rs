@@ -79,11 +79,6 @@ impl Generator<'_> {
         );
         let (mut seen, mut extension, work_limit) =
             (FxHashSet::default(), table.create_search(), self.get_work_limit());
-        let get_reduced_cost = |column: usize| {
-            let get_price = |(row, value): (usize, f64)| row_duals.get(row).unwrap_or(&0.0) * value;
-            point.problem.objective[column]
-                - point.problem.get_column(column).iter().map(get_price).sum::<f64>()
-        };
         for start in self.shard.select_items(0..literals.len()) {
             if self.should_stop(work_limit) || seen.len() >= CUT_LIMIT {
                 break;
@@ -104,7 +99,7 @@ impl Generator<'_> {
             let mut clique: Vec<Literal> =
                 search.best.iter().map(|&vertex| literals[vertex]).collect();
             extension.extend_clique(&mut clique, |literal| {
-                -get_reduced_cost(literal.get_column()).abs()
+                -point.compute_reduced_cost(literal.get_column(), row_duals).abs()
             });
             self.work += std::mem::take(&mut extension.work) / 8;
             let (upper, terms) = convert_clique_to_row(&clique);

@@ -20,6 +20,7 @@ mod flow_cover;
 mod generator;
 mod gomory;
 mod knapsack_cover;
+mod local;
 mod magnitudes;
 mod mir;
 mod mixed_knapsack;
@@ -45,6 +46,7 @@ pub enum CutKind {
     FlowCover,
     ZeroHalf,
     ImpliedBound,
+    Local,
 }
 
 impl CutKind {

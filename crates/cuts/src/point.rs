@@ -93,6 +93,13 @@ impl<'a> Point<'a> {
         }
     }
 
+    /// Rows without an entry in `row_duals` have a dual of 0.
+    pub fn compute_reduced_cost(&self, column: usize, row_duals: &[f64]) -> f64 {
+        let get_price = |(row, value): (usize, f64)| row_duals.get(row).unwrap_or(&0.0) * value;
+        self.problem.objective[column]
+            - self.problem.get_column(column).iter().map(get_price).sum::<f64>()
+    }
+
     pub fn get_row_variable(&self, row: usize) -> &Variable {
         &self.variables[self.problem.column_count() + row]
     }

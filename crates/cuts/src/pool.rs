@@ -8,8 +8,6 @@ use crate::{Cut, point::Point};
 
 /// A cut is dropped after this many rounds without being selected.
 const AGE_LIMIT: u32 = 8;
-/// The largest cosine between two cuts that are selected together.
-const PARALLELISM_LIMIT: f32 = 0.5;
 /// The score of a cut is its efficacy over this power of its length.
 const LENGTH_EXPONENT: f64 = 0.25;
 
@@ -47,6 +45,7 @@ impl CutPool {
         point: &Point,
         count_limit: usize,
         nonzero_limit: usize,
+        parallelism_limit: f32,
     ) -> Vec<Cut> {
         let get_score = |cut: &Cut| {
             cut.compute_efficacy(point) / (10.0 + cut.indices.len() as f64).powf(LENGTH_EXPONENT)
@@ -66,7 +65,7 @@ impl CutPool {
                 || score < 1e-3 * candidates[0].0
             {
                 break;
-            } else if selection.try_add_cut(&self.cuts[position].cut) {
+            } else if selection.try_add_cut(&self.cuts[position].cut, parallelism_limit) {
                 self.cuts[position].age = AGE_LIMIT;
             }
         }
@@ -90,7 +89,7 @@ struct Selection {
 }
 
 impl Selection {
-    fn try_add_cut(&mut self, cut: &Cut) -> bool {
+    fn try_add_cut(&mut self, cut: &Cut, parallelism_limit: f32) -> bool {
         let norm = cut.compute_norm();
         let mut overlapping = Vec::new();
         for (column, value) in cut.get_vector().iter() {
@@ -101,7 +100,7 @@ impl Selection {
             }
         }
         let cosines = overlapping.into_iter().map(|other| std::mem::take(&mut self.cosines[other]));
-        if cosines.fold(0.0, f32::max) > PARALLELISM_LIMIT {
+        if cosines.fold(0.0, f32::max) > parallelism_limit {
             return false;
         }
         for (column, value) in cut.get_vector().iter() {

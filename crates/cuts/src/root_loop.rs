@@ -3,7 +3,7 @@
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
-use crate::{Cut, CutKinds, Separator, progress::Progress};
+use crate::{Cut, CutKinds, Separator, progress::Progress, separator::SIMPLEX_PARALLELISM_LIMIT};
 
 /// A cut returns to the pool after this many consecutive rounds with a basic slack.
 const SLACK_ROUND_LIMIT: u32 = 2;
@@ -114,7 +114,11 @@ impl Separator<'_> {
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Cut> {
         let cuts = self.separate_cuts(simplex, kinds, should_stop);
-        self.select_cuts(cuts, &self.create_point(simplex.get_problem(), simplex))
+        self.select_cuts(
+            cuts,
+            &self.create_point(simplex.get_problem(), simplex),
+            SIMPLEX_PARALLELISM_LIMIT,
+        )
     }
 
     /// Moves the cuts that were slack for `slack_round_limit` rounds, all of them for 0, to the pool.

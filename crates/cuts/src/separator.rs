@@ -10,6 +10,7 @@ use crate::{
     Cut, CutKind, CutKinds,
     generator::{Generator, Shard},
     gomory::list_fractional_positions,
+    local::LocalSeparator,
     magnitudes::compute_magnitudes,
     point::{Point, TOLERANCE},
     pool::CutPool,
@@ -25,6 +26,13 @@ const WORK_PER_ROW: u64 = 2000;
 const NONZERO_SHARE: f64 = 0.25;
 
 const APPROXIMATE_LENGTH_LIMIT: usize = 1000;
+/// Earlier rounds find enough cheaper cuts.
+const FIRST_LOCAL_ROUND: usize = 6;
+
+/// The largest cosine between two cuts that are selected together. Parallel rows make a basis
+/// ill-conditioned, and a first-order method has none.
+pub(crate) const SIMPLEX_PARALLELISM_LIMIT: f32 = 0.5;
+const APPROXIMATE_PARALLELISM_LIMIT: f32 = 0.9;
 
 const MICROSECONDS_PER_WORK: f64 = 0.004;
 /// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
@@ -118,6 +126,8 @@ impl<'a> Separator<'a> {
         point.slack_tolerance = tolerance.max(TOLERANCE);
         self.round_count += 1;
         let work_budget = APPROXIMATE_WORK_FACTOR * self.get_work_budget() / thread_count as u64;
+        let local_separator = (self.round_count >= FIRST_LOCAL_ROUND)
+            .then(|| LocalSeparator::new(&point, self.model_row_count, row_duals));
         let separate_shard = |index: usize| {
             let mut generator = Generator::new(
                 &point,
@@ -130,6 +140,11 @@ impl<'a> Separator<'a> {
             generator.length_limit = generator.length_limit.min(APPROXIMATE_LENGTH_LIMIT);
             self.run_row_separators(&mut generator, row_duals);
             generator.separate_eliminated_rows(self.round_count);
+            if let Some(separator) = &local_separator {
+                let cuts =
+                    separator.separate_windows(generator.shard, self.round_count, should_stop);
+                generator.cuts.extend(cuts);
+            }
             generator.cuts
         };
         let cuts = std::thread::scope(|scope| {
@@ -140,7 +155,7 @@ impl<'a> Separator<'a> {
                 .flat_map(|thread| thread.join().expect("a separator panicked"))
                 .collect()
         });
-        self.select_cuts(cuts, &point)
+        self.select_cuts(cuts, &point, APPROXIMATE_PARALLELISM_LIMIT)
     }
 
     /// Runs the separators in `kinds` on the optimal solution of `simplex`, and returns all cuts.
@@ -217,12 +232,18 @@ impl<'a> Separator<'a> {
     }
 
     /// Adds `cuts` to the pool, and takes the best ones for `point` out of it.
-    pub(crate) fn select_cuts(&mut self, cuts: Vec<Cut>, point: &Point) -> Vec<Cut> {
+    pub(crate) fn select_cuts(
+        &mut self,
+        cuts: Vec<Cut>,
+        point: &Point,
+        parallelism_limit: f32,
+    ) -> Vec<Cut> {
         cuts.into_iter().for_each(|cut| self.pool.add_cut(cut));
         self.pool.select_cuts(
             point,
             200 + self.model_row_count / 4,
             2000 + (NONZERO_SHARE * self.model_nonzero_count as f64) as usize,
+            parallelism_limit,
         )
     }
 }

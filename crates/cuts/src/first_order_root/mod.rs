@@ -4,7 +4,7 @@
 mod snapshot;
 
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{Problem, SparseMatrix};
 use shunter_presolve::Presolved;
 use shunter_relax::CertifiedBound;
 
@@ -17,15 +17,16 @@ const FIRST_ITERATION_LIMIT: u64 = 2000;
 /// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
 /// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
 const SHORT_ITERATION_LIMIT: u64 = 400;
-const LONG_ITERATION_LIMIT: u64 = 8000;
+const LONG_ITERATION_LIMIT: u64 = 3000;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
 /// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
 /// loose, so it falls with the fourth power of the round length.
 const LP_TOLERANCE: f64 = 2e-6;
 const SLACK_TOLERANCE: f64 = 0.05;
-/// The loop has stalled when this many long rounds together have gained less than `SLOW_GAIN`.
-const STALL_ROUND_COUNT: usize = 3;
+/// The loop has stalled when this many rounds together have gained less than `STALL_GAIN`.
+const STALL_ROUND_COUNT: usize = 10;
+const STALL_GAIN: f64 = 5e-6;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 
@@ -105,7 +106,7 @@ impl FirstOrderRoot {
         if matches!(status, RunStatus::Converged | RunStatus::IterationLimit) {
             self.history.push(self.bound.get_value());
             self.is_separation_due = true;
-            if self.is_gain_slow(1) {
+            if self.has_gained_less(SLOW_GAIN, 1) {
                 self.iteration_limit =
                     LONG_ITERATION_LIMIT.min((self.iteration_limit as f64 * GROWTH) as u64);
             }
@@ -134,13 +135,14 @@ impl FirstOrderRoot {
 
     /// Returns whether further rounds are unlikely to raise the bound.
     pub fn has_stalled(&self) -> bool {
-        self.iteration_limit == LONG_ITERATION_LIMIT && self.is_gain_slow(STALL_ROUND_COUNT)
+        self.iteration_limit == LONG_ITERATION_LIMIT
+            && self.has_gained_less(STALL_GAIN, STALL_ROUND_COUNT)
     }
 
-    fn is_gain_slow(&self, round_count: usize) -> bool {
+    fn has_gained_less(&self, relative_gain: f64, round_count: usize) -> bool {
         let Some(earlier) = self.history.len().checked_sub(1 + round_count) else { return false };
         let gain = self.bound.get_value() - self.history[earlier];
-        gain.is_nan() || gain.is_finite() && gain <= SLOW_GAIN * self.history[earlier].abs()
+        gain.is_nan() || gain.is_finite() && gain <= relative_gain * self.history[earlier].abs()
     }
 
     /// Returns false, with the relaxation unchanged, if `should_stop` ended the separation.
@@ -185,21 +187,30 @@ impl FirstOrderRoot {
 }
 
 fn append_cuts(model: &Problem, cuts: &[Cut]) -> Problem {
-    let mut builder = ProblemBuilder::default();
-    builder.objective_offset = model.objective_offset;
-    for column in 0..model.column_count() {
-        builder.add_column(
-            model.objective[column],
-            model.column_lower[column],
-            model.column_upper[column],
-            model.is_integer[column],
-        );
-    }
-    for row in 0..model.row_count() {
-        builder.add_row(model.row_lower[row], model.row_upper[row], model.get_row(row).iter());
-    }
+    let (mut starts, mut indices) = (model.rows.starts.to_vec(), model.rows.indices.to_vec());
+    let mut values = model.rows.values.to_vec();
     for cut in cuts {
-        builder.add_row(f64::NEG_INFINITY, cut.upper, cut.get_vector().iter());
+        indices.extend(&cut.indices);
+        values.extend(&cut.values);
+        starts.push(indices.len() as u32);
     }
-    builder.build()
+    let rows =
+        SparseMatrix { starts: starts.into(), indices: indices.into(), values: values.into() };
+    Problem {
+        row_lower: model
+            .row_lower
+            .iter()
+            .copied()
+            .chain(cuts.iter().map(|_| f64::NEG_INFINITY))
+            .collect(),
+        row_upper: model
+            .row_upper
+            .iter()
+            .copied()
+            .chain(cuts.iter().map(|cut| cut.upper))
+            .collect(),
+        columns: rows.transpose(model.column_count()),
+        rows,
+        ..model.clone()
+    }
 }
