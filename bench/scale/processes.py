@@ -3,7 +3,9 @@
 
 import argparse
 import json
+import os
 import random
+import shutil
 import subprocess
 import sys
 import time
@@ -18,12 +20,15 @@ from typing import Any
 Json = dict[str, Any]
 START_TIMEOUT_SECONDS = 300
 MAX_WEIGHT = 100
+LOWEST_PRIORITY = 19
 
 
 @dataclass
 class Product:
     binary: str
     directory: Path
+    # Receives a copy of the first replica's data directory after each cluster run.
+    recording_directory: Path | None
 
     def run_command(self, *arguments: object) -> Json:
         command = [self.binary, *map(str, arguments), "--json", "--quiet"]
@@ -35,16 +40,9 @@ class Product:
         with TemporaryDirectory(dir=self.directory) as data_directory:
             return self.run_command("solve", *arguments, "--data-dir", data_directory)
 
-    def generate_knapsack(self, preset: str, seed: int) -> Path:
-        path = self.directory / f"{preset}.mps"
-        self.run_command(
-            "generate", "knapsack", "--preset", preset, "--seed", seed, "--output", path
-        )
-        return path
-
     @contextmanager
     def start_cluster(self, worker_count: int, thread_count: int) -> Iterator[Path]:
-        """Yields the cluster file of 3 replicas, once all workers have joined."""
+        """Yields the directory of 3 replicas, once all workers have joined."""
         with TemporaryDirectory(dir=self.directory) as data_directory:
             command = [self.binary, "up", "--quiet", "--data-dir", data_directory]
             command += ["--workers", str(worker_count), "--threads", str(thread_count)]
@@ -55,58 +53,65 @@ class Product:
                     if process.poll() is not None or time.monotonic() > deadline:
                         sys.exit(f"a cluster of {worker_count} workers did not start")
                     time.sleep(0.1)
-                yield Path(data_directory, "cluster.toml")
+                yield Path(data_directory)
             finally:
                 process.terminate()
                 process.wait()
+            if self.recording_directory:
+                replica = list_nodes(Path(data_directory), "coordinator")[0]["data_dir"]
+                name = f"{worker_count}x{thread_count}"
+                shutil.copytree(replica, self.recording_directory / name)
+
+
+def list_nodes(cluster: Path, role: str) -> list[Json]:
+    nodes = json.loads((cluster / "processes.json").read_text())
+    return [node for node in nodes if node["role"] == role]
 
 
 def get_node_rate(status: Json) -> float:
     return float(status["node_count"] / status["elapsed_seconds"])
 
 
-def measure_node_rate(product: Product, arguments: argparse.Namespace) -> Json:
-    """Compares one tree on all cores with as many independent one-thread solves."""
-    job = [product.generate_knapsack("cluster", arguments.seed), "--time-limit", arguments.seconds]
+def read_outside_search_seconds(cluster: Path, role: str) -> float:
+    """Returns the processor time of the role's threads that are not search threads."""
+    nanoseconds = 0
+    for node in list_nodes(cluster, role):
+        for task in Path(f"/proc/{node['pid']}/task").iterdir():
+            if not (task / "comm").read_text().startswith("search-"):
+                nanoseconds += int((task / "schedstat").read_text().split()[0])
+    return nanoseconds / 1e9
+
+
+def measure_speedup(product: Product, arguments: argparse.Namespace) -> Json:
+    """Compares one tree on all cores with independent one-thread solves, at the optimal cutoff."""
+    job = [arguments.model, "--format", arguments.format, "--cutoff", arguments.optimum]
+    limit = ["--time-limit", arguments.seconds] if arguments.reference_nodes else []
     with ThreadPoolExecutor(arguments.cores) as executor:
-        copies = executor.map(
-            lambda _: product.solve_alone(*job, "--threads", 1), range(arguments.cores)
-        )
-        rate_per_copy = sum(map(get_node_rate, copies)) / arguments.cores
-    result: Json = {"nodes_per_second_per_copy": round(rate_per_copy)}
+        solve = [*job, *limit, "--threads", 1]
+        futures = [executor.submit(product.solve_alone, *solve) for _ in range(arguments.cores)]
+        copies = [future.result() for future in futures]
+    rate_per_copy = sum(map(get_node_rate, copies)) / arguments.cores
+    reference_nodes = arguments.reference_nodes or copies[0]["node_count"]
+    result: Json = {"nodes_per_second_per_copy": round(rate_per_copy), "nodes": reference_nodes}
     for worker_count, thread_count in list_layouts(arguments.cores):
         with product.start_cluster(worker_count, thread_count) as cluster:
-            status = product.run_command("solve", *job, "--cluster", cluster)
-        independent_rate = rate_per_copy * worker_count * thread_count
+            status = product.run_command("solve", *job, "--cluster", cluster / "cluster.toml")
+            roles = ["worker", "coordinator"]
+            outside_seconds = {role: read_outside_search_seconds(cluster, role) for role in roles}
+        if (status["status"], status["objective"]) != ("optimal", arguments.optimum):
+            sys.exit(f"expected the optimum {arguments.optimum}: {status}")
+        thread_seconds = worker_count * thread_count * status["elapsed_seconds"]
         result[f"{worker_count} x {thread_count}"] = {
-            "fraction_of_independent_rate": round(get_node_rate(status) / independent_rate, 3),
+            "seconds": round(status["elapsed_seconds"], 1),
+            "node_ratio": round(status["node_count"] / reference_nodes, 3),
+            "efficiency": round(reference_nodes / rate_per_copy / thread_seconds, 3),
             "busy_fraction": round(status["busy_fraction"], 4),
+            "overhead_fractions": {
+                role: round(seconds / thread_seconds, 4)
+                for role, seconds in outside_seconds.items()
+            },
         }
     return result
-
-
-def measure_node_count(product: Product, arguments: argparse.Namespace) -> Json:
-    """Compares the nodes of parallel solves with those of one thread, at the optimal cutoff."""
-    model = product.generate_knapsack("minute", arguments.seed)
-    optimum = product.solve_alone(model, "--threads", arguments.cores)["objective"]
-    job = [model, "--cutoff", optimum]
-    statuses = {"1 x 1": product.solve_alone(*job, "--threads", 1)}
-    for worker_count, thread_count in list_layouts(arguments.cores):
-        with product.start_cluster(worker_count, thread_count) as cluster:
-            layout = f"{worker_count} x {thread_count}"
-            statuses[layout] = product.run_command("solve", *job, "--cluster", cluster)
-    if any(
-        (status["status"], status["objective"]) != ("optimal", optimum)
-        for status in statuses.values()
-    ):
-        sys.exit(f"expected the optimum {optimum}: {statuses}")
-    return {
-        layout: {
-            "node_ratio": round(status["node_count"] / statuses["1 x 1"]["node_count"], 3),
-            "seconds": round(status["elapsed_seconds"], 2),
-        }
-        for layout, status in statuses.items()
-    }
 
 
 def list_layouts(core_count: int) -> list[tuple[int, int]]:
@@ -121,9 +126,13 @@ def measure_count(product: Product, arguments: argparse.Namespace) -> Json:
     model = product.directory / "count.lp"
     model.write_text(format_knapsack(rows))
     with product.start_cluster(arguments.workers, 1) as cluster:
-        nodes = json.loads(cluster.with_name("processes.json").read_text())
-        memory = read_memory_bytes(next(node["pid"] for node in nodes if node["role"] == "worker"))
-        status = product.run_command("solve", model, "--count", "--cluster", cluster)
+        workers = list_nodes(cluster, "worker")
+        memory = read_memory_bytes(workers[0]["pid"])
+        # At equal priority, a replica would get no more time than one of the workers on its core.
+        for worker in workers:
+            os.setpriority(os.PRIO_PROCESS, worker["pid"], LOWEST_PRIORITY)
+        cluster_file = cluster / "cluster.toml"
+        status = product.run_command("solve", model, "--count", "--cluster", cluster_file)
     expected_count = count_knapsack_points(rows)
     if int(status["solution_count"]) != expected_count:
         sys.exit(f"counted {status['solution_count']} points, expected {expected_count}")
@@ -165,23 +174,31 @@ def read_memory_bytes(process_id: int) -> dict[str, int]:
 
 
 def main() -> None:
-    benchmarks = {
-        "node-rate": measure_node_rate,
-        "node-count": measure_node_count,
-        "count": measure_count,
-    }
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("benchmark", choices=benchmarks)
     parser.add_argument("--binary", default="target/release/shunter")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cores", type=int, default=32)
-    parser.add_argument("--seconds", type=float, default=60, help="of each solve of node-rate")
-    parser.add_argument("--workers", type=int, default=4000, help="processes of count")
-    parser.add_argument("--items", type=int, default=36, help="variables of count")
+    parser.add_argument("--record", type=Path, help="keeps a replica's log of each run here")
+    commands = parser.add_subparsers(required=True)
+    speedup = commands.add_parser("speedup", help=measure_speedup.__doc__)
+    speedup.set_defaults(measure=measure_speedup)
+    speedup.add_argument("model")
+    speedup.add_argument("--format", default="mps")
+    speedup.add_argument("--optimum", type=float, required=True)
+    speedup.add_argument("--cores", type=int, default=32)
+    speedup.add_argument(
+        "--reference-nodes",
+        type=int,
+        help="the nodes of a whole one-thread solve; with it, the copies stop after --seconds",
+    )
+    speedup.add_argument("--seconds", type=float, default=60)
+    count = commands.add_parser("count", help=measure_count.__doc__)
+    count.set_defaults(measure=measure_count)
+    count.add_argument("--workers", type=int, default=4000)
+    count.add_argument("--items", type=int, default=36)
+    count.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     with TemporaryDirectory() as directory:
-        product = Product(arguments.binary, Path(directory))
-        print(json.dumps(benchmarks[arguments.benchmark](product, arguments)))
+        product = Product(arguments.binary, Path(directory), arguments.record)
+        print(json.dumps(arguments.measure(product, arguments)))
 
 
 if __name__ == "__main__":
