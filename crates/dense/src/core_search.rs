@@ -15,12 +15,16 @@ use crate::{
     DenseEngine, estimate_node_microseconds, node::Strategy, private_search::explore_privately,
 };
 
-/// The first passes only repair a poor incumbent. The last costs about a fifth of the proof.
+/// The first passes only repair a poor incumbent. The last costs 2 to 20% of the proof.
 const FIXING_FRACTIONS: [f64; 11] =
     [0.001, 0.0025, 0.006, 0.016, 0.04, 0.056, 0.08, 0.11, 0.155, 0.22, 0.3];
 
 /// After these passes the incumbent is good enough for an idle thread to start the next pass early.
 const SEQUENTIAL_PASS_COUNT: usize = 3;
+
+/// The first pass after [`CoreSearch::restart_in_regions`]. Earlier ones cost less than loading the
+/// regions.
+const FIRST_REGION_PASS: usize = 4;
 
 /// Without an incumbent there is no gap, so dives round toward the side with fewer locks, to the
 /// nearest integer, and toward the other side.
@@ -31,8 +35,12 @@ const DIVE_COUNT: usize = 9;
 const STEP_MICROSECONDS: f64 = 1000.0;
 /// A step starts by solving its node from the slack basis, which costs as much as dozens of nodes.
 const MIN_STEP_NODE_LIMIT: u64 = 200;
+/// The nodes that a step leaves open lose their fixings, so the steps of a long search grow: by their
+/// first length after every so many steps, up to a factor.
+const STEPS_PER_GROWTH: u64 = 8;
+const MAX_STEP_GROWTH: u64 = 32;
 
-/// Beyond this many open nodes, those with the worst bounds are discarded.
+/// Beyond this many open nodes, those with the worst bounds come first, because they finish soonest.
 const OPEN_PATH_LIMIT: usize = 4000;
 
 /// The result of [`CoreSearch::run_step`].
@@ -60,6 +68,9 @@ pub struct CoreSearch {
 struct State {
     started_dive_count: usize,
     started_pass_count: usize,
+    step_count: u64,
+    /// With their bound. Each pass starts from these, or from the root if there are none.
+    regions: Vec<(f64, Vec<Decision>)>,
     /// With their pass and their bound. The last one is the best of the earliest pass.
     open_paths: Vec<((usize, f64), Vec<Decision>)>,
     running_count: usize,
@@ -75,6 +86,28 @@ struct Step {
 }
 
 impl State {
+    fn is_last_pass_started(&self) -> bool {
+        self.started_pass_count == FIXING_FRACTIONS.len()
+    }
+
+    fn start_pass(&mut self) {
+        let root = [(f64::NEG_INFINITY, Vec::new())];
+        let regions = if self.regions.is_empty() { &root[..] } else { &self.regions };
+        let pass = self.started_pass_count;
+        self.open_paths.extend(regions.iter().map(|(bound, path)| ((pass, *bound), path.clone())));
+        self.started_pass_count += 1;
+    }
+
+    /// Returns a path of the earliest open pass, with that pass.
+    fn take_open_path(&mut self) -> (usize, Vec<Decision>) {
+        let ((pass, _), _) = *self.open_paths.last().expect("a pass is open");
+        let index = match self.open_paths.len() > OPEN_PATH_LIMIT {
+            true => self.open_paths.partition_point(|((other, _), _)| *other > pass),
+            false => self.open_paths.len() - 1,
+        };
+        (pass, self.open_paths.remove(index).1)
+    }
+
     fn start_step(
         &mut self,
         has_incumbent: bool,
@@ -97,7 +130,7 @@ impl State {
             return Ok(Step { path: Vec::new(), strategy, node_limit, pass: None });
         }
         if self.open_paths.is_empty() {
-            let is_last_started = self.started_pass_count == FIXING_FRACTIONS.len();
+            let is_last_started = self.is_last_pass_started();
             if self.running_count > 0
                 && (is_last_started || self.started_pass_count <= SEQUENTIAL_PASS_COUNT)
             {
@@ -105,10 +138,11 @@ impl State {
             } else if is_last_started {
                 return Err(CoreStep::Finished);
             }
-            self.open_paths.push(((self.started_pass_count, f64::NEG_INFINITY), Vec::new()));
-            self.started_pass_count += 1;
+            self.start_pass();
         }
-        let ((pass, _), path) = self.open_paths.pop().expect("a pass is open");
+        let (pass, path) = self.take_open_path();
+        let node_limit = node_limit * (1 + self.step_count / STEPS_PER_GROWTH).min(MAX_STEP_GROWTH);
+        self.step_count += 1;
         let fixing_fraction = FIXING_FRACTIONS[pass];
         let rounding_point = 0.5 + lock_sign * PASS_ROUNDING_BIAS;
         Ok(Step {
@@ -131,7 +165,6 @@ impl State {
             }
             path
         });
-        self.open_paths.drain(..self.open_paths.len().saturating_sub(OPEN_PATH_LIMIT));
     }
 }
 
@@ -158,15 +191,29 @@ impl CoreSearch {
     pub fn is_finished(&self, has_incumbent: bool) -> bool {
         let state = self.state.lock();
         let is_last = match has_incumbent {
-            true => {
-                state.started_pass_count == FIXING_FRACTIONS.len() && state.open_paths.is_empty()
-            }
+            true => state.is_last_pass_started() && state.open_paths.is_empty(),
             false => state.started_dive_count == DIVE_COUNT,
         };
         is_last && state.running_count == 0
     }
 
-    /// Searches for about a millisecond, and submits the solutions to `context`.
+    /// Returns whether the first passes have ended. They do not if reduced costs fix nothing, because
+    /// each pass is then the whole proof.
+    pub fn is_fixing_effective(&self) -> bool {
+        self.state.lock().started_pass_count > SEQUENTIAL_PASS_COUNT
+    }
+
+    /// Abandons the current pass, and confines all further ones to `regions`: paths with their
+    /// bounds. Processes that hold different parts of the tree so divide the passes among them.
+    pub fn restart_in_regions(&self, mut regions: Vec<(f64, Vec<Decision>)>) {
+        assert!(!regions.is_empty(), "regions is empty");
+        regions.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut state = self.state.lock();
+        (state.regions, state.started_pass_count) = (regions, FIRST_REGION_PASS);
+        state.open_paths.clear();
+    }
+
+    /// Searches for 1 to 32 milliseconds, and submits the solutions to `context`.
     pub fn run_step(&self, context: &mut dyn SearchContext) -> CoreStep {
         let mut state = self.state.lock();
         let has_incumbent = context.get_threshold() < f64::MAX;

@@ -5,7 +5,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_dense::{CoreSearch, CoreStep, DenseEngine, InstructionSet, KernelCounters};
 use shunter_engine::{Request, SearchContext, Submission, testing::search_to_completion};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_tree::{CutoffRule, Exploration, ObjectiveLattice, Statistics};
+use shunter_tree::{Branch, CutoffRule, Decision, Exploration, ObjectiveLattice, Side, Statistics};
 
 const RULE: CutoffRule = CutoffRule {
     lattice: Some(ObjectiveLattice { step: 1.0, offset: 0.0 }),
@@ -232,4 +232,25 @@ fn core_search_finishes_near_the_optimum() {
         let (profit, optimum) = (-context.incumbent.unwrap(), knapsack.tabulate_profit() as f64);
         assert!(profit >= 0.995 * optimum, "seed {seed}: profit {profit}, optimum {optimum}");
     }
+}
+
+#[test]
+fn restarted_core_search_improves_only_within_its_regions() {
+    let knapsack = Knapsack::generate(0, (2, 80), 40, 1);
+    let (problem, optimum) = (knapsack.build_problem(), knapsack.tabulate_profit() as f64);
+    let exclude_items = |count: u32| {
+        let exclude = |column| Decision { branch: Branch { column, value: 0 }, side: Side::Down };
+        (f64::NEG_INFINITY, (0..count).map(exclude).collect())
+    };
+    let search = CoreSearch::new(&problem);
+    let mut context = IncumbentContext { problem: &problem, incumbent: Some(0.0) };
+    let mut search_regions = |regions| {
+        search.restart_in_regions(regions);
+        assert!(!search.is_finished(true));
+        while search.run_step(&mut context) != CoreStep::Finished {}
+        -context.incumbent.unwrap()
+    };
+    let last_profit = knapsack.profits[79] as f64;
+    assert_eq!(search_regions(vec![exclude_items(80), exclude_items(79)]), last_profit);
+    assert!(search_regions(vec![exclude_items(0)]) >= 0.995 * optimum);
 }

@@ -20,6 +20,8 @@ const FULL_FRONTIER_SHARE: f64 = 0.4;
 /// even with room in the frontier. Passes never shorten a proof, so they start late.
 const DEPTH_FIRST_SHARE: f64 = 0.1;
 const DEPTH_FIRST_DELAY_WORK: f64 = 5e6;
+/// The factor on both shares while the tree is expected to finish, which makes its bound irrelevant.
+const PREDICTED_PROOF_FACTOR: f64 = 0.1;
 /// The first step as a fraction of the distance to the cutoff, or else of the bound.
 const INITIAL_STEP_FRACTION: f64 = 0.005;
 
@@ -42,8 +44,10 @@ impl PassSchedule {
         thread_count: usize,
         is_full: bool,
         is_best_first: bool,
+        is_proof_predicted: bool,
     ) {
         self.work_per_thread += work / thread_count as f64;
+        let work = if is_proof_predicted { PREDICTED_PROOF_FACTOR * work } else { work };
         if is_full {
             self.credit += FULL_FRONTIER_SHARE * work;
         } else if !is_best_first && self.work_per_thread > DEPTH_FIRST_DELAY_WORK {

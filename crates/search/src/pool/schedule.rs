@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use shunter_tree::Frontier;
+
 use super::ThreadContext;
 
 /// A repeatable attempt to improve the incumbent. This is the plug-in point for background work.
@@ -16,6 +18,19 @@ pub(crate) trait Heuristic: Send + Sync {
     /// Returns the share of the work that this heuristic deserves before its successes are known.
     fn get_weight(&self, _has_solution: bool) -> f64 {
         1.0
+    }
+
+    /// Returns a factor on the work that all heuristics together may spend.
+    fn get_share_factor(&self) -> f64 {
+        1.0
+    }
+
+    /// Is told after each task that `frontier` may have changed. It runs under the pool's lock.
+    fn observe_frontier(&self, _frontier: &Frontier, _search_work: f64) {}
+
+    /// Returns whether this heuristic has evidence that the tree will be finished.
+    fn predicts_proof(&self) -> bool {
+        false
     }
 
     /// Makes one attempt, and reports its cost through [`ThreadContext::add_work`]. `call_index`
@@ -89,14 +104,20 @@ impl HeuristicSchedule {
 
     /// Returns the heuristic work that one unit of search work earns.
     fn get_share(&self) -> f64 {
-        self.base_share * (1.0 + 4.0 * self.success_weight.min(3.0))
+        let factors = self.entries.iter().map(|(heuristic, _)| heuristic.get_share_factor());
+        self.base_share * factors.fold(1.0 + 4.0 * self.success_weight.min(3.0), f64::max)
     }
 
     pub fn grant_credit(&mut self, work: f64) {
         self.credit = self.credit.max(0.0) + work;
     }
 
-    pub fn record_search_work(&mut self, work: f64) {
+    pub fn is_proof_predicted(&self) -> bool {
+        self.entries.iter().any(|(heuristic, _)| heuristic.predicts_proof())
+    }
+
+    pub fn record_search_work(&mut self, work: f64, frontier: &Frontier) {
+        self.entries.iter().for_each(|(heuristic, _)| heuristic.observe_frontier(frontier, work));
         self.credit += work * self.get_share();
     }
 

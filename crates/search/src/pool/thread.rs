@@ -214,11 +214,13 @@ impl<'a> PoolThread<'a> {
         let mut state = self.lock_after_task();
         let thread_count = self.context.shared.thread_count;
         let is_full = state.frontier.queued_count() + thread_count >= state.max_open_node_count;
+        let is_proof_predicted = state.heuristics.is_proof_predicted();
         state.passes.record_search_work(
             self.context.work,
             thread_count,
             is_full,
             formulation.is_best_first,
+            is_proof_predicted,
         );
         let cutoff = state.frontier.get_cutoff();
         state.frontier.complete_task(id, exploration, cutoff);
@@ -250,7 +252,8 @@ impl<'a> PoolThread<'a> {
 
     fn lock_after_task(&self) -> MutexGuard<'a, State> {
         let mut state = self.context.shared.lock_state();
-        state.heuristics.record_search_work(self.context.work);
+        let State { heuristics, frontier, .. } = &mut *state;
+        heuristics.record_search_work(self.context.work, frontier);
         let thread = &mut state.threads[self.context.thread_index];
         (thread.task, thread.must_yield) = (None, false);
         state

@@ -1,13 +1,9 @@
 //! Decides which problems go to the dense engine.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use shunter_dense::{
-    CoreSearch, CoreStep, DenseEngine, estimate_node_microseconds, is_applicable, is_suitable,
-    is_suitable_without_cuts,
+    DenseEngine, estimate_node_microseconds, is_applicable, is_suitable, is_suitable_without_cuts,
 };
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
@@ -17,18 +13,7 @@ use super::{
     model::{RootInput, RootModel},
     special::{Fallback, create_special_formulation},
 };
-use crate::{
-    formulation::Formulation,
-    heuristics,
-    pool::{Heuristic, ThreadContext},
-    restriction::Restriction,
-};
-
-/// Before the tree search, all threads run the core search until it has spent this much work, and
-/// [`CORE_STALL_FACTOR`] times the work up to its last improvement, or [`CORE_WORK_LIMIT`].
-const CORE_STALL_WORK: u64 = 25_000;
-const CORE_STALL_FACTOR: u64 = 3;
-const CORE_WORK_LIMIT: u64 = 800_000;
+use crate::{formulation::Formulation, heuristics, pool::ThreadContext};
 
 /// The work of [`attempt_proof`] in a sub-MIP, ahead of the root LP, and beside it.
 const SUB_MIP_PROOF_WORK: f64 = 3_000.0;
@@ -110,77 +95,6 @@ pub(super) fn start_dense_search(
     root: Option<&Arc<RootModel>>,
 ) -> Formulation {
     super::dense_guard::register_attempts(context.shared, input);
-    let heuristic = Arc::new(CoreHeuristic {
-        search: CoreSearch::new(problem),
-        columns: input.columns.clone(),
-        node_work: estimate_node_microseconds(problem),
-        work: 0.into(),
-        improvement_work: 0.into(),
-    });
-    if context.shared.settings.sub_mip_depth == 0 {
-        // Jobs precede tasks, so the tree starts with a good incumbent.
-        context.shared.update_state(|state| {
-            state.heuristics.register_heuristic(heuristic.clone());
-            for _ in 0..context.shared.thread_count {
-                let heuristic = heuristic.clone();
-                state.jobs.push_back(Box::new(move |context| heuristic.run_until_stalled(context)));
-            }
-        });
-    }
+    super::core_search::register_core_search(context.shared, problem, input);
     create_dense_formulation(problem, input, root)
-}
-
-struct CoreHeuristic {
-    search: CoreSearch,
-    columns: Arc<Restriction>,
-    node_work: f64,
-    work: AtomicU64,
-    /// The value of `work` after the last step that lowered the threshold.
-    improvement_work: AtomicU64,
-}
-
-impl CoreHeuristic {
-    fn run_step(&self, context: &mut ThreadContext) -> CoreStep {
-        context.columns = Some(self.columns.clone());
-        let threshold = context.get_threshold();
-        let step = self.search.run_step(context);
-        if let CoreStep::Searched { node_count } = step {
-            let work = node_count as f64 * self.node_work;
-            context.add_work(work);
-            let total = self.work.fetch_add(work as u64, Relaxed) + work as u64;
-            if context.get_threshold() < threshold {
-                self.improvement_work.store(total, Relaxed);
-            }
-        }
-        step
-    }
-
-    fn run_until_stalled(&self, context: &mut ThreadContext) {
-        let is_stalled = || {
-            let limit = CORE_STALL_WORK + CORE_STALL_FACTOR * self.improvement_work.load(Relaxed);
-            self.work.load(Relaxed) > limit.min(CORE_WORK_LIMIT)
-        };
-        while !context.should_stop() && !is_stalled() {
-            match self.run_step(context) {
-                CoreStep::Searched { .. } => {}
-                // A running step returns its open nodes within a millisecond.
-                CoreStep::Blocked => std::thread::yield_now(),
-                CoreStep::Finished => return,
-            }
-        }
-    }
-}
-
-impl Heuristic for CoreHeuristic {
-    fn get_name(&self) -> &'static str {
-        "core search"
-    }
-
-    fn is_applicable(&self, has_solution: bool) -> bool {
-        !self.search.is_finished(has_solution)
-    }
-
-    fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
-        self.run_step(context);
-    }
 }

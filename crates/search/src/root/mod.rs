@@ -4,6 +4,7 @@
 //! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
 
 mod conflict;
+mod core_search;
 mod cover;
 mod cuts;
 mod dense;

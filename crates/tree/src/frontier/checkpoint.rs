@@ -92,6 +92,7 @@ impl Frontier {
             let Some(id) = self.nodes.get(key).map(|node| node.link.id) else { continue };
             if let State::Queued { hint, .. } = self.remove_node(key) {
                 checkpoint.released_leaves.push((id, hint));
+                self.transfer_count += 1;
             }
         }
     }

@@ -8,6 +8,7 @@
 mod checkpoint;
 mod provisional;
 mod queue;
+mod regions;
 
 use std::sync::Arc;
 
@@ -70,6 +71,7 @@ pub struct Frontier {
     is_provisional: bool,
     /// A bound on every held leaf, for the checkpoints of a provisional search.
     provisional_bound: f64,
+    transfer_count: u64,
 }
 
 impl Default for Frontier {
@@ -83,6 +85,7 @@ impl Default for Frontier {
             cutoff: Cutoff::NONE,
             is_provisional: false,
             provisional_bound: f64::NEG_INFINITY,
+            transfer_count: 0,
         }
     }
 }
@@ -93,6 +96,7 @@ impl Frontier {
         if self.held_leaves.contains_key(&leaf.id) {
             return;
         }
+        self.transfer_count += u64::from(!leaf.path.is_empty());
         let (id, bound) = (leaf.id, leaf.bound);
         let key = self.insert_node(PathLink::from_leaf(leaf), bound, None);
         self.held_leaves.insert(id, key);

@@ -1,0 +1,166 @@
+//! Schedules the core search, the primal heuristic of the dense engine.
+//!
+//! On a multidimensional knapsack all its passes cost a few percent of the proof, and a late optimum
+//! doubles the proof. So they get a large share there, and each process of a cluster repeats them
+//! in its own part of the tree (`journal/dense-core-search.md`).
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use shunter_dense::{CoreSearch, CoreStep, estimate_node_microseconds};
+use shunter_engine::SearchContext;
+use shunter_model::Problem;
+use shunter_tree::Frontier;
+
+use super::RootInput;
+use crate::{
+    pool::{Heuristic, Shared, ThreadContext},
+    restriction::Restriction,
+};
+
+/// Before the tree search, all threads run the core search until it has spent this much work, and
+/// [`CORE_STALL_FACTOR`] times the work up to its last improvement, or [`CORE_WORK_LIMIT`].
+const CORE_STALL_WORK: u64 = 25_000;
+const CORE_STALL_FACTOR: u64 = 3;
+const CORE_WORK_LIMIT: u64 = 800_000;
+
+/// The factor on the usual share of heuristics, for a knapsack with unfinished passes.
+const KNAPSACK_SHARE_FACTOR: f64 = 12.0;
+/// The search work before that factor applies, and before the first restart. A shorter proof has
+/// its optimum from the first passes.
+const LONG_SEARCH_WORK: f64 = 200_000.0;
+/// The search work grows by this factor between two restarts.
+const RESTART_GROWTH: f64 = 3.0;
+/// The best queued nodes in which the passes restart.
+const REGION_LIMIT: usize = 2000;
+
+pub(super) fn register_core_search(shared: &Shared, problem: &Problem, input: &RootInput) {
+    if shared.settings.sub_mip_depth > 0 {
+        return;
+    }
+    let heuristic = Arc::new(CoreHeuristic {
+        search: CoreSearch::new(problem),
+        columns: input.columns.clone(),
+        node_work: estimate_node_microseconds(problem),
+        is_knapsack: input.presolved.cardinality_column.is_some(),
+        work: 0.into(),
+        improvement_work: 0.into(),
+        progress: Mutex::default(),
+    });
+    // Jobs precede tasks, so the tree starts with a good incumbent.
+    shared.update_state(|state| {
+        state.heuristics.register_heuristic(heuristic.clone());
+        for _ in 0..shared.thread_count {
+            let heuristic = heuristic.clone();
+            state.jobs.push_back(Box::new(move |context| heuristic.run_until_stalled(context)));
+        }
+    });
+}
+
+/// What the heuristic has seen of the tree search of a knapsack.
+#[derive(Default)]
+struct Progress {
+    search_work: f64,
+    /// The search work and the frontier's transfer count at the last restart.
+    restart_work: f64,
+    restart_transfer_count: u64,
+    has_unfinished_passes: bool,
+    /// Whether the passes have finished, and no later restart has found them unfinished.
+    is_proof_predicted: bool,
+}
+
+struct CoreHeuristic {
+    search: CoreSearch,
+    columns: Arc<Restriction>,
+    node_work: f64,
+    is_knapsack: bool,
+    progress: Mutex<Progress>,
+    work: AtomicU64,
+    /// The value of `work` after the last step that lowered the threshold.
+    improvement_work: AtomicU64,
+}
+
+impl CoreHeuristic {
+    fn run_step(&self, context: &mut ThreadContext) -> CoreStep {
+        context.columns = Some(self.columns.clone());
+        let threshold = context.get_threshold();
+        let step = self.search.run_step(context);
+        if let CoreStep::Searched { node_count } = step {
+            let work = node_count as f64 * self.node_work;
+            context.add_work(work);
+            let total = self.work.fetch_add(work as u64, Relaxed) + work as u64;
+            if context.get_threshold() < threshold {
+                self.improvement_work.store(total, Relaxed);
+            }
+        }
+        step
+    }
+
+    fn run_until_stalled(&self, context: &mut ThreadContext) {
+        let is_stalled = || {
+            let limit = CORE_STALL_WORK + CORE_STALL_FACTOR * self.improvement_work.load(Relaxed);
+            self.work.load(Relaxed) > limit.min(CORE_WORK_LIMIT)
+        };
+        while !context.should_stop() && !is_stalled() {
+            match self.run_step(context) {
+                CoreStep::Searched { .. } => {}
+                // A running step returns its open nodes within a millisecond.
+                CoreStep::Blocked => std::thread::yield_now(),
+                CoreStep::Finished => return,
+            }
+        }
+    }
+}
+
+impl Heuristic for CoreHeuristic {
+    fn get_name(&self) -> &'static str {
+        "core search"
+    }
+
+    fn is_applicable(&self, has_solution: bool) -> bool {
+        !self.search.is_finished(has_solution)
+    }
+
+    fn get_share_factor(&self) -> f64 {
+        if self.progress.lock().has_unfinished_passes { KNAPSACK_SHARE_FACTOR } else { 1.0 }
+    }
+
+    fn observe_frontier(&self, frontier: &Frontier, search_work: f64) {
+        let mut progress = self.progress.lock();
+        progress.search_work += search_work;
+        if !self.is_knapsack
+            || progress.search_work < LONG_SEARCH_WORK
+            || !self.search.is_fixing_effective()
+        {
+            return;
+        }
+        let is_finished = self.search.is_finished(true);
+        progress.has_unfinished_passes = !is_finished;
+        progress.is_proof_predicted |= is_finished;
+        if frontier.get_transfer_count() == progress.restart_transfer_count
+            || progress.search_work < RESTART_GROWTH * progress.restart_work
+        {
+            return;
+        }
+        let regions: Vec<_> = (frontier.list_best_regions(REGION_LIMIT).into_iter())
+            .filter_map(|(bound, path)| Some((bound, self.columns.restrict_path(&path).ok()?)))
+            .collect();
+        if !regions.is_empty() {
+            self.search.restart_in_regions(regions);
+            progress.restart_work = progress.search_work;
+            progress.restart_transfer_count = frontier.get_transfer_count();
+            progress.is_proof_predicted = is_finished;
+        }
+    }
+
+    fn predicts_proof(&self) -> bool {
+        self.progress.lock().is_proof_predicted
+    }
+
+    fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
+        self.run_step(context);
+    }
+}
