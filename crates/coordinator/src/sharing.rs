@@ -12,6 +12,10 @@ use shunter_transport::run_blocking;
 
 use crate::{Coordinator, CoordinatorError, SolutionOutcome};
 
+/// Bounds the duration of a merge, which every move behind it would age by. The workers repeat the
+/// remaining moves if those still apply.
+const MAX_MERGED_ENTRY_COUNT: usize = 50_000;
+
 /// The incumbent in the presolved columns, where the workers' moves apply.
 pub(crate) struct Merger {
     job_id: JobId,
@@ -49,15 +53,19 @@ impl Merger {
         });
         let mut outcome = MergeOutcome::default();
         let previous_objective = self.moves.get_point().get_objective();
+        let mut entry_count = 0;
         for step in batches.iter().flatten() {
             outcome.offered_count += 1;
-            outcome.merged_count += u64::from(self.moves.merge_move(step).is_some());
+            if entry_count < MAX_MERGED_ENTRY_COUNT {
+                outcome.merged_count += u64::from(self.moves.merge_move(step).is_some());
+            }
+            entry_count += step.0.len();
         }
         let point = self.moves.get_point();
         let offered_gain: f64 =
             batches.iter().flatten().map(|step| point.estimate_gain(step)).sum();
         let gain = previous_objective - point.get_objective();
-        tracing::debug!(?outcome, offered_gain, gain, "merged moves");
+        tracing::debug!(?outcome, entry_count, offered_gain, gain, "merged moves");
         let restore = || self.postsolve.restore_solution(point.get_values());
         (outcome, (outcome.merged_count > 0).then(restore))
     }

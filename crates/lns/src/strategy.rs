@@ -55,7 +55,12 @@ struct Record {
     /// Discounted sums over the attempts.
     gain: f64,
     seconds: f64,
+    /// The attempts since [`StrategyTable::take_usage`].
+    unreported: Usage,
 }
+
+/// The count, gain and seconds of some attempts.
+type Usage = [f64; 3];
 
 pub struct StrategyTable {
     /// For each combination of method and row classes, its records by increasing size.
@@ -73,7 +78,14 @@ impl StrategyTable {
                 let region = Region { shape: Shape::Paths, classes, size: smallest_size << level };
                 let strategy = Strategy { method, region, indices: (kind, level) };
                 let mean_seconds = 1e-6 * region.size as f64;
-                Record { strategy, attempt_count: 0, mean_seconds, gain: 0.0, seconds: 0.0 }
+                Record {
+                    strategy,
+                    attempt_count: 0,
+                    mean_seconds,
+                    gain: 0.0,
+                    seconds: 0.0,
+                    unreported: [0.0; 3],
+                }
             };
             let is_useful =
                 |&level: &usize| level == 0 || smallest_size << (level - 1) < structure.entry_count;
@@ -111,6 +123,33 @@ impl StrategyTable {
     }
 
     pub fn record_attempt(&mut self, strategy: Strategy, gain: f64, seconds: f64) {
+        let ((kind, level), usage) = (strategy.indices, [1.0, gain, seconds]);
+        let unreported = &mut self.kinds[kind][level].unreported;
+        unreported.iter_mut().zip(usage).for_each(|(sum, term)| *sum += term);
+        self.discount_records(seconds);
+        self.add_attempts(strategy.indices, usage);
+    }
+
+    /// Returns the attempts since the previous call. The results of tables for one problem add up
+    /// element by element.
+    pub fn take_usage(&mut self) -> Vec<f64> {
+        let records = self.kinds.iter_mut().flatten();
+        records.flat_map(|record| std::mem::take(&mut record.unreported)).collect()
+    }
+
+    /// Records a sum of the results of [`Self::take_usage`] of other tables.
+    pub fn add_usage(&mut self, usage: &[f64]) {
+        let (usages, _) = usage.as_chunks::<3>();
+        self.discount_records(usages.iter().map(|[.., seconds]| seconds).sum());
+        let records = self.kinds.iter().flatten();
+        let indices: Vec<_> = records.map(|record| record.strategy.indices).collect();
+        for (indices, &usage) in indices.into_iter().zip(usages).filter(|(_, usage)| usage[0] > 0.5)
+        {
+            self.add_attempts(indices, usage);
+        }
+    }
+
+    fn discount_records(&mut self, seconds: f64) {
         self.total_seconds += seconds;
         let memory_seconds = MIN_MEMORY_SECONDS + MEMORY_SHARE * self.total_seconds;
         let retention = (-seconds / memory_seconds).exp();
@@ -118,11 +157,13 @@ impl StrategyTable {
             record.gain *= retention;
             record.seconds *= retention;
         }
-        let (kind, level) = strategy.indices;
+    }
+
+    fn add_attempts(&mut self, (kind, level): (usize, usize), [count, gain, seconds]: Usage) {
         let record = &mut self.kinds[kind][level];
-        record.attempt_count += 1;
-        record.mean_seconds +=
-            (seconds.max(1e-6) - record.mean_seconds) / record.attempt_count.min(20) as f64;
+        record.attempt_count += count.round() as u64;
+        let weight = (count / record.attempt_count.min(20) as f64).min(1.0);
+        record.mean_seconds += weight * ((seconds / count).max(1e-6) - record.mean_seconds);
         record.gain += gain;
         record.seconds += seconds;
         let larger_seconds = 3.0 * record.mean_seconds;

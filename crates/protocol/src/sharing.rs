@@ -15,6 +15,8 @@ pub enum SharingReport {
     Moves(Bytes),
     /// The leader holds this blob since a [`crate::Request::SubmitHint`].
     RootSnapshot(BlobHash),
+    /// Increments of counters that the leader sums without knowing their meaning.
+    Usage(Vec<f64>),
 }
 
 /// From the leader.
@@ -22,6 +24,8 @@ pub enum SharingReport {
 pub enum SharingUpdate {
     Vector(VectorUpdate),
     Team(Team),
+    /// The reply to [`SharingReport::Usage`]: what the other workers have added since the last one.
+    Usage(Vec<f64>),
 }
 
 /// The vector of a committed solution, in the original columns.

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
-use shunter_protocol::{MemberStatus, Team};
+use shunter_protocol::{MemberStatus, SharingReport, Team};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
 pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
@@ -16,8 +16,8 @@ pub enum SearchEvent {
         objective: f64,
         values: Arc<[f64]>,
     },
-    /// Improvements of the incumbent for the leader to merge. No cutoff depends on them.
-    Moves(Bytes),
+    /// Moves or usage for the team. No cutoff depends on them.
+    Sharing(SharingReport),
     /// The state of the root that this worker solves for the team.
     RootSnapshot(Bytes),
     /// The frontier has no node left, or has the surplus or the flush that was requested.
@@ -106,6 +106,8 @@ pub trait Search: Send + 'static {
     }
 
     fn set_team(&self, _team: &Team) {}
+
+    fn add_usage(&self, _usage: Vec<f64>) {}
 
     fn import_root_snapshot(&self, _snapshot: Bytes) {}
 

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
 use shunter_model::{Array, DecodeError, Model, Problem, decode_solution};
-use shunter_protocol::{MemberStatus, RootProgress, Team};
+use shunter_protocol::{MemberStatus, RootProgress, SharingReport, Team};
 use shunter_search::{
     Assignment, ClusterLink, LinkEvent, PoolConfig, PrepareOptions, Prepared, SearchPool, Settings,
     prepare,
@@ -64,7 +64,10 @@ impl SearchBackend for SolverBackend {
             let events = setup.events.clone();
             let link = Arc::new(ClusterLink::new(move |event| {
                 _ = events.send(match event {
-                    LinkEvent::Moves(moves) => SearchEvent::Moves(moves.into()),
+                    LinkEvent::Moves(moves) => {
+                        SearchEvent::Sharing(SharingReport::Moves(moves.into()))
+                    }
+                    LinkEvent::Usage(usage) => SearchEvent::Sharing(SharingReport::Usage(usage)),
                     LinkEvent::RootSnapshot(bytes) => SearchEvent::RootSnapshot(bytes.into()),
                 });
             }));
@@ -166,6 +169,10 @@ impl Search for SolverSearch {
             is_diver: team.is_diver,
             has_tree: team.root.has_tree,
         });
+    }
+
+    fn add_usage(&self, usage: Vec<f64>) {
+        self.link.add_usage(usage);
     }
 
     fn import_root_snapshot(&self, snapshot: Bytes) {

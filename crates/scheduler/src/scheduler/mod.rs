@@ -160,7 +160,12 @@ impl Scheduler {
             }
             ToCoordinator::Sharing(id, report) => {
                 if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
-                    active.sharing.handle_report((connection, thread_count), report, self.now);
+                    active.sharing.handle_report(
+                        (connection, thread_count),
+                        report,
+                        self.now,
+                        &mut self.outbox,
+                    );
                 }
             }
             ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {

@@ -4,17 +4,19 @@ mod moves;
 mod team;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod vectors;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, Incumbent, JobRecord};
-use shunter_protocol::{RunId, SharingReport};
+use shunter_protocol::{RunId, SharingReport, SharingUpdate, ToWorker};
 
 use crate::{ConnectionId, Output, SchedulerMetrics, outbox::Outbox, workers::Workers};
 use moves::MoveQueue;
 use team::TeamRoles;
+use usage::UsageTotals;
 use vectors::VectorFeed;
 
 /// Work for the shell. It answers each with the [`SharingResult`] of the same name.
@@ -52,6 +54,7 @@ pub(crate) struct Sharing {
     moves: MoveQueue,
     vectors: VectorFeed,
     team: TeamRoles,
+    usage: UsageTotals,
 }
 
 impl Sharing {
@@ -60,8 +63,13 @@ impl Sharing {
         (connection, thread_count): (ConnectionId, u32),
         report: SharingReport,
         now: Duration,
+        outbox: &mut Outbox,
     ) {
         match report {
+            SharingReport::Usage(usage) => {
+                let others = SharingUpdate::Usage(self.usage.exchange_usage(connection, &usage));
+                outbox.send_message(connection, ToWorker::Sharing(others));
+            }
             SharingReport::RequestVector { held_objective } => {
                 self.vectors.add_request(connection, held_objective);
             }
@@ -87,6 +95,7 @@ impl Sharing {
     pub fn remove_worker(&mut self, connection: ConnectionId) {
         self.vectors.remove_worker(connection);
         self.team.remove_member(connection);
+        self.usage.remove_worker(connection);
     }
 
     pub fn advance(
@@ -96,7 +105,10 @@ impl Sharing {
         now: Duration,
         (outbox, metrics): (&mut Outbox, &mut SchedulerMetrics),
     ) {
-        let tasks = [self.moves.start_merge(now), self.vectors.start_encoding(record)];
+        let tasks = [
+            self.moves.start_merge(workers.worker_count(), now),
+            self.vectors.start_encoding(record),
+        ];
         for task in tasks.into_iter().flatten() {
             outbox.push_output(Output::Share(run_id, task));
         }

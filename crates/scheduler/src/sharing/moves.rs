@@ -7,7 +7,8 @@ use bytes::Bytes;
 use super::SharingTask;
 
 /// Bounds the log entries and broadcasts of a stream of improvements.
-const MERGE_INTERVAL: Duration = Duration::from_millis(150);
+const MIN_MERGE_INTERVAL: Duration = Duration::from_millis(120);
+const MERGE_INTERVAL_PER_WORKER: Duration = Duration::from_micros(150);
 /// Further moves are dropped. Their workers repeat those that still apply.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 
@@ -27,9 +28,10 @@ impl MoveQueue {
         }
     }
 
-    pub fn start_merge(&mut self, now: Duration) -> Option<SharingTask> {
+    pub fn start_merge(&mut self, worker_count: usize, now: Duration) -> Option<SharingTask> {
         self.poll_timeout().filter(|&timeout| now >= timeout)?;
-        (self.is_merging, self.next_merge_at, self.byte_count) = (true, now + MERGE_INTERVAL, 0);
+        let interval = MIN_MERGE_INTERVAL + MERGE_INTERVAL_PER_WORKER * worker_count as u32;
+        (self.is_merging, self.next_merge_at, self.byte_count) = (true, now + interval, 0);
         Some(SharingTask::MergeMoves(std::mem::take(&mut self.batches)))
     }
 

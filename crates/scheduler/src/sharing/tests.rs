@@ -115,10 +115,18 @@ fn straggler_loses_the_root_to_a_backup_that_publishes_first() {
 fn one_merge_at_a_time_takes_all_queued_moves() {
     let (mut queue, second) = (MoveQueue::default(), Duration::from_secs(1));
     queue.push_moves("a".into());
-    assert_eq!(queue.start_merge(second), Some(SharingTask::MergeMoves(vec!["a".into()])));
+    assert_eq!(queue.start_merge(1, second), Some(SharingTask::MergeMoves(vec!["a".into()])));
     let batch = Bytes::from(vec![0; 1 << 20]);
     (0..100).for_each(|_| queue.push_moves(batch.clone()));
-    assert_eq!(queue.start_merge(2 * second), None);
+    assert_eq!(queue.start_merge(1, 2 * second), None);
     queue.finish_merge();
-    assert_eq!(queue.start_merge(2 * second), Some(SharingTask::MergeMoves(vec![batch; 4])));
+    assert_eq!(queue.start_merge(1, 2 * second), Some(SharingTask::MergeMoves(vec![batch; 4])));
+}
+
+#[test]
+fn each_worker_receives_the_usage_of_the_others_once() {
+    let mut totals = UsageTotals::default();
+    let replies = [(0, 1.0), (1, 10.0), (2, 100.0), (0, 2.0), (0, 3.0), (1, 20.0)]
+        .map(|(index, increment)| totals.exchange_usage(ConnectionId(index), &[increment])[0]);
+    assert_eq!(replies, [0.0, 1.0, 11.0, 110.0, 0.0, 105.0]);
 }

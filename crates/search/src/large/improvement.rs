@@ -191,7 +191,11 @@ impl Improvement {
         let neighbourhood =
             Neighbourhood::select(context, guard.as_ref()?, &guide, &self.structure, strategy);
         drop(guard);
-        let step = neighbourhood.find_move(context, self.get_min_gain(), &self.point);
+        let step = neighbourhood.find_move(context, self.get_min_gain(), &self.point, |context| {
+            if self.link.has_peers() {
+                self.exchange_solutions(context);
+            }
+        });
         let gain = step.and_then(|step| self.point.write().as_mut()?.apply_move(&step));
         match gain {
             Some(_) => self.futile_count.store(0, Relaxed),
@@ -201,7 +205,9 @@ impl Improvement {
         context.add_work((1e6 * seconds - (context.get_work() - start_work)).max(0.0));
         let Strategy { region, method, .. } = strategy;
         tracing::trace!(?region, ?method, gain, seconds, "neighbourhood");
-        self.strategies.lock().record_attempt(strategy, gain, seconds);
+        let mut strategies = self.strategies.lock();
+        strategies.record_attempt(strategy, gain, seconds);
+        self.link.exchange_usage(&mut strategies);
         Some(())
     }
 

@@ -1,9 +1,15 @@
 //! What the search of a large model exchanges with the other processes of its job.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
+use shunter_lns::StrategyTable;
 use shunter_model::Array;
+
+const USAGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The role of this process. It changes as processes come and go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +34,8 @@ pub enum LinkEvent {
     Moves(Vec<u8>),
     /// For [`ClusterLink::set_root_snapshot`].
     RootSnapshot(Vec<u8>),
+    /// What each neighbourhood strategy has gained and cost, for [`ClusterLink::add_usage`].
+    Usage(Vec<f64>),
 }
 
 /// See the module documentation. No method waits for a search thread.
@@ -35,6 +43,8 @@ pub struct ClusterLink {
     assignment: Mutex<Assignment>,
     /// The latest snapshot, with the number of snapshots so far.
     root_snapshot: Mutex<Option<(u64, Array<u8>)>>,
+    received_usages: Mutex<Vec<Vec<f64>>>,
+    usage_sent_at: Mutex<Instant>,
     is_in_use: AtomicBool,
     on_event: Box<dyn Fn(LinkEvent) + Send + Sync>,
 }
@@ -54,6 +64,8 @@ impl ClusterLink {
         Self {
             assignment: Mutex::new(assignment),
             root_snapshot: Mutex::default(),
+            received_usages: Mutex::default(),
+            usage_sent_at: Mutex::new(Instant::now()),
             is_in_use: AtomicBool::new(false),
             on_event: Box::new(on_event),
         }
@@ -95,6 +107,21 @@ impl ClusterLink {
 
     pub(super) fn get_root_snapshot(&self) -> Option<(u64, Array<u8>)> {
         self.root_snapshot.lock().clone()
+    }
+
+    /// Takes a sum of the [`LinkEvent::Usage`] of other processes, in reply to an own one.
+    pub fn add_usage(&self, usage: Vec<f64>) {
+        self.received_usages.lock().push(usage);
+    }
+
+    /// Alone, a process with few threads would take minutes to learn which strategies pay.
+    pub(super) fn exchange_usage(&self, strategies: &mut StrategyTable) {
+        self.received_usages.lock().drain(..).for_each(|usage| strategies.add_usage(&usage));
+        let mut sent_at = self.usage_sent_at.lock();
+        if self.has_peers() && sent_at.elapsed() >= USAGE_INTERVAL {
+            *sent_at = Instant::now();
+            self.emit_event(LinkEvent::Usage(strategies.take_usage()));
+        }
     }
 
     pub(super) fn has_peers(&self) -> bool {

@@ -45,11 +45,13 @@ impl Neighbourhood {
     }
 
     /// Returns a move for `point`, which other threads may change during the search.
+    /// `refresh_point` brings in the changes of other processes.
     pub fn find_move(
         self,
         context: &mut ThreadContext,
         min_gain: f64,
         point: &RwLock<Option<WorkingPoint>>,
+        refresh_point: impl FnOnce(&mut ThreadContext),
     ) -> Option<Move> {
         let Self { strategy, subproblem, start_point } = self;
         let values = match strategy.method {
@@ -61,6 +63,7 @@ impl Neighbourhood {
             return Some(subproblem.convert_to_move(&values));
         };
         subproblem.scatter_values(&values, &mut target);
+        refresh_point(context);
         Some(find_fusion_move(point.read().as_ref()?, &target, &mut context.random))
     }
 }

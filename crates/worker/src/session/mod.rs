@@ -12,8 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{BlobHash, WorkerId};
 use shunter_protocol::{
-    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, ToCoordinator,
-    ToWorker,
+    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, ToCoordinator, ToWorker,
 };
 use shunter_tree::{Branch, Leaf, LeafId, Statistics};
 use tokio::time::Instant;
@@ -267,7 +266,7 @@ impl<S: Search> Session<S> {
                 self.inspect_at = self.inspect_at.min(self.checkpoint_at);
             }
             SearchEvent::RootBoundRaised | SearchEvent::RootSnapshot(_) => {}
-            SearchEvent::Moves(moves) => self.send_sharing_report(SharingReport::Moves(moves)),
+            SearchEvent::Sharing(report) => self.send_sharing_report(report),
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
             SearchEvent::Conflict(message) => {
                 let job_id = self.job.run_id.job_id;

@@ -58,6 +58,7 @@ impl<S: Search> Session<S> {
                 self.search.set_team(&team);
                 self.sharing.status_at = self.sharing.status_at.map(|_| now);
             }
+            SharingUpdate::Usage(usage) => self.search.add_usage(usage),
             SharingUpdate::Vector(update) => {
                 let values = self.sharing.decode_vector(&update).ok().map(Arc::from);
                 self.sharing.vector = values.clone().map(|values| (update.objective, values));
