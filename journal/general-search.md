@@ -81,7 +81,7 @@ random test now always runs in it.
 
 One leaf in 5,000 audited models could not be closed. All integers were fixed, and its LP used the primal tolerance
 to stay 3e-9 below the solution. Solving it again without cuts and fixed columns is exact
-(`tests/regressions.rs`).
+(`crates/search/tests/regressions.rs`).
 
 Presolve finishes most models that enumeration can check. So I also compared 4,000 models of 25 to 90 columns with
 HiGHS, half of which need a tree: 3,991 agree, and in 9 one of the two reached the 5 s limit.

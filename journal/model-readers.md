@@ -30,8 +30,18 @@ A later series, with less interference, gave 0.92 to 1.17 s for the last version
 line names the next column gave 0.81 to 1.29 s in that series, so it was removed again.
 
 At 10 times the size the time is 16.3 to 18.5 s (measured with that guess), and row lookup is 30 to 38% of
-it. Not tried: resolving row names in batches so that their misses overlap, and parsing chunks on several
-threads. Reading is one second of a solve that takes minutes.
+it.
+
+The reader therefore looks 64 lines ahead. It hashes the names that those lines will look up, and then touches their
+slots and their bytes in two loops without an unpredictable branch, so that the misses overlap. Each name is split and
+hashed twice, but the line handlers are unchanged. Three alternating runs under a load average of 50:
+
+| Version | 153 MB | 1,593 MB | Time per byte, large over small |
+|---|---:|---:|---:|
+| Single lookups | 1.25 to 1.42 s | 19.3 to 20.5 s | 1.42 |
+| With the lookahead | 1.18 to 1.22 s | 14.2 to 14.9 s | 1.12 |
+
+Not tried: parsing chunks on several threads. Reading is one second of a solve that takes minutes.
 
 ## How the readers were checked
 

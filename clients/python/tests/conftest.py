@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -15,18 +16,7 @@ from shunter.solver import find_binary
 
 # Only a hang reaches this timeout.
 TIMEOUT_SECONDS = 120
-# The optimum is 18, with express, freight and overtime at 1.
-SMALL_MODEL = """\
-Maximize
- profit: 10 express + 7 freight + 4 local - 2 overtime + 3
-Subject To
- hours: 5 express + 4 freight + 3 local - overtime <= 8
-Bounds
- overtime <= 2
-Binary
- express freight local
-End
-"""
+SMALL_MODEL = (Path(__file__).parents[3] / "examples/small.lp").read_text()
 
 
 class Cluster:

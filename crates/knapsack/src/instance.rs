@@ -1,5 +1,6 @@
 //! The problem as a 0-1 knapsack, relative to its greedy solution.
 
+use num_integer::gcd;
 use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, get_rounding_error_factor};
 
@@ -109,8 +110,7 @@ impl Instance {
     ) -> Self {
         items.retain(|item| item.weight <= capacity);
         // Every packing weighs a multiple of the common divisor.
-        let divisor =
-            items.iter().fold(0, |divisor, item| compute_gcd(divisor, item.weight as u64));
+        let divisor = items.iter().fold(0, |divisor, item| gcd(divisor, item.weight as u64));
         let capacity = capacity - capacity % divisor.max(1) as f64;
         let cross_multiply = |a: &Item, b: &Item| a.profit as i64 as i128 * b.weight as i64 as i128;
         items.sort_by(|a, b| cross_multiply(b, a).cmp(&cross_multiply(a, b)));
@@ -185,8 +185,4 @@ impl Instance {
         }
         values
     }
-}
-
-fn compute_gcd(a: u64, b: u64) -> u64 {
-    if a == 0 { b } else { compute_gcd(b % a, a) }
 }

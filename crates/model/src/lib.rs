@@ -31,7 +31,9 @@ pub use solution_encoding::{
     decode_solution, decode_solution_difference, encode_solution, encode_solution_difference,
 };
 pub use summary::{MagnitudeRange, ModelSummary};
-pub use verify::{FEASIBILITY_TOLERANCE, Violation, ViolationKind};
+pub use verify::{
+    EXACT_INTEGER_LIMIT, FEASIBILITY_TOLERANCE, Violation, ViolationKind, is_integer,
+};
 pub use write::{
     file::write_file_atomically,
     mps::{write_mps, write_mps_file},

@@ -11,7 +11,7 @@ pub const FEASIBILITY_TOLERANCE: f64 = 1e-6;
 /// The distance from an integer that a solution file may have; the loosest default of other solvers.
 const FILE_INTEGRALITY_TOLERANCE: f64 = 1e-5;
 /// Every integer of smaller magnitude is an `f64`.
-const EXACT_INTEGER_LIMIT: f64 = (1u64 << 53) as f64;
+pub const EXACT_INTEGER_LIMIT: f64 = (1u64 << 53) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -92,9 +92,9 @@ struct RowEstimate {
     has_fractional_factor: bool,
 }
 
-/// Whether `value` is an integer below 2^63; faster than `trunc` on baseline x86-64.
+/// Returns whether `value` is an integer of magnitude up to 2^63; faster than `trunc` on baseline x86-64.
 #[inline]
-fn is_small_integer(value: f64) -> bool {
+pub fn is_integer(value: f64) -> bool {
     value as i64 as f64 == value
 }
 
@@ -127,7 +127,7 @@ impl Problem {
         let is_in_domain = |(column, &value): (usize, &f64)| {
             (self.column_lower[column]..=self.column_upper[column]).contains(&value)
                 && value.is_finite()
-                && (!self.is_integer[column] || is_small_integer(value))
+                && (!self.is_integer[column] || is_integer(value))
         };
         values.len() == self.column_count()
             && values.iter().enumerate().all(is_in_domain)
@@ -164,7 +164,7 @@ impl Problem {
         const MAX_OBJECTIVE_TERM: f64 = 1e290;
         let mut violations = Vec::new();
         for (index, value) in values.iter_mut().enumerate() {
-            if self.is_integer[index] && !is_small_integer(*value) {
+            if self.is_integer[index] && !is_integer(*value) {
                 *value = value.round();
             }
             // Normalizes -0.0, so that equal solutions have equal encodings.
@@ -191,12 +191,12 @@ impl Problem {
     fn estimate_rows(&self, values: &[f64]) -> Vec<RowEstimate> {
         let mut estimates = vec![RowEstimate::default(); self.row_count()];
         for (column, &value) in values.iter().enumerate().filter(|&(_, &value)| value != 0.0) {
-            let is_fractional = !is_small_integer(value);
+            let is_fractional = !is_integer(value);
             for (row, coefficient) in self.get_column(column).iter() {
                 let estimate = &mut estimates[row];
                 estimate.activity += coefficient * value;
                 estimate.magnitude += (coefficient * value).abs();
-                estimate.has_fractional_factor |= is_fractional | !is_small_integer(coefficient);
+                estimate.has_fractional_factor |= is_fractional | !is_integer(coefficient);
             }
         }
         estimates

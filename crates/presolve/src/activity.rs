@@ -2,6 +2,7 @@
 
 /// Only a violation above this proves infeasibility.
 pub use shunter_model::FEASIBILITY_TOLERANCE;
+pub use shunter_model::is_integer;
 
 use crate::working::WorkingProblem;
 
@@ -11,20 +12,6 @@ pub const EPSILON: f64 = 1e-9;
 pub const EXACT_LIMIT: f64 = 4e15;
 /// Derived bounds beyond this magnitude would make later activities inaccurate.
 pub const BOUND_LIMIT: f64 = 1e9;
-
-/// Returns whether `value` is an integer below 2^63 in magnitude.
-#[inline]
-pub fn is_integer(value: f64) -> bool {
-    // The conversion avoids a call to `trunc`, which baseline x86-64 has no instruction for.
-    value as i64 as f64 == value
-}
-
-pub fn compute_gcd(mut first: u64, mut second: u64) -> u64 {
-    while second != 0 {
-        (first, second) = (second, first % second);
-    }
-    first
-}
 
 /// A compensated sum of finite terms, each of which is a rounded product.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,7 +1,7 @@
 //! The facets of a small set of integer points, by the double description method in exact
 //! arithmetic.
 
-use crate::activity::compute_gcd;
+use num_integer::gcd;
 
 /// The most coordinates of a point. The last entry of a [`Vector`] is the homogenizing one.
 pub const DIMENSION_LIMIT: usize = 6;
@@ -27,7 +27,7 @@ fn cancel_vector(vector: &Vector, positive: &Vector, point: &Vector) -> Vector {
     let factors = [positive, vector].map(|vector| compute_dot_product(vector, point));
     let sum: Vector =
         std::array::from_fn(|index| factors[0] * vector[index] - factors[1] * positive[index]);
-    let divisor = sum.iter().fold(0, |divisor, value| compute_gcd(value.unsigned_abs(), divisor));
+    let divisor = sum.iter().fold(0, |divisor, value| gcd(value.unsigned_abs(), divisor));
     sum.map(|value| value / divisor as i64)
 }
 

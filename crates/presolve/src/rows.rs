@@ -1,9 +1,11 @@
 //! Reductions that read one row: redundancy, bound tightening, coefficient tightening and scaling.
 
+use num_integer::gcd;
+
 use crate::{
     activity::{
-        BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, compute_gcd,
-        is_integer, round_down, round_up,
+        BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_integer,
+        round_down, round_up,
     },
     working::{Outcome, WorkingProblem},
 };
@@ -21,7 +23,7 @@ pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<
             if value >= EXACT_LIMIT || !is_integer(value) && !is_close() {
                 return None;
             } else if divisor != 1 {
-                divisor = compute_gcd((value + 0.5) as u64, divisor);
+                divisor = gcd((value + 0.5) as u64, divisor);
             }
         }
         (divisor > 0).then_some((denominator, divisor as f64))

@@ -1,14 +1,11 @@
 //! The engine of `--count`: propagation, and bulk counting of regions that satisfy every row.
 
 use shunter_engine::{Branching, NodeEngine, NodeResult, SearchContext, Submission};
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{EXACT_INTEGER_LIMIT, Problem, ProblemBuilder};
 use shunter_relax::{CertifiedBound, get_rounding_error_factor};
 use shunter_tree::{Branch, Decision, Hint, Side};
 
 use crate::domain::{BoundChange, Domain};
-
-/// Integers of smaller magnitude, and their sums below it, are exact in `f64`.
-const EXACT_INTEGER_LIMIT: f64 = (1u64 << 53) as f64;
 
 /// The state of a branched node.
 #[derive(Clone, Copy, Default)]

@@ -1,17 +1,7 @@
 //! Test models, with answers that do not come from the solver.
 
 /// The optimum is 18, at `express = 1`, `freight = 1` and `overtime = 1`.
-pub const SMALL_MODEL: &str = "\
-Maximize
- profit: 10 express + 7 freight + 4 local - 2 overtime + 3
-Subject To
- hours: 5 express + 4 freight + 3 local - overtime <= 8
-Bounds
- overtime <= 2
-Binary
- express freight local
-End
-";
+pub const SMALL_MODEL: &str = include_str!("../../../../examples/small.lp");
 
 /// A binary maximization with two capacity rows of small weights.
 pub struct Knapsack {
