@@ -3,65 +3,32 @@
 //! The products gather from vectors that other cores have just written. With this order a task
 //! touches few of their cache lines, whatever the order of the model file.
 
-use std::collections::VecDeque;
-
-use shunter_model::Problem;
+use shunter_model::{Problem, order_by_clusters};
 
 use crate::sliced_matrix::LONG_VECTOR_LENGTH;
-
-/// Rows per cluster.
-const CLUSTER_SIZE: usize = 2000;
 
 #[derive(Clone, Debug)]
 pub struct Locality {
     pub columns: Vec<u32>,
     pub rows: Vec<u32>,
-    /// By column and by row: the step of the search that reached it.
-    column_ranks: Vec<u32>,
+    /// By row: its index in the first order, or that of a row nearby.
     row_ranks: Vec<u32>,
+    /// By column: the lowest rank of its short rows.
+    column_ranks: Vec<u32>,
 }
 
-const NO_RANK: u32 = u32::MAX;
-
 impl Locality {
-    /// Orders by clusters that grow breadth first. Long vectors connect distant parts, so the search
-    /// does not pass through them.
     pub fn new(problem: &Problem) -> Self {
-        let (mut columns, mut rows) = (Vec::new(), Vec::new());
-        let mut column_ranks = vec![NO_RANK; problem.column_count()];
-        let mut row_ranks = vec![NO_RANK; problem.row_count()];
-        let mut queued_clusters = vec![0u32; problem.row_count()];
-        // The frontiers of earlier clusters lie on top of all rows, so that the next one is adjacent.
-        let mut seeds: Vec<u32> = (0..problem.row_count() as u32).rev().collect();
-        let (mut queue, mut cluster) = (VecDeque::new(), 1);
-        while let Some(row) = queue.pop_front().or_else(|| seeds.pop()) {
-            if row_ranks[row as usize] != NO_RANK {
-                continue;
-            }
-            row_ranks[row as usize] = rows.len() as u32;
-            rows.push(row);
-            for &column in get_short(problem.get_row(row as usize).indices) {
-                if column_ranks[column as usize] == NO_RANK {
-                    column_ranks[column as usize] = row_ranks[row as usize];
-                    columns.push(column);
-                    for &other in get_short(problem.get_column(column as usize).indices) {
-                        if std::mem::replace(&mut queued_clusters[other as usize], cluster)
-                            != cluster
-                        {
-                            queue.push_back(other);
-                        }
-                    }
-                }
-            }
-            if rows.len() % CLUSTER_SIZE == 0 {
-                seeds.extend(queue.drain(..).rev());
-                cluster += 1;
-            }
-        }
-        columns.extend(
-            (0..).zip(&column_ranks).filter(|entry| *entry.1 == NO_RANK).map(|entry| entry.0),
-        );
-        Self { columns, rows, column_ranks, row_ranks }
+        let (columns, rows) = order_by_clusters(problem);
+        let mut row_ranks = vec![0; rows.len()];
+        (0..).zip(&rows).for_each(|(rank, &row)| row_ranks[row as usize] = rank);
+        let get_rank = |column: usize| {
+            let rows = problem.get_column(column).iter().map(|entry| entry.0);
+            let short_rows = rows.filter(|&row| problem.get_row(row).len() <= LONG_VECTOR_LENGTH);
+            short_rows.map(|row| row_ranks[row]).min().unwrap_or(0)
+        };
+        let column_ranks = (0..columns.len()).map(get_rank).collect();
+        Self { columns, rows, row_ranks, column_ranks }
     }
 
     /// Row `k` of `problem` is row `old_rows[k]` of the previous one, or goes beside one of its columns.
@@ -77,8 +44,4 @@ impl Locality {
         self.rows = (0..old_rows.len() as u32).collect();
         self.rows.sort_by_cached_key(|&row| self.row_ranks[row as usize]);
     }
-}
-
-fn get_short(indices: &[u32]) -> &[u32] {
-    if indices.len() <= 4 * LONG_VECTOR_LENGTH { indices } else { &[] }
 }

@@ -24,6 +24,7 @@ mod settings;
 mod solve;
 mod start_solution;
 mod sub_mip;
+mod sub_mip_proof;
 mod witness;
 
 pub use large::{Assignment, ClusterLink, LinkEvent};

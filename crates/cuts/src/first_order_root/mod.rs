@@ -119,6 +119,11 @@ impl FirstOrderRoot {
         self.bound
     }
 
+    /// Returns the objective up to which the cuts hold.
+    pub fn get_objective_limit(&self) -> f64 {
+        self.objective_limit
+    }
+
     /// Returns the presolved problem with the current cuts as its last rows.
     pub fn get_problem(&self) -> &Problem {
         self.solver.get_problem()

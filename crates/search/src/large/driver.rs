@@ -20,6 +20,7 @@ use super::{
     loan::{
         FUTILE_ATTEMPT_LIMIT, ThreadLoan, improve_or_wait, improve_until_futile, run_queued_job,
     },
+    tree::start_tree,
 };
 use crate::{
     pool::{Activity, Heuristic, Shared, ThreadContext},
@@ -42,6 +43,8 @@ struct Driver<'a> {
     thread_count: usize,
     /// The latest snapshot of another process that was read.
     snapshot_version: u64,
+    /// The root that this process has solved to its end.
+    finished_root: Option<FirstOrderRoot>,
 }
 
 /// Occupies `thread_count` threads, the calling one included, until the tree needs them.
@@ -58,28 +61,33 @@ pub(super) fn run_search(
         diver: Diver::new(improvement, &presolved.problem),
         thread_count,
         snapshot_version: 0,
+        finished_root: None,
     };
     let dive_thread_count = driver.borrow_threads(context, thread_count, Activity::Heuristics);
     driver.diver.find_first_point(context, dive_thread_count);
     while driver.follow_root(context) && !driver.solve_root(context) {}
+    let finished_root = driver.finished_root.take();
     drop(driver);
     improve_until_futile(context, improvement, FUTILE_ATTEMPT_LIMIT);
+    if !context.should_stop() && context.shared.lock_state().formulation.is_none() {
+        let resume_root = || {
+            let snapshot = postcard::from_bytes(&improvement.link.get_root_snapshot()?.1).ok()?;
+            Some(FirstOrderRoot::resume(presolved, snapshot))
+        };
+        finished_root.or_else(resume_root).inspect(|root| start_tree(context.shared, root));
+    }
 }
 
 impl Driver<'_> {
     /// Returns true once this process is to solve the root, and false when no process has to.
     fn follow_root(&mut self, context: &mut ThreadContext) -> bool {
         let (shared, link) = (context.shared, &self.improvement.link);
-        // Such a process starts its simplex root on this thread.
-        let has_simplex_thread = self.thread_count < shared.thread_count;
         while !context.should_stop() {
             let assignment = link.get_assignment();
             if assignment.solves_root {
                 return true;
             }
-            if shared.lock_state().formulation.is_some()
-                || (assignment.has_tree && !has_simplex_thread)
-            {
+            if shared.lock_state().formulation.is_some() || assignment.has_tree {
                 break;
             }
             if let Some(snapshot) = self.read_snapshot(self.snapshot_version) {
@@ -150,6 +158,7 @@ impl Driver<'_> {
                 self.improve_until(context, Instant::now() + round_duration);
             }
         }
+        self.finished_root = Some(root);
         true
     }
 

@@ -18,6 +18,7 @@ mod remainder;
 mod repair;
 mod start;
 mod throttle;
+mod tree;
 
 use std::sync::Arc;
 

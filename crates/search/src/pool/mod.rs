@@ -14,6 +14,8 @@ pub(crate) use shared::{Activity, Shared, SharedStep, Signals};
 use shunter_model::Problem;
 use shunter_tree::{CutoffRule, Frontier, Statistics};
 pub(crate) use thread::run_thread;
+#[cfg(test)]
+pub(crate) use thread::run_thread_reporting_panic;
 
 use crate::{ClusterLink, Prepared, Settings, start_solution};
 

@@ -68,6 +68,8 @@ pub(crate) struct State {
     pub shared_steps: Vec<Arc<dyn SharedStep>>,
     /// `None` until the root is processed. No task starts before that.
     pub formulation: Option<Arc<Formulation>>,
+    /// Whether the simplex method has solved a root LP, so that no first-order tree is needed.
+    pub has_simplex_root: bool,
     pub heuristics: HeuristicSchedule,
     pub passes: PassSchedule,
     pub threads: Vec<ThreadState>,
@@ -185,6 +187,7 @@ impl Shared {
             jobs: VecDeque::from([Box::new(root::process_root) as Job]),
             shared_steps: Vec::new(),
             formulation: None,
+            has_simplex_root: false,
             passes: PassSchedule::default(),
             heuristics: HeuristicSchedule::new(config.settings.heuristic_share),
             threads: (0..config.thread_count).map(create_thread).collect(),

@@ -45,7 +45,7 @@ struct PoolThread<'a> {
 }
 
 /// Runs thread `index` until the pool stops, and turns a panic into [`SearchEvent::Failed`].
-pub(super) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
+pub(crate) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
     let run = || PoolThread::new(ThreadContext::new(shared, index, None), None).run_loop();
     if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
         let message = (payload.downcast_ref::<String>().map(String::as_str))

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{Certifier, Limits, LpStatus, Simplex};
+use shunter_relax::{Certifier, Limits, LpStatus, Precision, Simplex};
 
 use crate::{SearchEvent, pool::ThreadContext};
 
@@ -20,6 +20,8 @@ const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
 const FIRST_PASS_SIZE: usize = 1000;
 /// This pass tries the simplex method on all rows with a multiplier.
 const LAST_PASS_SIZE: usize = 2000;
+/// On this grid the sums of a network are exact, as the unbounded arcs of a tight cycle need.
+const MULTIPLIER_GRID: f64 = (1 << 24) as f64;
 const THREAD_LIMIT: usize = 8;
 /// Up to this size, a set is made irreducible by trying it without each row.
 const FILTER_ROW_LIMIT: usize = 200;
@@ -107,6 +109,7 @@ impl ConflictSearch<'_> {
         let mut solver = FirstOrderSolver::new(&build_elastic_problem(self.problem));
         let Problem { column_lower, column_upper, .. } = self.problem;
         let mut certifier = Certifier::new(self.problem);
+        certifier.set_precision(Precision::Compensated);
         let mut pass_size = FIRST_PASS_SIZE;
         loop {
             let options = RunOptions {
@@ -117,7 +120,8 @@ impl ConflictSearch<'_> {
             };
             let status = solver.run(&options, |_| {});
             solver.certify();
-            let duals = solver.get_repaired_duals();
+            let round_dual = |dual: &f64| (dual * MULTIPLIER_GRID).round() / MULTIPLIER_GRID;
+            let duals: &[f64] = &Vec::from_iter(solver.get_repaired_duals().iter().map(round_dual));
             let is_certified =
                 certifier.certify_ray(column_lower, column_upper, duals).reaches(f64::INFINITY);
             let ray = self.rank_multipliers(duals);

@@ -9,13 +9,11 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use shunter_engine::Submission;
-use shunter_tree::get_optimality_tolerance;
-
 use super::RootInput;
 use crate::{
     pool::{Heuristic, Shared, ThreadContext},
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::SubMip,
+    sub_mip_proof::exhaust_region,
 };
 
 const FIRST_WORK_LIMIT: f64 = 20_000.0;
@@ -62,27 +60,7 @@ impl Heuristic for GeneralAttempts {
             (&problem.column_lower, &problem.column_upper),
             work_limit,
         );
-        let is_solution_lost = Arc::new(AtomicBool::new(false));
-        let (submit_solution, flag) = (context.create_solution_sink(), is_solution_lost.clone());
-        let searched_problem = problem.clone();
-        let end = SubMip { is_general_proof: true, ..sub_mip }.solve(context, move |values| {
-            // The sub-MIP prunes with this objective, but polishing may give the pool a worse one.
-            let expected = searched_problem.compute_objective(values);
-            let limit = expected + 0.1 * get_optimality_tolerance(expected);
-            let is_kept = matches!(
-                submit_solution(values),
-                Submission::Feasible { objective } if objective <= limit
-            );
-            flag.fetch_or(!is_kept, Relaxed);
-        });
-        // A sub-MIP that misses the objective lattice prunes with the tolerance, which has to be
-        // far below one step.
-        let step =
-            context.shared.prepared.get_lattice().map_or(f64::INFINITY, |lattice| lattice.step);
-        let incumbent = context.shared.lock_state().incumbent_objective;
-        let is_exact =
-            incumbent.is_none_or(|objective| get_optimality_tolerance(objective) < 0.01 * step);
-        if end == SubMipEnd::Exhausted && is_exact && !is_solution_lost.load(Relaxed) {
+        if exhaust_region(context, &SubMip { is_general_proof: true, ..sub_mip }) {
             context.shared.raise_root_bound(f64::INFINITY);
         }
     }

@@ -87,8 +87,24 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
 
 /// Solves the root again within `domain`, while the other threads search with the old formulation.
 pub(crate) fn schedule_restart(shared: &Shared, root: Arc<RootModel>, domain: Domain) {
+    schedule_root(shared, move |shared| {
+        root.restrict_to_domain(&domain, &shared.signals.is_finished)
+    });
+}
+
+/// Solves a simplex root within `domain`, which has the columns of the job's tree.
+pub(crate) fn schedule_reduced_root(shared: &Shared, domain: Domain) {
+    schedule_root(shared, move |shared| {
+        RootInput::from_domain(shared.prepared.get_problem(), &domain, &shared.signals.is_finished)
+    });
+}
+
+fn schedule_root(
+    shared: &Shared,
+    create_input: impl FnOnce(&Shared) -> Result<RootInput, Infeasible> + Send + 'static,
+) {
     let job = move |context: &mut ThreadContext| {
-        let input = root.restrict_to_domain(&domain, &context.shared.signals.is_finished);
+        let input = create_input(context.shared);
         let result =
             input.map_err(RootEnd::from).and_then(|input| build_formulation(context, input));
         publish_result(context.shared, result);
@@ -144,6 +160,12 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     relaxation.domain.propagate()?;
     heuristics::register_lp_free_heuristics(shared, problem, &input.columns);
     let status = solve_root_lp(context, &mut relaxation)?;
+    shared.update_state(|state| {
+        if !std::mem::replace(&mut state.has_simplex_root, true) && state.formulation.is_some() {
+            // The first-order tree has chosen the share so far.
+            state.heuristics.base_share = shared.settings.heuristic_share;
+        }
+    });
     let root = Arc::new(RootModel::new(input, &mut relaxation));
     if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
         return Ok(RootResult::Solved(root));

@@ -32,6 +32,20 @@ pub(crate) struct RootInput {
 }
 
 impl RootInput {
+    /// Presolves `problem` within `domain`, keeping each point and the meaning of each column.
+    pub fn from_domain(
+        problem: &Problem,
+        domain: &Domain,
+        stop: &AtomicBool,
+    ) -> Result<Self, Infeasible> {
+        let ((lower, upper), options) =
+            (domain.get_integer_bounds(), Options::new(Mode::ColumnPreserving));
+        let presolved =
+            presolve_with_bounds(problem, &lower, &upper, &options, stop).or(Err(Infeasible))?;
+        let columns = Arc::new(Restriction::from_presolved(&presolved));
+        Ok(Self { presolved: Arc::new(presolved), columns, cuts: None, should_separate: true })
+    }
+
     pub fn create_relaxation(&self) -> Relaxation {
         let mut relaxation = Relaxation::new(&self.presolved.problem);
         if let Some(cuts) = &self.cuts {
@@ -107,18 +121,16 @@ impl RootModel {
         domain: &Domain,
         stop: &AtomicBool,
     ) -> Result<RootInput, Infeasible> {
-        let (problem, (lower, upper)) = (&self.relaxation.problem, domain.get_integer_bounds());
-        let options = Options::new(Mode::ColumnPreserving);
-        let presolved =
-            presolve_with_bounds(problem, &lower, &upper, &options, stop).or(Err(Infeasible))?;
-        let restriction = Restriction::from_presolved(&presolved);
+        let problem = &self.relaxation.problem;
+        let RootInput { presolved, columns: restriction, .. } =
+            RootInput::from_domain(problem, domain, stop)?;
         let with_cuts = self.relaxation.lp.get_problem();
         Ok(RootInput {
             cuts: Some(
                 restriction.restrict_rows(with_cuts, problem.row_count()..with_cuts.row_count()),
             ),
             columns: Arc::new(self.columns.compose(&restriction)),
-            presolved: Arc::new(presolved),
+            presolved,
             should_separate: self.should_separate.load(Relaxed),
         })
     }
