@@ -2,13 +2,17 @@
 
 use crate::pool::Shared;
 
+/// The early rounds also improve the guide, so their share has a higher floor.
+const EARLY_ROUND_COUNT: usize = 20;
+
 pub(super) struct Balance {
     pub bound_share: f64,
+    round_count: usize,
 }
 
 impl Default for Balance {
     fn default() -> Self {
-        Self { bound_share: 0.5 }
+        Self { bound_share: 0.5, round_count: 0 }
     }
 }
 
@@ -29,8 +33,10 @@ impl Balance {
         let bound_rate = (after.0 - before.0) / bound_thread_count as f64;
         let objective_rate = (before.1 - after.1) / other_thread_count as f64;
         let share = bound_rate / (bound_rate + objective_rate);
+        self.round_count += 1;
+        let floor = if self.round_count <= EARLY_ROUND_COUNT { 0.15 } else { 0.03 };
         if share.is_finite() {
-            self.bound_share = 0.6 * self.bound_share + 0.4 * share.clamp(0.15, 0.85);
+            self.bound_share = 0.6 * self.bound_share + 0.4 * share.clamp(floor, 0.85);
         }
     }
 }
