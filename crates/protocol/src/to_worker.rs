@@ -35,6 +35,8 @@ pub enum ToWorker {
     /// Stands until the worker has released at least one leaf, or has run out of work.
     Release {
         serial: u32,
+        /// The worker releases half of its surplus, up to this limit.
+        leaf_count: u32,
         heaviness: Heaviness,
     },
     /// The job is about to reach a limit.

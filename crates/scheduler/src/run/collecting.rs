@@ -11,6 +11,12 @@ use crate::ConnectionId;
 const WORKERS_PER_RESERVE_BUNDLE: usize = 64;
 /// Demand comes in bursts, so the reserve covers several refill times.
 const RESERVE_FACTOR: usize = 4;
+/// A worker that runs out of work needs half of a frontier, which may be thousands of small nodes.
+/// See `journal/collecting.md`.
+const MAX_RELEASED_LEAVES: u32 = 1024;
+/// Without such demand, a release only moves the best leaves to workers with worse ones.
+const PUSHED_LEAVES_PER_THREAD: u32 = 16;
+const MAX_PUSHED_LEAVES: u32 = 64;
 const MAX_BUNDLES_PER_RELEASE: u32 = 4;
 /// Bounds the releases under way, whose checkpoints grow with the donor's threads. More would only
 /// queue at the leader, and would come from lighter donors.
@@ -86,12 +92,19 @@ impl Run {
             demand.saturating_sub(supply).min(in_flight_limit.saturating_sub(in_flight_count));
         let reply_timeout =
             (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
+        let has_demand = self.searchers.starved_count() > 0 || !self.is_pool_stale(context.now);
         while deficit > 0
             && let Some(donor) = self.searchers.find_heaviest_donor()
         {
             let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
             let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
-            let serial = self.searchers.update_searcher(donor, |searcher| {
+            let request = self.searchers.update_searcher(donor, |searcher| {
+                let leaf_count = match has_demand {
+                    true => MAX_RELEASED_LEAVES,
+                    false => {
+                        (PUSHED_LEAVES_PER_THREAD * searcher.thread_count).min(MAX_PUSHED_LEAVES)
+                    }
+                };
                 searcher.release_serial += 1;
                 searcher.release_request = Some(ReleaseRequest {
                     sent_at: context.now,
@@ -99,9 +112,9 @@ impl Run {
                     is_overdue: false,
                     has_backup: false,
                 });
-                searcher.release_serial
+                (searcher.release_serial, leaf_count)
             });
-            let serial = serial.expect("a donor is a searcher");
+            let (serial, leaf_count) = request.expect("a donor is a searcher");
             deficit = deficit.saturating_sub(bundle_count as usize);
             self.collector.reply_timeouts.push(Reverse((
                 context.now + reply_timeout,
@@ -109,7 +122,7 @@ impl Run {
                 serial,
             )));
             let heaviness = context.config.heaviness;
-            context.outbox.send_message(donor, ToWorker::Release { serial, heaviness });
+            context.outbox.send_message(donor, ToWorker::Release { serial, leaf_count, heaviness });
         }
     }
 

@@ -47,11 +47,15 @@ impl Run {
         }
     }
 
+    pub(super) fn is_pool_stale(&self, now: Duration) -> bool {
+        now >= self.dispatched_at + STALE_POOL_AGE
+    }
+
     /// Gives a busy worker the pooled leaves that are better than all of its own. Otherwise they
     /// would hold the global bound down until some worker runs out of work.
     pub(super) fn assign_better_leaves(&mut self, connection: ConnectionId, context: &mut Context) {
         let Some(searcher) = self.searchers.get_searcher(connection) else { return };
-        if context.now >= self.dispatched_at + STALE_POOL_AGE
+        if self.is_pool_stale(context.now)
             && !searcher.is_racing
             && searcher.load.is_root_solved
             && searcher.load.lowest_bound.is_finite()

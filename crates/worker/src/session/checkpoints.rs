@@ -21,8 +21,6 @@ const MAX_UNACKNOWLEDGED_COUNT: usize = 4;
 /// How long a worker searches a new assignment before it releases any of it. A subtree that ends
 /// sooner is not worth its transfer.
 const RELEASE_DELAY: Duration = Duration::from_millis(2);
-/// See `journal/collecting.md`.
-const MAX_RELEASED_LEAVES: usize = 64;
 /// How long a release waits for threads that are inside a node.
 const RELEASE_FLUSH_TIMEOUT: Duration = Duration::from_millis(10);
 /// The lowest depth is taken from this many nodes of the lowest bounds, to keep the lock short.
@@ -159,12 +157,11 @@ impl<S: Search> Session<S> {
 
     /// The worker keeps a node for each thread, and half of the rest.
     fn count_releasable_leaves(&self, frontier: &Frontier, now: Instant) -> usize {
-        if self.get_release_time().is_none_or(|time| now < time) {
-            return 0;
-        }
+        let is_due = self.get_release_time().is_some_and(|time| now >= time);
+        let Some(request) = self.release_request.as_ref().filter(|_| is_due) else { return 0 };
         let open_node_count = frontier.queued_count() + frontier.running_count();
         let surplus_count = open_node_count.saturating_sub(self.thread_count as usize);
-        surplus_count.div_ceil(2).min(MAX_RELEASED_LEAVES).min(frontier.releasable_count())
+        surplus_count.div_ceil(2).min(request.leaf_count as usize).min(frontier.releasable_count())
     }
 
     fn send_checkpoint(

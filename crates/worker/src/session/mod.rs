@@ -36,6 +36,7 @@ const OPEN_NODES_PER_PUSH: u64 = 128;
 const MAX_EXTRA_LIMIT_FACTOR: u64 = 7;
 
 struct ReleaseRequest {
+    leaf_count: u32,
     heaviness: Heaviness,
     received_at: Instant,
     /// Set when the flush is requested: when to release without waiting for it any longer.
@@ -202,10 +203,14 @@ impl<S: Search> Session<S> {
             ToWorker::Split(leaves) => self.accept_split(leaves.list_leaves(), now),
             ToWorker::WinRace => (self.raced_leaf, self.checkpoint_at) = (None, now),
             ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
-            ToWorker::Release { serial, heaviness } => {
+            ToWorker::Release { serial, leaf_count, heaviness } => {
                 self.release_serial = serial;
-                self.release_request =
-                    Some(ReleaseRequest { heaviness, received_at: now, flush_limit: None });
+                self.release_request = Some(ReleaseRequest {
+                    leaf_count,
+                    heaviness,
+                    received_at: now,
+                    flush_limit: None,
+                });
             }
             ToWorker::RequestCheckpoint => {
                 self.search.request_flush();
