@@ -18,7 +18,7 @@ const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
 /// The first pass has this many first-order iterations, and tries the simplex method on at most this
 /// many rows. Each further pass doubles it.
 const FIRST_PASS_SIZE: usize = 1000;
-/// This pass tries the simplex method on all rows with a multiplier.
+/// This pass returns a certified ray even if it is dense, or else tries the simplex method on all its rows.
 const LAST_PASS_SIZE: usize = 2000;
 /// On this grid the sums of a network are exact, as the unbounded arcs of a tight cycle need.
 const MULTIPLIER_GRID: f64 = (1 << 24) as f64;
@@ -132,7 +132,8 @@ impl ConflictSearch<'_> {
                 return None;
             }
             let is_last_pass = status != RunStatus::IterationLimit || pass_size >= LAST_PASS_SIZE;
-            let row_limit = if is_last_pass { ray.len() } else { ray.len().min(pass_size) };
+            let row_limit =
+                if is_last_pass && !is_certified { ray.len() } else { ray.len().min(pass_size) };
             let sparse_ray = [64, 16, 4, 1]
                 .into_iter()
                 .find_map(|divisor| self.find_simplex_ray(&list_rows(&ray[..row_limit / divisor])));

@@ -78,6 +78,7 @@ impl FirstOrderEngine {
         candidates.truncate(if idle_count == 0 { 0 } else { CANDIDATE_LIMIT.min(idle_count + 1) });
         let probed = probe_candidates(context, root, (solver, domain, bound), candidates);
         let (branch, child_bounds) = probed.unwrap_or((first, [bound; 2]));
+        tracing::debug!(depth = path.len(), bound, ?child_bounds, "first-order node");
         let create_child = |bound: f64| match bound > context.get_threshold() {
             true => SubtreeNode::Closed { solution_count: 0 },
             false => SubtreeNode::Open { bound },
