@@ -4,6 +4,7 @@ use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
 
 use crate::dual_repair::DualRepair;
+use crate::evaluation::Point;
 
 #[derive(Clone, Debug)]
 pub struct Certification {
@@ -38,23 +39,24 @@ impl Certification {
         self.bound.reaches(f64::INFINITY)
     }
 
-    pub fn certify_duals(
-        &mut self,
-        problem: &Problem,
-        (lower, upper): (&[f64], &[f64]),
-        duals: &[f64],
-    ) {
-        duals.clone_into(&mut self.duals);
-        self.repair.repair(problem, (lower, upper), 1.0, &mut self.duals);
-        let bound = self.certifier.certify_duals(lower, upper, &self.duals);
-        if bound > self.bound {
-            (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
+    /// Repairing toward distant bounds may also lose, so such a problem is certified both ways.
+    pub fn certify_duals(&mut self, problem: &Problem, bounds: (&[f64], &[f64]), point: &Point) {
+        let has_distant_bound = self.repair.has_distant_bound(bounds, &point.primal);
+        for primal in has_distant_bound.then_some(Some(&point.primal[..])).into_iter().chain([None])
+        {
+            self.duals.clone_from(&point.duals);
+            self.repair.repair(problem, bounds, primal, 1.0, &mut self.duals);
+            let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
+            if bound > self.bound {
+                (self.bound, self.reduced_costs) =
+                    (bound, self.certifier.get_reduced_costs().clone());
+            }
         }
     }
 
     /// Repairs and certifies `farkas_ray`.
     pub fn certify_ray(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {
-        self.repair.repair(problem, (lower, upper), 0.0, &mut self.farkas_ray);
+        self.repair.repair(problem, (lower, upper), None, 0.0, &mut self.farkas_ray);
         self.bound = self.bound.max(self.certifier.certify_ray(lower, upper, &self.farkas_ray));
     }
 

@@ -1,4 +1,4 @@
-//! Makes approximate duals feasible for the columns that lack a bound.
+//! Makes approximate duals feasible for the columns that lack a bound, or whose bound is distant.
 //!
 //! Such a column with a reduced cost of the wrong sign ruins the bound, however small the error is.
 //! The repair moves the dual of one of its rows, and follows the violations that this causes, always
@@ -17,18 +17,25 @@ const WORK_FACTOR: usize = 200;
 /// A repaired reduced cost has the right sign by this share of its terms, which covers rounding.
 const RELATIVE_MARGIN: f64 = 1e-13;
 
+/// A wrong sign toward a bound this far from the primal value usually loses more than its repair.
+const DISTANT_BOUND: f64 = 20.0;
+
 const NO_ROW: usize = usize::MAX;
 
-/// The sign constraints on the reduced costs: one for each infinite column bound of the problem.
+/// The sign constraints on the reduced costs: one for each column bound that may be distant.
 #[derive(Clone, Debug)]
 pub struct DualRepair {
     /// `(column, sign)`: the constraint is `sign * reduced_cost >= 0`.
     constraints: Vec<(u32, f64)>,
     /// By row: the coefficient of its dual in each constraint's slack.
     rows: SparseMatrix,
-    /// By constraint. Infinite if the current bound is finite.
+    /// By constraint. Infinite if the current bound needs no repair.
     slacks: Vec<f64>,
     margins: Vec<f64>,
+}
+
+fn get_bound((lower, upper): (&[f64], &[f64]), column: usize, sign: f64) -> f64 {
+    if sign > 0.0 { upper[column] } else { lower[column] }
 }
 
 impl DualRepair {
@@ -36,10 +43,11 @@ impl DualRepair {
         let mut constraints = Vec::new();
         let (mut starts, mut indices, mut values) = (vec![0], Vec::new(), Vec::new());
         for column in 0..problem.column_count() {
+            let range = problem.column_upper[column] - problem.column_lower[column];
             for (bound, sign) in
                 [(problem.column_upper[column], 1.0), (problem.column_lower[column], -1.0)]
             {
-                if bound.is_infinite() {
+                if bound.is_infinite() || range > DISTANT_BOUND {
                     let entries = problem.get_column(column);
                     constraints.push((column as u32, sign));
                     indices.extend_from_slice(entries.indices);
@@ -59,11 +67,21 @@ impl DualRepair {
         }
     }
 
+    /// Returns whether a column has a finite bound that is distant from `primal`.
+    pub fn has_distant_bound(&self, bounds: (&[f64], &[f64]), primal: &[f64]) -> bool {
+        self.constraints.iter().any(|&(column, sign)| {
+            let bound = get_bound(bounds, column as usize, sign);
+            bound.is_finite() && (bound - primal[column as usize]).abs() > DISTANT_BOUND
+        })
+    }
+
     /// Repairs `duals` as far as a work limit allows. `cost_factor` is 1, or 0 for a Farkas ray.
+    /// With `primal`, the bounds that are distant from it count as infinite.
     pub fn repair(
         &mut self,
         problem: &Problem,
-        (lower, upper): (&[f64], &[f64]),
+        bounds: (&[f64], &[f64]),
+        primal: Option<&[f64]>,
         cost_factor: f64,
         duals: &mut [f64],
     ) {
@@ -71,9 +89,11 @@ impl DualRepair {
             let column = column as usize;
             let (cost, entries) =
                 (cost_factor * problem.objective[column], problem.get_column(column));
-            let bound = if sign > 0.0 { upper[column] } else { lower[column] };
+            let bound = get_bound(bounds, column, sign);
+            let is_open = bound.is_infinite()
+                || primal.is_some_and(|primal| (bound - primal[column]).abs() > DISTANT_BOUND);
             let slack = sign * (cost - compute_dot(entries, duals));
-            self.slacks[constraint] = if bound.is_infinite() { slack } else { f64::INFINITY };
+            self.slacks[constraint] = if is_open { slack } else { f64::INFINITY };
             let magnitude: f64 =
                 entries.iter().map(|(row, value)| (value * duals[row]).abs()).sum();
             self.margins[constraint] = RELATIVE_MARGIN * (cost.abs() + magnitude);

@@ -368,7 +368,7 @@ impl FirstOrderSolver {
             return certification.bound;
         }
         let bounds = (self.lower.as_slice(), self.upper.as_slice());
-        certification.certify_duals(problem, bounds, &current.duals);
+        certification.certify_duals(problem, bounds, current);
         // The duals of an infeasible problem diverge along a Farkas ray, and take their objective along.
         let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
         if dual_objective - primal_objective > 0.1 * primal_objective.abs()

@@ -43,6 +43,22 @@ fn certified_bound_converges_with_and_without_infinite_bounds() {
 }
 
 #[test]
+fn loose_finite_bounds_cost_no_more_than_infinite_ones() {
+    let open = generate_problem("rail --variables 3000 --seed 9");
+    let column_upper = open.column_upper.iter().map(|upper| upper.min(1e4)).collect();
+    let [open_bound, loose_bound] =
+        [open.clone(), Problem { column_upper, ..open }].map(|problem| {
+            let mut solver = FirstOrderSolver::new(&problem);
+            solver.run(&RunOptions { iteration_limit: 1500, ..RunOptions::default() }, |_| {});
+            solver.certify().get_value()
+        });
+    assert!(
+        open_bound > 0.0 && loose_bound >= 0.999 * open_bound,
+        "{loose_bound} against {open_bound}"
+    );
+}
+
+#[test]
 fn bound_follows_tightened_and_loosened_columns() {
     let problem = generate_problem("crew --duties 1000 --seed 4");
     let (mut solver, mut simplex) = (FirstOrderSolver::new(&problem), Simplex::new(&problem));
