@@ -13,9 +13,11 @@ mod locality;
 mod options;
 mod preconditioner;
 mod restart;
+mod rounding;
 mod sliced_matrix;
 mod solver;
 mod working_set;
 
 pub use options::{Progress, RunOptions, RunStatus};
+pub use rounding::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule};
 pub use solver::FirstOrderSolver;

@@ -11,10 +11,10 @@ use crate::evaluation::{Point, fill_values, sum_over};
 use crate::executor::Executor;
 
 /// A variable that did not move counts as having moved this share of its magnitude.
-const MOVEMENT_FLOOR: f64 = 0.3;
+pub const MOVEMENT_FLOOR: f64 = 0.3;
 
 /// A magnitude stays within this factor of its initial value.
-const ADAPTATION_RANGE: f64 = 3e3;
+pub const ADAPTATION_RANGE: f64 = 3e3;
 
 /// One restart lowers the expected movement to at least this share.
 const MOVEMENT_DECAY: f64 = 0.7;
@@ -23,7 +23,7 @@ const MOVEMENT_DECAY: f64 = 0.7;
 #[derive(Clone, Debug)]
 pub struct Side {
     initial_magnitudes: Vec<f64>,
-    magnitudes: Vec<f64>,
+    pub magnitudes: Vec<f64>,
     pub steps: Vec<f64>,
     /// The recent distance of a restart, in units of the magnitudes.
     pub movement: f64,

@@ -1,248 +1,123 @@
-//! Rounds a first-order solution in batches, with propagation and a warm-started solve after each.
-//!
-//! Unused columns stay free until the end, so that the relaxation can make up for each rounding.
+//! Turns a first-order solution into a point: penalties round the integer columns, and exact solves
+//! decide the last of them and the continuous ones.
 
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use shunter_first_order::{RunOptions, RunStatus};
+use shunter_first_order::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::Problem;
 
-use super::{remainder::Remainder, solve_for_best};
-use crate::{
-    domain::{BoundChange, Domain},
-    pool::ThreadContext,
-    sub_mip::SubMip,
-};
+use super::solve_for_best;
+use crate::{pool::ThreadContext, sub_mip::SubMip};
 
-/// A first-order value this close to an integer counts as integral.
-const INTEGRALITY_TOLERANCE: f64 = 0.03;
-/// A smaller fraction is often noise, and rounding it up adds the cost of a whole column. Above one
-/// half, both columns of an even split would be rounded down.
-const ROUND_UP_FRACTION: f64 = 0.42;
+/// The first sub-MIP gets at most this many unsettled columns, and each later one a third as many.
+const FIRST_UNSETTLED_LIMIT: usize = 100;
+/// A sub-MIP frees this many columns for each unsettled one, within `REGION_SIZES`.
+const REGION_FACTOR: usize = 15;
+const REGION_SIZES: (usize, usize) = (1000, 5000);
+/// It may take this share of the time that the dive has taken so far.
+const REGION_TIME_SHARE: f64 = 0.2;
+/// Without its continuous columns a dive is lost, so this limit is generous.
+const LP_TIME_PER_NONZERO: Duration = Duration::from_micros(50);
+/// An integer column with a larger range usually follows from the others, like a continuous one.
 const NARROW_RANGE: f64 = 8.0;
-const COMPLETION_WORK_PER_NONZERO: f64 = 8.0;
-const ROUND_LIMIT: usize = 300;
-
-/// How much a dive spends.
-#[derive(Clone, Copy)]
-pub(super) struct DiveEffort {
-    /// The share of the fractional columns that one batch rounds.
-    pub batch_share: f64,
-    /// The iterations before the first batch.
-    pub first_iteration_count: f64,
-    /// The iterations after each batch while the problem has its full size.
-    pub iteration_count: f64,
-}
 
 /// An iterate of the first-order solver.
 pub(super) struct DiveStart<'a> {
-    /// The model, with or without cuts.
+    /// The model, with or without cuts. Its costs may differ.
     pub relaxation: &'a Problem,
-    pub values: Vec<f64>,
-    pub duals: Vec<f64>,
-    /// These columns stay at or above their values, where propagation allows that.
-    pub kept_columns: Vec<usize>,
+    pub values: &'a [f64],
+    pub duals: &'a [f64],
 }
 
-struct Dive<'a> {
-    /// With cuts.
-    problem: &'a Problem,
-    domain: Domain,
-    values: Vec<f64>,
-    duals: Vec<f64>,
-    remainder: Option<Remainder>,
-    peak_fractional_count: usize,
-    effort: DiveEffort,
-    thread_count: usize,
-}
-
-/// Returns a point that is nearly integral and nearly feasible, or `None` on a stop request or
-/// once `is_obsolete` holds.
+/// Returns a point that is feasible or violates few rows, or `None` on a stop request or once
+/// `is_obsolete` holds.
 pub(super) fn run_dive(
     context: &mut ThreadContext,
     model: &Problem,
-    start: DiveStart,
-    effort: DiveEffort,
+    DiveStart { relaxation, values, duals }: DiveStart,
+    schedule: RoundingSchedule,
     thread_count: usize,
     is_obsolete: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
-    let mut dive = Dive {
-        problem: start.relaxation,
-        domain: Domain::new(start.relaxation),
-        values: start.values,
-        duals: start.duals,
-        remainder: None,
-        peak_fractional_count: 0,
-        effort,
-        thread_count,
-    };
-    dive.domain.propagate().ok()?;
-    for column in start.kept_columns {
-        dive.try_change(BoundChange::lower(column, dive.values[column]));
-    }
-    dive.solve_relaxation(context, effort.first_iteration_count);
-    for _ in 0..ROUND_LIMIT {
-        if is_obsolete() {
-            return None;
-        }
-        dive.fix_settled_columns();
-        if dive.round_batch(context) == 0 || !dive.solve_relaxation(context, effort.iteration_count)
+    let (started_at, seed) = (Instant::now(), context.random.random());
+    let request = RoundingRequest { model, relaxation, values, duals, schedule, thread_count, seed };
+    let mut rounding = Rounding::new(request);
+    let (mut unsettled_limit, mut previous_count) = (FIRST_UNSETTLED_LIMIT, usize::MAX);
+    let values = loop {
+        let should_stop = || context.should_stop() || is_obsolete();
+        let point = rounding.run_phases(unsettled_limit, &should_stop)?;
+        let (count, time) = (point.get_unsettled_count(), started_at.elapsed());
+        tracing::trace!(count, ?time, "unsettled columns");
+        if (1..previous_count).contains(&count)
+            && let Some(values) = complete_region(context, model, point, time)
         {
-            break;
+            break values;
         }
-    }
-    let rounded = dive.round_remaining_columns();
-    let completed = complete_point(context, model, &rounded);
-    (!context.should_stop()).then(|| completed.unwrap_or(rounded))
+        if count == 0 || count > unsettled_limit {
+            break complete_continuous_columns(context, model, point.round_columns());
+        }
+        (unsettled_limit, previous_count) = (count / 3, count);
+    };
+    (!context.should_stop()).then_some(values)
 }
 
-/// Fixes the narrow integer columns at `values`, and solves for the others.
-fn complete_point(
+/// Solves for the continuous and wide columns, and for the region of the unsettled ones.
+fn complete_region(
     context: &mut ThreadContext,
     model: &Problem,
-    values: &[f64],
+    point: &RoundedPoint,
+    elapsed_time: Duration,
 ) -> Option<Vec<f64>> {
-    let (mut lower, mut upper) = (model.column_lower.to_vec(), model.column_upper.to_vec());
-    for column in (0..values.len()).filter(|&column| is_narrow(model, column)) {
-        (lower[column], upper[column]) = (values[column].round(), values[column].round());
+    let size = (REGION_FACTOR * point.get_unsettled_count()).clamp(REGION_SIZES.0, REGION_SIZES.1);
+    let is_in_region = point.select_region(size);
+    let is_fixed = |column: usize| {
+        let range = model.column_upper[column] - model.column_lower[column];
+        range <= NARROW_RANGE && !is_in_region[column]
+    };
+    let time_limit = elapsed_time.mul_f64(REGION_TIME_SHARE);
+    solve_restricted(context, model, &point.values, is_fixed, time_limit)
+}
+
+/// Solves for the continuous columns of `point`. If that fails, it accepts the violated rows, so that
+/// a repair is left with those alone and not with the noise of all other rows.
+fn complete_continuous_columns(
+    context: &mut ThreadContext,
+    model: &Problem,
+    point: RoundedPoint,
+) -> Vec<f64> {
+    let time_limit = LP_TIME_PER_NONZERO * model.nonzero_count() as u32;
+    let mut solve = |problem| solve_restricted(context, problem, &point.values, |_| true, time_limit);
+    let (mut lower, mut upper) = (model.row_lower.to_vec(), model.row_upper.to_vec());
+    for &row in &point.violated_rows {
+        let terms = model.get_row(row).iter().map(|(column, value)| value * point.values[column]);
+        let activity: f64 = terms.sum();
+        lower[row] = lower[row].min(activity.floor());
+        upper[row] = upper[row].max(activity.ceil());
     }
-    let work_limit = COMPLETION_WORK_PER_NONZERO * model.nonzero_count() as f64;
-    let deadline = Some(Instant::now() + Duration::from_micros(5 * work_limit as u64));
+    let relaxed = Problem { row_lower: lower.into(), row_upper: upper.into(), ..model.clone() };
+    let has_violation = !point.violated_rows.is_empty();
+    solve(model).or_else(|| has_violation.then(|| solve(&relaxed))?).unwrap_or(point.values)
+}
+
+/// Solves `problem` with the integer columns that `is_fixed` at `values`.
+fn solve_restricted(
+    context: &mut ThreadContext,
+    problem: &Problem,
+    values: &[f64],
+    is_fixed: impl Fn(usize) -> bool,
+    time_limit: Duration,
+) -> Option<Vec<f64>> {
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for (column, &value) in values.iter().enumerate() {
+        if problem.is_integer[column] && is_fixed(column) {
+            (lower[column], upper[column]) = (value, value);
+        }
+    }
     let sub_mip = SubMip {
         threshold: f64::MAX,
-        deadline,
-        ..SubMip::new(context, model, (&lower, &upper), work_limit)
+        deadline: Some(Instant::now() + time_limit),
+        ..SubMip::new(context, problem, (&lower, &upper), f64::INFINITY)
     };
     solve_for_best(context, &sub_mip)
-}
-
-/// A wide integer column usually follows from the others, and noise would raise it without end.
-pub(super) fn is_narrow(problem: &Problem, column: usize) -> bool {
-    problem.is_integer[column]
-        && problem.column_upper[column] - problem.column_lower[column] <= NARROW_RANGE
-}
-
-impl Dive<'_> {
-    fn try_change(&mut self, change: BoundChange) -> bool {
-        let trail_length = self.domain.get_trail_length();
-        self.domain
-            .apply_change(change)
-            .inspect_err(|_| self.domain.backtrack(trail_length))
-            .is_ok()
-    }
-
-    fn list_open_columns(&self) -> Vec<usize> {
-        let is_open =
-            |&column: &usize| self.problem.is_integer[column] && !self.domain.is_fixed(column);
-        (0..self.problem.column_count()).filter(is_open).collect()
-    }
-
-    /// Fixes the columns at their upper bound.
-    fn fix_settled_columns(&mut self) {
-        for column in self.list_open_columns() {
-            let upper = self.domain.get_upper()[column];
-            if self.values[column] > upper - INTEGRALITY_TOLERANCE {
-                self.try_change(BoundChange::lower(column, upper));
-            }
-        }
-    }
-
-    /// Rounds the columns closest to their next integer, at most one in each short row. Returns
-    /// the number of fractional columns.
-    fn round_batch(&mut self, context: &mut ThreadContext) -> usize {
-        let problem = self.problem;
-        let mut candidates = Vec::new();
-        for column in self.list_open_columns() {
-            let value = self.values[column];
-            let fraction = value - value.floor();
-            let is_inside =
-                (self.domain.get_lower()[column]..self.domain.get_upper()[column]).contains(&value);
-            if is_narrow(problem, column)
-                && is_inside
-                && (fraction - fraction.round()).abs() > INTEGRALITY_TOLERANCE
-            {
-                candidates.push((fraction + 0.01 * context.random.random::<f64>(), column));
-            }
-        }
-        candidates.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
-        let max_row_length = 10 * problem.nonzero_count() / problem.row_count().max(1);
-        let mut is_row_touched = vec![false; problem.row_count()];
-        // The tail of the dive would otherwise take most of its rounds.
-        self.peak_fractional_count = self.peak_fractional_count.max(candidates.len());
-        let paced_count = candidates.len().max(self.peak_fractional_count / 20);
-        let batch_size = (self.effort.batch_share * paced_count as f64) as usize + 2;
-        for &(_, column) in candidates.iter().take(batch_size) {
-            let rows = problem.get_column(column).iter().map(|(row, _)| row);
-            let short_rows = rows.filter(|&row| problem.get_row(row).len() <= max_row_length);
-            let mut is_outranked = false;
-            short_rows
-                .for_each(|row| is_outranked |= std::mem::replace(&mut is_row_touched[row], true));
-            if is_outranked {
-                continue;
-            }
-            let up = BoundChange::lower(column, self.values[column].ceil());
-            let is_small = self.values[column] - self.values[column].floor() < ROUND_UP_FRACTION;
-            let change = if is_small { up.negate() } else { up };
-            if !self.try_change(change) {
-                self.try_change(change.negate());
-            }
-        }
-        tracing::trace!(
-            fractional_count = candidates.len(),
-            objective = problem.compute_objective(&self.values),
-            "dive"
-        );
-        candidates.len()
-    }
-
-    /// Solves what the domain has left of the problem. Returns whether the dive can go on.
-    fn solve_relaxation(&mut self, context: &mut ThreadContext, iteration_count: f64) -> bool {
-        let primal_weight =
-            self.remainder.as_ref().map(|remainder| remainder.solver.get_primal_weight());
-        self.remainder.take_if(|remainder| !remainder.update_bounds(self.problem, &self.domain));
-        let remainder = self.remainder.get_or_insert_with(|| {
-            let mut remainder =
-                Remainder::new(self.problem, &self.domain, &self.values, &self.duals);
-            primal_weight.inspect(|&weight| remainder.solver.set_primal_weight(weight));
-            remainder
-        });
-        let nonzero_count = remainder.solver.get_problem().nonzero_count() as f64;
-        let shrink_factor = self.problem.nonzero_count() as f64 / (nonzero_count + 1.0);
-        let options = RunOptions {
-            thread_count: self.thread_count,
-            iteration_limit: (iteration_count * shrink_factor.sqrt().min(4.0)) as u64,
-            tolerance: 1e-6,
-            should_stop: Some(&|| context.should_stop()),
-        };
-        let status = remainder.solver.run(&options, |_| {});
-        context.add_work(0.002 * iteration_count * nonzero_count);
-        let can_continue = !matches!(status, RunStatus::Infeasible | RunStatus::Interrupted);
-        if can_continue {
-            remainder.scatter_iterate(&mut self.values, &mut self.duals);
-        }
-        can_continue
-    }
-
-    /// Fixes each integer column at its nearest feasible value, the most certain ones first.
-    fn round_remaining_columns(mut self) -> Vec<f64> {
-        let mut columns = self.list_open_columns();
-        let get_doubt = |column: usize| {
-            let value = self.values[column];
-            (value - value.round()).abs()
-                + f64::from(u8::from(value.round() <= self.domain.get_lower()[column]))
-        };
-        columns.sort_by(|&first, &second| get_doubt(first).total_cmp(&get_doubt(second)));
-        for column in columns {
-            let value = self.values[column]
-                .round()
-                .max(self.domain.get_lower()[column])
-                .min(self.domain.get_upper()[column]);
-            self.domain.try_fix_column(column, value);
-        }
-        let (lower, upper) = self.domain.get_integer_bounds();
-        (0..self.values.len())
-            .map(|column| self.values[column].max(lower[column]).min(upper[column]))
-            .collect()
-    }
 }

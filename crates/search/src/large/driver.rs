@@ -63,8 +63,6 @@ pub(super) fn run_search(
         snapshot_version: 0,
         finished_root: None,
     };
-    let dive_thread_count = driver.borrow_threads(context, thread_count, Activity::Heuristics);
-    driver.diver.find_first_point(context, dive_thread_count);
     while driver.follow_root(context) && !driver.solve_root(context) {}
     let finished_root = driver.finished_root.take();
     drop(driver);
@@ -197,7 +195,7 @@ impl Driver<'_> {
         round_count: usize,
     ) {
         self.improvement.set_guide(Guide::new(relaxation, values.clone(), &duals).into());
-        if self.diver.is_dive_due(measure_gap(context.shared), round_count) {
+        if self.diver.is_dive_due(context, round_count) {
             let thread_count = self.borrow_threads(context, usize::MAX, Activity::Heuristics);
             self.diver.dive_from_relaxation(context, (relaxation, values, duals), thread_count);
         }

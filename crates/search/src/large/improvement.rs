@@ -172,7 +172,6 @@ impl Improvement {
                 guard.as_ref()?,
                 &guide,
                 &self.structure,
-                &self.problem,
             );
             let subproblem = Subproblem::new(
                 guard.as_ref()?,

@@ -14,7 +14,6 @@ mod improvement;
 mod link;
 mod loan;
 mod neighbourhood;
-mod remainder;
 mod repair;
 mod start;
 mod throttle;

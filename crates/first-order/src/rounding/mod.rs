@@ -1,0 +1,148 @@
+//! Turns a solution of the relaxation into a nearly integral one, by penalties that rise slowly.
+//!
+//! No column is ever fixed for good, so the relaxation stays feasible and can undo a bad decision.
+//! Cheap decisions settle first, in all parts of the model at once. As the unsettled columns become
+//! few, each phase iterates only on the region around them. `journal/diving.md` has the experiments
+//! behind the constants.
+
+mod engine;
+mod penalty;
+mod phase;
+mod region;
+
+use shunter_model::Problem;
+
+pub use self::region::RoundedPoint;
+use self::{phase::PhaseState, region::Restriction};
+
+/// A region has this many columns for each unsettled one, at first.
+const FIRST_REGION_FACTOR: f64 = 30.0;
+/// The factor grows by this much after each phase without progress.
+const REGION_GROWTH: f64 = 1.5;
+/// Added to the unsettled columns, so that the last few still get a region with room to move.
+const UNSETTLED_MARGIN: usize = 100;
+/// Progress means that at most this share of the unsettled columns remains.
+const PROGRESS_SHARE: f64 = 0.7;
+/// The rounding gives up after this many epochs without progress,
+const STALL_EPOCH_COUNT: usize = 60;
+/// if at most one in this many columns is unsettled.
+const STALL_COLUMN_COUNT: usize = 300;
+
+/// How much a [`Rounding`] spends.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundingSchedule {
+    /// Epochs that solve the relaxation before the rounding starts.
+    pub warm_up_epoch_count: usize,
+    /// The first weight of each column that the start uses. During the warm-up it pulls the column
+    /// to its start value. All weights are relative to the cost of a typical decision.
+    pub warm_up_pull: f32,
+    /// The first weight that all columns share.
+    pub first_level: f32,
+    /// Its factor from one epoch to the next.
+    pub level_growth: f32,
+    /// Iterations per epoch.
+    pub epoch_length: usize,
+    pub epoch_limit: usize,
+}
+
+/// The input of a [`Rounding`].
+#[derive(Clone, Copy)]
+pub struct RoundingRequest<'a> {
+    pub model: &'a Problem,
+    /// `model`, with or without cuts as its last rows. Its costs may differ.
+    pub relaxation: &'a Problem,
+    pub values: &'a [f64],
+    /// One for each row of `relaxation`.
+    pub duals: &'a [f64],
+    pub schedule: RoundingSchedule,
+    pub thread_count: usize,
+    pub seed: u64,
+}
+
+/// A resumable rounding. Its results do not depend on the thread count.
+pub struct Rounding<'a> {
+    request: RoundingRequest<'a>,
+    state: PhaseState<'a>,
+    /// The end of the last phase.
+    point: Option<RoundedPoint<'a>>,
+    /// The point with the fewest unsettled columns.
+    best_point: Option<RoundedPoint<'a>>,
+    /// The columns of the last phase.
+    is_free: Vec<bool>,
+    region_factor: f64,
+    /// The unsettled count and the epoch of the last progress.
+    milestone: (usize, usize),
+}
+
+impl<'a> Rounding<'a> {
+    pub fn new(request: RoundingRequest<'a>) -> Self {
+        Self {
+            request,
+            state: PhaseState::new(request),
+            point: None,
+            best_point: None,
+            is_free: vec![true; request.values.len()],
+            region_factor: FIRST_REGION_FACTOR,
+            milestone: (usize::MAX, 0),
+        }
+    }
+
+    /// Runs phases until at most `unsettled_limit` columns are unsettled, or until the rounding
+    /// stalls or reaches its epoch limit. Returns the best point, or `None` once `should_stop` holds.
+    pub fn run_phases(
+        &mut self,
+        unsettled_limit: usize,
+        should_stop: &dyn Fn() -> bool,
+    ) -> Option<&RoundedPoint<'a>> {
+        while self.best_point.as_ref().is_none_or(|point| {
+            point.get_unsettled_count() > unsettled_limit && !self.has_given_up()
+        }) {
+            self.run_phase(should_stop)?;
+        }
+        self.best_point.as_ref()
+    }
+
+    fn has_given_up(&self) -> bool {
+        let (epoch, (count, progress_epoch)) = (self.state.get_epoch(), self.milestone);
+        let is_nearly_settled = count <= self.is_free.len() / STALL_COLUMN_COUNT;
+        epoch >= self.request.schedule.epoch_limit
+            || (is_nearly_settled && epoch >= progress_epoch + STALL_EPOCH_COUNT)
+    }
+
+    fn run_phase(&mut self, should_stop: &dyn Fn() -> bool) -> Option<()> {
+        let factor = self.region_factor;
+        let get_region_size = |count: usize| (factor * (count + UNSETTLED_MARGIN) as f64) as usize;
+        let (mut values, mut previous_count) = (self.request.values, usize::MAX);
+        if let Some(point) = &self.point {
+            (values, previous_count) = (&point.values, point.get_unsettled_count());
+            let mut is_free = point.select_region(get_region_size(previous_count));
+            self.state.release_columns(values, &self.is_free, &mut is_free);
+            self.is_free = is_free;
+        }
+        let restriction = Restriction::new(self.request.relaxation, &self.is_free, values);
+        let can_shrink = |count| 2 * get_region_size(count) < restriction.columns.len();
+        self.state.run_phase(&restriction, &can_shrink, should_stop)?;
+        let point = self.state.round_iterate();
+        let count = point.get_unsettled_count();
+        let is_progress = |earlier: usize| (count as f64) < PROGRESS_SHARE * earlier as f64;
+        if !is_progress(previous_count) {
+            self.region_factor *= REGION_GROWTH;
+        }
+        if is_progress(self.milestone.0) {
+            self.milestone = (count, self.state.get_epoch());
+        }
+        tracing::trace!(
+            epoch = self.state.get_epoch(),
+            columns = restriction.columns.len(),
+            fractional = point.fractional_columns.len(),
+            violated = point.violated_rows.len(),
+            objective = self.request.model.compute_objective(&point.values),
+            "rounding phase"
+        );
+        if self.best_point.as_ref().is_none_or(|best| count < best.get_unsettled_count()) {
+            self.best_point = Some(point.clone());
+        }
+        self.point = Some(point);
+        Some(())
+    }
+}

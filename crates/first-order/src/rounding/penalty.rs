@@ -1,0 +1,164 @@
+//! The penalty that pulls a column toward an integer.
+
+use rand::Rng;
+use shunter_model::Problem;
+
+/// A column with a large range usually follows from the others, so its penalty shrinks with this
+/// power of the range, up to `MAX_RANGE`.
+const RANGE_EXPONENT: f64 = -1.6;
+const MAX_RANGE: f64 = 30.0;
+const INTEGRALITY_TOLERANCE: f64 = 0.05;
+/// The tolerance of a column shrinks if its coefficient exceeds a continuous one's by this factor.
+const BIG_M_RATIO: f64 = 10.0;
+/// The share of the level that pulls on every column.
+const LEVEL_SHARE: f32 = 0.47;
+/// In each epoch, a column halfway between two integers gains this share of the level and of its own
+/// weight. Nearer to an integer, it gains less by the exponent.
+const LEVEL_GAIN: f32 = 0.18;
+const WEIGHT_GAIN: f32 = 0.02;
+const GAIN_EXPONENT: f32 = 0.43;
+const WEIGHT_DECAY: f32 = 0.9985;
+/// The fraction above which a column is pulled up is random within this distance of one half.
+const THRESHOLD_SPREAD: f32 = 0.19;
+/// At this weight, the spread has grown halfway to its maximum.
+const SPREAD_WEIGHT: f32 = 1.6;
+/// The pull fades near the threshold, by this exponent, to at least `MIN_FORCE` of the weight.
+const FORCE_EXPONENT: f32 = 0.2;
+const MIN_FORCE: f32 = 0.25;
+/// A column that stays fractional above this weight for about this many epochs changes direction.
+const REVERSAL_WEIGHT: f32 = 2.5;
+const REVERSAL_EPOCH_COUNT: f32 = 12.0;
+
+/// All weights are multiples of the column's `unit`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Penalty {
+    /// 0 for a continuous column.
+    pub unit: f32,
+    /// Grows in each epoch that ends with the column fractional.
+    weight: f32,
+    /// The cost of a step up and of one down, or infinity if a row can object to that step.
+    free_step_costs: [f32; 2],
+    /// A value this close to an integer counts as settled.
+    tolerance: f32,
+    /// The epochs for which the column has resisted a heavy pull in one direction.
+    resistance: f32,
+    /// The direction that replaces the nearest integer until the column settles.
+    is_forced_up: Option<bool>,
+}
+
+impl Penalty {
+    /// `model` has no cuts, and `row_scales` comes from [`list_continuous_scales`].
+    pub fn new(model: &Problem, column: usize, cost_scale: f64, row_scales: &[f64]) -> Self {
+        if !model.is_integer[column] {
+            return Self::default();
+        }
+        let entries = model.get_column(column).iter();
+        let unit = cost_scale * get_range(model, column).powf(RANGE_EXPONENT);
+        let get_free_step_cost = |sign: f64| {
+            let is_locked = |(row, value): (usize, f64)| match sign * value > 0.0 {
+                true => model.row_upper[row].is_finite(),
+                false => model.row_lower[row].is_finite(),
+            };
+            match entries.clone().any(is_locked) {
+                true => f32::INFINITY,
+                false => ((sign * model.objective[column]).max(0.0) / unit) as f32,
+            }
+        };
+        let ratios = entries.clone().map(|(row, value)| BIG_M_RATIO * row_scales[row] / value.abs());
+        Self {
+            unit: unit as f32,
+            free_step_costs: [1.0, -1.0].map(get_free_step_cost),
+            tolerance: (INTEGRALITY_TOLERANCE * ratios.fold(1.0, f64::min)) as f32,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_fractional(&self, value: f32) -> bool {
+        self.unit > 0.0 && (value - value.round()).abs() > self.tolerance
+    }
+
+    /// Prefers a direction to which no row can object.
+    pub fn round_value(&self, value: f64) -> f64 {
+        match self.free_step_costs.map(f32::is_finite) {
+            [true, false] => value.ceil(),
+            [false, true] => value.floor(),
+            _ => value.round(),
+        }
+    }
+
+    /// Makes the pull on an integral value at least `pull`.
+    pub fn raise_pull(&mut self, pull: f32) {
+        if self.unit > 0.0 {
+            self.weight = self.weight.max(pull / self.unit);
+        }
+    }
+
+    /// Returns the target and the pull for the next epoch. `level` is the weight of all columns.
+    #[inline]
+    pub fn update_pull(&mut self, value: f32, level: f32, random: &mut impl Rng) -> (f32, f32) {
+        self.weight *= WEIGHT_DECAY;
+        let floor = value.floor();
+        let fraction = value - floor;
+        let distance = fraction.min(1.0 - fraction);
+        if distance == 0.0 {
+            (self.resistance, self.is_forced_up) = (0.0, None);
+            return (value, self.unit * (LEVEL_SHARE * level + self.weight));
+        }
+        let gain = LEVEL_GAIN * level + WEIGHT_GAIN * self.weight;
+        self.weight += gain * (2.0 * distance).powf(GAIN_EXPONENT);
+        let threshold = self.choose_threshold(fraction, random);
+        let (target, certainty) = match fraction > threshold {
+            true => (floor + 1.0, (fraction - threshold) / (1.0 - threshold)),
+            false => (floor, (threshold - fraction) / threshold),
+        };
+        let force = certainty.powf(FORCE_EXPONENT);
+        (target, self.unit * (LEVEL_SHARE * level * force + self.weight * force.max(MIN_FORCE)))
+    }
+
+    /// Returns the fraction above which the column is pulled up. The nearest integer can be
+    /// infeasible, so the longer a column resists, the more often it is pulled the other way.
+    fn choose_threshold(&mut self, fraction: f32, random: &mut impl Rng) -> f32 {
+        if self.weight > REVERSAL_WEIGHT {
+            self.resistance += random.random_range(0.0..2.0);
+        }
+        if self.resistance > REVERSAL_EPOCH_COUNT {
+            let was_up = self.is_forced_up.unwrap_or(fraction > 0.5);
+            (self.resistance, self.is_forced_up) = (0.0, Some(!was_up));
+        }
+        let [up_cost, down_cost] = self.free_step_costs;
+        if up_cost * (1.0 - fraction) < self.weight * fraction {
+            return 0.0;
+        } else if down_cost * fraction < self.weight * (1.0 - fraction) {
+            return 1.0;
+        } else if let Some(is_up) = self.is_forced_up {
+            return if is_up { 0.0 } else { 1.0 };
+        }
+        let growth = self.weight / (self.weight + SPREAD_WEIGHT);
+        let spread = THRESHOLD_SPREAD + (0.5 - THRESHOLD_SPREAD) * growth;
+        0.5 + spread * random.random_range(-1.0..1.0)
+    }
+}
+
+fn get_range(model: &Problem, column: usize) -> f64 {
+    (model.column_upper[column] - model.column_lower[column]).clamp(1.0, MAX_RANGE)
+}
+
+/// Returns the smallest coefficient of a continuous column in each row, or infinity.
+pub fn list_continuous_scales(model: &Problem) -> Vec<f64> {
+    let get_scale = |row| {
+        let entries = model.get_row(row).iter().filter(|&(column, _)| !model.is_integer[column]);
+        entries.fold(f64::INFINITY, |smallest, (_, value)| value.abs().min(smallest))
+    };
+    (0..model.row_count()).map(get_scale).collect()
+}
+
+/// Returns the cost of a typical decision: the mean over the integer columns, weighted by their use
+/// in `values` and by the inverse of their range.
+pub fn estimate_cost_scale(model: &Problem, values: &[f64]) -> f64 {
+    let (mut cost, mut usage) = (0.0, 0.0);
+    for column in (0..values.len()).filter(|&column| model.is_integer[column]) {
+        let weight = (values[column].abs().min(1.0) + 0.01) / get_range(model, column);
+        (cost, usage) = (cost + weight * model.objective[column].abs(), usage + weight);
+    }
+    if cost > 0.0 { cost / usage } else { 1.0 }
+}
