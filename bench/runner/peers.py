@@ -1,7 +1,8 @@
 """Solve one MPS file with a peer solver. This runs as a process of its own.
 
-Usage: peers.py SOLVER MODEL THREAD_COUNT TIME_LIMIT_SECONDS GAP OUTPUT_JSON
+Usage: peers.py SOLVER MODEL THREAD_COUNT TIME_LIMIT_SECONDS GAP OUTPUT_JSON [--progress]
 
+With --progress, HiGHS and SCIP print each change of objective or bound, and CP-SAT prints its log.
 The time includes parsing, but not the start of Python or the import of the solver's package.
 """
 
@@ -22,6 +23,7 @@ class Request:
     time_limit_seconds: float
     gap: float
     output_path: Path
+    prints_progress: bool
 
 
 @dataclass
@@ -33,6 +35,24 @@ class Answer:
     bound: float | None
     node_count: int | None
     values: dict[str, float] | None
+
+
+def convert_infinity_to_none(value: float | None) -> float | None:
+    return value if value is not None and abs(value) < 1e20 else None
+
+
+class ProgressPrinter:
+    """Print `[seconds, objective, bound]` whenever one of the two values changes."""
+
+    def __init__(self, start_time: float) -> None:
+        self.start_time = start_time
+        self.values: list[float | None] = [None, None]
+
+    def print_change(self, objective: float, bound: float) -> None:
+        values = [convert_infinity_to_none(objective), convert_infinity_to_none(bound)]
+        if values != self.values:
+            self.values = values
+            print(json.dumps([time.monotonic() - self.start_time, *values]), flush=True)
 
 
 def solve_with_highs(request: Request) -> Answer:
@@ -51,6 +71,14 @@ def solve_with_highs(request: Request) -> Answer:
     statuses = [solver.setOptionValue(name, value) for name, value in options.items()]
     if highspy.HighsStatus.kError in [*statuses, solver.readModel(request.model_path)]:
         raise RuntimeError("HiGHS rejected an option or the model")
+    if request.prints_progress:
+        printer = ProgressPrinter(start_time)
+        for callback in (solver.cbMipImprovingSolution, solver.cbMipInterrupt):
+            callback.subscribe(
+                lambda event: printer.print_change(
+                    event.data_out.mip_primal_bound, event.data_out.mip_dual_bound
+                )
+            )
     solver.run()
     seconds = time.monotonic() - start_time
     status = solver.modelStatusToString(solver.getModelStatus()).lower()
@@ -81,6 +109,17 @@ def solve_with_scip(request: Request) -> Answer:
     model.hideOutput()
     model.readProblem(request.model_path)
     model.setParams({"limits/time": request.time_limit_seconds, "limits/gap": request.gap})
+    if request.prints_progress:
+        printer, events = ProgressPrinter(start_time), pyscipopt.SCIP_EVENTTYPE
+
+        def print_bounds(*_: object) -> None:
+            # The primal bound is updated only after the event of a new solution.
+            objective = model.getSolObjVal(model.getBestSol()) if model.getNSols() else 1e20
+            printer.print_change(objective, model.getDualbound())
+
+        model.attachEventHandlerCallback(
+            print_bounds, [events.BESTSOLFOUND, events.DUALBOUNDIMPROVED]
+        )
     model.optimize()
     seconds = time.monotonic() - start_time
     renamed = {
@@ -113,6 +152,7 @@ def solve_with_cpsat(request: Request) -> Answer:
     solver.set_solver_specific_parameters(
         f"num_workers:{request.thread_count} relative_gap_limit:{request.gap} absolute_gap_limit:0"
     )
+    solver.enable_output(request.prints_progress)
     status = solver.solve(model).name.lower()
     seconds = time.monotonic() - start_time
     renamed = {"feasible": "time_limit", "not_solved": "time_limit"}
@@ -181,15 +221,12 @@ SOLVERS: dict[str, Callable[[Request], Answer]] = {
 
 
 def main() -> None:
-    solver, model_path, thread_count, time_limit, gap, output_path = sys.argv[1:]
-    request = Request(
-        model_path, int(thread_count), float(time_limit), float(gap), Path(output_path)
-    )
+    solver, model_path, thread_count, time_limit, gap, output_path, *flags = sys.argv[1:]
+    limits = int(thread_count), float(time_limit), float(gap)
+    request = Request(model_path, *limits, Path(output_path), "--progress" in flags)
     answer = SOLVERS[solver](request)
-    answer.objective, answer.bound = (
-        value if value is not None and abs(value) < 1e20 else None
-        for value in (answer.objective, answer.bound)
-    )
+    answer.objective = convert_infinity_to_none(answer.objective)
+    answer.bound = convert_infinity_to_none(answer.bound)
     request.output_path.write_text(json.dumps(asdict(answer)))
 
 

@@ -35,7 +35,8 @@ fn create_triangles(count: usize) -> Problem {
     for _ in 0..count {
         let pairs = [(); 3].map(|()| builder.add_column(2.0, 0.0, 1.0, true));
         for row in 0..3 {
-            let columns = [pairs[row], pairs[(row + 1) % 3], builder.add_column(3.0, 0.0, 1.0, true)];
+            let columns =
+                [pairs[row], pairs[(row + 1) % 3], builder.add_column(3.0, 0.0, 1.0, true)];
             builder.add_row(1.0, 1.0, columns.map(|column| (column, 1.0)));
         }
     }

@@ -11,7 +11,9 @@ use shunter_model::{Problem, SparseMatrix};
 use crate::executor::{Executor, add_partial_sums};
 use crate::kernel::multiply;
 use crate::preconditioner::{ADAPTATION_RANGE, MOVEMENT_FLOOR};
-use crate::sliced_matrix::{LANE_COUNT, Lanes, NO_VECTOR, Ordering, PART_SIZE, Packing, SlicedMatrix};
+use crate::sliced_matrix::{
+    LANE_COUNT, Lanes, NO_VECTOR, Ordering, PART_SIZE, Packing, SlicedMatrix,
+};
 
 /// The share of its own size that a dual may move beyond the radius of its phase.
 const RELATIVE_DUAL_RADIUS: f64 = 2.0;
@@ -63,8 +65,10 @@ impl Side {
             ordering.blocks.iter().map(|indices| indices.map(get_lane)).collect()
         };
         let values = gather(&|index| variables[index].value, 0.0);
-        let mut blocks: Vec<_> =
-            values.iter().map(|&anchor| Block { anchor, target: anchor, ..Block::default() }).collect();
+        let mut blocks: Vec<_> = values
+            .iter()
+            .map(|&anchor| Block { anchor, target: anchor, ..Block::default() })
+            .collect();
         for (index, &position) in ordering.positions.iter().enumerate() {
             let (block, lane) =
                 (&mut blocks[position as usize / LANE_COUNT], position as usize % LANE_COUNT);
@@ -122,7 +126,9 @@ impl Side {
         let (range, floor) = (ADAPTATION_RANGE as f32, MOVEMENT_FLOOR as f32);
         let tasks = self.blocks.chunks_mut(PART_SIZE).zip(self.magnitudes.chunks_mut(PART_SIZE));
         executor.map(tasks.enumerate(), |(task, (blocks, magnitudes))| {
-            for (index, (block, magnitudes)) in (task * PART_SIZE..).zip(blocks.iter_mut().zip(magnitudes)) {
+            for (index, (block, magnitudes)) in
+                (task * PART_SIZE..).zip(blocks.iter_mut().zip(magnitudes))
+            {
                 let (values, initial) = (self.values[index], self.initial_magnitudes[index]);
                 *magnitudes = std::array::from_fn(|lane| {
                     let ratio = (values[lane] - block.anchor[lane]) / (unit * magnitudes[lane]);
@@ -157,11 +163,13 @@ fn update_values<const IS_ROW: bool>(
             let (value, product, step) = (values[lane], products[lane], block.step[lane]);
             let (lower, upper) = (block.lower[lane], block.upper[lane]);
             if IS_ROW {
-                let dual = clamp(0.0, value + step * (lower - product), value + step * (upper - product));
+                let dual =
+                    clamp(0.0, value + step * (lower - product), value + step * (upper - product));
                 let (center, radius) = (block.target[lane], block.pull[lane]);
                 return clamp(dual, center - radius, center + radius);
             }
-            let (value, pull) = (value - step * (block.cost[lane] - product), step * block.pull[lane]);
+            let (value, pull) =
+                (value - step * (block.cost[lane] - product), step * block.pull[lane]);
             clamp(clamp(block.target[lane], value - pull, value + pull), lower, upper)
         });
         let reflected: Lanes = std::array::from_fn(|lane| 2.0 * ends[lane] - values[lane]);
@@ -224,7 +232,12 @@ impl Engine {
             rows: Side::new(row_ordering, row_matrices, rows, |row| {
                 let values = problem.get_row(row).values.iter();
                 let largest = values.fold(0.0, |largest, value| value.abs().max(largest));
-                [problem.row_lower[row], problem.row_upper[row], 0.0, dual_radius / largest + RELATIVE_DUAL_RADIUS * f64::from(rows[row].value.abs())]
+                [
+                    problem.row_lower[row],
+                    problem.row_upper[row],
+                    0.0,
+                    dual_radius / largest + RELATIVE_DUAL_RADIUS * f64::from(rows[row].value.abs()),
+                ]
             }),
             primal_weight,
         }

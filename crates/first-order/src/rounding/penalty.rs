@@ -64,7 +64,8 @@ impl Penalty {
                 false => ((sign * model.objective[column]).max(0.0) / unit) as f32,
             }
         };
-        let ratios = entries.clone().map(|(row, value)| BIG_M_RATIO * row_scales[row] / value.abs());
+        let ratios =
+            entries.clone().map(|(row, value)| BIG_M_RATIO * row_scales[row] / value.abs());
         Self {
             unit: unit as f32,
             free_step_costs: [1.0, -1.0].map(get_free_step_cost),

@@ -200,7 +200,8 @@ impl<'a> PhaseState<'a> {
         let RoundingSchedule { first_level, level_growth, .. } = self.request.schedule;
         let level = (first_level * level_growth.powi(self.epoch as i32)).min(MAX_LEVEL);
         let seed = self.random.next_u64();
-        let tasks = engine.columns.blocks.chunks_mut(PART_SIZE).zip(penalties.chunks_mut(PART_SIZE));
+        let tasks =
+            engine.columns.blocks.chunks_mut(PART_SIZE).zip(penalties.chunks_mut(PART_SIZE));
         let counts = self.executor.map(tasks.zip(0..), |((blocks, penalties), task)| {
             let (mut random, mut count) = (Xoshiro256PlusPlus::seed_from_u64(seed ^ task), 0);
             for (block, penalties) in blocks.iter_mut().zip(penalties) {

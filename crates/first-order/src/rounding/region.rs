@@ -63,39 +63,42 @@ impl<'a> RoundedPoint<'a> {
         Self { model, values, violated_rows, fractional_columns: vec![], integers: vec![] }
     }
 
-/// Marks the fractional columns, those of the violated rows, and the nearest others up to
+    /// Marks the fractional columns, those of the violated rows, and the nearest others up to
     /// `column_count`. The distance through a row is its length, so a region extends far along the
     /// chains of a network.
-pub fn select_region(&self, column_count: usize) -> Vec<bool> {
- let (problem, seed_rows) = (self.model, &self.violated_rows);
-    let mut is_selected = vec![false; problem.column_count()];
-    let mut is_queued = vec![false; problem.row_count()];
-    let mut queue: BinaryHeap<_> = seed_rows.iter().map(|&row| Reverse((0, row))).collect();
-    seed_rows.iter().for_each(|&row| is_queued[row] = true);
-    let mut select_column = |column: usize, distance: usize, queue: &mut BinaryHeap<_>| {
-        if std::mem::replace(&mut is_selected[column], true) {
-            return 0;
-        }
-        for (row, _) in problem.get_column(column).iter() {
-            let length = problem.get_row(row).len();
-            if length <= MAX_ROW_LENGTH && !std::mem::replace(&mut is_queued[row], true) {
-                queue.push(Reverse((distance + length, row)));
+    pub fn select_region(&self, column_count: usize) -> Vec<bool> {
+        let (problem, seed_rows) = (self.model, &self.violated_rows);
+        let mut is_selected = vec![false; problem.column_count()];
+        let mut is_queued = vec![false; problem.row_count()];
+        let mut queue: BinaryHeap<_> = seed_rows.iter().map(|&row| Reverse((0, row))).collect();
+        seed_rows.iter().for_each(|&row| is_queued[row] = true);
+        let mut select_column = |column: usize, distance: usize, queue: &mut BinaryHeap<_>| {
+            if std::mem::replace(&mut is_selected[column], true) {
+                return 0;
+            }
+            for (row, _) in problem.get_column(column).iter() {
+                let length = problem.get_row(row).len();
+                if length <= MAX_ROW_LENGTH && !std::mem::replace(&mut is_queued[row], true) {
+                    queue.push(Reverse((distance + length, row)));
+                }
+            }
+            1
+        };
+        let mut count: usize = self
+            .fractional_columns
+            .iter()
+            .map(|&column| select_column(column, 0, &mut queue))
+            .sum();
+        while let Some(Reverse((distance, row))) = queue.pop() {
+            if distance > 0 && count >= column_count {
+                break;
+            }
+            for (column, _) in problem.get_row(row).iter() {
+                count += select_column(column, distance, &mut queue);
             }
         }
-        1
-    };
-    let mut count: usize =
-        self.fractional_columns.iter().map(|&column| select_column(column, 0, &mut queue)).sum();
-    while let Some(Reverse((distance, row))) = queue.pop() {
-        if distance > 0 && count >= column_count {
-            break;
-        }
-        for (column, _) in problem.get_row(row).iter() {
-            count += select_column(column, distance, &mut queue);
-        }
+        is_selected
     }
-    is_selected
-}
 }
 
 fn list_violated_rows(problem: &Problem, values: &[f64]) -> Vec<usize> {

@@ -41,7 +41,8 @@ pub(super) fn run_dive(
     is_obsolete: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
     let (started_at, seed) = (Instant::now(), context.random.random());
-    let request = RoundingRequest { model, relaxation, values, duals, schedule, thread_count, seed };
+    let request =
+        RoundingRequest { model, relaxation, values, duals, schedule, thread_count, seed };
     let mut rounding = Rounding::new(request);
     let (mut unsettled_limit, mut previous_count) = (FIRST_UNSETTLED_LIMIT, usize::MAX);
     let values = loop {
@@ -87,7 +88,8 @@ fn complete_continuous_columns(
     point: RoundedPoint,
 ) -> Vec<f64> {
     let time_limit = LP_TIME_PER_NONZERO * model.nonzero_count() as u32;
-    let mut solve = |problem| solve_restricted(context, problem, &point.values, |_| true, time_limit);
+    let mut solve =
+        |problem| solve_restricted(context, problem, &point.values, |_| true, time_limit);
     let (mut lower, mut upper) = (model.row_lower.to_vec(), model.row_upper.to_vec());
     for &row in &point.violated_rows {
         let terms = model.get_row(row).iter().map(|(column, value)| value * point.values[column]);

@@ -167,12 +167,8 @@ impl Improvement {
         let guide = self.guide.lock().clone()?;
         let guard = self.point.read();
         if guard.as_ref()?.violated_row_count() > 0 {
-            let attempt = self.repair.plan_attempt(
-                context,
-                guard.as_ref()?,
-                &guide,
-                &self.structure,
-            );
+            let attempt =
+                self.repair.plan_attempt(context, guard.as_ref()?, &guide, &self.structure);
             let subproblem = Subproblem::new(
                 guard.as_ref()?,
                 attempt.columns,
