@@ -27,7 +27,7 @@ const NONZERO_SHARE: f64 = 0.25;
 
 const APPROXIMATE_LENGTH_LIMIT: usize = 1000;
 /// Earlier rounds find enough cheaper cuts.
-const FIRST_LOCAL_ROUND: usize = 6;
+const FIRST_LOCAL_ROUND: usize = 12;
 
 /// The largest cosine between two cuts that are selected together. Parallel rows make a basis
 /// ill-conditioned, and a first-order method has none.
@@ -36,7 +36,7 @@ const APPROXIMATE_PARALLELISM_LIMIT: f32 = 0.9;
 
 const MICROSECONDS_PER_WORK: f64 = 0.004;
 /// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
-const APPROXIMATE_WORK_FACTOR: u64 = 5;
+const APPROXIMATE_WORK_FACTOR: u64 = 3;
 
 /// An approximate optimum of a relaxation, such as an iterate of a first-order method.
 #[derive(Clone, Copy, Debug)]

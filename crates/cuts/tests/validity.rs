@@ -241,7 +241,7 @@ fn first_order_loop_raises_the_bound_and_never_passes_the_optimum() {
         };
         let mut root = FirstOrderRoot::new(&presolved);
         // Local cuts begin in the later rounds.
-        (0..9).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
+        (0..15).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
         let bound = root.get_bound().get_value();
         assert!(
             bound <= optimum.objective + 1e-6 + 1e-15 * optimum.objective.abs(),

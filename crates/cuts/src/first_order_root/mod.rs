@@ -16,13 +16,13 @@ const IDLE_DUAL: f64 = 1e-6;
 const FIRST_ITERATION_LIMIT: u64 = 2000;
 /// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
 /// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
-const SHORT_ITERATION_LIMIT: u64 = 400;
+const SHORT_ITERATION_LIMIT: u64 = 1000;
 const LONG_ITERATION_LIMIT: u64 = 3000;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
 /// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
 /// loose, so it falls with the fourth power of the round length.
-const LP_TOLERANCE: f64 = 2e-6;
+const LP_TOLERANCE: f64 = 5e-8;
 const SLACK_TOLERANCE: f64 = 0.05;
 /// The loop has stalled when this many rounds together have gained less than `STALL_GAIN`.
 const STALL_ROUND_COUNT: usize = 10;
