@@ -109,6 +109,7 @@ impl EmulatedSearch {
         threads.advance_to(Instant::now());
         let previous_event_time = threads.get_next_event_time();
         let result = update(&mut threads);
+        threads.stop_revoked_slices();
         threads.schedule_threads();
         if threads.get_next_event_time() != previous_event_time {
             self.reschedule.notify_one();

@@ -4,6 +4,7 @@
 //! is accessed or a slice ends, so the cost does not depend on the node rate.
 
 use std::{
+    cmp::Reverse,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -46,9 +47,11 @@ pub(crate) struct Threads {
     thread_count: usize,
     speed: f64,
     objective: Option<f64>,
-    /// One for each busy thread.
+    /// One for each busy thread, in descending order of their end.
     slices: Vec<Slice>,
     reported_busy_count: usize,
+    /// All workers share the counter of the monitor, so it is updated once for many slices.
+    unreported_node_count: u64,
     was_drained: bool,
     /// The time that the state describes.
     now: Instant,
@@ -82,6 +85,7 @@ impl Threads {
             objective: None,
             slices: Vec::new(),
             reported_busy_count: 0,
+            unreported_node_count: 0,
             was_drained: true,
             now,
         }
@@ -94,7 +98,7 @@ impl Threads {
 
     pub fn get_next_event_time(&self) -> Option<Instant> {
         let root_end = Some(self.root_ends_at).filter(|&time| time > self.now);
-        self.slices.iter().map(|slice| slice.ends_at).chain(root_end).min()
+        self.slices.last().map(|slice| slice.ends_at).into_iter().chain(root_end).min()
     }
 
     /// Replays the events up to `time`, in order.
@@ -104,17 +108,25 @@ impl Threads {
                 self.send_event(SearchEvent::FrontierChanged);
             }
             self.account_time(event_time);
-            if let Some(index) = self.slices.iter().position(|slice| slice.ends_at == event_time) {
-                self.finish_slice(index);
+            if let Some(slice) = self.slices.pop_if(|slice| slice.ends_at == event_time) {
+                self.finish_slice(slice);
             }
             self.schedule_threads();
         }
         self.account_time(time);
+        if self.unreported_node_count > 0 {
+            self.monitor
+                .node_count
+                .fetch_add(std::mem::take(&mut self.unreported_node_count), Relaxed);
+        }
+    }
+
+    pub fn stop_revoked_slices(&mut self) {
+        self.slices.retain(|slice| self.frontier.is_running(slice.task));
     }
 
     /// Reacts to a change of the frontier or of a request.
     pub fn schedule_threads(&mut self) {
-        self.slices.retain(|slice| self.frontier.is_running(slice.task));
         self.was_drained &= self.frontier.queued_count() == 0;
         let can_search = !self.is_suspended && self.now >= self.root_ends_at;
         while can_search && self.slices.len() < self.thread_count && self.start_slice() {}
@@ -127,8 +139,9 @@ impl Threads {
         let is_drained = is_queue_empty && self.slices.is_empty();
         let has_drained = !std::mem::replace(&mut self.was_drained, is_drained) && is_drained;
         let has_surplus = !is_queue_empty && std::mem::take(&mut self.is_surplus_requested);
-        let is_flushed = !self.slices.iter().any(|slice| slice.is_interrupted)
-            && std::mem::take(&mut self.is_flush_requested);
+        let is_flushed =
+            self.is_flush_requested && !self.slices.iter().any(|slice| slice.is_interrupted);
+        self.is_flush_requested &= !is_flushed;
         if has_drained || has_surplus || is_flushed {
             self.send_event(SearchEvent::FrontierChanged);
         }
@@ -148,6 +161,7 @@ impl Threads {
                 self.slices[index].ends_at = self.find_end_time(&self.slices[index]).max(self.now);
             }
         }
+        self.slices.sort_by_key(|slice| Reverse(slice.ends_at));
     }
 
     pub fn set_objective(&mut self, objective: f64) -> bool {
@@ -183,32 +197,34 @@ impl Threads {
             is_interrupted: false,
         };
         slice.ends_at = self.find_end_time(&slice);
-        self.slices.push(slice);
+        self.insert_slice(slice);
         true
     }
 
-    fn finish_slice(&mut self, index: usize) {
-        let (tree, slice) = (self.tree.clone(), &mut self.slices[index]);
-        let gated_region = tree.get_gated_region();
+    fn insert_slice(&mut self, slice: Slice) {
+        let index = self.slices.partition_point(|other| other.ends_at > slice.ends_at);
+        self.slices.insert(index, slice);
+    }
+
+    fn finish_slice(&mut self, mut slice: Slice) {
+        let gated_region = self.tree.get_gated_region();
         if slice.region == gated_region {
             (slice.budget, slice.is_interrupted) = (Duration::ZERO, true);
             if self.monitor.get_node_count() < 2 * gated_region.start {
                 slice.ends_at = self.now + GATE_POLL_INTERVAL;
-                return;
+                return self.insert_slice(slice);
             }
         }
-        let slice = self.slices.swap_remove(index);
-        let walk = self.walk_slice(&tree, &slice);
+        let walk = self.walk_slice(&self.tree, &slice);
         if walk.has_crashed {
             self.is_suspended = true;
             return self.send_event(SearchEvent::Failed("the emulated search crashed".into()));
         }
         self.statistics.node_count += walk.node_count;
-        self.monitor.node_count.fetch_add(walk.node_count, Relaxed);
-        walk.best_point
-            .into_iter()
-            .for_each(|(point, objective)| self.record_solution(point, objective));
-        self.frontier.complete_task(slice.task, walk.into_exploration(), slice.cutoff);
+        self.unreported_node_count += walk.node_count;
+        let (best_point, exploration) = (walk.best_point, walk.into_exploration());
+        best_point.inspect(|&(point, objective)| self.record_solution(point, objective));
+        self.frontier.complete_task(slice.task, exploration, slice.cutoff);
     }
 
     fn find_end_time(&self, slice: &Slice) -> Instant {
