@@ -37,6 +37,7 @@ pub(super) struct Collector {
     pub full_reply_time: Duration,
     assignments_per_second: f64,
     assigned_count: usize,
+    is_size_turn: bool,
 }
 
 impl Collector {
@@ -94,7 +95,7 @@ impl Run {
             (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
         let has_demand = self.searchers.starved_count() > 0 || !self.is_pool_stale(context.now);
         while deficit > 0
-            && let Some(donor) = self.searchers.find_heaviest_donor()
+            && let Some(donor) = self.choose_donor(has_demand)
         {
             let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
             let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
@@ -124,6 +125,14 @@ impl Run {
             let heaviness = context.config.heaviness;
             context.outbox.send_message(donor, ToWorker::Release { serial, leaf_count, heaviness });
         }
+    }
+
+    /// Neither the bound nor the size of a frontier predicts its work on all trees, so they take
+    /// turns. By bound alone, one small set of the best nodes is halved again and again.
+    fn choose_donor(&mut self, has_demand: bool) -> Option<ConnectionId> {
+        self.collector.is_size_turn = has_demand && !self.collector.is_size_turn;
+        let largest = self.searchers.find_largest_donor().filter(|_| self.collector.is_size_turn);
+        largest.or_else(|| self.searchers.find_heaviest_donor())
     }
 
     /// An overdue request stays with its donor, but the pool stops counting on it.

@@ -8,6 +8,9 @@ use shunter_protocol::{Heaviness, Load};
 
 use crate::ConnectionId;
 
+/// A depth-first stack or two explain fewer open nodes, so their number says nothing about the work.
+const LARGE_NODE_COUNT_PER_THREAD: u32 = 32;
+
 /// In order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Demand {
@@ -72,14 +75,22 @@ impl Searcher {
         }
     }
 
-    fn get_donor_key(&self, connection: ConnectionId, heaviness: Heaviness) -> Option<DonorKey> {
-        let is_donor = self.load.is_root_solved
+    fn is_donor(&self) -> bool {
+        self.load.is_root_solved
             && self.load.open_node_count > 0
             && self.release_request.is_none()
-            && !self.is_racing;
+            && !self.is_racing
+    }
+
+    fn is_large_donor(&self) -> bool {
+        self.is_donor()
+            && self.load.open_node_count / self.thread_count.max(1) >= LARGE_NODE_COUNT_PER_THREAD
+    }
+
+    fn get_donor_key(&self, connection: ConnectionId, heaviness: Heaviness) -> Option<DonorKey> {
         let (bound, depth) =
             (self.load.lowest_bound.into(), f64::from(self.load.lowest_depth).into());
-        is_donor.then_some(match heaviness {
+        self.is_donor().then_some(match heaviness {
             Heaviness::Bound => (bound, depth, connection),
             Heaviness::Depth => (depth, bound, connection),
         })
@@ -92,6 +103,8 @@ pub(super) struct Searchers {
     /// The worker that has gone longest without an assignment comes first within a demand.
     by_demand: BTreeSet<(Demand, Duration, ConnectionId)>,
     donors: BTreeSet<DonorKey>,
+    /// The donors with a large frontier, by its size.
+    large_donors: BTreeSet<(u32, ConnectionId)>,
     /// Workers with idle threads.
     starved_count: usize,
     thread_count: usize,
@@ -105,6 +118,7 @@ impl Searchers {
             by_connection: FxHashMap::default(),
             by_demand: BTreeSet::new(),
             donors: BTreeSet::new(),
+            large_donors: BTreeSet::new(),
             starved_count: 0,
             thread_count: 0,
             expected_bundle_count: 0,
@@ -136,13 +150,14 @@ impl Searchers {
             (
                 searcher.get_demand().map(|demand| (demand, searcher.get_queue_time(), connection)),
                 searcher.get_donor_key(connection, self.heaviness),
+                searcher.is_large_donor().then_some((searcher.load.open_node_count, connection)),
                 (searcher.release_request.filter(|request| !request.is_overdue))
                     .map_or(0, |request| u64::from(request.bundle_count)),
             )
         };
-        let (old_demand, old_donor, old_expected_count) = get_keys(searcher);
+        let (old_demand, old_donor, old_large_donor, old_expected_count) = get_keys(searcher);
         let result = update(searcher);
-        let (new_demand, new_donor, new_expected_count) = get_keys(searcher);
+        let (new_demand, new_donor, new_large_donor, new_expected_count) = get_keys(searcher);
         let count_starved = |key: Option<(Demand, _, _)>| {
             usize::from(key.is_some_and(|key| key.0 < Demand::Prefetch))
         };
@@ -152,6 +167,7 @@ impl Searchers {
             self.expected_bundle_count + new_expected_count - old_expected_count;
         replace_key(&mut self.by_demand, old_demand, new_demand);
         replace_key(&mut self.donors, old_donor, new_donor);
+        replace_key(&mut self.large_donors, old_large_donor, new_large_donor);
         Some(result)
     }
 
@@ -181,6 +197,11 @@ impl Searchers {
 
     pub fn find_heaviest_donor(&self) -> Option<ConnectionId> {
         self.donors.first().map(|&(.., connection)| connection)
+    }
+
+    /// Returns the donor with the most open nodes, unless its frontier is small.
+    pub fn find_largest_donor(&self) -> Option<ConnectionId> {
+        self.large_donors.last().map(|&(_, connection)| connection)
     }
 
     pub fn searcher_count(&self) -> usize {
