@@ -15,10 +15,30 @@ struct Claims {
     pin_count: u32,
 }
 
+/// One map for each first byte of an id. A single map of 3 million leaves took 2 s to grow, while
+/// commits waited.
+struct ClaimMaps(Box<[FxHashMap<LeafId, Claims>; 256]>);
+
+impl Default for ClaimMaps {
+    fn default() -> Self {
+        Self(Box::new(std::array::from_fn(|_| FxHashMap::default())))
+    }
+}
+
+impl ClaimMaps {
+    fn get_claims(&self, id: LeafId) -> Option<&Claims> {
+        self.0[usize::from(id.0[0])].get(&id)
+    }
+
+    fn get_entry(&mut self, id: LeafId) -> Entry<'_, LeafId, Claims> {
+        self.0[usize::from(id.0[0])].entry(id)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Holdings {
     /// Has no entry without a holder or a pin.
-    by_leaf: FxHashMap<LeafId, Claims>,
+    by_leaf: ClaimMaps,
     /// For each leaf, the number of the assignment that sent it, or 0 if the worker reported it.
     by_worker: FxHashMap<ConnectionId, FxHashMap<LeafId, u32>>,
 }
@@ -26,7 +46,7 @@ pub(super) struct Holdings {
 impl Holdings {
     pub fn add_holder(&mut self, id: LeafId, connection: ConnectionId, assignment_number: u32) {
         if self.by_worker.entry(connection).or_default().insert(id, assignment_number).is_none() {
-            self.by_leaf.entry(id).or_default().holders.push(connection);
+            self.by_leaf.get_entry(id).or_default().holders.push(connection);
         }
     }
 
@@ -46,7 +66,7 @@ impl Holdings {
             ids.iter().for_each(|id| _ = leaves.remove(id));
         }
         for &id in ids {
-            let claims = self.by_leaf.entry(id).or_default();
+            let claims = self.by_leaf.get_entry(id).or_default();
             claims.holders.retain(|holder| *holder != connection);
             claims.pin_count += 1;
         }
@@ -58,11 +78,11 @@ impl Holdings {
     }
 
     pub fn is_claimed(&self, id: LeafId) -> bool {
-        self.by_leaf.contains_key(&id)
+        self.by_leaf.get_claims(id).is_some()
     }
 
     pub fn get_holders(&self, id: LeafId) -> &[ConnectionId] {
-        self.by_leaf.get(&id).map_or(&[], |claims| &claims.holders)
+        self.by_leaf.get_claims(id).map_or(&[], |claims| &claims.holders)
     }
 
     /// Iterates over a worker's leaves and their assignment numbers.
@@ -75,12 +95,12 @@ impl Holdings {
     }
 
     pub fn claimed_count(&self) -> usize {
-        self.by_leaf.len()
+        self.by_leaf.0.iter().map(FxHashMap::len).sum()
     }
 
     /// Returns whether the leaf is still claimed.
     fn update_claims(&mut self, id: LeafId, update: impl FnOnce(&mut Claims)) -> bool {
-        let Entry::Occupied(mut entry) = self.by_leaf.entry(id) else { return false };
+        let Entry::Occupied(mut entry) = self.by_leaf.get_entry(id) else { return false };
         update(entry.get_mut());
         let is_claimed = !entry.get().holders.is_empty() || entry.get().pin_count > 0;
         if !is_claimed {
