@@ -28,14 +28,17 @@ pub enum Method {
     SubMip,
     /// Wedelin's heuristic, for choice rows.
     Wedelin,
+    /// The rounding of a first-order solution.
+    Dive,
 }
 
 impl Method {
-    /// Returns the smallest size in matrix entries, and the number of sizes, which double.
-    fn get_sizes(self) -> (usize, usize) {
+    /// Returns the sizes in matrix entries.
+    fn get_sizes(self) -> &'static [usize] {
         match self {
-            Self::SubMip => (2000, 6),
-            Self::Wedelin => (80_000, 4),
+            Self::SubMip => &[2000, 4000, 8000, 16_000, 32_000],
+            Self::Wedelin => &[80_000, 160_000, 320_000],
+            Self::Dive => &[12_000, 40_000, 150_000, 700_000],
         }
     }
 }
@@ -71,11 +74,12 @@ pub struct StrategyTable {
 impl StrategyTable {
     pub fn new(structure: &RowStructure) -> Self {
         let sub_mips = structure.list_class_sets().into_iter().map(|set| (Method::SubMip, set));
+        let dives = structure.list_dive_class_sets().into_iter().map(|set| (Method::Dive, set));
         let wedelin = structure.get_choice_classes().map(|set| (Method::Wedelin, set));
         let create_records = |(kind, (method, classes)): (usize, (Method, ClassSet))| {
-            let (smallest_size, size_count) = method.get_sizes();
+            let sizes = method.get_sizes();
             let create_record = |level: usize| {
-                let region = Region { shape: Shape::Paths, classes, size: smallest_size << level };
+                let region = Region { shape: Shape::Paths, classes, size: sizes[level] };
                 let strategy = Strategy { method, region, indices: (kind, level) };
                 let mean_seconds = 1e-6 * region.size as f64;
                 Record {
@@ -87,11 +91,10 @@ impl StrategyTable {
                     unreported: [0.0; 3],
                 }
             };
-            let is_useful =
-                |&level: &usize| level == 0 || smallest_size << (level - 1) < structure.entry_count;
-            (0..size_count).filter(is_useful).map(create_record).collect()
+            let is_useful = |&level: &usize| level == 0 || sizes[level - 1] < structure.entry_count;
+            (0..sizes.len()).filter(is_useful).map(create_record).collect()
         };
-        let kinds = sub_mips.chain(wedelin).enumerate().map(create_records).collect();
+        let kinds = sub_mips.chain(wedelin).chain(dives).enumerate().map(create_records).collect();
         Self { kinds, total_seconds: 0.0 }
     }
 

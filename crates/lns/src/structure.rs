@@ -72,6 +72,17 @@ impl RowStructure {
         partial_sets.chain(single_sets).chain([all]).map(ClassSet).collect()
     }
 
+    /// Returns the sets worth a dive: all classes, and those without the links and the choices.
+    pub(crate) fn list_dive_class_sets(&self) -> Vec<ClassSet> {
+        let mut sets = vec![ClassSet::ALL];
+        for bit in [LINK_ROWS, CHOICE_ROWS].into_iter().filter(|&bit| self.is_common(bit)) {
+            let rest = sets[sets.len() - 1].0 & !bit;
+            let has_class = |class: u8| rest & 1 << class != 0 && self.is_common(1 << class);
+            sets.extend((0..CLASS_COUNT).any(has_class).then_some(ClassSet(rest)));
+        }
+        sets
+    }
+
     /// Returns the class of the covering, partitioning and packing rows, if those are common.
     pub(crate) fn get_choice_classes(&self) -> Option<ClassSet> {
         self.is_common(CHOICE_ROWS).then_some(ClassSet(CHOICE_ROWS))

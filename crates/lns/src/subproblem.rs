@@ -18,6 +18,7 @@ const SMOOTHED_CHANGE_COUNT: f64 = 2.0;
 pub struct Subproblem {
     pub problem: Problem,
     pub(crate) columns: Vec<u32>,
+    pub(crate) rows: Vec<usize>,
     pub start_values: Vec<f64>,
 }
 
@@ -52,6 +53,7 @@ impl Subproblem {
         }
         let mut rows: Vec<_> = rows.into_iter().collect();
         rows.sort_unstable_by_key(|(row, _)| *row);
+        let row_indices = rows.iter().map(|(row, _)| *row).collect();
         for (row, mut entries) in rows {
             let activity = point.activities[row];
             let free_activity: f64 =
@@ -75,7 +77,21 @@ impl Subproblem {
             }
             builder.add_row(lower, upper, entries);
         }
-        Self { problem: builder.build(), columns, start_values }
+        Self { problem: builder.build(), columns, rows: row_indices, start_values }
+    }
+
+    /// Returns the median cost of the integer columns that the start uses, among those with a cost.
+    pub fn compute_typical_cost(&self) -> f64 {
+        let Problem { objective, is_integer, column_lower, .. } = &self.problem;
+        let is_used = |&column: &usize| {
+            is_integer[column]
+                && objective[column] != 0.0
+                && self.start_values[column] > column_lower[column]
+        };
+        let mut costs: Vec<_> =
+            (0..self.columns.len()).filter(is_used).map(|column| objective[column].abs()).collect();
+        costs.sort_unstable_by(f64::total_cmp);
+        costs.get(costs.len() / 2).copied().unwrap_or(0.0)
     }
 
     /// Writes `values`, a solution of [`Self::problem`], into a vector with the columns of the model.

@@ -5,14 +5,18 @@ use shunter_model::{Problem, ProblemBuilder};
 
 /// Three tasks, each done by its column `2 * task` at cost 10 or `2 * task + 1` at cost 3. At most
 /// two cheap columns may be used.
-fn build_problem() -> Problem {
+fn create_builder() -> ProblemBuilder {
     let mut builder = ProblemBuilder::default();
     for _ in 0..3 {
         let columns = [10.0, 3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
         builder.add_row(1.0, 1.0, columns.map(|column| (column, 1.0)));
     }
     builder.add_row(f64::NEG_INFINITY, 2.0, [1, 3, 5].map(|column| (column, 1.0)));
-    builder.build()
+    builder
+}
+
+fn build_problem() -> Problem {
+    create_builder().build()
 }
 
 fn create_point(values: [f64; 6]) -> WorkingPoint {
@@ -56,4 +60,19 @@ fn a_violated_row_is_selected_and_its_repair_lowers_the_subproblem_objective() {
     assert_eq!(subproblem.problem.verify_solution(&mut repaired).unwrap(), -97.0);
     assert_eq!(point.apply_move(&subproblem.convert_to_move(&repaired)), Some(-3.0));
     assert_eq!(point.violated_row_count(), 0);
+}
+
+#[test]
+fn the_relaxation_of_a_subproblem_has_the_cuts_on_its_columns() {
+    let mut builder = create_builder();
+    builder.add_row(f64::NEG_INFINITY, 1.0, [(1, 1.0), (3, 1.0)]);
+    builder.add_row(f64::NEG_INFINITY, 1.0, [(1, 1.0), (4, 0.5)]);
+    let guide =
+        Guide::new(&builder.build(), vec![0.1, 0.9, 0.3, 0.7, 0.5, 0.5], &[1., 2., 3., 4., 5., 6.]);
+    let point = create_point([0.0, 1.0, 1.0, 0.0, 0.0, 1.0]);
+    let subproblem = Subproblem::new(&point, vec![2, 3], 0.0);
+    let GuidedRelaxation { problem, values, duals } =
+        GuidedRelaxation::new(&subproblem, &point, &guide);
+    assert_eq!((values, duals), (vec![0.3, 0.7], vec![2.0, 4.0, 5.0]));
+    assert_eq!((problem.get_row(2).indices, problem.row_upper[2]), (&[1][..], 0.0));
 }

@@ -68,7 +68,7 @@ impl ProofPool {
         };
         let max_length = 30 + relaxation.problem.column_count() / 4;
         if let Some(proof) = self.build_proof(relaxation, &multipliers, uses_threshold)
-            && proof.terms.len() <= 1.0 as usize * max_length
+            && proof.terms.len() <= max_length
             && proof.compute_slack(&relaxation.domain, threshold) < 0.0
         {
             self.proofs.push(proof);
