@@ -106,4 +106,4 @@ solves each as an integer program.
 Blocks that can be solved quickly have almost no gap left after the cuts, so further local cuts would gain
 little as well. Adding the block bounds as rows and repeating stalled at once (120,316 to 120,365 in six
 passes), and at 30,000 variables the first-order engine did not recover its earlier bound on those rows. Larger
-blocks with minutes of search each would suit a cluster, and were not tried.
+blocks with minutes of search each would suit a cluster; `journal/large-bound.md` shows how little they prove.

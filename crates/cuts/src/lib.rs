@@ -50,6 +50,7 @@ pub enum CutKind {
 }
 
 impl CutKind {
+    /// The kinds of the simplex loop. Only [`Separator::separate_solution`] finds local cuts.
     pub const ALL: [Self; 7] = [
         Self::KnapsackCover,
         Self::Clique,
