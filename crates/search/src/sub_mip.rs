@@ -30,6 +30,8 @@ pub(crate) struct SubMip<'a> {
     pub start: Option<&'a [f64]>,
     /// Also ends a root that runs past `work_limit`, at the cost of reproducibility.
     pub deadline: Option<Instant>,
+    /// An earlier deadline, which applies once the search has found a solution.
+    pub solved_deadline: Option<Instant>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
 }
@@ -57,6 +59,7 @@ impl<'a> SubMip<'a> {
             work_limit,
             start: None,
             deadline: None,
+            solved_deadline: None,
             is_general_proof: false,
         }
     }
@@ -120,7 +123,10 @@ impl<'a> SubMip<'a> {
             shared.set_incumbent(problem.compute_objective(start), Some(start.into()));
         }
         shared.update_state(|state| add_root_leaf(&mut state.frontier));
-        let is_late = || self.deadline.is_some_and(|deadline| Instant::now() > deadline);
+        let is_past =
+            |deadline: Option<Instant>| deadline.is_some_and(|time| Instant::now() > time);
+        let is_solved = || shared.lock_state().incumbent_objective.is_some();
+        let is_late = || is_past(self.deadline) || (is_past(self.solved_deadline) && is_solved());
         let work = run_thread(&shared, self.work_limit, &|| context.should_stop() || is_late());
         context.add_work(work);
         let frontier = &mut shared.lock_state().frontier;

@@ -12,11 +12,15 @@ use crate::{pool::ThreadContext, sub_mip::SubMip};
 
 /// The first sub-MIP gets at most this many unsettled columns, and each later one a third as many.
 const FIRST_UNSETTLED_LIMIT: usize = 100;
+/// A rounding that stalls with more unsettled columns gets no sub-MIP.
+const REGION_UNSETTLED_LIMIT: usize = 300;
 /// A sub-MIP frees this many columns for each unsettled one, within `REGION_SIZES`.
 const REGION_FACTOR: usize = 15;
 const REGION_SIZES: (usize, usize) = (1000, 5000);
 /// It may take this share of the time that the dive has taken so far.
-const REGION_TIME_SHARE: f64 = 0.2;
+const REGION_TIME_SHARE: f64 = 0.3;
+/// Any exact solve ends after this share if it has a solution.
+const SOLVED_TIME_SHARE: f64 = 0.15;
 /// Without its continuous columns a dive is lost, so this limit is generous.
 const LP_TIME_PER_NONZERO: Duration = Duration::from_micros(50);
 /// An integer column with a larger range usually follows from the others, like a continuous one.
@@ -44,82 +48,104 @@ pub(super) fn run_dive(
     let request =
         RoundingRequest { model, relaxation, values, duals, schedule, thread_count, seed };
     let mut rounding = Rounding::new(request);
-    let (mut unsettled_limit, mut previous_count) = (FIRST_UNSETTLED_LIMIT, usize::MAX);
+    let (mut unsettled_limit, mut previous_count) = (FIRST_UNSETTLED_LIMIT, REGION_UNSETTLED_LIMIT);
     let values = loop {
         let should_stop = || context.should_stop() || is_obsolete();
         let point = rounding.run_phases(unsettled_limit, &should_stop)?;
         let (count, time) = (point.get_unsettled_count(), started_at.elapsed());
         tracing::trace!(count, ?time, "unsettled columns");
+        let mut completion = Completion { context, model, dive_time: time };
         if (1..previous_count).contains(&count)
-            && let Some(values) = complete_region(context, model, point, time)
+            && let Some(values) = completion.solve_region(point)
         {
             break values;
         }
         if count == 0 || count > unsettled_limit {
-            break complete_continuous_columns(context, model, point.round_columns());
+            break completion.solve_dependent_columns(point.round_columns());
         }
         (unsettled_limit, previous_count) = (count / 3, count);
     };
     (!context.should_stop()).then_some(values)
 }
 
-/// Solves for the continuous and wide columns, and for the region of the unsettled ones.
-fn complete_region(
-    context: &mut ThreadContext,
-    model: &Problem,
-    point: &RoundedPoint,
-    elapsed_time: Duration,
-) -> Option<Vec<f64>> {
-    let size = (REGION_FACTOR * point.get_unsettled_count()).clamp(REGION_SIZES.0, REGION_SIZES.1);
-    let is_in_region = point.select_region(size);
-    let is_fixed = |column: usize| {
-        let range = model.column_upper[column] - model.column_lower[column];
-        range <= NARROW_RANGE && !is_in_region[column]
-    };
-    let time_limit = elapsed_time.mul_f64(REGION_TIME_SHARE);
-    solve_restricted(context, model, &point.values, is_fixed, time_limit)
+/// The exact solves at the end of a dive.
+struct Completion<'a, 'b> {
+    context: &'a mut ThreadContext<'b>,
+    model: &'a Problem,
+    /// The time that the dive has taken so far.
+    dive_time: Duration,
 }
 
-/// Solves for the continuous columns of `point`. If that fails, it accepts the violated rows, so that
-/// a repair is left with those alone and not with the noise of all other rows.
-fn complete_continuous_columns(
-    context: &mut ThreadContext,
-    model: &Problem,
-    point: RoundedPoint,
-) -> Vec<f64> {
-    let time_limit = LP_TIME_PER_NONZERO * model.nonzero_count() as u32;
-    let mut solve =
-        |problem| solve_restricted(context, problem, &point.values, |_| true, time_limit);
+impl Completion<'_, '_> {
+    /// Solves for the continuous and wide columns, and for the region of the unsettled ones.
+    fn solve_region(&mut self, point: &RoundedPoint) -> Option<Vec<f64>> {
+        let (model, size) = (self.model, REGION_FACTOR * point.get_unsettled_count());
+        let is_in_region = point.select_region(size.clamp(REGION_SIZES.0, REGION_SIZES.1));
+        let is_fixed = |column| is_narrow(model, column) && !is_in_region[column];
+        let time_limit = self.dive_time.mul_f64(REGION_TIME_SHARE);
+        self.solve_restricted(model, &point.values, &is_fixed, time_limit)
+    }
+
+    /// Solves for the columns that follow from the decisions of `point`. Each attempt accepts more of
+    /// its violated rows. Those of a network come last, because no local repair can balance them.
+    fn solve_dependent_columns(&mut self, point: RoundedPoint) -> Vec<f64> {
+        let (model, RoundedPoint { values, violated_rows, .. }) = (self.model, point);
+        let time_limit = LP_TIME_PER_NONZERO * model.nonzero_count() as u32;
+        let is_integer = |column: usize| model.is_integer[column];
+        let mut solution = self.solve_restricted(model, &values, &is_integer, time_limit);
+        if solution.is_none() {
+            let is_fixed = |column| is_narrow(model, column);
+            let is_decided =
+                |&row: &usize| model.get_row(row).iter().all(|entry| is_fixed(entry.0));
+            let relaxed =
+                relax_rows(model, &values, violated_rows.iter().copied().filter(is_decided));
+            solution = self.solve_restricted(&relaxed, &values, &is_fixed, self.dive_time);
+        }
+        if solution.is_none() && !violated_rows.is_empty() {
+            let relaxed = relax_rows(model, &values, violated_rows.into_iter());
+            solution = self.solve_restricted(&relaxed, &values, &is_integer, time_limit);
+        }
+        solution.unwrap_or(values)
+    }
+
+    /// Solves `problem` with the columns that `is_fixed` at `values`.
+    fn solve_restricted(
+        &mut self,
+        problem: &Problem,
+        values: &[f64],
+        is_fixed: &dyn Fn(usize) -> bool,
+        time_limit: Duration,
+    ) -> Option<Vec<f64>> {
+        let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+        for column in (0..values.len()).filter(|&column| is_fixed(column)) {
+            (lower[column], upper[column]) = (values[column], values[column]);
+        }
+        let sub_mip = SubMip {
+            threshold: f64::MAX,
+            deadline: Some(Instant::now() + time_limit),
+            solved_deadline: Some(Instant::now() + self.dive_time.mul_f64(SOLVED_TIME_SHARE)),
+            ..SubMip::new(self.context, problem, (&lower, &upper), f64::INFINITY)
+        };
+        let started_at = Instant::now();
+        let solution = solve_for_best(self.context, &sub_mip);
+        tracing::trace!(is_solved = solution.is_some(), time = ?started_at.elapsed(), "completion");
+        solution
+    }
+}
+
+fn is_narrow(problem: &Problem, column: usize) -> bool {
+    problem.is_integer[column]
+        && problem.column_upper[column] - problem.column_lower[column] <= NARROW_RANGE
+}
+
+/// Widens the sides of `rows` to include their activities at `values`.
+fn relax_rows(model: &Problem, values: &[f64], rows: impl Iterator<Item = usize>) -> Problem {
     let (mut lower, mut upper) = (model.row_lower.to_vec(), model.row_upper.to_vec());
-    for &row in &point.violated_rows {
-        let terms = model.get_row(row).iter().map(|(column, value)| value * point.values[column]);
+    for row in rows {
+        let terms = model.get_row(row).iter().map(|(column, value)| value * values[column]);
         let activity: f64 = terms.sum();
         lower[row] = lower[row].min(activity.floor());
         upper[row] = upper[row].max(activity.ceil());
     }
-    let relaxed = Problem { row_lower: lower.into(), row_upper: upper.into(), ..model.clone() };
-    let has_violation = !point.violated_rows.is_empty();
-    solve(model).or_else(|| has_violation.then(|| solve(&relaxed))?).unwrap_or(point.values)
-}
-
-/// Solves `problem` with the integer columns that `is_fixed` at `values`.
-fn solve_restricted(
-    context: &mut ThreadContext,
-    problem: &Problem,
-    values: &[f64],
-    is_fixed: impl Fn(usize) -> bool,
-    time_limit: Duration,
-) -> Option<Vec<f64>> {
-    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-    for (column, &value) in values.iter().enumerate() {
-        if problem.is_integer[column] && is_fixed(column) {
-            (lower[column], upper[column]) = (value, value);
-        }
-    }
-    let sub_mip = SubMip {
-        threshold: f64::MAX,
-        deadline: Some(Instant::now() + time_limit),
-        ..SubMip::new(context, problem, (&lower, &upper), f64::INFINITY)
-    };
-    solve_for_best(context, &sub_mip)
+    Problem { row_lower: lower.into(), row_upper: upper.into(), ..model.clone() }
 }

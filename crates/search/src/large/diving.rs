@@ -1,5 +1,7 @@
 //! When to dive, and with how much effort.
 
+use std::time::{Duration, Instant};
+
 use shunter_first_order::RoundingSchedule;
 use shunter_model::Problem;
 
@@ -38,11 +40,18 @@ pub(super) struct Diver<'a> {
     /// The rounds of the root at the last call of [`Self::is_dive_due`].
     round_count: usize,
     next_careful_round: usize,
+    last_dive_time: Duration,
 }
 
 impl<'a> Diver<'a> {
     pub fn new(improvement: &'a Improvement, problem: &'a Problem) -> Self {
-        Self { improvement, problem, round_count: 0, next_careful_round: FIRST_CAREFUL_ROUND }
+        Self {
+            improvement,
+            problem,
+            round_count: 0,
+            next_careful_round: FIRST_CAREFUL_ROUND,
+            last_dive_time: Duration::ZERO,
+        }
     }
 
     /// Returns whether to dive from the root's solution after `round_count` rounds.
@@ -50,12 +59,19 @@ impl<'a> Diver<'a> {
         self.round_count = round_count;
         let assignment = self.improvement.link.get_assignment();
         let is_careful_due = round_count >= self.next_careful_round;
+        // A dive would take the threads of a repair, and then discard its work.
+        let is_repairing = self.improvement.is_repairing();
+        if is_repairing && self.improvement.repair.get_stall_time() <= self.last_dive_time {
+            return false;
+        }
         if has_incumbent(context) {
             return assignment.is_diver && is_careful_due;
         }
         // A repair can stall on a few rows, so dives go on until one gives a solution.
         (assignment.is_diver || !assignment.solves_root)
-            && (is_careful_due || !self.improvement.is_point_expected(context.shared))
+            && (is_careful_due
+                || is_repairing
+                || !self.improvement.is_point_expected(context.shared))
     }
 
     pub fn dive_from_relaxation(
@@ -75,9 +91,10 @@ impl<'a> Diver<'a> {
         };
         let schedule = if is_careful { CAREFUL_DIVE } else { QUICK_DIVE };
         let start = DiveStart { relaxation, values: &values, duals: &duals };
-        if let Some(values) =
-            run_dive(context, self.problem, start, schedule, thread_count, &is_obsolete)
-        {
+        let started_at = Instant::now();
+        let values = run_dive(context, self.problem, start, schedule, thread_count, &is_obsolete);
+        self.last_dive_time = started_at.elapsed();
+        if let Some(values) = values {
             self.improvement.abandon_repair(shared);
             self.improvement.offer_point(values);
             self.improvement.exchange_solutions(context);

@@ -168,8 +168,11 @@ impl Driver<'_> {
     ) -> RunStatus {
         let (shared, link, round) =
             (context.shared, &self.improvement.link, root.get_round_count());
-        let is_first = round == 0 && !self.improvement.is_repairing();
-        let share = if is_first { 0.8 } else { balance.bound_share };
+        let share = match (self.improvement.is_repairing(), round) {
+            (true, _) => balance.bound_share.min(0.2),
+            (false, 0) => 0.8,
+            (false, _) => balance.bound_share,
+        };
         let cluster_thread_count = link.get_assignment().cluster_thread_count;
         let requested_count = (share * cluster_thread_count as f64) as usize;
         let thread_count = self.borrow_threads(context, requested_count, Activity::Search);

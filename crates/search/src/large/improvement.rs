@@ -26,6 +26,8 @@ use crate::pool::{Heuristic, Shared, ThreadContext};
 
 /// A point that violates more than this share of the rows is not worth a repair.
 const MAX_VIOLATED_SHARE: f64 = 0.3;
+/// An infeasible point replaces a feasible one if it is cheaper by this share, which pays its repair.
+const REPAIR_MARGIN: f64 = 0.005;
 
 pub(crate) struct Improvement {
     problem: Problem,
@@ -37,7 +39,7 @@ pub(crate) struct Improvement {
     exchange: Exchange,
     has_point: AtomicBool,
     is_point_announced: AtomicBool,
-    repair: Repair,
+    pub(super) repair: Repair,
     /// The attempts since the last one that gained.
     futile_count: AtomicU32,
     largest_cost: f64,
@@ -115,6 +117,10 @@ impl Improvement {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(other.get_objective().to_bits());
         if other.violated_row_count() == 0 && other.get_objective() < point.get_objective() {
             other.apply_move(&find_fusion_move(other, point.get_values(), random));
+            return false;
+        }
+        let margin = REPAIR_MARGIN * point.get_objective().abs();
+        if other.get_objective() < point.get_objective() - margin {
             return false;
         }
         let step = find_fusion_move(point, other.get_values(), random);

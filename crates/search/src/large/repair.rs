@@ -3,8 +3,12 @@
 //! While repairs succeed they stay small. As the share of failures rises, so does the level, which
 //! doubles the size of the neighbourhoods and the penalty on violations.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{ClassSet, Guide, Region, RowStructure, Shape, WorkingPoint, select_columns};
 
@@ -22,6 +26,8 @@ const FAILURE_LIMIT: u32 = 100;
 pub(super) struct Repair {
     pressure: AtomicU32,
     consecutive_failure_count: AtomicU32,
+    /// The time of the first failure since the last success.
+    failing_since: Mutex<Option<Instant>>,
 }
 
 pub(super) struct RepairAttempt {
@@ -58,10 +64,17 @@ impl Repair {
             false => Some((pressure + 1).min(MAX_LEVEL * PRESSURE_PER_LEVEL)),
         };
         _ = self.pressure.fetch_update(Relaxed, Relaxed, update_pressure);
-        match is_success {
-            true => self.consecutive_failure_count.store(0, Relaxed),
-            false => _ = self.consecutive_failure_count.fetch_add(1, Relaxed),
+        if is_success {
+            self.forget_failures();
+        } else {
+            self.consecutive_failure_count.fetch_add(1, Relaxed);
+            self.failing_since.lock().get_or_insert_with(Instant::now);
         }
+    }
+
+    /// Returns for how long all attempts have failed.
+    pub fn get_stall_time(&self) -> Duration {
+        self.failing_since.lock().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     pub fn is_hopeless(&self, thread_count: usize) -> bool {
@@ -70,6 +83,11 @@ impl Repair {
 
     pub fn reset_counts(&self) {
         self.pressure.store(0, Relaxed);
+        self.forget_failures();
+    }
+
+    fn forget_failures(&self) {
         self.consecutive_failure_count.store(0, Relaxed);
+        *self.failing_since.lock() = None;
     }
 }
