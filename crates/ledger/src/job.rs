@@ -9,9 +9,9 @@ use shunter_tree::{
 };
 
 use crate::{
-    BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobRecord, JobStatus,
-    LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply, Start,
-    StartOutcome, WorkerId,
+    AuditLog, BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobRecord,
+    JobStatus, LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply,
+    Start, StartOutcome, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -28,7 +28,7 @@ pub struct Job {
     /// A subset of the open leaves.
     pub quarantined_leaves: BTreeSet<LeafId>,
     /// For an audited job, each applied refinement in order, the ledger's own prunes included.
-    pub audit_log: Vec<Refinement>,
+    pub audit_log: AuditLog,
     pub connected_thread_seconds: f64,
     /// The lowest cutoff that an applied refinement has assumed.
     lowest_cutoff: f64,
@@ -42,7 +42,7 @@ impl Job {
             history: History::default(),
             tree: None,
             quarantined_leaves: BTreeSet::new(),
-            audit_log: Vec::new(),
+            audit_log: AuditLog::default(),
             connected_thread_seconds: 0.0,
             lowest_cutoff: f64::INFINITY,
             next_sequences: BTreeMap::new(),
@@ -352,7 +352,7 @@ impl Job {
             }
         }
         if self.record.spec.options.is_audited {
-            self.audit_log.push(refinement);
+            self.audit_log.push_refinement(refinement);
         }
     }
 

@@ -8,6 +8,7 @@
 //! - The incumbent never gets worse, and the bound never decreases.
 //! - Only the ledger ends a job, and at most one job is running.
 
+mod audit_log;
 mod command;
 mod history;
 mod ids;
@@ -16,6 +17,7 @@ mod ledger;
 mod open_tree;
 mod record;
 
+pub use audit_log::AuditLog;
 pub use command::{
     Action, Command, JobChange, JobClock, LedgerError, Preparation, RefinementBatch,
     RefinementOutcome, Reply,

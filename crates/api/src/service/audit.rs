@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
-use shunter_ledger::{Job, JobRecord};
+use shunter_ledger::{AuditLog, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, write_mps};
 use shunter_search::Prepared;
 use shunter_transport::run_blocking;
@@ -17,7 +17,7 @@ const AUDIT_FORMAT_VERSION: u32 = 1;
 struct AuditSnapshot {
     record: JobRecord,
     root_id: Option<LeafId>,
-    refinements: Vec<Refinement>,
+    refinements: AuditLog,
     open_leaves: Vec<(LeafId, f64)>,
 }
 
@@ -113,10 +113,10 @@ fn encode_lines(header: AuditLine, snapshot: &AuditSnapshot) -> serde_json::Resu
         bound: encode_number(bound),
     });
     let end = AuditLine::End {
-        refinement_count: snapshot.refinements.len(),
+        refinement_count: snapshot.refinements.refinement_count(),
         open_leaf_count: snapshot.open_leaves.len(),
     };
-    let refinements = snapshot.refinements.iter().map(convert_refinement);
+    let refinements = snapshot.refinements.iter_refinements().map(convert_refinement);
     let mut export = Vec::new();
     for line in [header].into_iter().chain(refinements).chain(open_leaves).chain([end]) {
         serde_json::to_writer(&mut export, &line)?;
