@@ -4,7 +4,13 @@
 //! discard optimal points, so no branch or fixing of it reaches the job's tree: only its solutions,
 //! and the fact that a whole problem is exhausted.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use rand::Rng;
 use shunter_engine::SearchContext;
@@ -113,9 +119,13 @@ impl<'a> SubMip<'a> {
             },
             max_open_node_count: 100_000,
         };
+        // The stop condition is also polled under the lock of the state, so it cannot read that.
+        let is_solved = Arc::new(AtomicBool::new(false));
+        let solved_flag = is_solved.clone();
         let forward_solution = move |event| {
             if let SearchEvent::Solution { values, .. } = event {
                 on_solution(&values);
+                solved_flag.store(true, Relaxed);
             }
         };
         let shared = Shared::new(config, Box::new(forward_solution));
@@ -125,8 +135,8 @@ impl<'a> SubMip<'a> {
         shared.update_state(|state| add_root_leaf(&mut state.frontier));
         let is_past =
             |deadline: Option<Instant>| deadline.is_some_and(|time| Instant::now() > time);
-        let is_solved = || shared.lock_state().incumbent_objective.is_some();
-        let is_late = || is_past(self.deadline) || (is_past(self.solved_deadline) && is_solved());
+        let is_late =
+            || is_past(self.deadline) || (is_past(self.solved_deadline) && is_solved.load(Relaxed));
         let work = run_thread(&shared, self.work_limit, &|| context.should_stop() || is_late());
         context.add_work(work);
         let frontier = &mut shared.lock_state().frontier;
