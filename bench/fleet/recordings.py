@@ -11,6 +11,8 @@ from pathlib import Path
 from drive import Json
 from record import SAMPLE_COLUMNS
 
+CLOCK_TOLERANCE_SECONDS = 0.5
+
 
 @dataclass
 class LogLine:
@@ -46,9 +48,17 @@ class Recording:
         """Returns the seconds of the interval in which the recording went on."""
         return max(0.0, min(end, self.sample_times[-1]) - max(start, self.sample_times[0]))
 
-    def find_log_lines(self, message: str, start: float, end: float) -> list[LogLine]:
-        lines = (line for line in self.log_lines if start <= line.time <= end)
-        return [line for line in lines if line.fields.get("message") == message]
+    def find_log_lines(self, message: str, run: "Run") -> list[LogLine]:
+        """Returns the lines from the time of `run`, without those that name another job."""
+        start, end = run.start - CLOCK_TOLERANCE_SECONDS, run.end + CLOCK_TOLERANCE_SECONDS
+        job_id = int(run.status["job_id"])
+        return [
+            line
+            for line in self.log_lines
+            if start <= line.time <= end
+            and line.fields.get("message") == message
+            and line.fields.get("job", job_id) == job_id
+        ]
 
 
 def read_recording(path: Path) -> Recording:

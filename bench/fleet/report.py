@@ -8,7 +8,7 @@ also have files `solo-NAME.json`, each the output of a `shunter solve --json` on
 import argparse
 import json
 import math
-from collections import Counter
+from collections import Counter, deque
 from pathlib import Path
 
 from drive import Json
@@ -112,22 +112,31 @@ def summarize_solo_rates(
 def summarize_incumbent_delays(
     run: Run, coordinators: list[Recording], workers: list[Recording]
 ) -> Json:
-    """Measures from each commit until each process has heard of that objective or a better one."""
+    """Measures from each commit until each process has heard of that objective or a better one.
+
+    A process that loads the model later gets the incumbent with the job, and is left out.
+    """
     commits = [
         line
         for coordinator in coordinators
-        for line in coordinator.find_log_lines("committed an incumbent", run.start, run.end)
+        for line in coordinator.find_log_lines("committed an incumbent", run)
     ]
+    commits.sort(key=lambda line: -line.fields["objective"])
     delays, missing_count = [], 0
     for worker in workers:
-        lines = worker.find_log_lines("received an incumbent", run.start, run.end)
-        for index in range(worker.process_count):
-            receipts = [line for line in lines if line.process_index == index]
-            for commit in commits:
-                objective = commit.fields["objective"]
-                times = (line.time for line in receipts if line.fields["objective"] <= objective)
-                if (time := next(times, None)) is not None:
-                    delays.append(time - commit.time)
+        lines = worker.find_log_lines("received an incumbent", run)
+        starts = {
+            line.process_index: line.time for line in worker.find_log_lines("has the model", run)
+        }
+        for index, start in starts.items():
+            receipts = deque(line for line in lines if line.process_index == index)
+            for commit in (
+                line for line in commits if start <= line.time <= worker.sample_times[-1]
+            ):
+                while receipts and receipts[0].fields["objective"] > commit.fields["objective"]:
+                    receipts.popleft()
+                if receipts:
+                    delays.append(receipts[0].time - commit.time)
                 else:
                     missing_count += 1
     return {
@@ -142,7 +151,7 @@ def summarize_model_delivery(
     run: Run, coordinators: list[Recording], workers: list[Recording]
 ) -> Json:
     def find_lines(recordings: list[Recording], message: str) -> list[tuple[float, Json]]:
-        lists = (each.find_log_lines(message, run.start, run.end) for each in recordings)
+        lists = (each.find_log_lines(message, run) for each in recordings)
         return [(line.time, line.fields) for lines in lists for line in lines]
 
     presolves = find_lines(coordinators, "committed the presolved model")

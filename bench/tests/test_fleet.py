@@ -17,7 +17,7 @@ def create_run(busy_counts=(), node_count=0):
         {"time": 100 + index, "threads": 100, "busy_threads": count, "job_nodes_total": 0}
         for index, count in enumerate(busy_counts)
     ]
-    return Run(100, 110, {"node_count": node_count}, samples, True)
+    return Run(100, 110, {"job_id": "1", "node_count": node_count}, samples, True)
 
 
 def create_recording(directory, last_time=120, process_count=1, log_lines=()):
@@ -46,7 +46,8 @@ def test_better_incumbent_also_delivers_a_skipped_one(tmp_path):
 
     commits = [create_line(101, "committed", 5), create_line(102, "committed", 4)]
     leader = create_recording(tmp_path, log_lines=commits)
-    worker = create_recording(tmp_path, 120, 2, [create_line(102.5, "received", 4)])
+    starts = [LogLine(100.5, index, {"message": "has the model"}) for index in range(2)]
+    worker = create_recording(tmp_path, 120, 2, [*starts, create_line(102.5, "received", 4)])
     summary = report.summarize_incumbent_delays(create_run(), [leader], [worker])
     assert summary["never_received_count"] == 2
     assert (summary["delay_seconds"]["min"], summary["delay_seconds"]["max"]) == (0.5, 1.5)
