@@ -96,3 +96,42 @@ impl PacingController {
         self.inherit_pacing(previous, now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_protocol::WorkerDescription;
+
+    use super::*;
+    use crate::{ConnectionId, workers::Worker};
+
+    /// Returns the open node limit of one worker after each of `assignment_rates`.
+    fn list_node_limits(thread_count: u32, assignment_rates: [f64; 4]) -> [u32; 4] {
+        let (now, pacing) = (Duration::ZERO, Pacing::default());
+        let description = WorkerDescription {
+            process_id: 0,
+            name: String::new(),
+            thread_count,
+            cache_id: 0,
+            peer_address: None,
+        };
+        let mut workers = Workers::default();
+        workers.insert_worker(
+            ConnectionId(0),
+            Worker { description, joined_at: now, last_message_at: now, pacing },
+        );
+        let mut controller = PacingController::new(now);
+        assignment_rates.map(|assignments_per_second| {
+            let metrics =
+                SchedulerMetrics { assignments_per_second, ..SchedulerMetrics::default() };
+            controller.update_pacing(&SchedulerConfig::default(), &workers, &metrics, 0, now);
+            controller.pacing.open_node_limit_per_thread
+        })
+    }
+
+    #[test]
+    fn only_a_large_cluster_shrinks_its_frontiers_while_workers_finish_often() {
+        let assignment_rates = [0.05, 0.2, 0.05, 0.01];
+        assert_eq!(list_node_limits(4096, assignment_rates), [122, 30, 30, 122]);
+        assert_eq!(list_node_limits(1024, assignment_rates), [488; 4]);
+    }
+}

@@ -117,7 +117,7 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let core_count = std::thread::available_parallelism()?.get();
     // A replica gets the I/O threads that `shunter coordinator` has.
-    let thread_count = if arguments.replica_id.is_some() { core_count.min(8) } else { core_count };
+    let thread_count = core_count.min(if arguments.replica_id.is_some() { 8 } else { 16 });
     let runtime = match arguments.paused_time {
         Some(_) => Builder::new_current_thread().enable_all().start_paused(true).build()?,
         None => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,

@@ -78,6 +78,7 @@ impl Recording {
             "first_node_seconds": first_node_seconds,
             "ramp_up_seconds": saturated_seconds.zip(first_node_seconds).map(|(end, start)| end - start),
             "ramp_down_seconds": last_busy.map(|sample| end_seconds - sample.seconds),
+            "seconds_below_90_percent_after_ramp_up": saturated_seconds.map(|start| self.sum_seconds_below(0.9, start)),
             "leader_cores": self.measure_leader_cores(),
             "leader_peak_megabytes": self.samples.iter().map(|sample| sample.leader_peak_resident_bytes / 1_000_000).max(),
             "max_open_node_count": self.samples.iter().map(|sample| sample.open_node_count).max(),
@@ -86,6 +87,15 @@ impl Recording {
             "events": events,
             "last_leader": status.metrics,
         })
+    }
+
+    fn sum_seconds_below(&self, busy_fraction: f64, start_seconds: f64) -> f64 {
+        (self.samples.iter().zip(&self.samples[1..]))
+            .filter(|(_, later)| {
+                later.seconds > start_seconds && later.get_busy_fraction() < busy_fraction
+            })
+            .map(|(earlier, later)| later.seconds - earlier.seconds)
+            .sum()
     }
 
     /// Averages over the intervals that lie within the term of one leader.

@@ -1,0 +1,167 @@
+//! Routes the arrival, the messages and the departure of a worker to the parts of the scheduler.
+
+use shunter_ledger::{Action, Ledger, Preparation};
+use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker, WorkerDescription};
+
+use super::Scheduler;
+use crate::{ConnectionId, Departure, Output, workers::Worker};
+
+const FAILURE_LIMIT: u32 = 30;
+
+impl Scheduler {
+    pub fn handle_registration(
+        &mut self,
+        connection: ConnectionId,
+        registration: Registration,
+        ledger: &Ledger,
+    ) {
+        let Registration { description, pacing, stored_blobs, presolving_run, resumption } =
+            registration;
+        if let Some(previous) = self.workers.find_connection(description.process_id) {
+            self.close_connection(previous, ledger);
+        }
+        for hash in stored_blobs {
+            self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
+        }
+        let WorkerDescription { thread_count, process_id, .. } = description;
+        self.pacing.inherit_pacing(pacing, self.now);
+        let worker = Worker { description, joined_at: self.now, last_message_at: self.now, pacing };
+        self.workers.insert_worker(connection, worker);
+        if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
+            active.description.objective = job.record.get_objective();
+            active.presolve.withdraw_crash(process_id);
+            active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
+            if presolving_run == Some(active.description.run_id) {
+                active.presolve.assignee.get_or_insert((connection, self.now));
+            }
+        }
+        self.send_job(connection);
+        if let Some(resumption) = resumption {
+            self.update_run(Some(resumption.run_id), ledger, |run, context| {
+                run.add_searcher(connection, thread_count, context.now);
+                run.handle_resumption(connection, resumption, context);
+            });
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        message: ToCoordinator,
+        ledger: &Ledger,
+    ) {
+        let Some(worker) = self.workers.get_worker_mut(connection) else { return };
+        self.metrics.message_count += 1;
+        worker.last_message_at = self.now;
+        if std::mem::replace(&mut worker.pacing, self.pacing.pacing) != self.pacing.pacing {
+            self.outbox.send_message(connection, ToWorker::SetPacing(self.pacing.pacing));
+        }
+        let description = &worker.description;
+        let thread_count = description.thread_count;
+        let run_id = self.job.as_ref().map(|active| active.description.run_id);
+        let job_id = run_id.map(|run_id| run_id.job_id);
+        match message {
+            ToCoordinator::Heartbeat => self.outbox.send_message(connection, ToWorker::Heartbeat),
+            ToCoordinator::Load(id, load) => self.update_run(Some(id), ledger, |run, context| {
+                run.add_searcher(connection, thread_count, context.now);
+                run.handle_load(connection, load, context);
+            }),
+            ToCoordinator::Checkpoint(id, report, load) => {
+                self.update_run(Some(id), ledger, |run, context| {
+                    run.add_searcher(connection, thread_count, context.now);
+                    run.handle_checkpoint(connection, report, load, context);
+                    run.relay.update_worker(connection, context.now, context.outbox);
+                });
+            }
+            ToCoordinator::Hints(id, hints) => {
+                self.update_run(Some(id), ledger, |run, _| run.relay.set_hints(connection, hints));
+            }
+            ToCoordinator::OfferSolution { job_id: id, objective, values }
+                if Some(id) == job_id =>
+            {
+                let offer = (connection, id, objective);
+                self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
+            }
+            ToCoordinator::Sharing(id, report) => {
+                if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
+                    active.sharing.handle_report(
+                        (connection, thread_count),
+                        report,
+                        self.now,
+                        &mut self.outbox,
+                    );
+                }
+            }
+            ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {
+                let message = String::new();
+                self.outbox.propose_action(Action::ReportStart { job, blob, outcome, message });
+            }
+            ToCoordinator::UnboundedRay(id) if Some(id) == run_id => {
+                if ledger.get_running_job().is_some_and(|job| !job.record.has_unbounded_ray) {
+                    self.outbox.propose_action(Action::ReportUnboundedRay(id.job_id));
+                }
+            }
+            ToCoordinator::PresolveFailed { job_id: id, message } if Some(id) == job_id => {
+                let active = self.job.as_mut().expect("a job is running");
+                active.presolve.handle_error(connection, message);
+            }
+            ToCoordinator::PresolveInfeasible { job_id, message } => {
+                let preparation = Preparation::Infeasible { message };
+                self.outbox.propose_action(Action::Prepare(job_id, preparation));
+            }
+            ToCoordinator::SearchFailed { run_id: id, message } => {
+                tracing::warn!(name = description.name, message, "the search of a worker failed");
+                if Some(id) == run_id
+                    && !self.get_run().is_some_and(|run| run.holds_leaves(connection))
+                {
+                    self.record_search_failure(message);
+                }
+                self.handle_departure(connection, Departure::Failure, ledger);
+                self.outbox.push_output(Output::Close(connection));
+            }
+            ToCoordinator::LocateBlob(hash) => {
+                self.blobs.handle_request(hash, connection, description);
+            }
+            ToCoordinator::BlobStored(hash) => {
+                self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
+            }
+            ToCoordinator::Goodbye => self.close_connection(connection, ledger),
+            ToCoordinator::OfferSolution { .. }
+            | ToCoordinator::UnboundedRay(_)
+            | ToCoordinator::PresolveFailed { .. } => {}
+        }
+    }
+
+    pub fn handle_departure(
+        &mut self,
+        connection: ConnectionId,
+        departure: Departure,
+        ledger: &Ledger,
+    ) {
+        let Some(worker) = self.workers.remove_worker(connection) else {
+            return;
+        };
+        let description = &worker.description;
+        tracing::debug!(name = description.name, ?departure, "a worker left");
+        self.metrics.lost_worker_count += 1;
+        self.blobs.remove_worker(connection, description.cache_id);
+        if let Some(active) = &mut self.job {
+            active.presolve.handle_departure(connection, departure, &worker, self.now);
+            active.sharing.remove_worker(connection);
+            active.start_assignees.retain(|_, assignee| *assignee != connection);
+        }
+        self.update_run(None, ledger, |run, context| {
+            run.remove_worker(connection, (departure, description.process_id), context)
+        });
+    }
+
+    /// Quarantine ends a job whose leaves fail. This ends one that fails without any leaf.
+    fn record_search_failure(&mut self, message: String) {
+        let Some(active) = &mut self.job else { return };
+        active.failure_count += 1;
+        if active.failure_count == FAILURE_LIMIT {
+            let message = format!("the search failed {FAILURE_LIMIT} times in a row: {message}");
+            self.outbox.propose_action(Action::Fail(active.description.run_id.job_id, message));
+        }
+    }
+}

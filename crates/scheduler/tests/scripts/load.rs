@@ -1,0 +1,53 @@
+//! The choice of donors, and the pacing of a large cluster.
+
+use std::time::Duration;
+
+use shunter_protocol::{Load, Pacing, ToCoordinator, ToWorker};
+
+use crate::fixture::{Fixture, RUN, create_load};
+
+fn add_busy_worker(
+    fixture: &mut Fixture,
+    connection: u32,
+    open_node_count: u32,
+    lowest_bound: f64,
+) {
+    fixture.register_worker(connection, connection.into(), None);
+    let load = Load { lowest_bound, ..create_load(0, open_node_count) };
+    fixture.send_message(connection, ToCoordinator::Load(RUN, load));
+}
+
+fn find_release_limit(fixture: &Fixture, connection: u32) -> Option<u32> {
+    fixture.inboxes[&connection].iter().find_map(|message| match message {
+        ToWorker::Release { leaf_count, .. } => Some(*leaf_count),
+        _ => None,
+    })
+}
+
+#[test]
+fn idle_workers_draw_on_the_largest_frontier_although_its_bound_is_worst() {
+    let mut fixture = Fixture::new();
+    // The root in the pool is the whole reserve, so no release is requested yet.
+    (1..=8).for_each(|connection| add_busy_worker(&mut fixture, connection, 2, connection.into()));
+    add_busy_worker(&mut fixture, 9, 2000, 100.0);
+    assert_eq!(find_release_limit(&fixture, 1), None);
+    (10..=11).for_each(|connection| fixture.add_idle_worker(connection, connection.into()));
+    assert!(find_release_limit(&fixture, 9).is_some_and(|limit| limit >= 1000));
+    assert_eq!(find_release_limit(&fixture, 8), None);
+}
+
+#[test]
+fn new_leader_keeps_the_pacing_of_a_large_cluster_while_workers_return() {
+    let mut fixture = Fixture::new();
+    let pacing = Pacing { heartbeat_interval: Duration::from_secs(2), ..Pacing::default() };
+    fixture.register_with_pacing(1, 1, None, pacing);
+    let is_slow_pacing_revoked = |fixture: &Fixture| {
+        fixture.inboxes[&1].iter().any(|message| {
+            matches!(message, ToWorker::SetPacing(new) if new.heartbeat_interval < pacing.heartbeat_interval)
+        })
+    };
+    fixture.advance_time(10, &[1]);
+    assert!(!is_slow_pacing_revoked(&fixture));
+    fixture.advance_time(10, &[1]);
+    assert!(is_slow_pacing_revoked(&fixture));
+}
