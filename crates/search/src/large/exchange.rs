@@ -14,7 +14,7 @@ use shunter_engine::Submission;
 use shunter_lns::{Move, WorkingPoint, encode_moves};
 use shunter_model::Problem;
 
-use super::{ClusterLink, LinkEvent};
+use super::{ClusterLink, LinkEvent, trial::Trial};
 use crate::{
     atomic_float::AtomicFloat,
     pool::{Shared, ThreadContext},
@@ -39,6 +39,8 @@ pub(super) struct Exchange {
     link: Arc<ClusterLink>,
     /// Held throughout an exchange.
     pending: Mutex<PendingMoves>,
+    /// While it lasts, the point ignores the incumbent.
+    trial: Mutex<Option<Trial>>,
     /// The objective of the latest incumbent that the point has produced or absorbed.
     known_objective: AtomicFloat,
     submission_interval: Duration,
@@ -50,6 +52,7 @@ impl Exchange {
         Self {
             link,
             pending: Mutex::default(),
+            trial: Mutex::default(),
             known_objective: AtomicFloat::new(f64::INFINITY),
             submission_interval: SUBMISSION_INTERVAL_PER_NONZERO * problem.nonzero_count() as u32,
             next_submission: Mutex::new(Instant::now()),
@@ -64,6 +67,38 @@ impl Exchange {
     /// Makes the next exchange absorb the incumbent again.
     pub fn forget_incumbent(&self) {
         self.known_objective.store(f64::INFINITY);
+    }
+
+    /// Replaces `point` with `challenger`, until that has passed the incumbent or cannot.
+    pub fn start_trial(
+        &self,
+        shared: &Shared,
+        point: &RwLock<Option<WorkingPoint>>,
+        challenger: WorkingPoint,
+    ) {
+        let nonzero_count = shared.prepared.get_problem().nonzero_count();
+        let mut pending = self.pending.lock();
+        *pending = PendingMoves::default();
+        *point.write() = Some(challenger);
+        *self.trial.lock() = Some(Trial::new(nonzero_count, Instant::now()));
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.lock().is_some()
+    }
+
+    /// Ends the trial if that is due, so that the incumbent replaces a costlier point.
+    fn advance_trial(&self, shared: &Shared, point: Option<&WorkingPoint>) {
+        let best_objective = shared.lock_state().incumbent_objective.unwrap_or(f64::INFINITY);
+        let deficit = point
+            .filter(|point| point.violated_row_count() == 0)
+            .map(|point| point.get_objective() - best_objective);
+        let is_over =
+            |trial: &mut Trial| point.is_none() || !trial.record_deficit(deficit, Instant::now());
+        if self.trial.lock().take_if(is_over).is_some() {
+            tracing::debug!(deficit, "the trial of a point ended");
+            self.forget_incumbent();
+        }
     }
 
     /// Sending moves costs little, and every delay makes them more likely to conflict.
@@ -87,7 +122,8 @@ impl Exchange {
         let (shared, has_peers) = (context.shared, self.link.has_peers());
         let guard = if has_peers { Some(self.pending.lock()) } else { self.pending.try_lock() };
         let Some(mut pending) = guard else { return true };
-        let incumbent = shared.lock_state().best_solution.clone();
+        self.advance_trial(shared, point.read().as_ref());
+        let incumbent = shared.lock_state().best_solution.clone().filter(|_| !self.is_on_trial());
         let incumbent = incumbent.filter(|best| best.objective < self.known_objective.load());
         let values = incumbent.map(|incumbent| {
             self.known_objective.store(incumbent.objective);

@@ -128,6 +128,23 @@ impl Improvement {
         self.point.write().as_mut().and_then(|point| point.apply_move(&step)).is_some()
     }
 
+    /// As [`Self::offer_point`], but a costlier point first gets the time to catch up.
+    pub fn offer_challenger(&self, context: &mut ThreadContext, values: Vec<f64>) {
+        let shared = context.shared;
+        if shared.lock_state().incumbent_objective.is_none() || !self.has_point.load(Relaxed) {
+            self.offer_point(values);
+            return;
+        }
+        let mut challenger = WorkingPoint::new(&self.problem, values);
+        let (objective, violated_row_count) =
+            (challenger.get_objective(), challenger.violated_row_count());
+        tracing::debug!(objective, violated_row_count, "offered challenger");
+        self.fuse_point(&mut challenger);
+        self.exchange_solutions(context);
+        self.repair.reset_counts();
+        self.exchange.start_trial(shared, &self.point, challenger);
+    }
+
     /// Absorbs a newer incumbent from elsewhere, and passes on what the point has gained.
     pub fn exchange_solutions(&self, context: &mut ThreadContext) {
         if self.repair.is_hopeless(context.shared.thread_count) {
@@ -208,7 +225,11 @@ impl Improvement {
         tracing::trace!(?region, ?method, gain, seconds, "neighbourhood");
         let mut strategies = self.strategies.lock();
         strategies.record_attempt(strategy, gain, seconds);
-        self.link.exchange_usage(&mut strategies);
+        match self.exchange.is_on_trial() {
+            // The gains of a fresh point say nothing about the incumbent.
+            true => _ = strategies.take_usage(),
+            false => self.link.exchange_usage(&mut strategies),
+        }
         Some(())
     }
 

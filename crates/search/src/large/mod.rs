@@ -18,6 +18,7 @@ mod repair;
 mod start;
 mod throttle;
 mod tree;
+mod trial;
 
 use std::sync::Arc;
 
