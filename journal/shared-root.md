@@ -29,7 +29,8 @@ relaxation's solution as the guide of their neighbourhoods, and a few strong one
 The first snapshot has 0.9 MB. A follower with one thread needs 320 to 430 MB, mapped models included.
 
 - **Fault that a test found.** After a failover, an interim solver and the returning one both claimed
-  the root, and the lower connection id won. The higher bound now wins.
+  the root, and the lower connection id won. The higher bound now wins. The first worker to return also
+  looks like the strongest, so a new leader changes no role for 3 s.
 - **Racing restarted the pool.** Each racer of the root leaf got other settings, which restarts its
   pool. A large search now ignores them.
 - **The simplex root.** Only the solver tries it on 20,000 rows or more, and the others start theirs

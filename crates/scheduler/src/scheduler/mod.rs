@@ -196,7 +196,7 @@ impl Scheduler {
             run: (record.presolved_blob)
                 .map(|_| Run::new(description.run_id, &self.config, is_inherited, self.now)),
             description,
-            sharing: Sharing::default(),
+            sharing: Sharing::new(is_inherited),
             start_assignees: BTreeMap::new(),
             failure_count: 0,
             sampled_node_count: record.statistics.node_count,

@@ -58,6 +58,10 @@ pub(crate) struct Sharing {
 }
 
 impl Sharing {
+    pub fn new(is_inherited: bool) -> Self {
+        Self { team: TeamRoles::new(is_inherited), ..Self::default() }
+    }
+
     pub fn handle_report(
         &mut self,
         (connection, thread_count): (ConnectionId, u32),

@@ -9,12 +9,14 @@ use shunter_protocol::{MemberStatus, RootProgress, SharingUpdate, Team, ToWorker
 
 use crate::{ConnectionId, outbox::Outbox, workers::Workers};
 
-/// How long the root waits for a stronger worker that is loading the model, or for its previous
-/// solver after a failover.
+/// How long the root waits for a stronger worker that is loading the model. After a failover, the
+/// members keep their roles for as long, while the others return.
 const ELECTION_DELAY: Duration = Duration::from_secs(3);
 /// A root solver that has published nothing for this long is a straggler, and gets a backup.
 const FIRST_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(90);
 const MAX_DIVER_COUNT: usize = 4;
+/// A dive gains little from more threads, so a worker with half of them is as good as any.
+const DIVE_THREAD_COUNT: u32 = 8;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 const UPDATE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 
@@ -31,6 +33,8 @@ pub(super) struct TeamRoles {
     solver: Option<(ConnectionId, Duration)>,
     backup: Option<ConnectionId>,
     first_joined_at: Option<Duration>,
+    /// Whether the members may have roles from an earlier leader.
+    is_inherited: bool,
     root: RootProgress,
     pub snapshot: Option<BlobHash>,
     updated_at: Option<Duration>,
@@ -38,6 +42,10 @@ pub(super) struct TeamRoles {
 }
 
 impl TeamRoles {
+    pub fn new(is_inherited: bool) -> Self {
+        Self { is_inherited, ..Self::default() }
+    }
+
     pub fn update_member(
         &mut self,
         connection: ConnectionId,
@@ -98,7 +106,11 @@ impl TeamRoles {
             return self.get_backup_time();
         }
         let interval = MIN_UPDATE_INTERVAL + UPDATE_INTERVAL_PER_MEMBER * self.members.len() as u32;
-        Some(self.updated_at.map_or(Duration::ZERO, |updated_at| updated_at + interval))
+        let first_update_at = match self.first_joined_at {
+            Some(time) if self.is_inherited => time + ELECTION_DELAY,
+            _ => Duration::ZERO,
+        };
+        Some(self.updated_at.map_or(first_update_at, |updated_at| updated_at + interval))
     }
 
     fn get_backup_time(&self) -> Option<Duration> {
@@ -141,7 +153,8 @@ impl TeamRoles {
     fn send_roles(&mut self, ranking: &[ConnectionId], workers: &Workers, outbox: &mut Outbox) {
         let solver = self.solver.map(|(solver, _)| solver);
         let largest_thread_count = find_largest_thread_count(workers, None);
-        let is_strong = |thread_count: u32| 2 * thread_count >= largest_thread_count;
+        let is_strong =
+            |thread_count: u32| 2 * thread_count >= largest_thread_count.min(DIVE_THREAD_COUNT);
         // Workers that are still loading the model count, because they dive as soon as they have it.
         let does_solver_dive = !is_strong(find_largest_thread_count(workers, solver));
         let mut diver_count = MAX_DIVER_COUNT.min(ranking.len().div_ceil(8));

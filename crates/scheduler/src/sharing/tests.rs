@@ -100,6 +100,15 @@ fn solver_of_the_previous_leader_gets_the_root_back() {
 }
 
 #[test]
+fn new_leader_changes_no_role_while_the_members_return() {
+    let mut fixture = Fixture { roles: TeamRoles::new(true), ..Fixture::new(&[4, 4]) };
+    fixture.report_status(0, None);
+    assert!(fixture.list_solvers(1).is_empty() && fixture.teams.is_empty());
+    fixture.report_status(1, Some(100.0));
+    assert_eq!(fixture.list_solvers(3), [1]);
+}
+
+#[test]
 fn straggler_loses_the_root_to_a_backup_that_publishes_first() {
     let mut fixture = Fixture::new(&[4, 4, 4]);
     (0..3).for_each(|index| fixture.report_status(index, None));
