@@ -19,5 +19,5 @@ mod solver;
 mod working_set;
 
 pub use options::{Progress, RunOptions, RunStatus};
-pub use rounding::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule};
+pub use rounding::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, is_dependent};
 pub use solver::FirstOrderSolver;

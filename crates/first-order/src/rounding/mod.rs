@@ -24,9 +24,17 @@ const UNSETTLED_MARGIN: usize = 100;
 /// Progress means that at most this share of the unsettled columns remains.
 const PROGRESS_SHARE: f64 = 0.7;
 /// The rounding gives up after this many epochs without progress,
-const STALL_EPOCH_COUNT: usize = 60;
+const STALL_EPOCH_COUNT: usize = 75;
 /// if at most one in this many columns is unsettled.
-const STALL_COLUMN_COUNT: usize = 300;
+const STALL_COLUMN_COUNT: usize = 60;
+const MAX_DECISION_RANGE: f64 = 3.0;
+
+/// Returns whether `column` is continuous or has so large a range that it usually follows from the
+/// others, as the stock in a network does.
+pub fn is_dependent(problem: &Problem, column: usize) -> bool {
+    !problem.is_integer[column]
+        || problem.column_upper[column] - problem.column_lower[column] > MAX_DECISION_RANGE
+}
 
 /// How much a [`Rounding`] spends.
 #[derive(Clone, Copy, Debug)]
@@ -116,6 +124,12 @@ impl<'a> Rounding<'a> {
         if let Some(point) = &self.point {
             (values, previous_count) = (&point.values, point.get_unsettled_count());
             let mut is_free = point.select_region(get_region_size(previous_count));
+            // Fixed flows can make a region infeasible, however large it is.
+            if factor > FIRST_REGION_FACTOR {
+                for (column, is_free) in is_free.iter_mut().enumerate() {
+                    *is_free |= is_dependent(self.request.model, column);
+                }
+            }
             self.state.release_columns(values, &self.is_free, &mut is_free);
             self.is_free = is_free;
         }
@@ -127,6 +141,7 @@ impl<'a> Rounding<'a> {
         let is_progress = |earlier: usize| (count as f64) < PROGRESS_SHARE * earlier as f64;
         if !is_progress(previous_count) {
             self.region_factor *= REGION_GROWTH;
+            self.state.stiffen_penalties();
         }
         if is_progress(self.milestone.0) {
             self.milestone = (count, self.state.get_epoch());

@@ -25,7 +25,9 @@ const SPREAD_WEIGHT: f32 = 1.6;
 /// The pull fades near the threshold, by this exponent, to at least `MIN_FORCE` of the weight.
 const FORCE_EXPONENT: f32 = 0.2;
 const MIN_FORCE: f32 = 0.25;
-/// A column that stays fractional above this weight for about this many epochs changes direction.
+/// A column that stays this close to an integer, above this weight, for about this many epochs, is
+/// pulled away from it for as long. No random threshold would reach it.
+const REVERSAL_DISTANCE: f32 = 0.1;
 const REVERSAL_WEIGHT: f32 = 2.5;
 const REVERSAL_EPOCH_COUNT: f32 = 12.0;
 
@@ -42,7 +44,7 @@ pub struct Penalty {
     tolerance: f32,
     /// The epochs for which the column has resisted a heavy pull in one direction.
     resistance: f32,
-    /// The direction that replaces the nearest integer until the column settles.
+    /// The direction that replaces the nearest integer during a reversal.
     is_forced_up: Option<bool>,
 }
 
@@ -119,12 +121,13 @@ impl Penalty {
     /// Returns the fraction above which the column is pulled up. The nearest integer can be
     /// infeasible, so the longer a column resists, the more often it is pulled the other way.
     fn choose_threshold(&mut self, fraction: f32, random: &mut impl Rng) -> f32 {
-        if self.weight > REVERSAL_WEIGHT {
+        let is_near = fraction.min(1.0 - fraction) < REVERSAL_DISTANCE;
+        if self.weight > REVERSAL_WEIGHT && (is_near || self.is_forced_up.is_some()) {
             self.resistance += random.random_range(0.0..2.0);
         }
         if self.resistance > REVERSAL_EPOCH_COUNT {
-            let was_up = self.is_forced_up.unwrap_or(fraction > 0.5);
-            (self.resistance, self.is_forced_up) = (0.0, Some(!was_up));
+            self.resistance = 0.0;
+            self.is_forced_up = self.is_forced_up.is_none().then_some(fraction < 0.5);
         }
         let [up_cost, down_cost] = self.free_step_costs;
         if up_cost * (1.0 - fraction) < self.weight * fraction {

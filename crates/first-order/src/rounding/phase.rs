@@ -21,8 +21,10 @@ const NONZEROS_PER_THREAD: usize = 50_000;
 const WARM_UP_EPOCH_LENGTH: usize = 80;
 /// The epochs of a phase. The first phase has no upper limit, because no region is larger.
 const MIN_EPOCH_COUNT: usize = 8;
-const MAX_EPOCH_COUNT: usize = 40;
+const MAX_EPOCH_COUNT: usize = 25;
 const MAX_LEVEL: f32 = 0.6;
+const STIFFNESS_GROWTH: f64 = 1.5;
+const MAX_STIFFNESS: f64 = 8.0;
 /// The exponent of the correction of the primal weight after an epoch.
 const WEIGHT_DAMPING: f64 = 0.2;
 /// The range of the primal weight, relative to that after the warm-up. At a vertex that resists the
@@ -32,6 +34,8 @@ const WEIGHT_RANGE: (f64, f64) = (0.3, 10.0);
 const DUAL_RADIUS: f64 = 5.0;
 /// A fixed column joins the next region if its reduced cost asks for that by this many typical costs.
 const RELEASE_PRESSURE: f64 = 3.0;
+/// The share of its reduced cost that the weight of a released column offsets.
+const HELD_PRESSURE_SHARE: f64 = 0.5;
 
 type PenaltyBlock = [Penalty; LANE_COUNT];
 
@@ -46,6 +50,8 @@ pub struct PhaseState<'a> {
     primal_weight: f64,
     /// The primal weight after the warm-up.
     reference_weight: Option<f64>,
+    /// Multiplies the level, and the limits that follow from the size of the penalties.
+    stiffness: f64,
     epoch: usize,
     random: Xoshiro256PlusPlus,
 }
@@ -74,6 +80,7 @@ impl<'a> PhaseState<'a> {
             cost_scale,
             primal_weight: preconditioner.estimate_primal_weight(relaxation),
             reference_weight: None,
+            stiffness: 1.0,
             epoch: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(request.seed),
         }
@@ -83,13 +90,18 @@ impl<'a> PhaseState<'a> {
         self.epoch
     }
 
+    /// Makes it dearer to settle one column by unsettling others.
+    pub fn stiffen_penalties(&mut self) {
+        self.stiffness = (self.stiffness * STIFFNESS_GROWTH).min(MAX_STIFFNESS);
+    }
+
     pub fn round_iterate(&self) -> RoundedPoint<'a> {
         let values = self.columns.iter().map(|variable| variable.value);
         RoundedPoint::new(self.request.model, values, &self.penalties)
     }
 
     /// Adds the columns under pressure to `is_free`. The duals have moved without regard to the fixed
-    /// columns, so a released one gets the weight that holds it: all would jump at once otherwise.
+    /// columns, so a released one gets a weight that holds it back: all would jump at once otherwise.
     pub fn release_columns(&mut self, values: &[f64], was_free: &[bool], is_free: &mut [bool]) {
         let problem = self.request.relaxation;
         let duals: Vec<f64> = self.rows.iter().map(|row| row.value.into()).collect();
@@ -103,7 +115,7 @@ impl<'a> PhaseState<'a> {
             let pressure = if can_move { reduced_cost.abs() } else { 0.0 };
             is_free[column] |= pressure > RELEASE_PRESSURE * self.cost_scale;
             if is_free[column] {
-                self.penalties[column].raise_pull(pressure as f32);
+                self.penalties[column].raise_pull((HELD_PRESSURE_SHARE * pressure) as f32);
             }
         }
     }
@@ -134,7 +146,8 @@ impl<'a> PhaseState<'a> {
             }
             engine.run_epoch(&self.executor, epoch_length, WEIGHT_DAMPING);
             let ratio = engine.primal_weight / reference_weight;
-            engine.primal_weight = reference_weight * ratio.clamp(WEIGHT_RANGE.0, WEIGHT_RANGE.1);
+            engine.primal_weight =
+                reference_weight * ratio.clamp(WEIGHT_RANGE.0, WEIGHT_RANGE.1 * self.stiffness);
             self.epoch += 1;
         }
         for (index, &column) in restriction.columns.iter().enumerate() {
@@ -157,8 +170,9 @@ impl<'a> PhaseState<'a> {
             indices.iter().map(|&index| source[index]).collect()
         };
         let variables = (&gather(&self.columns, columns)[..], &gather(&self.rows, rows)[..]);
-        let dual_radius =
-            self.reference_weight.map_or(f64::INFINITY, |_| DUAL_RADIUS * self.cost_scale);
+        let dual_radius = self
+            .reference_weight
+            .map_or(f64::INFINITY, |_| DUAL_RADIUS * self.stiffness * self.cost_scale);
         let engine =
             Engine::new(&self.executor, problem, variables, self.primal_weight, dual_radius);
         let get_penalty = |index: u32| match index {
@@ -198,7 +212,8 @@ impl<'a> PhaseState<'a> {
     /// Returns the number of fractional integer columns.
     fn update_penalties(&mut self, engine: &mut Engine, penalties: &mut [PenaltyBlock]) -> usize {
         let RoundingSchedule { first_level, level_growth, .. } = self.request.schedule;
-        let level = (first_level * level_growth.powi(self.epoch as i32)).min(MAX_LEVEL);
+        let level = (first_level * level_growth.powi(self.epoch as i32)).min(MAX_LEVEL)
+            * self.stiffness as f32;
         let seed = self.random.next_u64();
         let tasks =
             engine.columns.blocks.chunks_mut(PART_SIZE).zip(penalties.chunks_mut(PART_SIZE));

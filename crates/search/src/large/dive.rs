@@ -4,7 +4,9 @@
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use shunter_first_order::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule};
+use shunter_first_order::{
+    RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, is_dependent,
+};
 use shunter_model::Problem;
 
 use super::solve_for_best;
@@ -23,8 +25,6 @@ const REGION_TIME_SHARE: f64 = 0.3;
 const SOLVED_TIME_SHARE: f64 = 0.15;
 /// Without its continuous columns a dive is lost, so this limit is generous.
 const LP_TIME_PER_NONZERO: Duration = Duration::from_micros(50);
-/// An integer column with a larger range usually follows from the others, like a continuous one.
-const NARROW_RANGE: f64 = 8.0;
 
 /// An iterate of the first-order solver.
 pub(super) struct DiveStart<'a> {
@@ -77,11 +77,11 @@ struct Completion<'a, 'b> {
 }
 
 impl Completion<'_, '_> {
-    /// Solves for the continuous and wide columns, and for the region of the unsettled ones.
+    /// Solves for the dependent columns, and for the region of the unsettled ones.
     fn solve_region(&mut self, point: &RoundedPoint) -> Option<Vec<f64>> {
         let (model, size) = (self.model, REGION_FACTOR * point.get_unsettled_count());
         let is_in_region = point.select_region(size.clamp(REGION_SIZES.0, REGION_SIZES.1));
-        let is_fixed = |column| is_narrow(model, column) && !is_in_region[column];
+        let is_fixed = |column| !is_dependent(model, column) && !is_in_region[column];
         let time_limit = self.dive_time.mul_f64(REGION_TIME_SHARE);
         self.solve_restricted(model, &point.values, &is_fixed, time_limit)
     }
@@ -94,7 +94,7 @@ impl Completion<'_, '_> {
         let is_integer = |column: usize| model.is_integer[column];
         let mut solution = self.solve_restricted(model, &values, &is_integer, time_limit);
         if solution.is_none() {
-            let is_fixed = |column| is_narrow(model, column);
+            let is_fixed = |column| !is_dependent(model, column);
             let is_decided =
                 |&row: &usize| model.get_row(row).iter().all(|entry| is_fixed(entry.0));
             let relaxed =
@@ -131,11 +131,6 @@ impl Completion<'_, '_> {
         tracing::trace!(is_solved = solution.is_some(), time = ?started_at.elapsed(), "completion");
         solution
     }
-}
-
-fn is_narrow(problem: &Problem, column: usize) -> bool {
-    problem.is_integer[column]
-        && problem.column_upper[column] - problem.column_lower[column] <= NARROW_RANGE
 }
 
 /// Widens the sides of `rows` to include their activities at `values`.

@@ -96,6 +96,7 @@ impl<'a> Diver<'a> {
         self.last_dive_time = started_at.elapsed();
         if let Some(values) = values {
             self.improvement.abandon_repair(shared);
+            self.improvement.repair.reset_counts();
             self.improvement.offer_challenger(context, values);
             self.improvement.exchange_solutions(context);
         }

@@ -147,7 +147,7 @@ impl Improvement {
 
     /// Absorbs a newer incumbent from elsewhere, and passes on what the point has gained.
     pub fn exchange_solutions(&self, context: &mut ThreadContext) {
-        if self.repair.is_hopeless(context.shared.thread_count) {
+        if self.is_repairing() && self.repair.is_hopeless() {
             self.drop_point();
         }
         let create_point = |values| _ = self.offer_point(values);
@@ -201,7 +201,10 @@ impl Improvement {
             let values = solve_sub_mip(context, &subproblem, attempt.size, self.get_min_gain());
             let outcome = values.and_then(|values| self.apply_solution(&subproblem, &values));
             tracing::trace!(size = attempt.size, ?outcome, "repair");
-            self.repair.record_attempt(outcome.is_some_and(|(_, is_repairing)| is_repairing));
+            self.repair.record_attempt(
+                attempt.turn,
+                outcome.is_some_and(|(_, is_repairing)| is_repairing),
+            );
             return Some(());
         }
         let strategy = self.strategies.lock().choose_strategy(&mut context.random);

@@ -1,40 +1,53 @@
 //! Chooses the neighbourhoods that make an infeasible point feasible.
 //!
-//! While repairs succeed they stay small. As the share of failures rises, so does the level, which
-//! doubles the size of the neighbourhoods and the penalty on violations.
+//! Each level doubles the size of the neighbourhoods and the penalty on violations. The levels take
+//! turns by the time that they have used, and a success counts only a little. A large attempt takes a
+//! thousand times as long as a small one, so turns by count would give it all threads.
 
-use std::{
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::{Rng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 use shunter_lns::{ClassSet, Guide, Region, RowStructure, Shape, WorkingPoint, select_columns};
 
 use crate::pool::ThreadContext;
 
 const SMALLEST_SIZE: usize = 1000;
-const MAX_LEVEL: u32 = 6;
-const PRESSURE_PER_LEVEL: u32 = 16;
-/// One success makes up for this many failures.
-const PRESSURE_RELIEF: u32 = 3;
-/// The point is abandoned after this many failures in a row on each thread.
-const FAILURE_LIMIT: u32 = 100;
+const LEVEL_COUNT: usize = 7;
+/// The estimated time of an attempt at level 0, and its factor for each level.
+const FIRST_SECONDS: (f64, f64) = (0.004, 4.0);
+/// The share of its time that a successful attempt is charged.
+const SUCCESS_CHARGE: f64 = 0.1;
+/// The point is abandoned after all attempts have failed for this long.
+const STALL_TIME_LIMIT: Duration = Duration::from_secs(30);
+
+struct RepairState {
+    /// By level, with an estimate for the running attempts.
+    charged_seconds: [f64; LEVEL_COUNT],
+    /// The time of the first failure since the last success.
+    failing_since: Option<Instant>,
+}
+
+impl Default for RepairState {
+    fn default() -> Self {
+        Self { charged_seconds: std::array::from_fn(estimate_seconds), failing_since: None }
+    }
+}
+
+fn estimate_seconds(level: usize) -> f64 {
+    FIRST_SECONDS.0 * FIRST_SECONDS.1.powi(level as i32)
+}
 
 #[derive(Default)]
-pub(super) struct Repair {
-    pressure: AtomicU32,
-    consecutive_failure_count: AtomicU32,
-    /// The time of the first failure since the last success.
-    failing_since: Mutex<Option<Instant>>,
-}
+pub(super) struct Repair(Mutex<RepairState>);
 
 pub(super) struct RepairAttempt {
     pub columns: Vec<u32>,
     pub size: usize,
     /// The penalty of a violation, relative to the largest cost.
     pub penalty_factor: f64,
+    /// The level and the start time, for [`Repair::record_attempt`].
+    pub turn: (usize, Instant),
 }
 
 impl Repair {
@@ -45,49 +58,60 @@ impl Repair {
         guide: &Guide,
         structure: &RowStructure,
     ) -> RepairAttempt {
-        let random = &mut context.random;
-        let level = random.random_range(
-            0..=(1 + self.pressure.load(Relaxed) / PRESSURE_PER_LEVEL).min(MAX_LEVEL),
-        );
+        let (turn @ (level, _), random) = (self.take_turn(), &mut context.random);
         let shape = *Shape::ALL.choose(random).expect("there is a shape");
         let region = Region { shape, classes: ClassSet::ALL, size: SMALLEST_SIZE << level };
         RepairAttempt {
             columns: select_columns(point, guide, structure, region, random),
             size: region.size,
             penalty_factor: f64::from(4 << level),
+            turn,
         }
     }
 
-    pub fn record_attempt(&self, is_success: bool) {
-        let update_pressure = |pressure: u32| match is_success {
-            true => Some(pressure.saturating_sub(PRESSURE_RELIEF)),
-            false => Some((pressure + 1).min(MAX_LEVEL * PRESSURE_PER_LEVEL)),
-        };
-        _ = self.pressure.fetch_update(Relaxed, Relaxed, update_pressure);
-        if is_success {
-            self.forget_failures();
-        } else {
-            self.consecutive_failure_count.fetch_add(1, Relaxed);
-            self.failing_since.lock().get_or_insert_with(Instant::now);
-        }
+    fn take_turn(&self) -> (usize, Instant) {
+        let seconds = &mut self.0.lock().charged_seconds;
+        let level =
+            (0..LEVEL_COUNT).min_by(|&first, &second| seconds[first].total_cmp(&seconds[second]));
+        let level = level.expect("there is a level");
+        seconds[level] += estimate_seconds(level);
+        (level, Instant::now())
+    }
+
+    pub fn record_attempt(&self, (level, started_at): (usize, Instant), is_success: bool) {
+        let (mut state, seconds) = (self.0.lock(), started_at.elapsed().as_secs_f64());
+        let charge = if is_success { SUCCESS_CHARGE * seconds } else { seconds };
+        let total = &mut state.charged_seconds[level];
+        // A reset during the attempt has removed its estimate.
+        *total = (*total - estimate_seconds(level)).max(0.0) + charge;
+        state.failing_since =
+            (!is_success).then(|| state.failing_since.unwrap_or_else(Instant::now));
     }
 
     /// Returns for how long all attempts have failed.
     pub fn get_stall_time(&self) -> Duration {
-        self.failing_since.lock().map_or(Duration::ZERO, |time| time.elapsed())
+        self.0.lock().failing_since.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    pub fn is_hopeless(&self, thread_count: usize) -> bool {
-        self.consecutive_failure_count.load(Relaxed) > FAILURE_LIMIT * thread_count as u32
+    pub fn is_hopeless(&self) -> bool {
+        self.get_stall_time() > STALL_TIME_LIMIT
     }
 
     pub fn reset_counts(&self) {
-        self.pressure.store(0, Relaxed);
-        self.forget_failures();
+        *self.0.lock() = RepairState::default();
     }
+}
 
-    fn forget_failures(&self) {
-        self.consecutive_failure_count.store(0, Relaxed);
-        *self.failing_since.lock() = None;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_level_waits_until_the_others_have_used_as_much_time() {
+        let (repair, mut counts) = (Repair::default(), [0; LEVEL_COUNT]);
+        // No attempt ends, so each is charged its estimate.
+        (0..1000).for_each(|_| counts[repair.take_turn().0] += 1);
+        assert!(counts.windows(2).all(|pair| pair[0] >= 3 * pair[1]), "{counts:?}");
+        assert!(counts[3] > 0, "{counts:?}");
     }
 }

@@ -1,0 +1,82 @@
+# From a first-order solution to a schedule
+
+## Problem
+
+The dive that fixed columns in batches ([large-models.md](large-models.md)) ended 30% above the bound
+from the first iterate and 12% above it from the root with cuts. The neighbourhood search then needed
+minutes. It had only been run on `generate rail`, where an agency driver can take any train, and one
+300 s run had found no schedule.
+
+`bench/generate_weekly.py` was written to test other formulations: `partition`, `connection` and
+`roster`. All tuning used seeds 1, 2 and 5 of both generators. Figures are single runs on loaded or
+virtual machines, as the objective's excess over the bound of the same relaxation. At 20,000 variables
+seeds differ by about 0.7 points.
+
+## Penalties instead of fixings
+
+An unconverged iterate cannot show that a fixing made the LP infeasible or expensive, and backtracking
+over batches of thousands undoes all the good ones too. So nothing is fixed. Each integer column gets
+`pull * |x - target|`, which is one more `clamp` in the proximal step, and the pulls change after every
+22 to 35 iterations. A shared level rises geometrically, and each fractional column adds a weight of its
+own.
+
+| Rule (`generate rail`, 20,000 variables, 300 epochs of 50) | Excess | Fractional at the end |
+|---|---:|---:|
+| Fixing in batches | 12% | 0 |
+| Shared level only | 1.0% | 863 |
+| Own weights only | 4.4% | 86 |
+| Both | 4.2% | 22 |
+
+The same settings ended feasible at 1.3% on `partition` and 1.2% on `connection`. An evolution strategy
+(47 generations of 17, all four families) then set the 20 constants. Its score was noisy and flat after
+15 generations; the gain was mostly speed, and `roster` went from 89 violated rows to about 11.
+
+| `generate rail`, 400,000 variables | Excess |
+|---|---:|
+| First settings, 3 rounds of cuts | 8.7% |
+| Tuned, 8 rounds of cuts | 6.6% |
+| Level growth of 2.5% instead of 4.3% | 6.1% |
+| Epochs of 50 instead of 22 iterations | 6.0% |
+| Level from 0.1, growth of 10%, no cuts (the first dive) | 12% |
+
+- **Wrong guess:** that repeating the dive, pulled toward its last result, would converge to something
+  better. Five repeats wandered between 3.9 and 4.8%. It gains only when its result is fused into the
+  incumbent, as the neighbourhoods do.
+- Leaving out columns with a reduced cost above 0.3 typical costs changed neither time nor quality much.
+- The primal weight has to be limited. At a vertex that resists the pulls only the duals move, the usual
+  update took the weight to 10^12, and the columns froze. A fixed weight gave 7.5% against 5.4%.
+- With `FirstOrderSolver`, a restart evaluates the point in double precision. An engine of its own took
+  an epoch at full size from 74 ms to 46 ms on 8 cores.
+
+## The tail
+
+Nine tenths of the columns settle in the first 65 epochs, and the rest took 400 more. Later phases
+therefore iterate only on a region around what is unsettled. That introduced three failures.
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| The objective jumped from 10.9 to 15 million when the region grew | A region was infeasible, and its duals diverged | Duals may move only within a radius in each phase |
+| Smaller jumps remained, in 3 of 16 runs | The duals of long rows drifted without regard to the fixed columns, which all moved on release | A released column gets a weight against its reduced cost |
+| Integral points that violated rows for ever | A violation was cheaper than the pulls, at the edge of that radius | The radius grows with the dual |
+
+- A binary at 0.97 counted as settled, but gave a big-M row 50 minutes of slack, so `connection` never
+  became feasible. The tolerance now shrinks with the ratio of the coefficients.
+- Such a column is always pulled to its nearest, infeasible, integer. Reversing the pull of any column
+  that resists cured it, but caused storms of reversals elsewhere: 19 to 21% against 13% on
+  `generate rail` with a low threshold, and no end at all with 30 duties per train and only partitioning
+  rows. Only columns within 0.1 of an integer are reversed now.
+
+## The last columns
+
+A sub-MIP gets the region of the last 100 unsettled columns and all wide ones. If it fails, the rounding
+goes on. If the rounding stalls, the neighbourhood search repairs the rest, and what it is left with
+matters:
+
+| Left to the repair (`generate rail`, 400,000 variables) | Result |
+|---|---|
+| All integer columns rounded: 68 to 95 violated rows, flow rows among them | No schedule in 40 s, in three runs of three |
+| Wide columns solved exactly: 15 to 21 violated rows | Repaired within a second |
+
+The repair that freed all wide columns at once never applied a move, and was removed. Dives that
+repeated while there was no incumbent took the threads of the repair and then discarded its point, so
+they now wait until it has failed for as long as a dive takes.
