@@ -54,20 +54,15 @@ impl Penalty {
         if !model.is_integer[column] {
             return Self::default();
         }
-        let entries = model.get_column(column).iter();
         let unit = cost_scale * get_range(model, column).powf(RANGE_EXPONENT);
-        let get_free_step_cost = |sign: f64| {
-            let is_locked = |(row, value): (usize, f64)| match sign * value > 0.0 {
-                true => model.row_upper[row].is_finite(),
-                false => model.row_lower[row].is_finite(),
-            };
-            match entries.clone().any(is_locked) {
-                true => f32::INFINITY,
-                false => ((sign * model.objective[column]).max(0.0) / unit) as f32,
-            }
+        let get_free_step_cost = |sign: f64| match is_locked(model, column, sign) {
+            true => f32::INFINITY,
+            false => ((sign * model.objective[column]).max(0.0) / unit) as f32,
         };
-        let ratios =
-            entries.clone().map(|(row, value)| BIG_M_RATIO * row_scales[row] / value.abs());
+        let ratios = model
+            .get_column(column)
+            .iter()
+            .map(|(row, value)| BIG_M_RATIO * row_scales[row] / value.abs());
         Self {
             unit: unit as f32,
             free_step_costs: [1.0, -1.0].map(get_free_step_cost),
@@ -147,10 +142,23 @@ fn get_range(model: &Problem, column: usize) -> f64 {
     (model.column_upper[column] - model.column_lower[column]).clamp(1.0, MAX_RANGE)
 }
 
-/// Returns the smallest coefficient of a continuous column in each row, or infinity.
+/// Returns whether a row can object to a move of `column` in the direction of `sign`.
+fn is_locked(model: &Problem, column: usize, sign: f64) -> bool {
+    model.get_column(column).iter().any(|(row, value)| match sign * value > 0.0 {
+        true => model.row_upper[row].is_finite(),
+        false => model.row_lower[row].is_finite(),
+    })
+}
+
+/// Returns the smallest coefficient of a continuous column in each row, or infinity. A column that
+/// can rise freely, such as overtime, absorbs any rounding and does not count.
 pub fn list_continuous_scales(model: &Problem) -> Vec<f64> {
+    let is_constrained = |column: usize| {
+        !model.is_integer[column]
+            && (model.column_upper[column].is_finite() || is_locked(model, column, 1.0))
+    };
     let get_scale = |row| {
-        let entries = model.get_row(row).iter().filter(|&(column, _)| !model.is_integer[column]);
+        let entries = model.get_row(row).iter().filter(|&(column, _)| is_constrained(column));
         entries.fold(f64::INFINITY, |smallest, (_, value)| value.abs().min(smallest))
     };
     (0..model.row_count()).map(get_scale).collect()

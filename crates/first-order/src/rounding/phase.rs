@@ -19,7 +19,7 @@ use crate::{
 /// A thread has too little to do between two barriers with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 50_000;
 const WARM_UP_EPOCH_LENGTH: usize = 80;
-/// The epochs of a phase. The first phase has no upper limit, because no region is larger.
+/// The epochs of a phase. The first one also lasts while the level rises, and is twice as long after.
 const MIN_EPOCH_COUNT: usize = 8;
 const MAX_EPOCH_COUNT: usize = 25;
 const MAX_LEVEL: f32 = 0.6;
@@ -128,13 +128,16 @@ impl<'a> PhaseState<'a> {
         can_shrink: &dyn Fn(usize) -> bool,
         should_stop: &dyn Fn() -> bool,
     ) -> Option<()> {
-        let RoundingSchedule { epoch_length, epoch_limit, .. } = self.request.schedule;
+        let RoundingSchedule { epoch_length, epoch_limit, first_level, level_growth, .. } =
+            self.request.schedule;
         let (mut engine, mut penalties) = self.load_engine(restriction);
-        let (first_epoch, mut last_epoch) = (self.epoch, epoch_limit);
-        match self.reference_weight {
-            Some(_) => last_epoch = last_epoch.min(first_epoch + MAX_EPOCH_COUNT),
-            None => self.warm_up(&mut engine, &mut penalties, should_stop)?,
+        let (first_epoch, mut epoch_count) = (self.epoch, MAX_EPOCH_COUNT);
+        if self.reference_weight.is_none() {
+            self.warm_up(&mut engine, &mut penalties, should_stop)?;
+            let rising_count = (MAX_LEVEL / first_level).log(level_growth) as usize;
+            epoch_count = rising_count.saturating_add(2 * MAX_EPOCH_COUNT);
         }
+        let last_epoch = epoch_limit.min(first_epoch + epoch_count);
         let reference_weight = *self.reference_weight.get_or_insert(engine.primal_weight);
         while self.epoch < last_epoch {
             let count = self.update_penalties(&mut engine, &mut penalties);
