@@ -76,3 +76,11 @@ on another formulation. The growth by row needs no such constant.
 From 10,813,000, ten threads reach 10,597,000 in 15 s. Regions of 150,000 to 350,000 entries, half a day
 to a day, gain 1,700 to 2,000 a second; those of 20,000 entries gain 200, and sub-MIPs 350. The budgeted
 flip search gained 165 at best, and was removed.
+
+## Where it stops
+
+On the day, 55 s end no better than 7 s: 8 settings gave 1,060,000 to 1,066,000, with up to 10,000 sweeps.
+An anchor that accepts a loss of 3% of a typical cost for each replaced column, while the best point
+takes its good parts, reached 1,058,800. At full size it gained 91 a second against 33, over 90 attempts
+each, and was kept. All methods end 4.7% or more above the relaxation, so most of that is probably the
+integrality gap.
