@@ -110,6 +110,17 @@ impl<'a> Rounding<'a> {
         self.best_point.as_ref()
     }
 
+    /// Makes the next [`Self::run_phases`] go on after a stall, and return another point. Returns
+    /// false at the epoch limit.
+    pub fn resume_phases(&mut self) -> bool {
+        self.milestone.1 = self.state.get_epoch();
+        let can_resume = self.state.get_epoch() < self.request.schedule.epoch_limit;
+        if can_resume {
+            self.best_point = None;
+        }
+        can_resume
+    }
+
     fn has_given_up(&self) -> bool {
         let (epoch, (count, progress_epoch)) = (self.state.get_epoch(), self.milestone);
         let is_nearly_settled = count <= self.is_free.len() / STALL_COLUMN_COUNT;

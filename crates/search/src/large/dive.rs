@@ -12,6 +12,8 @@ use shunter_model::Problem;
 use super::solve_for_best;
 use crate::{pool::ThreadContext, sub_mip::SubMip};
 
+/// A hasty dive gives its first point when one in this many columns is unsettled.
+const COLUMNS_PER_EARLY_UNSETTLED: usize = 500;
 /// The first sub-MIP gets at most this many unsettled columns, and each later one a third as many.
 const FIRST_UNSETTLED_LIMIT: usize = 100;
 /// A rounding that stalls with more unsettled columns gets no sub-MIP.
@@ -34,20 +36,66 @@ pub(super) struct DiveStart<'a> {
     pub duals: &'a [f64],
 }
 
+impl<'a> DiveStart<'a> {
+    fn create_rounding(
+        self,
+        context: &mut ThreadContext,
+        model: &'a Problem,
+        schedule: RoundingSchedule,
+        thread_count: usize,
+    ) -> Rounding<'a> {
+        let (Self { relaxation, values, duals }, seed) = (self, context.random.random());
+        Rounding::new(RoundingRequest {
+            model,
+            relaxation,
+            values,
+            duals,
+            schedule,
+            thread_count,
+            seed,
+        })
+    }
+}
+
+/// Dives for a first solution. `repair_point` gets an early point, and each time it returns false,
+/// one with fewer unsettled columns: a repair is quicker for most models, and the dive for the others.
+pub(super) fn run_hasty_dive(
+    context: &mut ThreadContext,
+    model: &Problem,
+    start: DiveStart,
+    (schedule, thread_count): (RoundingSchedule, usize),
+    is_obsolete: &dyn Fn() -> bool,
+    repair_point: &mut dyn FnMut(&mut ThreadContext, Vec<f64>) -> bool,
+) -> Option<()> {
+    let started_at = Instant::now();
+    let mut rounding = start.create_rounding(context, model, schedule, thread_count);
+    let mut unsettled_limit = model.column_count() / COLUMNS_PER_EARLY_UNSETTLED;
+    loop {
+        let should_stop = || context.should_stop() || is_obsolete();
+        let point = rounding.run_phases(unsettled_limit, &should_stop)?;
+        let (count, dive_time) = (point.get_unsettled_count(), started_at.elapsed());
+        tracing::debug!(count, ?dive_time, "unsettled columns");
+        let values =
+            Completion { context, model, dive_time }.solve_dependent_columns(point.round_columns());
+        if repair_point(context, values) || count == 0 || !rounding.resume_phases() {
+            return Some(());
+        }
+        unsettled_limit = unsettled_limit.min(count) / 10;
+    }
+}
+
 /// Returns a point that is feasible or violates few rows, or `None` on a stop request or once
 /// `is_obsolete` holds.
 pub(super) fn run_dive(
     context: &mut ThreadContext,
     model: &Problem,
-    DiveStart { relaxation, values, duals }: DiveStart,
+    start: DiveStart,
     schedule: RoundingSchedule,
     thread_count: usize,
     is_obsolete: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
-    let (started_at, seed) = (Instant::now(), context.random.random());
-    let request =
-        RoundingRequest { model, relaxation, values, duals, schedule, thread_count, seed };
-    let mut rounding = Rounding::new(request);
+    let started_at = Instant::now();
+    let mut rounding = start.create_rounding(context, model, schedule, thread_count);
     let (mut unsettled_limit, mut previous_count) = (FIRST_UNSETTLED_LIMIT, REGION_UNSETTLED_LIMIT);
     let values = loop {
         let should_stop = || context.should_stop() || is_obsolete();

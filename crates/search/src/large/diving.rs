@@ -7,9 +7,9 @@ use shunter_model::Problem;
 
 use super::{
     Improvement,
-    dive::{DiveStart, run_dive},
+    dive::{DiveStart, run_dive, run_hasty_dive},
 };
-use crate::pool::ThreadContext;
+use crate::pool::{Heuristic, Shared, ThreadContext};
 
 /// Gives the first solution.
 const QUICK_DIVE: RoundingSchedule = RoundingSchedule {
@@ -32,6 +32,9 @@ const CAREFUL_DIVE: RoundingSchedule = RoundingSchedule {
 const FIRST_CAREFUL_ROUND: usize = 6;
 /// The next dive waits for this many times the rounds of the last.
 const ROUND_GROWTH: usize = 4;
+
+/// A dive resumes when the repair of its point has failed for this long. Spare threads keep trying.
+const REPAIR_STALL_TIME: Duration = Duration::from_millis(1500);
 
 /// The dives of one process.
 pub(super) struct Diver<'a> {
@@ -64,7 +67,7 @@ impl<'a> Diver<'a> {
         if is_repairing && self.improvement.repair.get_stall_time() <= self.last_dive_time {
             return false;
         }
-        if has_incumbent(context) {
+        if has_incumbent(context.shared) {
             return assignment.is_diver && is_careful_due;
         }
         // A repair can stall on a few rows, so dives go on until one gives a solution.
@@ -74,35 +77,60 @@ impl<'a> Diver<'a> {
                 || !self.improvement.is_point_expected(context.shared))
     }
 
+    /// `borrow_threads` parks threads for the dive, at most as many as its argument, and returns the
+    /// number that the dive may run.
     pub fn dive_from_relaxation(
         &mut self,
         context: &mut ThreadContext,
         (relaxation, values, duals): (&Problem, Vec<f64>, Vec<f64>),
-        thread_count: usize,
+        borrow_threads: &dyn Fn(usize) -> usize,
     ) {
-        let (shared, link) = (context.shared, &self.improvement.link);
-        let is_careful = self.round_count >= self.next_careful_round;
-        if is_careful && has_incumbent(context) {
-            self.next_careful_round = ROUND_GROWTH * self.round_count;
-        }
-        let is_obsolete = || {
-            !(is_careful && link.get_assignment().is_diver)
-                && shared.lock_state().incumbent_objective.is_some()
-        };
-        let schedule = if is_careful { CAREFUL_DIVE } else { QUICK_DIVE };
+        let (shared, improvement) = (context.shared, self.improvement);
+        let (started_at, thread_count) = (Instant::now(), borrow_threads(usize::MAX));
         let start = DiveStart { relaxation, values: &values, duals: &duals };
-        let started_at = Instant::now();
-        let values = run_dive(context, self.problem, start, schedule, thread_count, &is_obsolete);
-        self.last_dive_time = started_at.elapsed();
-        if let Some(values) = values {
-            self.improvement.abandon_repair(shared);
-            self.improvement.repair.reset_counts();
-            self.improvement.offer_challenger(context, values);
-            self.improvement.exchange_solutions(context);
+        if has_incumbent(shared) {
+            self.next_careful_round = ROUND_GROWTH * self.round_count;
+            let is_obsolete = || !improvement.link.get_assignment().is_diver;
+            if let Some(values) =
+                run_dive(context, self.problem, start, CAREFUL_DIVE, thread_count, &is_obsolete)
+            {
+                improvement.offer_challenger(context, values);
+                improvement.exchange_solutions(context);
+            }
+        } else {
+            let mut repair = |context: &mut ThreadContext, values| {
+                borrow_threads(1);
+                let is_repaired = repair_point(context, improvement, values);
+                borrow_threads(thread_count);
+                is_repaired
+            };
+            let (effort, is_obsolete) = ((QUICK_DIVE, thread_count), || has_incumbent(shared));
+            run_hasty_dive(context, self.problem, start, effort, &is_obsolete, &mut repair);
         }
+        self.last_dive_time = started_at.elapsed();
     }
 }
 
-fn has_incumbent(context: &ThreadContext) -> bool {
-    context.shared.lock_state().incumbent_objective.is_some()
+/// Replaces an unfinished repair by one of `values`, and joins it while it succeeds. Returns whether
+/// there is a solution.
+pub(super) fn repair_point(
+    context: &mut ThreadContext,
+    improvement: &Improvement,
+    values: Vec<f64>,
+) -> bool {
+    improvement.abandon_repair(context.shared);
+    improvement.repair.reset_counts();
+    improvement.offer_point(values);
+    while improvement.is_repairing()
+        && improvement.repair.get_stall_time() < REPAIR_STALL_TIME
+        && !context.should_stop()
+    {
+        improvement.run_attempt(context, 0);
+    }
+    improvement.exchange_solutions(context);
+    improvement.has_feasible_point()
+}
+
+fn has_incumbent(shared: &Shared) -> bool {
+    shared.lock_state().incumbent_objective.is_some()
 }

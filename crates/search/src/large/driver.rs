@@ -200,7 +200,10 @@ impl Driver<'_> {
         self.improvement.set_guide(Guide::new(relaxation, values.clone(), &duals).into());
         if self.diver.is_dive_due(context, round_count) {
             let thread_count = self.borrow_threads(context, usize::MAX, Activity::Heuristics);
-            self.diver.dive_from_relaxation(context, (relaxation, values, duals), thread_count);
+            let borrow_threads = |count: usize| {
+                self.loan.borrow_threads(count.min(thread_count), Activity::Heuristics)
+            };
+            self.diver.dive_from_relaxation(context, (relaxation, values, duals), &borrow_threads);
         }
     }
 

@@ -14,6 +14,8 @@ use crate::pool::ThreadContext;
 
 const SMALLEST_SIZE: usize = 1000;
 const LEVEL_COUNT: usize = 7;
+/// The middle levels had most of the successes on all measured models.
+const TIME_SHARES: [f64; LEVEL_COUNT] = [0.3, 0.6, 1.0, 1.0, 0.3, 0.1, 0.1];
 /// The estimated time of an attempt at level 0, and its factor for each level.
 const FIRST_SECONDS: (f64, f64) = (0.004, 4.0);
 /// The share of its time that a successful attempt is charged.
@@ -71,8 +73,9 @@ impl Repair {
 
     fn take_turn(&self) -> (usize, Instant) {
         let seconds = &mut self.0.lock().charged_seconds;
-        let level =
-            (0..LEVEL_COUNT).min_by(|&first, &second| seconds[first].total_cmp(&seconds[second]));
+        let get_usage = |level: usize| seconds[level] / TIME_SHARES[level];
+        let level = (0..LEVEL_COUNT)
+            .min_by(|&first, &second| get_usage(first).total_cmp(&get_usage(second)));
         let level = level.expect("there is a level");
         seconds[level] += estimate_seconds(level);
         (level, Instant::now())
@@ -111,7 +114,7 @@ mod tests {
         let (repair, mut counts) = (Repair::default(), [0; LEVEL_COUNT]);
         // No attempt ends, so each is charged its estimate.
         (0..1000).for_each(|_| counts[repair.take_turn().0] += 1);
-        assert!(counts.windows(2).all(|pair| pair[0] >= 3 * pair[1]), "{counts:?}");
+        assert!(counts.windows(2).all(|pair| pair[0] >= pair[1]), "{counts:?}");
         assert!(counts[3] > 0, "{counts:?}");
     }
 }

@@ -9,12 +9,10 @@ use shunter_lns::WorkingPoint;
 
 use super::{
     Improvement, choose_solver_thread_count,
-    dive::{DiveStart, run_dive},
+    dive::{DiveStart, run_hasty_dive},
+    diving::repair_point,
 };
-use crate::{
-    StartOutcome,
-    pool::{Heuristic, ThreadContext},
-};
+use crate::{StartOutcome, pool::ThreadContext};
 
 /// Up to this many violated rows, local repairs are quicker than a dive.
 const LOCAL_REPAIR_ROW_COUNT: usize = 20;
@@ -38,23 +36,19 @@ pub(crate) fn repair_start(
     let get_value = |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
     let values: Vec<_> = values.iter().map(get_value).collect();
     let point = WorkingPoint::new(problem, shared.prepared.reduce_solution(&values));
-    let mut values = point.get_values().to_vec();
-    if point.violated_row_count() > LOCAL_REPAIR_ROW_COUNT {
+    let values = point.get_values();
+    let mut is_repaired = point.violated_row_count() <= LOCAL_REPAIR_ROW_COUNT
+        && repair_point(context, improvement, values.to_vec());
+    if !is_repaired {
         improvement.announce_point();
-        let duals = vec![0.0; problem.row_count()];
-        let start = DiveStart { relaxation: problem, values: &values, duals: &duals };
+        let start =
+            DiveStart { relaxation: problem, values, duals: &vec![0.0; problem.row_count()] };
         let thread_count = choose_solver_thread_count(problem, shared.thread_count.div_ceil(2));
-        values = run_dive(context, problem, start, START_DIVE, thread_count, &|| false)
-            .unwrap_or(values);
+        let mut repair = |context: &mut ThreadContext, values| {
+            is_repaired = repair_point(context, improvement, values);
+            is_repaired
+        };
+        run_hasty_dive(context, problem, start, (START_DIVE, thread_count), &|| false, &mut repair);
     }
-    let is_adopted = improvement.offer_point(values);
-    while is_adopted && improvement.is_repairing() && !context.should_stop() {
-        improvement.run_attempt(context, 0);
-    }
-    improvement.exchange_solutions(context);
-    if is_adopted && improvement.has_feasible_point() {
-        StartOutcome::Repaired
-    } else {
-        StartOutcome::Ignored
-    }
+    if is_repaired { StartOutcome::Repaired } else { StartOutcome::Ignored }
 }
