@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{Action, Command, Ledger, OpenTree, RefinementBatch, WorkerId};
@@ -100,6 +100,7 @@ async fn main() -> anyhow::Result<()> {
         }
         replay.apply_command(command)?;
     }
+    ensure!(!samples.is_empty(), "the job ended within {} s", arguments.interval_seconds);
     print_comparison(&replay, &samples, arguments.interval_seconds);
     Ok(())
 }
@@ -204,7 +205,7 @@ fn print_comparison(replay: &Replay, samples: &[Sample], interval_seconds: f64) 
         compute_mean(&|sample| sample.snapshot_bytes as f64),
     );
     println!(
-        "{seconds} s, {} workers, {} subproblems, {open_node_count:.0} open nodes of {:.1} bytes",
+        "{seconds:.0} s, {} workers, {} subproblems, {open_node_count:.0} open nodes of {:.1} bytes",
         replay.last_checkpoint_ms.len(),
         replay.subproblems.len(),
         snapshot_bytes / open_node_count
