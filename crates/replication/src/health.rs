@@ -68,12 +68,16 @@ fn is_recent(time: Option<impl std::ops::Deref<Target: Instant>>) -> bool {
     time.is_some_and(|time| time.elapsed() < CONTACT_TIMEOUT)
 }
 
+pub(crate) fn has_heard_from_quorum(metrics: &Metrics, max_age: Duration) -> bool {
+    metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < max_age)
+        || metrics.membership_config.membership().voter_ids().eq([metrics.id])
+}
+
 pub(crate) fn derive_leadership(metrics: &Metrics) -> Leadership {
     let membership = metrics.membership_config.membership();
     let has_applied_own_entry =
         metrics.last_applied.is_some_and(|log_id| log_id.leader_id == *metrics.vote.leader_id());
-    let has_quorum =
-        is_recent(metrics.last_quorum_acked) || membership.voter_ids().eq([metrics.id]);
+    let has_quorum = has_heard_from_quorum(metrics, CONTACT_TIMEOUT);
     let is_leader = metrics.state == ServerState::Leader && has_applied_own_entry && has_quorum;
     let leader_id = metrics.current_leader.filter(|id| {
         if *id == metrics.id { is_leader } else { is_recent(metrics.last_leader_contact) }

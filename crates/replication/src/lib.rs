@@ -27,6 +27,7 @@ mod node;
 mod offline;
 mod peer_client;
 mod peer_server;
+mod proposals;
 mod recovery;
 mod replica;
 mod state_machine;

@@ -7,12 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::ReadPolicy;
 use openraft::errors::ClientWriteError;
-use openraft::impls::ProgressResponder;
-use openraft::raft::ClientWriteResult;
 use parking_lot::RwLock;
 use shunter_defects::{Defect, is_enabled};
 use shunter_transport::{Connection, Endpoint, Member, ReplicaId, encode_message};
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::blob_store::{BlobId, BlobReference, format_blob_id};
@@ -20,8 +18,9 @@ use crate::disk::Disk;
 use crate::error::ReplicaError;
 use crate::health::{Health, Leadership, derive_health};
 use crate::node::Node;
+use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::state_machine::{ApplyObserver, StateMachine};
-use crate::types::{Proposal, Raft, Types};
+use crate::types::{Proposal, Raft};
 use crate::{membership, monitor, peer_server};
 
 /// The largest encoded command. With a full batch before it, it still fits in a frame.
@@ -29,8 +28,6 @@ pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 const MAX_QUEUED_PROPOSALS: usize = 1 << 18;
 const MAX_QUEUED_WORKERS: usize = 1 << 15;
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-
-type Responder = ProgressResponder<Types, ClientWriteResult<Types>>;
 
 pub struct ReplicaOptions {
     pub id: ReplicaId,
@@ -76,7 +73,7 @@ impl ReplicaOptions {
 pub struct Replica<M> {
     node: Arc<Node>,
     state: Arc<RwLock<M>>,
-    proposals: mpsc::Sender<(Proposal, Responder)>,
+    proposals: mpsc::Sender<QueuedProposal>,
     workers: Arc<Mutex<mpsc::Receiver<Connection>>>,
     local_address: Arc<str>,
 }
@@ -120,10 +117,13 @@ impl<M: StateMachine> Replica<M> {
         command: M::Command,
     ) -> impl Future<Output = Result<M::Reply, ReplicaError>> + Send + use<M> {
         let (responder, completion) = Responder::complete_only();
-        let enqueued = self.enqueue_proposal(&command, responder);
+        let (on_submitted, submission) = oneshot::channel();
+        let enqueued = self.enqueue_proposal(&command, responder, on_submitted);
         let node = self.node.clone();
         async move {
-            match run_while_leading(&node, enqueued?, completion).await? {
+            let term = enqueued?;
+            submission.await.map_err(|_| explain_refusal(&node))?;
+            match run_while_leading(&node, term, completion).await? {
                 Ok(Ok(response)) => {
                     let reply = response.data.value.and_then(|reply| reply.downcast().ok());
                     Ok(*reply.expect("a command yields the reply type of its state machine"))
@@ -139,6 +139,7 @@ impl<M: StateMachine> Replica<M> {
         &self,
         command: &M::Command,
         responder: Responder,
+        on_submitted: oneshot::Sender<()>,
     ) -> Result<u64, ReplicaError> {
         let (_, term) = self.check_leading()?;
         let reject = ReplicaError::Rejected;
@@ -160,7 +161,9 @@ impl<M: StateMachine> Replica<M> {
             }
         }
         let proposal = Proposal { command: encoded.into(), blobs };
-        self.proposals.try_send((proposal, responder)).map_err(|_| ReplicaError::NoQuorum)?;
+        self.proposals
+            .try_send(QueuedProposal { proposal, responder, on_submitted })
+            .map_err(|_| ReplicaError::NoQuorum)?;
         Ok(term)
     }
 
@@ -283,18 +286,6 @@ async fn run_while_leading<T>(
         output = operation => Ok(output),
         _ = leadership.wait_for(|view| !view.is_leader || view.term != term) => {
             Err(ReplicaError::OutcomeUnknown)
-        }
-    }
-}
-
-/// Turns the synchronous order of `propose` calls into the order of the log.
-async fn forward_proposals(node: Arc<Node>, mut proposals: mpsc::Receiver<(Proposal, Responder)>) {
-    let raft = node.raft.wait().await;
-    let mut batch = Vec::new();
-    while proposals.recv_many(&mut batch, 4096).await > 0 {
-        let writes = batch.drain(..).map(|(proposal, responder)| (proposal, Some(responder)));
-        if raft.write_many(writes).await.is_err() {
-            return;
         }
     }
 }

@@ -64,6 +64,24 @@ async fn leader_without_quorum_neither_reads_nor_commits() {
     cluster.assert_converges(&[2], None).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn proposal_waits_for_a_quorum_that_is_late_by_less_than_an_election() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    let leader = cluster.wait_for_leader().await;
+    let follower_ids = (1..=3).filter(|id| *id != leader.get_id());
+    for id in follower_ids.clone() {
+        cluster.stop_replica(id).await;
+    }
+    tokio::time::sleep(Duration::from_millis(800)).await;
+    let proposal = leader.propose((2, None));
+    for id in follower_ids {
+        cluster.start_replica(id).await;
+    }
+    assert_eq!(proposal.await, Ok(2));
+}
+
 #[tokio::test]
 async fn compaction_removes_unreferenced_blobs() {
     let mut cluster = Cluster::new();
