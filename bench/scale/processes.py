@@ -21,6 +21,8 @@ Json = dict[str, Any]
 START_TIMEOUT_SECONDS = 300
 MAX_WEIGHT = 100
 LOWEST_PRIORITY = 19
+# The fields of /proc/PID/stat, counted from the one after the command name.
+USER_AND_SYSTEM_TICKS = slice(11, 13)
 
 
 @dataclass
@@ -73,13 +75,13 @@ def get_node_rate(status: Json) -> float:
 
 
 def read_outside_search_seconds(cluster: Path, role: str) -> float:
-    """Returns the processor time of the role's threads that are not search threads."""
-    nanoseconds = 0
-    for node in list_nodes(cluster, role):
-        for task in Path(f"/proc/{node['pid']}/task").iterdir():
-            if not (task / "comm").read_text().startswith("search-"):
-                nanoseconds += int((task / "schedstat").read_text().split()[0])
-    return nanoseconds / 1e9
+    """Returns the processor time of the coordinators, or of the workers' I/O threads."""
+    tick_count = 0
+    for process_id in (node["pid"] for node in list_nodes(cluster, role)):
+        thread = f"task/{process_id}/" if role == "worker" else ""
+        fields = Path(f"/proc/{process_id}/{thread}stat").read_text().rsplit(")", 1)[1].split()
+        tick_count += sum(map(int, fields[USER_AND_SYSTEM_TICKS]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
 
 
 def measure_speedup(product: Product, arguments: argparse.Namespace) -> Json:
