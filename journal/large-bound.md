@@ -75,10 +75,10 @@ With cheaper iterations, rounds of 400 were too short. At 60,000 variables, star
 Each node continues a copy of the root's solver for 2,000 iterations. Idle threads probe one child each. Reduced costs
 fix columns, and a region of up to 100,000 entries goes to a sub-MIP.
 
-| Model, 8 threads, from about round 30 | Tree | Further cut rounds |
+| Model, 8 threads, from about round 30 | Tree | Further cut rounds from the same bound |
 |---|---|---|
-| 20,000 variables | +13 in 47 s (404 nodes) | About +200 in 50 s, on one thread |
-| 400,000 variables | +311 in 160 s (117 nodes) | +2,600 in 160 s |
+| 20,000 variables | +13 in 47 s (404 nodes) | About +240 in 25 s, on one thread |
+| 400,000 variables | +311 in 160 s (117 nodes) | +1,400 in 115 s |
 
 Most of the tree's gain is the root LP converging. A branch gains about 5, and the noise of a certified bound is 20 to
 50. The tree therefore starts only when the cuts and the neighbourhoods have both stalled, and the heuristics keep a
