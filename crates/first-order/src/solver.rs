@@ -122,7 +122,7 @@ impl FirstOrderSolver {
             },
         );
         let old = std::mem::replace(self, new);
-        self.certification.certifier.inherit_implied_bounds(&old.certification.certifier);
+        self.certification.inherit_state(&old.certification);
         (self.lower, self.upper) = (old.lower, old.upper);
         (self.policy.primal_weight, self.iteration_count) =
             (old.policy.primal_weight, old.iteration_count);
