@@ -1,8 +1,11 @@
 //! Runs tasks on the calling thread or on a pool.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use parking_lot::Mutex;
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 
 /// Has no pool when one thread is requested, so that small solves start no thread.
 #[derive(Debug, Default)]
@@ -28,12 +31,23 @@ impl Executor {
         }
     }
 
-    /// Runs `work` inside the pool, where consecutive calls of [`Self::map`] need no wake-up.
-    pub fn enter<Output: Send>(&self, work: impl FnOnce() -> Output + Send) -> Output {
-        match &self.pool {
-            Some(pool) => pool.install(work),
-            None => work(),
-        }
+    /// Runs `work` inside the pool while the other threads poll for its tasks. Waking a sleeping thread
+    /// takes about as long as its share of an iteration.
+    pub fn enter(&self, work: impl FnOnce() + Send) {
+        let Some(pool) = &self.pool else { return work() };
+        let (work, is_finished) = (Mutex::new(Some(work)), AtomicBool::new(false));
+        pool.broadcast(|_| {
+            let work = work.lock().take();
+            match work {
+                Some(work) => {
+                    // A panic must release the other threads too.
+                    let result = catch_unwind(AssertUnwindSafe(work));
+                    is_finished.store(true, Relaxed);
+                    result.unwrap_or_else(|payload| resume_unwind(payload));
+                }
+                None => poll_until(|| is_finished.load(Relaxed)),
+            }
+        });
     }
 
     pub fn join<First: Send, Second: Send>(
@@ -62,7 +76,7 @@ impl Executor {
         let share_size = tasks.len().div_ceil(pool.current_num_threads()).max(1);
         let shares: Vec<_> =
             tasks.chunks_mut(share_size).map(|share| Mutex::new(share.iter_mut())).collect();
-        let run_shares = |_| {
+        let run_shares = || {
             let home = rayon::current_thread_index().unwrap_or(0);
             for offset in 0..shares.len() {
                 let share = &shares[(home + offset) % shares.len()];
@@ -73,8 +87,29 @@ impl Executor {
                 }
             }
         };
-        pool.install(|| (0..shares.len()).into_par_iter().with_max_len(1).for_each(run_shares));
+        // Each helper holds one reference until it ends or panics.
+        let helpers = Arc::new(());
+        pool.scope(|scope| {
+            for _ in 1..shares.len() {
+                let (helper, run_shares) = (helpers.clone(), &run_shares);
+                scope.spawn(move |_| {
+                    run_shares();
+                    drop(helper);
+                });
+            }
+            run_shares();
+            poll_until(|| Arc::strong_count(&helpers) == 1);
+        });
         tasks.into_iter().filter_map(|(_, output)| output).collect()
+    }
+}
+
+/// Runs the pool's tasks until `is_done`, without sleeping.
+fn poll_until(is_done: impl Fn() -> bool) {
+    while !is_done() {
+        if rayon::yield_now() != Some(Yield::Executed) {
+            std::thread::yield_now();
+        }
     }
 }
 
