@@ -95,6 +95,23 @@ Seconds on one thread to a tolerance of 1e-5, the range of two machines:
 | 2, with fewer rebuilds (one machine) | 0.76 | 2.5 | 0.28 | 0.29 | 0.63 |
 | 4 (one machine) | 0.92 | 3.5 | 0.41 | 0.41 | 0.80 |
 
+## Threads that poll
+
+32 threads are slower than 12, and one suspect was the time to wake a sleeping thread twice per
+iteration. During a batch the threads therefore poll for tasks. Iterations in a fixed time on 8-core VMs, three
+alternating runs each; more than 8 threads were not measured again on a quiet machine.
+
+| Case | Sleeping | Polling |
+|---|---:|---:|
+| Full size, 8 threads, fast machine | 7,860 to 9,460 | 6,350 to 9,890 |
+| The same machine at another time | 5,240 to 6,010 | 5,080 to 5,100 |
+| Full size, slow machine | 2,960 to 3,100 | 3,100 to 3,230 |
+| Full size, oversubscribed host | 800 to 1,400 | 1,850 to 3,170 |
+| 60,000 variables, 6 threads, fast machine | 21,200 to 21,600 | 22,100 to 25,000 |
+| 60,000 variables, slow machine | 7,300 to 9,800 | 8,700 to 10,800 |
+
+So waking was not the main limit at full size. The change stays for the other rows.
+
 ## What went wrong
 
 Residuals relative to the norm of all right-hand sides declared trento1 converged at the starting point, because a few

@@ -86,7 +86,8 @@ share of the work that follows their gain. Its use is that the search is complet
 
 **What went wrong.** At first no node passed the root bound. Propagation gave the parking arcs large finite bounds, which
 turned the dual repair off and multiplied the noise. A user's loose bounds would have done the same to the root, so
-the repair now also treats distant bounds.
+the repair now also treats distant bounds. On snp-02-004-104 that took half of the time and never won, so each loss
+quadruples its interval.
 
 ## Naming the rows of an infeasible model
 

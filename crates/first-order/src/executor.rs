@@ -31,8 +31,8 @@ impl Executor {
         }
     }
 
-    /// Runs `work` inside the pool while the other threads poll for its tasks. Waking a sleeping thread
-    /// takes about as long as its share of an iteration.
+    /// Runs `work` inside the pool while the other threads poll for its tasks. Waking them twice per
+    /// iteration is slow, above all on an oversubscribed host.
     pub fn enter(&self, work: impl FnOnce() + Send) {
         let Some(pool) = &self.pool else { return work() };
         let (work, is_finished) = (Mutex::new(Some(work)), AtomicBool::new(false));
