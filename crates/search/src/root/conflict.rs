@@ -4,7 +4,10 @@
 //! search therefore starts again from the original problem, and each set that it returns has a
 //! certificate of its own.
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
 
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
@@ -43,8 +46,11 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         problem,
         thread_count: shared.thread_count.min(THREAD_LIMIT),
         should_stop: &|| context.should_stop() || Instant::now() > deadline,
+        has_rigorous_proof: Cell::new(false),
     };
     if let Some(rows) = search.find_conflict() {
+        shared.lock_state().statistics.uncertified_bound_count +=
+            u64::from(!search.has_rigorous_proof.get());
         shared.emit_event(SearchEvent::Conflict { rows });
         shared.raise_root_bound(f64::INFINITY);
     }
@@ -79,6 +85,8 @@ struct ConflictSearch<'a> {
     problem: &'a Problem,
     thread_count: usize,
     should_stop: &'a dyn Fn() -> bool,
+    /// Whether some ray was certified without the tolerance of the simplex method's fallback.
+    has_rigorous_proof: Cell<bool>,
 }
 
 impl ConflictSearch<'_> {
@@ -124,6 +132,7 @@ impl ConflictSearch<'_> {
             let duals: &[f64] = &Vec::from_iter(solver.get_repaired_duals().iter().map(round_dual));
             let is_certified =
                 certifier.certify_ray(column_lower, column_upper, duals).reaches(f64::INFINITY);
+            self.has_rigorous_proof.update(|has_proof| has_proof || is_certified);
             let ray = self.rank_multipliers(duals);
             tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
@@ -163,9 +172,11 @@ impl ConflictSearch<'_> {
         let mut simplex =
             Simplex::new(&self.problem.extract_subsystem(rows, column_lower, column_upper));
         let limits = Limits { should_stop: Some(self.should_stop), ..Limits::default() };
-        let is_certified = simplex.solve(&limits) == LpStatus::Infeasible
-            && simplex.certify(f64::INFINITY).bound.reaches(f64::INFINITY);
+        let certificate = (simplex.solve(&limits) == LpStatus::Infeasible)
+            .then(|| simplex.certify(f64::INFINITY))
+            .filter(|certificate| certificate.bound.reaches(f64::INFINITY))?;
+        self.has_rigorous_proof.update(|has_proof| has_proof || !certificate.uses_tolerance);
         let entries = rows.iter().copied().zip(simplex.get_farkas_ray().iter().copied());
-        is_certified.then(|| entries.filter(|entry| entry.1 != 0.0).collect())
+        Some(entries.filter(|entry| entry.1 != 0.0).collect())
     }
 }
