@@ -80,3 +80,42 @@ matters:
 The repair that freed all wide columns at once never applied a move, and was removed. Dives that
 repeated while there was no incumbent took the threads of the repair and then discarded its point, so
 they now wait until it has failed for as long as a dive takes.
+
+## A first schedule in every case
+
+With the steps above, full-size runs on 8 cores still failed on three of five models.
+
+| Model | Failure | Remedy | First schedule after |
+|---|---|---|---:|
+| `rail`, 30 duties per train, only partitioning rows | About 3,000 columns stayed fractional for 400 epochs | The rounding may stall with up to one column in 60 unsettled, and the repair does the rest | 20 to 22 s |
+| `partition` | The repair cannot balance a network that has no light engine moves | The dive resumes when the repair has failed for 1.5 s. After a phase without progress, all continuous and wide columns are free: 2 s instead of 5 to 13 s at 80,000 variables | 26 s |
+| `roster` | Repairs of 16,000 entries and more took all threads | Sizes take turns by time, not by count: at 80,000 variables, from no schedule in 20 s to 1.2 s | none in 55 s |
+
+Stiffening all penalties after a phase without progress took `rail` from 438 fractional columns after
+100 s to none after 44 s on one thread. It costs about one point of quality, and none of the variants
+helped on `roster`.
+
+`roster` is still open. About one train in 40 is left with locomotives of two types, and each way out
+needs a cycle of type changes that the crews' qualifications must allow. A repair of 4,000 to 8,000
+entries succeeds in 4 to 16% of its attempts, with a long tail. At 80,000 variables a dive with cuts left
+a third as many violated rows.
+
+On snp-02-004-104 the integer columns are lot sizes in badly scaled equality rows. The first-order
+iterate is far from converged, every rounding is infeasible, and the tree finds the first schedule.
+
+## Last week's plan
+
+The warm-up of the dive pulls each used column to the plan's value. With 3% of the trains changed, on
+40,000 variables:
+
+| First schedule | Crew | Locomotives |
+|---|---:|---:|
+| Without the plan | 597,000 | 484,000 |
+| Pull of 1 typical cost, slow schedule | 592,000 | 477,000 |
+| Pull of 3 | 599,000 | 487,000 |
+| A cold start after 25 s | 558,000 | 471,000 |
+
+- **Wrong guess:** that a strong pull keeps the quality of the plan. 5% of the duties become illegal, and
+  their trains can be covered only dearly unless the neighbouring duties change too. The repaired plan is
+  no better than a first schedule from nothing. It comes sooner, because its dive does not wait for the
+  root.
