@@ -84,3 +84,18 @@ An anchor that accepts a loss of 3% of a typical cost for each replaced column, 
 takes its good parts, reached 1,058,800. At full size it gained 91 a second against 33, over 90 attempts
 each, and was kept. All methods end 4.7% or more above the relaxation, so most of that is probably the
 integrality gap.
+
+## As a heuristic of the general search
+
+On one thread and from nothing, one run gave rail507's optimum of 174 in 0.16 s, and 4 s on
+`generate crew --duties 30000` beat 10 s of the 8-thread tree (158,651 against 158,835). So it was
+scheduled among the pool's heuristics for binary problems of 40,000 entries or more. The 174 was luck:
+it comes in about a quarter of the runs. Times to the proven optimum did not improve, and it was removed.
+
+| 8 threads, median (range) over seeds | Without | With |
+|---|---:|---:|
+| rail507, 10 seeds | 4.1 s (1.2 to over 10) | 3.4 s (1.1 to over 10) |
+| `crew --duties 10000 --seed 1004`, 4 seeds | 6.3 s (5.9 to 7.6) | 9.4 s (6.7 to over 12) |
+| air05, 4 seeds | 0.52 s | 0.69 s |
+
+Sweeping the rows in blocks of 64 or 512 neighbours, for the cache, did not change the 5 ns an entry.

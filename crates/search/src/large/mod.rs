@@ -41,7 +41,7 @@ const UNRACED_ROW_COUNT: usize = 20_000;
 const MIN_RACING_THREAD_COUNT: usize = 4;
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
-/// It is bound by memory traffic: at full size, 25 threads were no faster than 8.
+/// At full size, 32 threads are slower than 12 (`journal/first-order.md`).
 const MAX_SOLVER_THREAD_COUNT: usize = 12;
 
 /// Returns the shared state of the search, if the problem is large.
