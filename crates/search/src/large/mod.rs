@@ -20,10 +20,14 @@ mod throttle;
 mod tree;
 mod trial;
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use shunter_model::Problem;
+use shunter_relax::{Limits, LpStatus, Simplex};
 
 pub use self::link::{Assignment, ClusterLink, LinkEvent};
 pub(crate) use self::{improvement::Improvement, start::repair_start, throttle::SimplexThrottle};
@@ -39,6 +43,8 @@ const MIN_NONZERO_COUNT: usize = 50_000;
 /// From this size on, only the root solver tries the simplex root, and only with threads to spare.
 const UNRACED_ROW_COUNT: usize = 20_000;
 const MIN_RACING_THREAD_COUNT: usize = 4;
+/// A pool with fewer threads first tries the simplex root for this long, because some large ones are easy.
+const SIMPLEX_TRIAL_DURATION: Duration = Duration::from_secs(2);
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
 /// At full size, 32 threads are slower than 12 (`journal/first-order.md`).
@@ -62,7 +68,8 @@ pub(crate) fn create_improvement(config: &PoolConfig) -> Option<Arc<Improvement>
 }
 
 /// Starts the search, and returns when the calling thread is to solve the simplex root. With few
-/// threads there is none to spare for that race, and it returns only when the search has stalled.
+/// threads there is none to spare for that race, and unless that root is easy, it returns only when the
+/// search has stalled.
 pub(crate) fn start_search(context: &mut ThreadContext) {
     let shared = context.shared;
     let (Some(improvement), Some(presolved)) =
@@ -74,7 +81,13 @@ pub(crate) fn start_search(context: &mut ThreadContext) {
     let (thread_count, is_small) =
         (shared.thread_count, presolved.problem.row_count() < UNRACED_ROW_COUNT);
     if thread_count < MIN_RACING_THREAD_COUNT && !is_small {
-        return driver::run_search(context, &presolved, &improvement, thread_count);
+        let deadline = Instant::now() + SIMPLEX_TRIAL_DURATION;
+        let should_stop = || Instant::now() > deadline || context.should_stop();
+        let limits = Limits { should_stop: Some(&should_stop), ..Limits::default() };
+        if Simplex::new(&presolved.problem).solve(&limits) == LpStatus::Interrupted {
+            driver::run_search(context, &presolved, &improvement, thread_count);
+        }
+        return;
     }
     let job_improvement = improvement.clone();
     let job = move |context: &mut ThreadContext| {
