@@ -62,6 +62,22 @@ more intervals like the last would close the deficit. With three 8-thread worker
 | Model | With a trial | Without |
 |---|---|---|
 | Seed 1001, dives by rising penalties | 4.5% at 150 s | 5.0% |
+| Seed 1003, with dives as neighbourhoods too | 4.5% at 120 s | 4.8% |
 
 The point passes the incumbent by a hair, and the incumbent moves on while the solution travels. So the
 process goes on submitting whole solutions for 1.5 s before it follows the incumbent again.
+In a large cluster the incumbent is further ahead and the diver is missed less, so the intervals are up
+to five times as long there. That rule is reasoned, not measured.
+
+**What did not help.** Late neighbourhoods gain little for each core, so diving again from every
+snapshot looked like the better use of spare workers. It gave 4.35% at 175 s against 4.24%: every dive
+after the sixth round of cuts starts near 10,640,000, and none of eight passed the first. Fusing the
+loser of a trial into the winner gained at most 5,000, and usually nothing. Both are removed.
+
+## At 64 machines
+
+Seed 2001 on 62 one-core and two 8-core machines, with a leader kill: the gap was 5.3% at 60 s and 4.1%
+at 157 s. The leader used 0.27 cores and sent 86 MB of vectors in 108 s. In the first 5 s with a schedule,
+37,400 parts arrived and 2,600 were merged, because every worker finds the same easy gains. Later about
+two in three were merged. A merge therefore takes the batches with the highest gain first, and stops after
+50,000 entries.

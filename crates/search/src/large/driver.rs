@@ -88,7 +88,10 @@ impl Driver<'_> {
             if shared.lock_state().formulation.is_some() || assignment.has_tree {
                 break;
             }
-            if let Some(snapshot) = self.read_snapshot(self.snapshot_version) {
+            // A dive from a new snapshot would end the trial of the last one.
+            if !self.improvement.is_on_trial()
+                && let Some(snapshot) = self.read_snapshot(self.snapshot_version)
+            {
                 context.set_activity(Activity::Heuristics);
                 let (relaxation, values, duals) =
                     snapshot.build_relaxation(&self.presolved.problem);

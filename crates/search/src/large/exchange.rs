@@ -77,10 +77,11 @@ impl Exchange {
         challenger: WorkingPoint,
     ) {
         let nonzero_count = shared.prepared.get_problem().nonzero_count();
+        let thread_ratio = self.link.get_assignment().cluster_thread_count / shared.thread_count;
         let mut pending = self.pending.lock();
         *pending = PendingMoves::default();
         *point.write() = Some(challenger);
-        *self.trial.lock() = Some(Trial::new(nonzero_count, Instant::now()));
+        *self.trial.lock() = Some(Trial::new(nonzero_count, thread_ratio, Instant::now()));
     }
 
     pub fn is_on_trial(&self) -> bool {

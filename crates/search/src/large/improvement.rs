@@ -145,6 +145,10 @@ impl Improvement {
         self.exchange.start_trial(shared, &self.point, challenger);
     }
 
+    pub fn is_on_trial(&self) -> bool {
+        self.exchange.is_on_trial()
+    }
+
     /// Absorbs a newer incumbent from elsewhere, and passes on what the point has gained.
     pub fn exchange_solutions(&self, context: &mut ThreadContext) {
         if self.is_repairing() && self.repair.is_hopeless() {
