@@ -89,11 +89,11 @@ def main() -> None:
     if "error" in submitted:
         raise SystemExit(f"cannot submit {arguments.model}: {submitted['message']}")
     print(submitted["job_id"], flush=True)
-    run["status"] = run_command(
-        binary, "wait", cluster, submitted["job_id"], "--solution", solution
-    )
+    # `wait --solution` would download every improvement, and add to the leader's traffic.
+    run["status"] = run_command(binary, "wait", cluster, submitted["job_id"])
     run["end_time"] = time.time()
-    if solution.exists():
+    if run["status"].get("objective") is not None:
+        run_command(binary, "solution", cluster, submitted["job_id"], "--solution", solution)
         run["check"] = run_command(binary, "check", arguments.model, solution)
     (arguments.output / "run.json.gz").write_bytes(gzip.compress(json.dumps(run).encode()))
 
