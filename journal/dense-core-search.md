@@ -90,4 +90,4 @@ too large to finish keeps the large share for ever, and gets 40% fewer nodes in 
 | Leave out the last pass in regions | 32 processes did not find the optimum of 30x250_21 in 150 s. |
 | A further pass at 0.4 | Costs several times all others; the passes up to 0.3 found all eight optima. |
 | Partition one pass by a hash of the path and a rank | No repetition, but needs ranks that survive failures, and a top of the tree that all processes derive alike. Not built. |
-| Slices of 200 ms or 2 s in the exact search | 0.3% fewer nodes and 2% less time on 10x250_21. |
+| Slices of 200 ms or 2 s in the exact search | 0.3% fewer nodes on 10x250_21 and 1 to 3% on 10x500_25; the time is within the noise. |
