@@ -119,3 +119,15 @@ The warm-up of the dive pulls each used column to the plan's value. With 3% of t
   their trains can be covered only dearly unless the neighbouring duties change too. The repaired plan is
   no better than a first schedule from nothing. It comes sooner, because its dive does not wait for the
   root.
+
+At full size, on 8 cores and from a plan at a gap of 4.6%, the gap after 45 s was 5.95% without the plan,
+and 5.65, 5.93, 5.83 and 6.02% with pulls of 0.3, 1, 3 and 10. That is within the noise, so the pull of 3
+stays: it is the quickest that keeps the plan. Pulling the careful dive toward the plan too gave
+1,264,000 against 1,267,000 and 1,276,000 at 50,000 variables, also within the noise, and was not kept.
+
+## Is the careful dive worth its time?
+
+It stops the root, and on 8 cores all neighbourhoods too: at full size the gap after 70 s was 6.7% with
+it and 5.4% without. At 100,000 variables, which is the share of 8 cores in a full-size run on 32, the
+gaps after 60 s were 3.6 and 3.9% with it and 4.0 and 4.5% without. Starting the *first* dive after one
+round of cuts made it four times slower, and gained nothing after 70 s.
