@@ -71,7 +71,10 @@ def list_nodes(cluster: Path, role: str) -> list[Json]:
 
 
 def get_node_rate(status: Json) -> float:
-    return float(status["node_count"] / status["elapsed_seconds"])
+    """Heuristics run mostly at the start, so an unfinished solve counts only its search time."""
+    is_finished = status["status"] == "optimal"
+    seconds = status["elapsed_seconds"] if is_finished else status["thread_seconds"]["search"]
+    return float(status["node_count"] / seconds)
 
 
 def read_outside_search_seconds(cluster: Path, role: str) -> float:
