@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    body::{Body, HttpBody},
+    body::Body,
     extract::{Request, State},
-    http::{HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderValue, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -85,7 +85,7 @@ pub async fn forward_to_leader(
         return Ok(next.run(request).await);
     };
     let (head, body) = request.into_parts();
-    let body_bytes = body.size_hint().upper();
+    let body_bytes = get_body_bytes(&head.headers);
     let leader_url = build_base_url(&leader);
     let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
     let mut forwarded = transport.build_request(head.method.clone(), &leader_url, path);
@@ -108,6 +108,15 @@ pub async fn forward_to_leader(
     Ok(response.map(Body::new))
 }
 
+/// Returns the size of an HTTP/1 request's body, or `None` if it is chunked. The body itself has no
+/// size hint after [`limit_body_stall`].
+pub fn get_body_bytes(headers: &HeaderMap) -> Option<u64> {
+    if headers.contains_key(header::TRANSFER_ENCODING) {
+        return None;
+    }
+    headers.get(header::CONTENT_LENGTH).map_or(Some(0), |value| value.to_str().ok()?.parse().ok())
+}
+
 /// Ends a request whose body stalls, so that it releases its connection and its upload permit.
 pub async fn limit_body_stall(request: Request) -> Request {
     request.map(|body| Body::new(TimeoutBody::new(BODY_STALL_TIMEOUT, body)))
@@ -122,4 +131,18 @@ pub async fn add_security_headers(mut response: Response) -> Response {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_chunked_body_has_an_unknown_size() {
+        let create_headers =
+            |name, value| HeaderMap::from_iter([(name, HeaderValue::from_static(value))]);
+        assert_eq!(get_body_bytes(&HeaderMap::new()), Some(0));
+        assert_eq!(get_body_bytes(&create_headers(header::CONTENT_LENGTH, "12")), Some(12));
+        assert_eq!(get_body_bytes(&create_headers(header::TRANSFER_ENCODING, "chunked")), None);
+    }
 }

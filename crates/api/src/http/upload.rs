@@ -10,7 +10,7 @@ use axum::{
     extract::{
         FromRequest, FromRequestParts, Multipart, Query, Request, multipart::MultipartError,
     },
-    http::{StatusCode, header, request::Parts},
+    http::{StatusCode, request::Parts},
 };
 use bytes::Bytes;
 use clap::ValueEnum;
@@ -23,7 +23,10 @@ use tokio::sync::Semaphore;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use utoipa::ToSchema;
 
-use super::{MAX_JSON_BYTES, middleware::ErrorResponse};
+use super::{
+    MAX_JSON_BYTES,
+    middleware::{ErrorResponse, get_body_bytes},
+};
 use crate::Submission;
 
 /// Bounds the memory that uploads occupy. Further submits wait.
@@ -128,8 +131,7 @@ fn parse_format(name: &str) -> Result<Format, ApiError> {
 
 /// Refuses an oversized body before it is transferred.
 fn reject_declared_length(request: &Request, limit_bytes: usize) -> Result<(), ApiError> {
-    let length = request.headers().get(header::CONTENT_LENGTH);
-    match length.and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) {
+    match get_body_bytes(request.headers()) {
         Some(length) if length > limit_bytes as u64 => Err(ApiError::too_large(limit_bytes)),
         _ => Ok(()),
     }
