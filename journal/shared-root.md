@@ -69,3 +69,9 @@ Threads that lend their core to the first-order solver counted as searching even
 and workers report their busy threads. In a 120 s run on 24 threads, 25% of the time was the root, 68%
 heuristics, and 7% waiting, nearly all of it for presolve. `busy_fraction` is defined as tree search, so
 it is low for such a job.
+
+## Stopping
+
+Ten jobs on two 4-thread workers were ended by a time limit or a cancel, 2 to 45 s after submit. Each
+ended within 34 ms. The workers were idle 0.4 to 1.2 s later, and 1.8 s later in the job that ended while
+they built their solvers.

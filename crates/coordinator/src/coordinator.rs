@@ -1,7 +1,6 @@
 //! The handle through which the API uses a coordinator.
 
 use std::{
-    collections::VecDeque,
     io,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -13,14 +12,12 @@ use shunter_ledger::{Action, BlobHash, Command, JobClock, Ledger, LedgerError, R
 use shunter_model::{DecodeError, Problem};
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
 use shunter_scheduler::{ClusterSummary, SchedulerConfig};
-use tokio::{
-    sync::{OnceCell, watch},
-    time::Instant,
-};
+use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LedgerMachine, LedgerReplica, connections, served_blobs::ServedBlobs, sharing::Merger, term,
+    LedgerMachine, LedgerReplica, blob_cells::BlobCells, connections, served_blobs::ServedBlobs,
+    sharing::Merger, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
@@ -74,8 +71,8 @@ pub(crate) struct Shared {
     /// Absent while a merge is in progress.
     pub merger: Mutex<Option<Merger>>,
     pub served_blobs: ServedBlobs,
-    /// Most recently added first. Thousands of workers ask for the same blob at once.
-    blobs: Mutex<VecDeque<(BlobHash, Arc<OnceCell<Bytes>>)>>,
+    /// Thousands of workers ask for the same blob at once.
+    blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
     changes: watch::Sender<u64>,
     stop: CancellationToken,
 }
@@ -100,7 +97,7 @@ impl Coordinator {
             problem: Mutex::default(),
             merger: Mutex::default(),
             served_blobs: ServedBlobs::default(),
-            blobs: Mutex::default(),
+            blobs: BlobCells::default(),
             changes: watch::Sender::new(0),
             stop: CancellationToken::new(),
         };
@@ -139,14 +136,7 @@ impl Coordinator {
     }
 
     pub async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, CoordinatorError> {
-        let cell = {
-            let mut blobs = self.shared.blobs.lock();
-            let index = blobs.iter().position(|(cached_hash, _)| *cached_hash == hash);
-            let entry = index.and_then(|index| blobs.remove(index));
-            blobs.push_front(entry.unwrap_or_else(|| (hash, Arc::default())));
-            blobs.truncate(CACHED_BLOB_COUNT);
-            blobs[0].1.clone()
-        };
+        let cell = self.shared.blobs.get_cell(hash);
         Ok(cell.get_or_try_init(|| self.replica.get_blob(hash.0)).await?.clone())
     }
 
