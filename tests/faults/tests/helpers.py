@@ -44,9 +44,9 @@ def get_cpu_ticks(node):
     return int(fields[11]) + int(fields[12])
 
 
-def open_connection(cluster, replica):
+def open_connection(cluster, replica, timeout=90):
     context = cluster.credentials.context
-    connection = http.client.HTTPSConnection(replica.address, timeout=90, context=context)
+    connection = http.client.HTTPSConnection(replica.address, timeout=timeout, context=context)
     connection.connect()
     return connection
 

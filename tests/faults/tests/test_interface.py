@@ -1,11 +1,13 @@
 """The promises of docs/http-api.md and docs/cli.md that no history shows."""
 
 import json
+import resource
 import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from http.client import HTTPException
 
 from helpers import (
     ENDLESS_MODEL,
@@ -20,6 +22,8 @@ from helpers import (
 )
 
 from faultcheck.models import ModelSpec, create_model, get_answer
+
+CONNECTION_LIMIT = 1024
 
 
 def find_follower(cluster):
@@ -104,3 +108,18 @@ def test_one_thread_solve_is_reproducible(binary, tmp_path):
         output = subprocess.check_output([*command, "--quiet", "--solution", tmp_path / name])
         results.append((json.loads(output)["node_count"], (tmp_path / name).read_text()))
     assert results[0] == results[1] and results[0][0] > 100
+
+
+def test_connections_beyond_the_limit_are_not_served(cluster):
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    replica, served_count = cluster.replicas[0], 0
+    with ExitStack() as stack, suppress(OSError, HTTPException):
+        while served_count <= CONNECTION_LIMIT:
+            connection = stack.enter_context(closing(open_connection(cluster, replica, 5)))
+            connection.request("GET", "/healthz")
+            assert connection.getresponse().status == 200
+            served_count += 1
+    # Followers forward over connections of their own.
+    assert CONNECTION_LIMIT - 16 <= served_count <= CONNECTION_LIMIT
+    wait_until(lambda: cluster.probe(replica, "ready"))
