@@ -47,25 +47,30 @@ class LargeModel:
         return {"path": str(self.path), "answer": self.objective if self.is_optimal else None}
 
 
-def create_large_models(binary: Path, directory: Path, seed: int, count: int) -> list[LargeModel]:
-    """Writes `count` models of each family to `directory`, each with its reference solution."""
+def create_large_models(
+    binary: Path, directory: Path, seed: int, count: int, scale: int = 1
+) -> list[LargeModel]:
+    """Writes `count` models of each family to `directory`, each with its reference solution.
+
+    `scale` multiplies the number of variables. From 4 on, the models have over 20,000 rows.
+    """
     models = []
     for model_seed in range(seed, seed + count):
-        models.append(create_banded_model(directory, model_seed))
-        models.append(create_rail_model(binary, directory, model_seed))
+        models.append(create_banded_model(directory, model_seed, scale))
+        models.append(create_rail_model(binary, directory, model_seed, scale))
     return models
 
 
-def create_banded_model(directory: Path, seed: int) -> LargeModel:
+def create_banded_model(directory: Path, seed: int, scale: int = 1) -> LargeModel:
     row_count = WEIGHTED_ROW_COUNTS[seed % len(WEIGHTED_ROW_COUNTS)]
-    model = draw_banded_model(random.Random(f"large-{seed}"), BANDED_ITEM_COUNT, row_count)
+    model = draw_banded_model(random.Random(f"large-{seed}"), scale * BANDED_ITEM_COUNT, row_count)
     path = directory / f"banded-{seed}.mps"
     return save_model(model, solve_banded_model(model), path, is_optimal=True)
 
 
-def create_rail_model(binary: Path, directory: Path, seed: int) -> LargeModel:
+def create_rail_model(binary: Path, directory: Path, seed: int, scale: int) -> LargeModel:
     path = directory / f"rail-{seed}.mps"
-    model, plan = generate_rail_model(binary, path, seed)
+    model, plan = generate_rail_model(binary, path, seed, scale * RAIL_VARIABLE_COUNT)
     add_surcharge(model, plan, SURCHARGE_FRACTIONS[seed % len(SURCHARGE_FRACTIONS)])
     return save_model(model, plan, path, is_optimal=False)
 
@@ -141,11 +146,11 @@ def solve_banded_model(model: LinearModel) -> dict[str, float]:
 
 
 def generate_rail_model(
-    binary: Path, path: Path, seed: int
+    binary: Path, path: Path, seed: int, variable_count: int
 ) -> tuple[LinearModel, dict[str, float]]:
     """Returns the model and a plan. The product finds the plan, and `save_model` verifies it."""
     plan_path = path.with_suffix(".sol")
-    options = ["--variables", str(RAIL_VARIABLE_COUNT), "--seed", str(seed), "--output", str(path)]
+    options = ["--variables", str(variable_count), "--seed", str(seed), "--output", str(path)]
     subprocess.run([binary, "generate", "rail", *options], check=True, capture_output=True)
     options = ["--threads", "2", "--solution", str(plan_path)]
     options += ["--data-dir", str(path.with_suffix(".state"))]

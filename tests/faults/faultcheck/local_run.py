@@ -36,6 +36,7 @@ class RunOptions:
     pause_seconds: float | None = None
     worker_thread_counts: tuple[int, ...] = ()
     large_model_count: int = 0
+    large_model_scale: int = 1
     is_soak: bool = False
 
 
@@ -69,7 +70,9 @@ def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
     """Starts the cluster and its clients."""
     binary, seed, directory = options.binary, options.seed, options.output_directory
     directory.mkdir(parents=True)
-    large_models = create_large_models(binary, directory, seed, options.large_model_count)
+    large_models = create_large_models(
+        binary, directory, seed, options.large_model_count, options.large_model_scale
+    )
     with ExitStack() as stack:
         recorder = stack.enter_context(closing(Recorder(directory / "history.jsonl")))
         cluster = LocalCluster(binary, directory / "cluster", recorder)
