@@ -17,6 +17,33 @@ interface. They were written from the design and the user documentation, and sha
 | Liveness | Fixed deadlines; wait for the event | A fault lasts until a write is acknowledged, with a timeout of 60 s. The same test then works on 2 loaded cores. Only the promised 10 s is a fixed limit. |
 | Job length | Fixed sizes; adapt during the run | Each owner grows its model until a job takes 20 s of thread time. Sizes then follow the machine, the build and later speed work. |
 
+## Large models
+
+From 4,000 rows on, workers share a root and its cuts, and the leader merges their solution differences. The small
+families never reach that code. The difficulty is a reference: an invalid cut shows only if the valid bound is close to a
+known solution.
+
+| Option | Distance from the bound to the reference after 8 s | Kept |
+|---|---:|---|
+| A rail model and its best known plan | 5.6% | As one case of four |
+| The same, with a surcharge of 10%, 30% or 100% on every column that the plan leaves at 0 | 4.4%, 0.6%, 0 | Yes |
+| `sparse` with more blocks | Not built: its dynamic program needs some 10^8 steps | No |
+| `banded`: rows over windows of 11 to 13 items, most with consecutive ones | 0 to 0.004%, against the exact optimum | Yes |
+
+The dynamic program of `banded` has under 100 states per item, and takes about 3 s. With 30 or 100 weighted rows the
+solver finished in a second, before any fault, so there are at least 300.
+
+Three temporary builds tested these workloads themselves:
+
+| Change to the product | Result |
+|---|---|
+| A worker that unpacks a shared root tightens one cut in 20 by 1 | P3 in 1 of 4 runs: `gap_limit` at 331,701, with a verified plan of 321,481 |
+| The leader merges conflicting differences, and does not verify | P1 in 2 of 4 runs: an "optimum" better than the true one, and a violated row |
+| No simplex root, and the first-order tree starts at once, which otherwise takes longer than a job lasts | 540 first-order nodes in 6 runs, and no violation |
+
+A run of 30 s has only one or two large jobs, which explains those rates. The final runs are therefore longer, with
+shorter small jobs.
+
 ## Wrong guesses
 
 - **Jobs were too short at first.** With 8 s of thread time and no warm-up, a job lasted 1.5 s, and the first 13 s of
@@ -44,7 +71,8 @@ No run found a wrong answer or lost data.
 | The API port accepted TLS 1.2, against the documentation. No TLS configuration named a version. | `test_port_speaks_only_tls_1_3` | Every configuration names TLS 1.3. |
 | 1 of 5,000 random models with at most 30 columns ended as `failed`, with the bound 3e-9 (relative) below the solution. | `tests/audit/tests/random_models.py`, seed 236 | A leaf without free integer columns is solved again from scratch. It is a regression test of the search. |
 | A follower never replied to 5 forwarded requests whose connection to the leader had gone silent. It watches the leader over another connection, which was healthy. The drop was too short for an election, which would have ended the wait; 16 more random drops did not reproduce it. | Seed 1193 of the second 200 runs. The first 200, on commit c5de20a, had no violation. | A follower now times out all but long requests after 7 s. `test_follower_replies_although_its_connection_to_the_leader_is_silent` reproduces it. |
-| A healthy job ends as `failed` if its only worker is killed 15 to 23 times in a row before any commit. | A crash loop by hand | None. A crash loop cannot be told from a leaf that kills its workers. No leaf is lost, and `resume` finishes the job. It is now a test, and stated in docs/guarantees.md. |
+| The same late reply came back: a new wrapper around request bodies had no size hint, so a follower gave every request the timeout of a large upload. | That test. About 50 random runs on such builds missed it. | The size comes from the headers. |
+| A healthy job ends as `failed` if its only worker is killed 15 to 23 times in a row before any commit. | A crash loop by hand | No leaf was lost, and `resume` finished the job. A crash now counts toward quarantine only if the worker had run much longer without the leaf. |
 
 ## Other checks, run once
 
@@ -52,6 +80,7 @@ No run found a wrong answer or lost data.
 |---|---|
 | Audit of 9,400 random small models against HiGHS: general, knapsack with weights up to 1e9, cover, partition, fixed charge | None refuted |
 | Audit of 27 MIPLIB 3 models and a rail model after at most 3 s, 15 regions and 15 bounds each | None refuted. With 0.7 s each, HiGHS left about a sixth undecided. |
+| A synthetic export of 2 million refinements (520 MB) | Replayed in 79 s and 4.8 GB, so the checker need not stream |
 | Submit of a 153 MB model while the leader is killed and emptied, paused, or all links are cut (9 cases) | Five created one job each. Two `no_quorum` and two `outcome_unknown` within 8.9 s, and no job after a `no_quorum`. |
 
 ## What these checks cannot see
