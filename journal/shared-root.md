@@ -75,3 +75,8 @@ it is low for such a job.
 Ten jobs on two 4-thread workers were ended by a time limit or a cancel, 2 to 45 s after submit. Each
 ended within 34 ms. The workers were idle 0.4 to 1.2 s later, and 1.8 s later in the job that ended while
 they built their solvers.
+
+## Losing the root solver
+
+On seed 1003, the 8-thread solver was killed after its round 6, and the leader 20 s later. A 4-thread
+worker finished round 7 within 15 s of round 6, and the bound went on rising through the failover.
