@@ -87,9 +87,9 @@ With the steps above, full-size runs on 8 cores still failed on three of five mo
 
 | Model | Failure | Remedy | First schedule after |
 |---|---|---|---:|
-| `rail`, 30 duties per train, only partitioning rows | About 3,000 columns stayed fractional for 400 epochs | The rounding may stall with up to one column in 60 unsettled, and the repair does the rest | 20 to 22 s |
-| `partition` | The repair cannot balance a network that has no light engine moves | The dive resumes when the repair has failed for 1.5 s. After a phase without progress, all continuous and wide columns are free: 2 s instead of 5 to 13 s at 80,000 variables | 26 s |
-| `roster` | Repairs of 16,000 entries and more took all threads | Sizes take turns by time, not by count: at 80,000 variables, from no schedule in 20 s to 1.2 s | none in 55 s |
+| `rail`, 30 duties per train, only partitioning rows | About 3,000 columns stayed fractional for 400 epochs | The rounding may stall with up to one column in 60 unsettled, and the repair does the rest | 15 to 22 s |
+| `partition` | The repair cannot balance a network that has no light engine moves | The dive resumes when the repair has failed for 1.5 s. After a phase without progress, all continuous and wide columns are free: 2 s instead of 5 to 13 s at 80,000 variables | 17 to 29 s |
+| `roster` | Repairs of 16,000 entries and more took all threads | Sizes take turns by time, not by count: at 80,000 variables, from no schedule in 20 s to 1.2 s | none |
 
 Stiffening all penalties after a phase without progress took `rail` from 438 fractional columns after
 100 s to none after 44 s on one thread. It costs about one point of quality, and none of the variants
@@ -99,6 +99,13 @@ helped on `roster`.
 needs a cycle of type changes that the crews' qualifications must allow. A repair of 4,000 to 8,000
 entries succeeds in 4 to 16% of its attempts, with a long tail. At 80,000 variables a dive with cuts left
 a third as many violated rows.
+
+At full size the repair takes 930 violated rows to about 50 in 15 s on 16 threads. About 25 of the rest
+are flow rows, which it never fixes, and each resumed dive leaves new ones: no schedule in 150 s on 8
+cores. Two exact solves for the flows were infeasible already in presolve, and were not kept: rounding
+only the fractional consists with their link rows dropped, and freeing all consists under the fixed
+types. So the iterate itself is unbalanced, probably through the limit on the duals of a region. A
+repair that may move a violation along a network, not only remove it, is the next thing to try.
 
 On snp-02-004-104 the integer columns are lot sizes in badly scaled equality rows. The first-order
 iterate is far from converged, every rounding is infeasible, and the tree finds the first schedule.
