@@ -57,7 +57,28 @@ assignment 43.2% (it halves the same donors until they have nothing).
 
 A wrong guess: that a worker should search a new assignment for a while before it splits, so that only
 pieces worth a transfer move. With the same limit, a delay of 5 ms gave 85.4%, 40 ms 83.9%, 160 ms 76.3%
-and 500 ms 56.2%. The delay is now 2 to 33 ms, by cluster size.
+and 500 ms 56.2%. The delay is now 2 ms.
+
+## Real trees end differently
+
+The synthetic tree keeps most of a frontier's work in its 16 heaviest nodes. Late in a real proof,
+best-first search has consumed the large nodes, and a donor holds 2,000 nodes of a few milliseconds each.
+A bundle of 16 lasted 30 ms. The receiver of the best bounds also became the next donor, so one small set
+was halved again and again.
+
+16 one-core machines, `mknapcb_30x250_22`, about 33 s, one run each:
+
+| Release | Donor | Checkpoints | Waiting |
+|---|---|---:|---:|
+| 16 leaves | Lowest bound | about 13,000 | 8% |
+| 64 leaves | Lowest bound | 1,988 | 1.4% |
+| Half of the queue, up to 1,024 | Lowest bound | 1,315 | 1.3% |
+| 64 leaves | Lowest bound and most open nodes in turn | 1,257 | 0.8% |
+| **Half of the queue** | **In turn** | **909** | **0.7%** |
+
+Taking turns also helps on the synthetic tree, although most open nodes alone had lost there: 3,855
+transfers instead of 5,278 at 500 x 1, and 368 instead of 560 at 50 x 20. A release that no idle worker
+waits for keeps the limit of 16 per thread, since it only spreads the best bounds.
 
 ## Keeping the bound rising
 
