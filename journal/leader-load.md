@@ -55,7 +55,7 @@ The first row compares a 20 s tree with a 10 s tree.
 - **Small frontiers near the end.** Best-first search leaves the small nodes of each stack behind, and
   all of them reach the ledger in the last seconds. Large frontiers raise the bound of a tree that is too
   large to finish ([collecting](collecting.md)), so they shrink only while each worker needs new leaves
-  more often than every 10 s, and only from 4,096 threads on.
+  more often than every 17 s, and only from 4,096 threads on.
 - **Paths only.** The subtree beside a path is committed as one open leaf, and its changes wait for the
   periodic checkpoint. So do the statistics. The gain is small because half of a queue touches most paths.
 - **The emulator was part of the miss.** It spent 20% in the system allocator and 17% in building paths

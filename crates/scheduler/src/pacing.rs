@@ -19,7 +19,7 @@ const LEDGER_CAP_FACTOR: u64 = 20;
 const MAX_STRETCH: f64 = 64.0;
 /// The assignments per worker and second at which the end of the tree counts as near, and at which
 /// that is revoked. The rate is about the inverse of the remaining time.
-const FINISHING_RATES: [f64; 2] = [0.1, 0.03];
+const FINISHING_RATES: [f64; 2] = [0.06, 0.03];
 /// Workers that finish their leaves gain little from best-first order, and its small leftover nodes
 /// would all reach the leader during ramp-down. See `journal/leader-load.md`.
 const FINISHING_STRETCH: f64 = 4.0;

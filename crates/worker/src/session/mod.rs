@@ -32,7 +32,8 @@ const OPEN_NODE_BYTES: u64 = 16 << 10;
 /// A full frontier searches depth-first, and would never branch the best leaves of the cluster that
 /// the leader pushes to it. Each push therefore makes room for this many nodes per thread.
 const OPEN_NODES_PER_PUSH: u64 = 128;
-/// Bounds that room, as a multiple of the leader's limit.
+/// Bounds that room, as a multiple of the leader's limit. A limit below one push is that of a large
+/// cluster, whose open nodes would prolong its ramp-down, so there the multiple is 1.
 const MAX_EXTRA_LIMIT_FACTOR: u64 = 7;
 
 struct ReleaseRequest {
@@ -321,9 +322,11 @@ impl<S: Search> Session<S> {
     }
 
     fn configure_search(&self) {
-        let limit =
-            u64::from(self.pacing.open_node_limit_per_thread) * u64::from(self.thread_count);
-        let limit = limit + self.extra_open_node_count.min(MAX_EXTRA_LIMIT_FACTOR * limit);
+        let limit_per_thread = u64::from(self.pacing.open_node_limit_per_thread);
+        let limit = limit_per_thread * u64::from(self.thread_count);
+        let factor =
+            if limit_per_thread < OPEN_NODES_PER_PUSH { 1 } else { MAX_EXTRA_LIMIT_FACTOR };
+        let limit = limit + self.extra_open_node_count.min(factor * limit);
         let memory_limit =
             self.memory_limit_bytes.map_or(u64::MAX, |bytes| bytes / OPEN_NODE_BYTES);
         self.search.set_open_node_limit(limit.min(memory_limit) as usize);
