@@ -40,3 +40,7 @@ process, of which 2 ms is process start. The Python client keeps no connection a
   7001, 7002, 7003. The server name in the TLS greeting now selects the protocol on one port.
 - `up` lost a free port to another process between choosing and binding it, once in about ten runs of the
   tests on a busy machine. It now chooses again, which is safe until the bootstrap fixes the addresses.
+- Long polls, exports and uploads had no timeout, and the probes that accompany them use other connections. Each kind of request
+  now has one, counted from the last chunk that the server accepted, so that a slow link still finishes. The first version
+  wrapped every request body in a stall timeout, which hid its size, and so gave every forwarded request the 307 s of a large
+  upload. The fault test of a silent connection found it. The size now comes from the headers.

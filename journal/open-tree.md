@@ -17,7 +17,7 @@ a real run. All figures are single runs on a shared 32-core machine, whose load 
 | Group minima instead of the B-tree; separate leaves and branches, allocated in address order; 8-byte hash entries | 3.4 |
 | Own linear-probing table with staged inserts; bounds in their own array; prefetch of a whole batch (1,000 leaves) | 3.5 |
 | Prefetch 64 leaves at a time, and one lookup per refinement instead of three | 5.5 |
-| Inlined hashing and chunk access | 4.7 (under more load) |
+| Inlined hashing and chunk access | 3.6 to 4.7 (three runs under more load; no gain shown) |
 
 The changes within one row were not measured by themselves.
 
@@ -59,12 +59,15 @@ leaves. It now scans the tree in slices of about 2,000 lookups, and selects the 
 samples, so it needs no sorted index either. A best-first iterator over the group minima was the alternative; it would
 pass over every held leaf before the first free one, in one step.
 
-With 11.7 million open nodes the mean commit latency stays at 20 to 50 ms through a snapshot. Latencies near 1 s remain
+An 8-minute run at 20,000 threads then had one commit of 2.05 s, together with a jump of 400 MB: the scheduler's map of 3
+million held leaves had doubled. With that map split 256 ways, the longest commit of a 10-minute run is 0.11 s.
+
+With 11.7 million open nodes the mean commit latency stays at 20 to 50 ms through a snapshot. Latencies of 1 to 2 s remain
 where 1,000 workers send their first checkpoints or their resumptions at once: that is a queue of 500 checkpoints on an
 8-core machine that also runs the workers, not a pause.
 
 ## Restart
 
-12.9 s became 4.7 s to the first commit, without a change to the recovery itself: restoring the snapshot and replaying
+12.9 s became 6.4 to 7.7 s to the first commit (4.7 s with huge pages), without a change to the recovery itself: restoring the snapshot and replaying
 up to 64 MiB of log both run through the faster tree. The machines differ (16 cores before, 8 now). Workers suspend only
 after a grace period that is longer than that, so no thread stops.

@@ -84,3 +84,10 @@ always syncs.
 
 `rcgen` generates P-384 keys by default, which was assumed to be P-256. A handshake then cost the leader 3.7 ms, three
 quarters of it in P-384 arithmetic, and every worker makes one after a failover. The keys are now P-256.
+
+## Late heartbeats
+
+With 640 processes on a leader of one saturated core, heartbeats were late for a second. No follower campaigned, but openraft
+refuses writes 750 ms after the last reply of a quorum. The refusal restarted the scheduler, which disconnected all workers for
+6 s of handshakes. Retrying a refused proposal would reorder it with later ones. Instead the proposal queue now waits while the
+last reply is older than 400 ms, and refuses its contents only when the leadership ends, after 1.5 s.

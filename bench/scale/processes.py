@@ -192,7 +192,8 @@ def main() -> None:
     speedup.add_argument(
         "--reference-nodes",
         type=int,
-        help="the nodes of a whole one-thread solve; with it, the copies stop after --seconds",
+        help="the nodes of a whole one-thread solve; the copies then stop after --seconds, "
+        "which overstates the efficiency",
     )
     speedup.add_argument("--seconds", type=float, default=60)
     count = commands.add_parser("count", help=measure_count.__doc__)
