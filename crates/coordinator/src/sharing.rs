@@ -119,7 +119,7 @@ impl Coordinator {
         }) else {
             return Ok(None);
         };
-        let mut merger = self.shared.merger.lock().take().filter(|m| m.job_id == job_id);
+        let mut merger = self.shared.merger.lock().take().filter(|merger| merger.job_id == job_id);
         if merger.is_none() {
             let blob = self.get_blob(presolved_blob).await?;
             merger = run_blocking(move || Merger::decode(job_id, blob)).await?;

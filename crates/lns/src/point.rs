@@ -80,10 +80,6 @@ impl WorkingPoint {
         self.violated_rows.len()
     }
 
-    pub fn iter_violated_rows(&self) -> impl Iterator<Item = usize> {
-        self.violated_rows.iter().map(|&row| row as usize)
-    }
-
     /// Applies each independent part of `step` that breaks no bound, increases no violation, and
     /// decreases a violation or the objective. Returns the decrease of the objective, unless no part
     /// applied. `step` may come from anywhere.

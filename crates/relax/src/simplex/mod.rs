@@ -208,7 +208,7 @@ impl Simplex {
             free_variables: bounds
                 .enumerate()
                 .filter(|&b| is_free(b))
-                .map(|b| b.0 as u32)
+                .map(|entry| entry.0 as u32)
                 .collect(),
             is_unfixed: BitSet::new(column_count),
             unfixed_column_count: 0,

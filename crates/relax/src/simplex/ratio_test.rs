@@ -147,7 +147,7 @@ impl RatioTest {
     fn select_stable_breakpoint(&self, last: usize) -> usize {
         let points = &self.breakpoints;
         let relaxed_ratios =
-            points[last..].iter().map(|p| (p.slack + DUAL_TOLERANCE).max(0.0) / p.rate);
+            points[last..].iter().map(|point| (point.slack + DUAL_TOLERANCE).max(0.0) / point.rate);
         let harris_step = relaxed_ratios.fold(f64::INFINITY, f64::min);
         let mut selected = last;
         for (index, point) in points.iter().enumerate().skip(last) {

@@ -249,7 +249,9 @@ impl Simplex {
         set.multiply_by_column(&self.scratch.values);
         let products = set.variables.iter().zip(&set.pivot_row.entries.values);
         for (reduced_cost, (&variable, product)) in set.reduced_costs.iter_mut().zip(products) {
-            *reduced_cost = self.variables.get(variable as usize).map_or(0.0, |v| v.cost) - product;
+            *reduced_cost =
+                self.variables.get(variable as usize).map_or(0.0, |variable| variable.cost)
+                    - product;
         }
         self.has_reduced_costs = true;
         let mut largest_residual = 0.0;

@@ -65,16 +65,16 @@ pub async fn measure_failovers(signal: &str, count: usize) -> Result<()> {
             healthy_commit_count += usize::from(is_healthy);
             unprovoked_count += usize::from(std::mem::replace(&mut leader, id) != id);
         }
-        let (victim, start) = (leader, Instant::now());
-        let mut child = children.remove(&victim).context("the leader is a child")?;
+        let (killed_id, start) = (leader, Instant::now());
+        let mut child = children.remove(&killed_id).context("the leader is a child")?;
         let kill = format!("kill -s {signal} {}", child.id().context("the leader has exited")?);
         ensure!(Command::new("sh").args(["-c", &kill]).status().await?.success(), "{kill} failed");
-        while leader == victim {
+        while leader == killed_id {
             leader = receive_commit(&mut commits).await?.0;
         }
         outages.push(start.elapsed());
         child.kill().await?;
-        children.insert(victim, spawn_replica(&config, victim, sender.clone())?);
+        children.insert(killed_id, spawn_replica(&config, killed_id, sender.clone())?);
     }
     print_distribution(&format!("SIG{signal} to next commit"), outages);
     println!("leader changes without a fault: {unprovoked_count}");

@@ -61,7 +61,11 @@ impl Exchange {
 
     pub fn has_new_incumbent(&self, shared: &Shared) -> bool {
         let known_objective = self.known_objective.load();
-        shared.lock_state().best_solution.as_ref().is_some_and(|s| s.objective < known_objective)
+        shared
+            .lock_state()
+            .best_solution
+            .as_ref()
+            .is_some_and(|best| best.objective < known_objective)
     }
 
     /// Makes the next exchange absorb the incumbent again.

@@ -127,14 +127,6 @@ impl SearchPool {
         self.shared.set_incumbent(objective, values);
     }
 
-    /// Replaces the rule for later cutoffs. The cutoff itself never rises.
-    pub fn set_cutoff_rule(&self, cutoff_rule: CutoffRule) {
-        self.shared.update_state(|state| {
-            state.cutoff_rule = cutoff_rule;
-            state.apply_cutoff_rule();
-        });
-    }
-
     pub fn set_max_open_node_count(&self, max_open_node_count: usize) {
         self.shared.update_state(|state| state.max_open_node_count = max_open_node_count);
     }

@@ -55,7 +55,7 @@ impl PassSchedule {
         }
     }
 
-    /// Returns the cutoff for a pass over the best queued node , if one is due.
+    /// Returns the cutoff for a pass over the best queued node, if one is due.
     pub fn start_pass(
         &mut self,
         frontier: &Frontier,

@@ -84,7 +84,9 @@ impl<S: Search> Session<S> {
             let status = self.search.get_member_status();
             self.sharing.status_at = status.map(|_| now + STATUS_INTERVAL);
             if std::mem::replace(&mut self.sharing.reported_status, status) != status {
-                status.into_iter().for_each(|s| self.send_sharing_report(SharingReport::Status(s)));
+                status
+                    .into_iter()
+                    .for_each(|status| self.send_sharing_report(SharingReport::Status(status)));
             }
         }
     }
