@@ -24,4 +24,5 @@ written before the command line. On the two 100-item knapsacks and the two cover
 two versions agree within 1%.
 
 Six harder instances, added after seeing that result, gave 1.60. The list keeps all fifteen. It does not exercise the
-first-order engine, the one-row knapsack engine or more than two workers.
+first-order engine, the one-row knapsack engine or more than two workers. Three larger rail models, up to the full
+size, are therefore compared by their gap at a time limit.
