@@ -95,3 +95,16 @@ async fn time_in_an_unfinished_root_is_not_waiting() {
     let seconds = cluster.wait_for_end(job_id).await.statistics.thread_seconds;
     assert!(seconds.search > 4.5 && seconds.racing > 9.0 && seconds.waiting < 0.5, "{seconds:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn open_nodes_stay_bounded_in_a_tree_that_is_too_large_to_finish() {
+    let config = SchedulerConfig { open_node_budget: 256, ..SchedulerConfig::default() };
+    let mut cluster = Cluster::start(1, config.clone()).await;
+    cluster.add_workers(16, 2);
+    let (job_id, _) =
+        cluster.submit_tree(create_parameters(5, 10_000_000), JobOptions::default()).await;
+    sleep_seconds(600.0).await;
+    let record = cluster.get_record(job_id).await;
+    assert_eq!(record.status, JobStatus::Running);
+    assert!(record.open_node_count < 15 * config.open_node_budget, "{}", record.open_node_count);
+}

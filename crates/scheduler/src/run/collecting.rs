@@ -17,6 +17,9 @@ const MAX_RELEASED_LEAVES: u32 = 1024;
 /// Without such demand, a release only moves the best leaves to workers with worse ones.
 const PUSHED_LEAVES_PER_THREAD: u32 = 16;
 const MAX_PUSHED_LEAVES: u32 = 64;
+/// A full receiver leaves its stacks open to search the pushed leaves, so each push adds open nodes.
+/// Above this multiple of the open node budget, the pool is refilled only for demand.
+const PUSH_BUDGET_FACTOR: u64 = 10;
 const MAX_BUNDLES_PER_RELEASE: u32 = 4;
 /// Bounds the releases under way, whose checkpoints grow with the donor's threads. More would only
 /// queue at the leader, and would come from lighter donors.
@@ -94,6 +97,10 @@ impl Run {
         let reply_timeout =
             (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
         let has_demand = self.searchers.starved_count() > 0 || !self.is_pool_stale(context.now);
+        let push_limit = PUSH_BUDGET_FACTOR * context.config.open_node_budget;
+        if !has_demand && context.tree.leaf_count() as u64 > push_limit {
+            return;
+        }
         while deficit > 0
             && let Some(donor) = self.choose_donor(has_demand)
         {

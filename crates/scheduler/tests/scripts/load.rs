@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shunter_protocol::{Load, Pacing, ToCoordinator, ToWorker};
+use shunter_protocol::{Load, Pacing, Resumption, ToCoordinator, ToWorker};
+use shunter_scheduler::{Scheduler, SchedulerConfig, Time};
 
 use crate::fixture::{Fixture, RUN, create_load};
 
@@ -50,4 +51,22 @@ fn new_leader_keeps_the_pacing_of_a_large_cluster_while_workers_return() {
     assert!(!is_slow_pacing_revoked(&fixture));
     fixture.advance_time(10, &[1]);
     assert!(is_slow_pacing_revoked(&fixture));
+}
+
+#[test]
+fn ledger_far_over_its_budget_gets_releases_only_for_idle_workers() {
+    for (open_node_budget, is_pushing) in [(1, true), (0, false)] {
+        let mut fixture = Fixture::new();
+        let config = SchedulerConfig { open_node_budget, ..SchedulerConfig::default() };
+        fixture.scheduler = Scheduler::new(config, &fixture.ledger, Time::default());
+        let held_leaves = vec![fixture.root];
+        let resumption = Resumption { run_id: RUN, checkpoints: Vec::new(), held_leaves };
+        fixture.register_worker(1, 1, Some(resumption));
+        fixture.send_message(1, ToCoordinator::Load(RUN, create_load(0, 2)));
+        fixture.advance_time(1, &[1]);
+        add_busy_worker(&mut fixture, 2, 2, 100.0);
+        assert_eq!(find_release_limit(&fixture, 1).is_some(), is_pushing);
+        fixture.add_idle_worker(3, 3);
+        assert!(find_release_limit(&fixture, 1).is_some());
+    }
 }
