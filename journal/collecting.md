@@ -94,6 +94,12 @@ Each push now raises the receiver's open node limit by 128 per thread, up to 8 t
 | Before | 99 | 608,000 | 9.3 billion |
 | After | 69 | 1,592,000 | 9.0 billion |
 
+A full receiver searches the pushed leaves depth-first, and its earlier stacks stay open. In a tree that is
+too large to finish, the open nodes therefore grew without limit: by 13,000 a second at 1,000 x 20, and to
+28,002 after 600 s with 16 x 2 threads and a budget of 256. Above 10 times the budget the leader now stops
+collecting unless a worker needs leaves, and that run ends with 2,849. What this costs the bound of a long
+run is not measured.
+
 Not built: spilling the worst leaves of full workers to the ledger, which has room for 10 million. It
 would keep all workers best-first for longer.
 

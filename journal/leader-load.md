@@ -44,6 +44,7 @@ would be the cure. It was the smallest of the gains. Each row is one run, and re
 | A fifth of the open nodes | 8,000 x 1, 8 cores | 1.9 s | 1.3 s |
 | Checkpoints every 4 s | 8,000 x 1, 8 cores | 1.9 s | 1.5 s |
 | Both, only while workers finish often | 1,000 x 20, 32 cores | 1.1 s | 1.0 s |
+| | 16,000 x 1, 32 cores | 1.8 s | 1.5 s |
 | Paths only | 50 x 20, paused time, 4 releases under way | 1.1 s | 0.9 s |
 | | 1,000 x 20, 32 cores | 1.2 s | 1.0 s |
 
@@ -58,8 +59,12 @@ The first row compares a 20 s tree with a 10 s tree.
   more often than every 17 s, and only from 4,096 threads on.
 - **Paths only.** The subtree beside a path is committed as one open leaf, and its changes wait for the
   periodic checkpoint. So do the statistics. The gain is small because half of a queue touches most paths.
-- **The emulator was part of the miss.** It spent 20% in the system allocator and 17% in building paths
-  that it did not need, and it falls behind exactly when the tasks get small.
+- **The emulator was part of the miss.** It spent 20% in the system allocator and up to 17% in building
+  paths that it did not need, and it falls behind exactly when the tasks get small.
+- **Short runs hid the frontiers of long ones.** After 5 minutes at 1,000 x 20 the ramp-down was 4.0 s, with
+  3.9 million open nodes at the peak. The guess was the room that each push adds to a frontier, but a cap
+  on it left the peak at 3.0 to 4.0 million. Shrinking the frontiers earlier, in the same change, gave 1.6 s;
+  the two were not measured apart. The peak has [another cause](collecting.md#keeping-the-bound-rising).
 
 What did not help:
 
@@ -70,8 +75,10 @@ What did not help:
 | A delay of 33 ms before a worker splits a new assignment, instead of 2 ms | The same ramp-down, and a ramp-up of 0.70 s instead of 0.48 s. It is now 2 ms at every size |
 | 512 or 4,096 releases under way instead of 1,024, at 16,000 x 1 | 1.1 s and 1.4 s against 1.2 s |
 
-The leader now makes about 25,000 transfers a second at 16,000 x 1. Per-machine relays were not built,
-because one leader meets the figures, and one process with many threads is that relay. Neither was
+The leader now makes about 25,000 transfers a second at 16,000 x 1, and the ramp-down of a 5-minute run
+there is 1.9 to 2.6 s. The next step would be fewer messages: of the six in a transfer, two are
+acknowledgements that could wait for another message. Per-machine relays were not built, because one
+process with many threads is that relay, and meets the figures. Neither was
 assigning a released leaf before its commit: a commit takes 3 ms until the leader is saturated, and
 the same work would remain.
 
@@ -86,8 +93,8 @@ That fix was half of one. P-384 stayed in the profile, at 21% of the leader, bec
 exchange. Listing X25519 first changed nothing, since the TLS library's server ranks P-384 higher and asks
 the client to retry. It is now not offered.
 
-A failover at 16,000 x 1 on 8 cores still left the workers below 95% busy until the run ended, 13 s
-later. Two changes, measured together, kept them at 95% or more:
+A failover at 16,000 x 1 on 8 cores still left the workers at 85 to 94% busy when the run ended, 13 s
+later. With two changes, measured together, the lowest was 95%, and on 24 cores it is 99%:
 
 - A worker whose threads are all busy waits up to 4 s before it dials, and dials at once when a thread
   runs dry. Before, the idle workers queued behind 16,000 handshakes, and slow ones were repeated.
