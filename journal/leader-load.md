@@ -82,6 +82,14 @@ process with many threads is that relay, and meets the figures. Neither was
 assigning a released leaf before its commit: a commit takes 3 ms until the leader is saturated, and
 the same work would remain.
 
+## What the emulator did not predict
+
+With 9,940 real processes on a tunnelled network, a knapsack proof took 199 s, against 85 s with one process
+per machine. The pool was empty at 6,000 to 10,000 checkpoints and 1 to 2 MB a second, with commits of 0.2 to
+1.2 s, so the limit there is messages and not bytes. One suspect is the rule above: the workers held 5 to 13
+open nodes each, so a donor had one stack to halve. It was tuned only on the synthetic tree, and this run was
+not repeated without it.
+
 ## Joining
 
 16,000 workers joined at 900 a second. The guess was the scheduler; the profile showed 75% in P-384
