@@ -35,6 +35,8 @@ pub struct Service {
     initial_members: Arc<[Member]>,
     /// The model that was used last. Waiting clients need its names at each improvement.
     cached_model: Arc<Mutex<Option<CachedModel>>>,
+    /// Held from the proposal of a client's change until its reply has been read.
+    change_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
@@ -43,7 +45,12 @@ fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
 
 impl Service {
     pub fn new(coordinator: Coordinator, initial_members: Vec<Member>) -> Self {
-        Self { coordinator, initial_members: initial_members.into(), cached_model: Arc::default() }
+        Self {
+            coordinator,
+            initial_members: initial_members.into(),
+            cached_model: Arc::default(),
+            change_lock: Arc::default(),
+        }
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
@@ -155,6 +162,18 @@ impl Service {
     async fn propose_action(&self, action: Action) -> Result<Reply, ApiError> {
         self.confirm_leader().await?;
         self.coordinator.propose(action).await.map_err(convert_error)
+    }
+
+    /// Commits a client's change. No other one commits while the guard lives, so a status that is read
+    /// under it is the result of this change.
+    async fn propose_change(
+        &self,
+        action: Action,
+    ) -> Result<(Reply, tokio::sync::MutexGuard<'_, ()>), ApiError> {
+        // Without a quorum this waits for a timeout, which must not add up over the queue.
+        self.confirm_leader().await?;
+        let guard = self.change_lock.lock().await;
+        Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
     }
 
     async fn put_blob(&self, content: Bytes) -> Result<BlobHash, ApiError> {

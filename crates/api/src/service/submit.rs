@@ -55,7 +55,7 @@ impl Service {
         let spec = build_spec(model, &metadata)?;
         let action = Action::Submit { spec, starts: Vec::from_iter(start_blob), replaced_job };
         let submit = async {
-            let Reply::Submitted(id) = self.propose_action(action).await? else {
+            let (Reply::Submitted(id), _guard) = self.propose_change(action).await? else {
                 return Err(ApiError::failed("the ledger did not reply to a submit with a job id"));
             };
             self.complete_change(id, start.zip(start_blob)).await
@@ -65,12 +65,12 @@ impl Service {
 
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
         let id = parse_job_id(job_id)?;
-        self.propose_action(Action::Cancel(id)).await?;
+        let (_, _guard) = self.propose_change(Action::Cancel(id)).await?;
         self.complete_change(id, None).await
     }
 
     pub async fn delete_job(&self, job_id: &str) -> Result<(), ApiError> {
-        self.propose_action(Action::Delete(parse_job_id(job_id)?)).await.map(drop)
+        self.propose_change(Action::Delete(parse_job_id(job_id)?)).await.map(drop)
     }
 
     pub async fn update_job(&self, job_id: &str, update: JobUpdate) -> Result<JobStatus, ApiError> {
@@ -136,7 +136,7 @@ impl Service {
         }
         change.start = self.put_start(start.as_ref()).await?;
         let report = start.as_ref().map(|start| (start.name_match.clone(), start.warnings.clone()));
-        self.propose_action(create_action(id, change)).await?;
+        let (_, _guard) = self.propose_change(create_action(id, change)).await?;
         let mut job = self.complete_change(id, start.zip(change.start)).await?;
         if let (Some((name_match, warnings)), Some(start)) = (report, &mut job.start) {
             start.name_match = Some(name_match);
