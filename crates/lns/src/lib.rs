@@ -10,6 +10,7 @@
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
 mod closure;
+mod flows;
 mod fusion;
 mod guide;
 mod merging;
@@ -21,6 +22,7 @@ mod strategy;
 mod structure;
 mod subproblem;
 
+pub use flows::balance_flows;
 pub use fusion::{Fusion, find_fusion_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;
