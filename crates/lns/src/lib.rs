@@ -10,7 +10,6 @@
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
 mod closure;
-mod flows;
 mod fusion;
 mod guide;
 mod merging;
@@ -22,7 +21,6 @@ mod strategy;
 mod structure;
 mod subproblem;
 
-pub use flows::balance_flows;
 pub use fusion::{Fusion, find_fusion_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;

@@ -14,8 +14,6 @@ pub(crate) const TOLERANCE: f64 = 1e-7;
 const HISTORY_LIMIT: usize = 4096;
 /// A longer row, such as the capacity of a fleet, rarely needs the changes in it to apply together.
 const MAX_LOCAL_ROW_LENGTH: usize = 300;
-/// A row limits a total if it has this many entries, and its side holds as many of the largest.
-const MIN_TOTAL_COUNT: f64 = 16.0;
 
 /// A sparse change to a point, as `(column, change)`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,24 +78,6 @@ impl WorkingPoint {
 
     pub fn violated_row_count(&self) -> usize {
         self.violated_rows.len()
-    }
-
-    /// Returns the violated inequalities that limit a total of many columns, each with the amount by
-    /// which its activity is above the upper side, or negative, below the lower side.
-    pub fn list_global_excesses(&self) -> Vec<(usize, f64)> {
-        let Problem { row_lower, row_upper, .. } = &self.problem;
-        let get_excess = |row: usize| {
-            let (activity, entries) = (self.activities[row], self.problem.get_row(row));
-            let side = activity.clamp(row_lower[row], row_upper[row]);
-            let is_total = entries.len() as f64 >= MIN_TOTAL_COUNT
-                && entries.values.iter().all(|value| MIN_TOTAL_COUNT * value.abs() <= side.abs());
-            (is_total && row_lower[row] < row_upper[row]).then_some((row, activity - side))
-        };
-        self.iter_violated_rows().filter_map(get_excess).collect()
-    }
-
-    pub fn iter_violated_rows(&self) -> impl Iterator<Item = usize> {
-        self.violated_rows.iter().map(|&row| row as usize)
     }
 
     /// Applies each independent part of `step` that breaks no bound, increases no violation, and
@@ -200,14 +180,6 @@ impl WorkingPoint {
         }
         self.recent_moves.push_back(part.clone());
         Some(gain)
-    }
-
-    /// Changes one column within its bounds, whatever that does to its rows.
-    pub(crate) fn shift_column(&mut self, column: usize, change: f64) {
-        let problem = self.problem.clone();
-        self.values[column] += change;
-        self.objective += problem.objective[column] * change;
-        problem.get_column(column).iter().for_each(|(row, _)| self.refresh_row(row));
     }
 
     pub(crate) fn get_slack_column(&self, row: usize) -> Option<usize> {

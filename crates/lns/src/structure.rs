@@ -93,10 +93,6 @@ impl RowStructure {
         50 * count > self.class_bits.len()
     }
 
-    pub(crate) fn is_flow_row(&self, row: usize) -> bool {
-        self.class_bits[row] == FLOW_ROWS
-    }
-
     #[inline]
     pub(crate) fn is_in_classes(&self, row: usize, classes: ClassSet) -> bool {
         self.class_bits[row] & classes.0 != 0

@@ -33,16 +33,8 @@ const FIRST_CAREFUL_ROUND: usize = 6;
 /// The next dive waits for this many times the rounds of the last.
 const ROUND_GROWTH: usize = 4;
 
-/// A dive resumes when the repair of its point has failed for this long, and for as long as it had
-/// succeeded before. Spare threads keep trying.
+/// A dive resumes when the repair of its point has failed for this long. Spare threads keep trying.
 const REPAIR_STALL_TIME: Duration = Duration::from_millis(1500);
-
-/// No repair lowers a total such as the size of a fleet. After this many have left one violated, the
-/// dive starts again with a margin in it. That comes last, because a margin can be infeasible.
-const GLOBAL_FAILURE_LIMIT: usize = 3;
-/// The margin is this multiple of the violation, plus this share of the side.
-const MARGIN_PER_EXCESS: f64 = 1.5;
-const MARGIN_SHARE: f64 = 0.02;
 
 /// The dives of one process.
 pub(super) struct Diver<'a> {
@@ -106,38 +98,16 @@ impl<'a> Diver<'a> {
                 improvement.exchange_solutions(context);
             }
         } else {
-            self.find_first_solution(context, start, thread_count, borrow_threads);
-        }
-        self.last_dive_time = started_at.elapsed();
-    }
-
-    fn find_first_solution(
-        &self,
-        context: &mut ThreadContext,
-        start: DiveStart,
-        thread_count: usize,
-        borrow_threads: &dyn Fn(usize) -> usize,
-    ) {
-        let (shared, improvement) = (context.shared, self.improvement);
-        let mut relaxation = start.relaxation.clone();
-        for _ in 0..2 {
-            let mut failure_count = 0;
             let mut repair = |context: &mut ThreadContext, values| {
                 borrow_threads(1);
                 let is_repaired = repair_point(context, improvement, values);
                 borrow_threads(thread_count);
-                failure_count += usize::from(!improvement.list_global_excesses().is_empty());
-                is_repaired || failure_count == GLOBAL_FAILURE_LIMIT
+                is_repaired
             };
             let (effort, is_obsolete) = ((QUICK_DIVE, thread_count), || has_incumbent(shared));
-            let start = DiveStart { relaxation: &relaxation, ..start };
             run_hasty_dive(context, self.problem, start, effort, &is_obsolete, &mut repair);
-            let excesses = improvement.list_global_excesses();
-            if excesses.is_empty() || has_incumbent(shared) || context.should_stop() {
-                return;
-            }
-            tighten_rows(&mut relaxation, excesses);
         }
+        self.last_dive_time = started_at.elapsed();
     }
 }
 
@@ -151,30 +121,14 @@ pub(super) fn repair_point(
     improvement.abandon_repair(context.shared);
     improvement.repair.reset_counts();
     improvement.offer_point(values);
-    let started_at = Instant::now();
     while improvement.is_repairing()
-        && improvement.repair.get_stall_time() < REPAIR_STALL_TIME.max(started_at.elapsed() / 2)
+        && improvement.repair.get_stall_time() < REPAIR_STALL_TIME
         && !context.should_stop()
     {
         improvement.run_attempt(context, 0);
     }
     improvement.exchange_solutions(context);
     improvement.has_feasible_point()
-}
-
-/// Moves the violated side of each `(row, excess)` inward, so that the rounding and the repair have room.
-fn tighten_rows(problem: &mut Problem, excesses: Vec<(usize, f64)>) {
-    let (mut lower, mut upper) = (problem.row_lower.to_vec(), problem.row_upper.to_vec());
-    for (row, excess) in excesses {
-        let side = if excess > 0.0 { upper[row] } else { lower[row] };
-        let margin = MARGIN_PER_EXCESS * excess.abs() + MARGIN_SHARE * side.abs();
-        tracing::debug!(row, side, excess, "tightened row");
-        match excess > 0.0 {
-            true => upper[row] = (side - margin).max(lower[row]),
-            false => lower[row] = (side + margin).min(upper[row]),
-        }
-    }
-    (problem.row_lower, problem.row_upper) = (lower.into(), upper.into());
 }
 
 fn has_incumbent(shared: &Shared) -> bool {

@@ -12,8 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_lns::{
-    Guide, RowStructure, Strategy, StrategyTable, Subproblem, WorkingPoint, balance_flows,
-    find_fusion_move,
+    Guide, RowStructure, Strategy, StrategyTable, Subproblem, WorkingPoint, find_fusion_move,
 };
 use shunter_model::Problem;
 
@@ -97,7 +96,6 @@ impl Improvement {
         if violated_row_count as f64 > MAX_VIOLATED_SHARE * self.problem.row_count() as f64 {
             return false;
         }
-        balance_flows(&mut other, &self.structure);
         if self.fuse_point(&mut other) {
             return true;
         }
@@ -169,11 +167,6 @@ impl Improvement {
 
     pub fn is_point_expected(&self, shared: &Shared) -> bool {
         self.is_point_announced.load(Relaxed) || self.can_run(shared)
-    }
-
-    /// See [`WorkingPoint::list_global_excesses`].
-    pub fn list_global_excesses(&self) -> Vec<(usize, f64)> {
-        self.point.read().iter().flat_map(|point| point.list_global_excesses()).collect()
     }
 
     pub fn has_feasible_point(&self) -> bool {

@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use shunter_lns::{ClassSet, Guide, Region, RowStructure, Shape, WorkingPoint, select_columns};
 
 use crate::pool::ThreadContext;
@@ -14,7 +15,7 @@ use crate::pool::ThreadContext;
 const SMALLEST_SIZE: usize = 1000;
 const LEVEL_COUNT: usize = 7;
 /// The middle levels had most of the successes on all measured models.
-const TIME_SHARES: [f64; LEVEL_COUNT] = [0.2, 0.5, 1.0, 1.0, 0.2, 0.05, 0.05];
+const TIME_SHARES: [f64; LEVEL_COUNT] = [0.3, 0.6, 1.0, 1.0, 0.3, 0.1, 0.1];
 /// The estimated time of an attempt at level 0, and its factor for each level.
 const FIRST_SECONDS: (f64, f64) = (0.004, 4.0);
 /// The share of its time that a successful attempt is charged.
@@ -60,8 +61,8 @@ impl Repair {
         structure: &RowStructure,
     ) -> RepairAttempt {
         let (turn @ (level, _), random) = (self.take_turn(), &mut context.random);
-        let region =
-            Region { shape: Shape::Paths, classes: ClassSet::ALL, size: SMALLEST_SIZE << level };
+        let shape = *Shape::ALL.choose(random).expect("there is a shape");
+        let region = Region { shape, classes: ClassSet::ALL, size: SMALLEST_SIZE << level };
         RepairAttempt {
             columns: select_columns(point, guide, structure, region, random),
             size: region.size,
