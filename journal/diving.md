@@ -104,8 +104,19 @@ At full size the repair takes 930 violated rows to about 50 in 15 s on 16 thread
 are flow rows, which it never fixes, and each resumed dive leaves new ones: no schedule in 150 s on 8
 cores. Two exact solves for the flows were infeasible already in presolve, and were not kept: rounding
 only the fractional consists with their link rows dropped, and freeing all consists under the fixed
-types. So the iterate itself is unbalanced, probably through the limit on the duals of a region. A
-repair that may move a violation along a network, not only remove it, is the next thing to try.
+types. So the iterate itself is unbalanced, probably through the limit on the duals of a region.
+
+Commit `ea3d689` tried three things on `roster`, and was withdrawn. Single runs on 8 to 16 cores:
+
+| Change | Result |
+|---|---|
+| Shortest paths cancel the violated flow rows in pairs, and may violate other rows | All 30 to 70 are balanced in 0.1 to 0.3 s |
+| Repairs only in path-shaped regions, where about 90% of the successes were | The local rows can then all be repaired. Two or three fleet rows stay violated, by 1 to 8 of 263 |
+| The dive starts again with a margin of 2% and more in those rows | **A schedule after 99 s.** On `partition` the same margin is infeasible, and there was none after 45 s |
+| The margin only after three failed repairs, which wait longer | `roster` has none after 200 s. `partition` has one after 33 and 44 s, and none after 50 s |
+
+Pricing the violated fleet rows for the ordinary neighbourhoods lowered none in 30 s. The margin needs a
+test of feasibility first, for example the relaxation with the total as its objective.
 
 On snp-02-004-104 the integer columns are lot sizes in badly scaled equality rows. The first-order
 iterate is far from converged, every rounding is infeasible, and the tree finds the first schedule.
