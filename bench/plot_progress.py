@@ -18,7 +18,8 @@ def draw_panel(axes: Axes, path: Path, end_seconds: float) -> None:
         header, *lines = block.splitlines()
         label, *notes = header.split()
         rows = [list(map(parse_value, line.split())) for line in lines] or [[0, math.nan, math.nan]]
-        seconds, objectives, bounds = zip(*rows, [end_seconds, *rows[-1][1:]], strict=True)
+        last_row = [max(end_seconds, rows[-1][0]), *rows[-1][1:]]
+        seconds, objectives, bounds = zip(*rows, last_row, strict=True)
         if all(map(math.isnan, objectives)):
             label += ", no schedule" if max(bounds) > 0 else ", no schedule, no bound above 0"
         axes.step(seconds, objectives, where="post", color=f"C{index}", label=label)
@@ -28,7 +29,7 @@ def draw_panel(axes: Axes, path: Path, end_seconds: float) -> None:
                 label = "leader and worker killed"
                 axes.axvline(float(value), color="gray", linestyle="dotted", label=label)
     axes.set(title=path.stem, xlabel="seconds", xlim=(0, end_seconds), ylim=(0, None))
-    axes.legend(loc="center right", bbox_to_anchor=(1, 0.7), fontsize="small")
+    axes.legend(loc="upper center", bbox_to_anchor=(0.5, -0.18), fontsize="small")
 
 
 def main() -> None:
@@ -38,7 +39,7 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True)
     options = parser.parse_args()
     count = len(options.records)
-    figure, panels = plt.subplots(1, count, figsize=(4.5 * count, 4), squeeze=False)
+    figure, panels = plt.subplots(1, count, figsize=(4.5 * count, 5), squeeze=False)
     for axes, path in zip(panels[0], options.records, strict=True):
         draw_panel(axes, path, options.seconds)
     panels[0][0].set_ylabel("objective (solid) and bound (dashed)")
