@@ -21,6 +21,7 @@ from helpers import (
     write_model,
 )
 
+from faultcheck.client import HttpClient
 from faultcheck.models import ModelSpec, create_model, get_answer
 
 CONNECTION_LIMIT = 1024
@@ -123,3 +124,19 @@ def test_connections_beyond_the_limit_are_not_served(cluster):
     # Followers forward over connections of their own.
     assert CONNECTION_LIMIT - 16 <= served_count <= CONNECTION_LIMIT
     wait_until(lambda: cluster.probe(replica, "ready"))
+
+
+def test_cancel_never_replies_with_an_active_job(cluster, tmp_path):
+    """A concurrent resume may commit right after the cancel, but not within it."""
+    cluster.workers[0].kill()
+    job_id = submit_count(cluster, tmp_path, ENDLESS_MODEL)
+    address = wait_until(cluster.find_leader).address
+
+    def list_statuses(kind):
+        with closing(HttpClient(cluster.credentials)) as client:
+            replies = [client.send(address, kind, job_id) for _ in range(300)]
+        return {job["status"] for reply in replies for job in reply.jobs}
+
+    with ThreadPoolExecutor(4) as executor:
+        results = list(executor.map(list_statuses, ["cancel", "cancel", "resume", "resume"]))
+    assert results[0] | results[1] == {"cancelled"}
