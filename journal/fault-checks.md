@@ -72,6 +72,7 @@ No run found a wrong answer or lost data.
 | 1 of 5,000 random models with at most 30 columns ended as `failed`, with the bound 3e-9 (relative) below the solution. | `tests/audit/tests/random_models.py`, seed 236 | A leaf without free integer columns is solved again from scratch. It is a regression test of the search. |
 | A follower never replied to 5 forwarded requests whose connection to the leader had gone silent. It watches the leader over another connection, which was healthy. The drop was too short for an election, which would have ended the wait; 16 more random drops did not reproduce it. | Seed 1193 of the second 200 runs. The first 200, on commit c5de20a, had no violation. | A follower now times out all but long requests after 7 s. `test_follower_replies_although_its_connection_to_the_leader_is_silent` reproduces it. |
 | The same late reply came back: a new wrapper around request bodies had no size hint, so a follower gave every request the timeout of a large upload. | That test. About 50 random runs on such builds missed it. | The size comes from the headers. |
+| A `cancel` replied with the status `queued`: a concurrent `resume` committed between the cancel and the read of its reply. The job was in fact queued, but no atomic cancel can say so. | Seed 2104, under load. Several hundred earlier runs had missed it. | A change holds a lock until its reply is read. `test_cancel_never_replies_with_an_active_job` failed at the first attempt before that. |
 | A healthy job ends as `failed` if its only worker is killed 15 to 23 times in a row before any commit. | A crash loop by hand | No leaf was lost, and `resume` finished the job. A crash now counts toward quarantine only if the worker had run much longer without the leaf. |
 
 ## Other checks, run once

@@ -21,6 +21,7 @@ Levels are MiB of resident memory in the last three quarters of a run, for the p
 |---|---:|---|---|---|
 | glibc | 30 | 62, 94, 103 | 394, 435, 480 | Grows |
 | mimalloc with transparent huge pages | 25 | 142, 182, 183 | 110 to 210 in single samples | Grows |
+| mimalloc without them | 30 | 57, 67, 72 | 82, 79, 69 | Passes |
 
 **The first guess was a leak in the worker.** It was not. A preloaded library printed glibc's `mallinfo2` every 5 s
 during another soak run: between jobs a worker held 0.3 to 1 MiB of live heap, and a replica 6 to 9 MiB. The rest was
@@ -29,7 +30,8 @@ replica's 162 MiB of anonymous memory were huge pages, which a few live objects 
 
 To separate the causes, the live heap of a follower was also read after single kinds of event, each time after a
 snapshot: 2.5 MiB at the start, and 4.7 MiB after 2,000 jobs, 300 worker restarts and 24 elections. The second half of
-these events added 0.5 MiB. A worker stayed at 0.3 MiB.
+these events added 0.5 MiB. A worker stayed at 0.3 MiB. After 30 replaced and 50 emptied replicas the follower held 4.3
+MiB, of which the second half added 0.2.
 
 The 25-minute run also failed on disk (268, 402, 412 MiB). Its warm-up was 6 minutes, and unreferenced blobs stay for
 10. A soak run needs at least 50 minutes for that verdict.
