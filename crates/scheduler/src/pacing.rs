@@ -13,6 +13,9 @@ const CHECKPOINT_INTERVAL_PER_THREAD: Duration = Duration::from_micros(100);
 /// With the flush interval of the search threads, this bounds the work that a crash loses.
 const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_OPEN_NODES_PER_THREAD: u64 = 8;
+/// Smaller frontiers all look alike, so light donors are asked again and again, and the transfers
+/// saturate the leader. See `journal/thousand-machines.md`.
+const MIN_OPEN_NODES_PER_WORKER: u64 = 128;
 const OVERLOAD_COMMIT_SECONDS: f64 = 0.25;
 /// The ledger's size, relative to the open node budget, above which all search is depth-first.
 const LEDGER_CAP_FACTOR: u64 = 20;
@@ -86,12 +89,16 @@ impl PacingController {
         };
         let node_limit =
             node_share.min(base.open_node_limit_per_thread.into()) / u64::from(stretch);
+        let threads_per_worker =
+            workers.thread_count().div_ceil(workers.worker_count().max(1) as u64).max(1);
+        let min_node_limit =
+            MIN_OPEN_NODES_PER_THREAD.max(MIN_OPEN_NODES_PER_WORKER / threads_per_worker);
         let previous = self.pacing;
         self.pacing = Pacing {
             heartbeat_interval,
             checkpoint_interval: (checkpoint_interval * stretch).min(MAX_CHECKPOINT_INTERVAL),
             load_interval: base.load_interval.max(get_interval(LOAD_REPORTS_PER_SECOND)),
-            open_node_limit_per_thread: node_limit.max(MIN_OPEN_NODES_PER_THREAD) as u32,
+            open_node_limit_per_thread: node_limit.max(min_node_limit) as u32,
         };
         self.inherit_pacing(previous, now);
     }

@@ -57,6 +57,14 @@ impl Record {
     }
 }
 
+/// What a pool knows of the best solution.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Incumbent {
+    None,
+    ObjectiveOnly,
+    Vector,
+}
+
 /// Whose time an attempt uses.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Funding {
@@ -128,9 +136,18 @@ impl HeuristicSchedule {
         self.credit > 0.0 && (self.charged_running_count as f64) < max_running_count
     }
 
-    pub fn start_attempt(&mut self, has_solution: bool, funding: Funding) -> Option<Attempt> {
+    /// Without the incumbent's vector, only a share of the search time goes to heuristics, and none to
+    /// those for a first solution. On shared cores they would take the time of searching processes.
+    pub fn start_attempt(&mut self, incumbent: Incumbent, funding: Funding) -> Option<Attempt> {
+        let has_solution = incumbent == Incumbent::Vector;
+        let is_allowed = |heuristic: &dyn Heuristic| {
+            incumbent != Incumbent::ObjectiveOnly
+                || (funding != Funding::IdleThread && heuristic.is_applicable(true))
+        };
         let (record_index, (heuristic, record)) = (self.entries.iter_mut().enumerate())
-            .filter(|(_, (heuristic, _))| heuristic.is_applicable(has_solution))
+            .filter(|(_, (heuristic, _))| {
+                heuristic.is_applicable(has_solution) && is_allowed(&**heuristic)
+            })
             .min_by_key(|(_, (heuristic, record))| {
                 (record.get_priority() / heuristic.get_weight(has_solution)) as u64
             })?;
@@ -152,5 +169,39 @@ impl HeuristicSchedule {
             self.charged_running_count -= 1;
             self.credit -= work;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Applies always if it holds true, and otherwise only without a solution.
+    struct TestHeuristic(bool);
+
+    impl Heuristic for TestHeuristic {
+        fn get_name(&self) -> &'static str {
+            "test"
+        }
+
+        fn is_applicable(&self, has_solution: bool) -> bool {
+            self.0 || !has_solution
+        }
+
+        fn run_attempt(&self, _context: &mut ThreadContext, _call_index: u64) {}
+    }
+
+    #[test]
+    fn an_objective_without_a_vector_ends_idle_and_first_solution_heuristics() {
+        let can_start = |is_general, incumbent, funding| {
+            let mut schedule = HeuristicSchedule::new(0.1);
+            schedule.register_heuristic(Arc::new(TestHeuristic(is_general)));
+            schedule.start_attempt(incumbent, funding).is_some()
+        };
+        assert!(can_start(false, Incumbent::None, Funding::IdleThread));
+        assert!(!can_start(false, Incumbent::ObjectiveOnly, Funding::Credit));
+        assert!(!can_start(true, Incumbent::ObjectiveOnly, Funding::IdleThread));
+        assert!(can_start(true, Incumbent::ObjectiveOnly, Funding::Credit));
+        assert!(can_start(true, Incumbent::Vector, Funding::IdleThread));
     }
 }

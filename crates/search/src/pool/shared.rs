@@ -17,7 +17,7 @@ use shunter_tree::{CutoffRule, Frontier, Statistics, TaskId};
 use super::{
     PoolConfig, SearchEvent, ThreadContext,
     pass::PassSchedule,
-    schedule::{Attempt, Funding, HeuristicSchedule},
+    schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
 use crate::{
     Prepared, Settings, Witness,
@@ -105,10 +105,15 @@ impl State {
     }
 
     pub fn start_attempt(&mut self, funding: Funding) -> Option<Attempt> {
+        let incumbent = match (&self.best_solution, self.incumbent_objective) {
+            (Some(_), _) => Incumbent::Vector,
+            (None, Some(_)) => Incumbent::ObjectiveOnly,
+            (None, None) => Incumbent::None,
+        };
         if self.is_root_closed() {
             return None;
         }
-        self.heuristics.start_attempt(self.best_solution.is_some(), funding)
+        self.heuristics.start_attempt(incumbent, funding)
     }
 
     pub fn set_activity(&mut self, thread_index: usize, activity: Activity) {
