@@ -68,6 +68,19 @@ impl WorkingPoint {
         point
     }
 
+    /// Returns a copy without the history of moves.
+    pub fn create_snapshot(&self) -> Self {
+        Self {
+            problem: self.problem.clone(),
+            values: self.values.clone(),
+            activities: self.activities.clone(),
+            violated_rows: self.violated_rows.clone(),
+            slack_columns: self.slack_columns.clone(),
+            recent_moves: VecDeque::new(),
+            ..*self
+        }
+    }
+
     pub fn get_values(&self) -> &[f64] {
         &self.values
     }

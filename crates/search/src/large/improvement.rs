@@ -24,6 +24,8 @@ use super::{
 };
 use crate::pool::{Heuristic, Shared, ThreadContext};
 
+/// From this many matrix entries on, selecting a neighbourhood takes longer than copying the point.
+const MIN_SNAPSHOT_SIZE: usize = 8000;
 /// A point that violates more than this share of the rows is not worth a repair.
 const MAX_VIOLATED_SHARE: f64 = 0.3;
 /// An infeasible point replaces a feasible one if it is cheaper by this share, which pays its repair.
@@ -213,9 +215,19 @@ impl Improvement {
         }
         let strategy = self.strategies.lock().choose_strategy(&mut context.random);
         let (start, start_work) = (Instant::now(), context.get_work());
-        let neighbourhood =
-            Neighbourhood::select(context, guard.as_ref()?, &guide, &self.structure, strategy);
-        drop(guard);
+        let mut select = |point: &WorkingPoint| {
+            Neighbourhood::select(context, point, &guide, &self.structure, strategy)
+        };
+        // A writer that waits for a long selection would block all other readers too.
+        let neighbourhood = if strategy.region.size >= MIN_SNAPSHOT_SIZE {
+            let snapshot = guard.as_ref()?.create_snapshot();
+            drop(guard);
+            select(&snapshot)
+        } else {
+            let neighbourhood = select(guard.as_ref()?);
+            drop(guard);
+            neighbourhood
+        };
         let step = neighbourhood.find_move(context, self.get_min_gain(), &self.point, |context| {
             if self.link.has_peers() {
                 self.exchange_solutions(context);

@@ -85,7 +85,8 @@ impl Neighbourhood {
         };
         subproblem.scatter_values(&values, &mut target);
         refresh_point(context);
-        Some(find_fusion_move(point.read().as_ref()?, &target, &mut context.random))
+        let snapshot = point.read().as_ref()?.create_snapshot();
+        Some(find_fusion_move(&snapshot, &target, &mut context.random))
     }
 }
 
