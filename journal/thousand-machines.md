@@ -106,3 +106,6 @@ uses half of its cores, while it reports 94 to 97% busy. Sampled threads were pa
 the code, it is the lock of the working point: a reader holds it while it selects a neighbourhood, and each writer blocks all
 new readers while it waits. No stack trace confirms that. The rehearsal had shown a sign of it, 73% against 86%, which I
 put down to the tunnels.
+
+Selecting and fusing on a copy of the point raised the CPU use from 57% to 72% on 32 cores, and from 48% to 68% on 256. So
+that lock was a part of the cause. The rest has not been found.
