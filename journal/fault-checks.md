@@ -59,6 +59,8 @@ shorter small jobs.
   the re-solved claims stronger.
 - **The audit checker expected a tree for `unbounded`.** The ledger discards it, since no bound is claimed. HiGHS now
   checks that status on the original model.
+- **Repeating a 4 s solve was expected to yield a reference plan in the end.** A resumed solve starts its dive again, and
+  seed 3108 needed 4.7 s under load, so 30 repetitions found none. The limit now doubles.
 - **One replica "exited by itself" with SIGHUP.** It was stopped at the moment when the shell that had started the
   campaign exited, and the product sends no signals. Campaigns in the background now start with `setsid`.
 

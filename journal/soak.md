@@ -22,6 +22,7 @@ Levels are MiB of resident memory in the last three quarters of a run, for the p
 | glibc | 30 | 62, 94, 103 | 394, 435, 480 | Grows |
 | mimalloc with transparent huge pages | 25 | 142, 182, 183 | 110 to 210 in single samples | Grows |
 | mimalloc without them | 30 | 57, 67, 72 | 82, 79, 69 | Passes |
+| The same, final run | 61 | 77, 74, 77 | 76, 79, 73 | Passes |
 
 **The first guess was a leak in the worker.** It was not. A preloaded library printed glibc's `mallinfo2` every 5 s
 during another soak run: between jobs a worker held 0.3 to 1 MiB of live heap, and a replica 6 to 9 MiB. The rest was

@@ -154,10 +154,10 @@ def generate_rail_model(
     subprocess.run([binary, "generate", "rail", *options], check=True, capture_output=True)
     options = ["--threads", "2", "--solution", str(plan_path)]
     options += ["--data-dir", str(path.with_suffix(".state"))]
-    options += ["--time-limit", str(REFERENCE_SOLVE_SECONDS)]
-    # Each repetition resumes the solve, which a loaded machine may need for its first plan.
-    for _ in range(30):
-        subprocess.run([binary, "solve", path, *options], check=True, capture_output=True)
+    # A resumed solve starts its dive again, so a loaded machine needs a longer limit.
+    for factor in (1, 2, 4, 8, 16, 32):
+        command = ["solve", str(path), "--time-limit", str(factor * REFERENCE_SOLVE_SECONDS)]
+        subprocess.run([binary, *command, *options], check=True, capture_output=True)
         if plan_path.exists():
             break
     return read_mps(path), parse_solution(plan_path.read_text())[1]
