@@ -71,3 +71,12 @@ One of two 300 s runs on seed 1001 ended without any schedule, with all threads 
 came 25 s late, which suggests a quick dive that went infeasible and a repair that never finished. A
 running repair also blocked the careful dive. Dives now repeat while there is no incumbent. Three
 further runs did not reproduce the failure, so this diagnosis is unconfirmed.
+
+## An easy root on few threads
+
+A vertex cover of 48,000 rows with a small knapsack block has a simplex root of under a second. Four
+threads race that root, and proved the optimum in 1.5 s. Three threads took 78 s, because they first
+waited for the cuts and the neighbourhoods to stall, and one thread had not finished after 60 s.
+
+A pool with fewer than four threads now tries the simplex root for 2 s first: 14 s on one thread, and
+9 s on two. A hard root costs those 2 s, and an easy one is solved twice. Single runs on loaded cores.

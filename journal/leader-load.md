@@ -126,3 +126,10 @@ code gave one way to lose them: a duplicate's superseded checkpoint names leaves
 the scheduler takes them from their holder, and the holder's own checkpoint then opens them. A revoked
 leaf now keeps its holder until that worker's inventory arrives. The counter `recovered_leaf_count` shows
 any such leak, and the cluster tests require it to be 0.
+
+## What the floor of 128 nodes a worker costs
+
+The floor cut the checkpoints of 5,120 real processes from 1,144,000 to about 165,000
+([thousand machines](thousand-machines.md)). At 16,000 x 1 emulated, one 5-minute run then had 2.1 million open
+nodes, 98.7% busy threads and a ramp-down of 5.0 s, against 98.9 to 99.4% and 1.9 to 2.6 s. Real trees
+decided. No floor between 8 and 128 was measured.
