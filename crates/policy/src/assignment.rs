@@ -1,0 +1,63 @@
+//! The kinds of tasks, and what the policy tells one process.
+
+use enum_map::{Enum, EnumMap};
+use serde::{Deserialize, Serialize};
+
+/// The ledger stores the variant's index, so a new kind goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
+pub enum TaskKind {
+    /// The simplex root, and the leaves of the tree with their heuristics.
+    Tree,
+    /// The first-order root relaxation.
+    Relax,
+    /// Cuts and probing for that relaxation.
+    Separate,
+    /// Block bounds and the restricted master.
+    Decompose,
+    /// Solutions from scratch or from a start.
+    Construct,
+    /// Neighbourhoods and recombination.
+    Improve,
+}
+
+/// One value for each [`TaskKind`].
+pub type ByKind<T> = EnumMap<TaskKind, T>;
+
+/// The position and the roles of one process. They change as processes come and go.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub process_index: usize,
+    pub process_count: usize,
+    /// The threads of the processes with a lower `process_index`.
+    pub first_thread_index: usize,
+    pub cluster_thread_count: usize,
+    /// The kinds whose results this process combines for all, and whose state it publishes. During a
+    /// fault, no process or two can hold a role.
+    pub is_combiner: ByKind<bool>,
+    /// The relative share of the threads for each kind that has a demand.
+    pub weights: ByKind<f32>,
+}
+
+impl Assignment {
+    /// Returns the assignment of a process that knows of no other.
+    pub fn for_single_process(thread_count: usize, is_combiner: bool) -> Self {
+        Self {
+            process_index: 0,
+            process_count: 1,
+            first_thread_index: 0,
+            cluster_thread_count: thread_count,
+            is_combiner: ByKind::from_fn(|_| is_combiner),
+            weights: ByKind::from_fn(|_| 1.0),
+        }
+    }
+}
+
+/// The address of a message between the tasks of one kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recipient {
+    Combiner,
+    /// By [`Assignment::process_index`].
+    Process(usize),
+    /// Every process but the sender.
+    Others,
+}

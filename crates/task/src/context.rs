@@ -1,0 +1,101 @@
+//! A source of tasks, and the services of the thread that runs one.
+
+use std::time::Instant;
+
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_engine::Submission;
+use shunter_model::Problem;
+use shunter_relax::CertifiedBound;
+
+use crate::Solution;
+
+/// The tasks of one [`crate::TaskKind`] in one process.
+pub trait TaskSource: Send + Sync {
+    /// Returns how many tasks can usefully run now, the running ones included. The pool polls it under
+    /// its lock, so it must not wait for a task. It may call the getters of [`crate::Job`].
+    fn get_demand(&self) -> usize;
+
+    /// Runs one task, and returns soon after [`TaskContext::should_stop`]. Threads change kinds
+    /// between tasks. A task never waits for work: it returns, and the demand falls.
+    fn run_task(&self, context: &mut dyn TaskContext);
+}
+
+/// The services of the thread that runs a task.
+pub trait TaskContext {
+    /// Returns whether the job has ended or the task is preempted. Blocks while the job is suspended.
+    fn should_stop(&self) -> bool;
+
+    fn get_random(&mut self) -> &mut Xoshiro256PlusPlus;
+
+    /// Verifies a point, and makes it the incumbent if it is better. This takes a pass over the model.
+    fn submit_solution(&mut self, values: &[f64]) -> Submission;
+
+    /// Records that no feasible point lies below both `bound` and the cutoff of this process.
+    fn raise_bound(&self, bound: CertifiedBound);
+
+    /// Credits the kind of this task with progress, in objective units, that has not yet reached the
+    /// incumbent or the bound. What does reach them is credited automatically.
+    fn record_gain(&self, gain: f64);
+
+    /// Solves `sub_mip` on this thread.
+    fn solve_sub_mip(&mut self, sub_mip: &SubMip) -> SubMipResult;
+
+    /// Asks for `thread_count` cores, this thread's included, on which the task may run threads of its
+    /// own until it ends or calls this again. Returns how many it has now, at least 1. The pool frees
+    /// the others up to the kind's share, so a later call may return more.
+    fn reserve_threads(&self, thread_count: usize) -> usize;
+}
+
+/// What a sub-MIP is tuned for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubMipEffort {
+    /// Fast presolve, few cuts and little strong branching.
+    Solutions,
+    /// The settings of a whole job.
+    Proof,
+}
+
+/// A problem, and the column bounds within which it is to be solved.
+pub struct SubMip<'a> {
+    pub problem: &'a Problem,
+    pub lower: &'a [f64],
+    pub upper: &'a [f64],
+    /// Only solutions up to this objective are of interest.
+    pub threshold: f64,
+    /// In estimated microseconds.
+    pub work_limit: f64,
+    /// A feasible point. With one, the sub-MIP runs neighbourhood searches of its own around it.
+    pub start: Option<&'a [f64]>,
+    /// Also ends a root that runs past `work_limit`, at the cost of reproducibility.
+    pub deadline: Option<Instant>,
+    /// An earlier deadline, which applies once the search has found a solution.
+    pub solved_deadline: Option<Instant>,
+    pub effort: SubMipEffort,
+}
+
+impl<'a> SubMip<'a> {
+    /// Describes a search for any solution within the bounds of `problem`.
+    pub fn new(problem: &'a Problem, work_limit: f64) -> Self {
+        Self {
+            problem,
+            lower: &problem.column_lower,
+            upper: &problem.column_upper,
+            threshold: f64::MAX,
+            work_limit,
+            start: None,
+            deadline: None,
+            solved_deadline: None,
+            effort: SubMipEffort::Solutions,
+        }
+    }
+}
+
+pub struct SubMipResult {
+    /// The last few improvements, in the columns of the sub-MIP, with the best one last. The start is
+    /// not among them.
+    pub solutions: Vec<Solution>,
+    /// Holds for every feasible point within the bounds, whatever the threshold and the start were.
+    pub bound: CertifiedBound,
+    /// Whether no point up to the threshold is better than the best solution or the start.
+    pub is_exhausted: bool,
+}

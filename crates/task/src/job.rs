@@ -1,0 +1,214 @@
+//! What the task sources of one process share with each other and with the other processes.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shunter_model::Problem;
+use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
+
+/// Beyond these limits the oldest unread entries are dropped.
+const MAX_UNREAD_BYTES: usize = 64 << 20;
+const MAX_CANDIDATE_COUNT: usize = 16;
+
+/// An immutable point that passed a verifier.
+#[derive(Clone, Debug)]
+pub struct Solution {
+    pub objective: f64,
+    pub values: Arc<[f64]>,
+}
+
+/// An approximate solution of the root relaxation, which guides heuristics.
+pub struct RootRelaxation {
+    /// The presolved problem, with the active cuts as further rows.
+    pub problem: Problem,
+    pub values: Vec<f64>,
+    pub duals: Vec<f64>,
+    /// The rounds of cuts so far.
+    pub round_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub sender_index: usize,
+    pub payload: Bytes,
+}
+
+/// The part of the root state that belongs to one [`TaskKind`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct PublishedState {
+    /// Rises with each state of its kind.
+    pub version: u64,
+    /// What the state proves. The ledger refuses a state with a lower value than its predecessor's.
+    pub bound: f64,
+    pub payload: Bytes,
+}
+
+/// What a [`Job`] asks of the process around it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum JobEvent {
+    SendMessage { kind: TaskKind, recipient: Recipient, payload: Bytes },
+    PublishState { kind: TaskKind, bound: f64, payload: Bytes },
+}
+
+#[derive(Default)]
+struct Mailbox {
+    messages: VecDeque<Message>,
+    byte_count: usize,
+}
+
+struct JobState {
+    assignment: Assignment,
+    incumbent: Option<Solution>,
+    bound: f64,
+    committed_threshold: f64,
+    relaxation: Option<Arc<RootRelaxation>>,
+    candidates: VecDeque<Solution>,
+    mailboxes: ByKind<Mailbox>,
+    states: ByKind<Option<PublishedState>>,
+}
+
+/// See the module documentation. No method waits for a task or for the network.
+pub struct Job {
+    /// The threads of this process.
+    pub thread_count: usize,
+    state: Mutex<JobState>,
+    on_event: Box<dyn Fn(JobEvent) + Send + Sync>,
+}
+
+/// The side of the task sources.
+impl Job {
+    pub fn get_assignment(&self) -> Assignment {
+        self.state.lock().assignment
+    }
+
+    /// Returns the best solution whose values this process has. Presolve may have removed it, if it
+    /// stems from a start, so its values can violate rows of the presolved problem.
+    pub fn get_incumbent(&self) -> Option<Solution> {
+        self.state.lock().incumbent.clone()
+    }
+
+    /// Returns the best known root bound, for decisions that prove nothing.
+    pub fn get_bound(&self) -> f64 {
+        self.state.lock().bound
+    }
+
+    /// Returns the highest objective of interest according to the committed incumbent, or `f64::MAX`.
+    pub fn get_committed_threshold(&self) -> f64 {
+        self.state.lock().committed_threshold
+    }
+
+    pub fn get_relaxation(&self) -> Option<Arc<RootRelaxation>> {
+        self.state.lock().relaxation.clone()
+    }
+
+    pub fn set_relaxation(&self, relaxation: Arc<RootRelaxation>) {
+        self.state.lock().relaxation = Some(relaxation);
+    }
+
+    /// Offers a feasible point, better than the incumbent or not, to the population of this process.
+    pub fn offer_candidate(&self, candidate: Solution) {
+        let candidates = &mut self.state.lock().candidates;
+        candidates.push_back(candidate);
+        candidates.drain(..candidates.len().saturating_sub(MAX_CANDIDATE_COUNT));
+    }
+
+    pub fn take_candidates(&self) -> Vec<Solution> {
+        self.state.lock().candidates.drain(..).collect()
+    }
+
+    /// Sends `payload` to the source of `kind` in `recipient`, which may be this process. The leader
+    /// relays a bounded number of bytes a second, and drops the rest.
+    pub fn send_message(&self, kind: TaskKind, recipient: Recipient, payload: Bytes) {
+        let Assignment { process_index, process_count, is_combiner, .. } = self.get_assignment();
+        if recipient == Recipient::Process(process_index)
+            || (recipient == Recipient::Combiner && is_combiner[kind])
+        {
+            self.deliver_message(kind, Message { sender_index: process_index, payload });
+        } else if process_count > 1 {
+            (self.on_event)(JobEvent::SendMessage { kind, recipient, payload });
+        }
+    }
+
+    pub fn has_messages(&self, kind: TaskKind) -> bool {
+        !self.state.lock().mailboxes[kind].messages.is_empty()
+    }
+
+    pub fn take_messages(&self, kind: TaskKind) -> Vec<Message> {
+        std::mem::take(&mut self.state.lock().mailboxes[kind]).messages.into()
+    }
+
+    /// Stores `payload` durably as the root state of `kind`, for all other processes and for the next
+    /// combiner. It can be large, but takes a log entry and a transfer to each process. A newer state
+    /// replaces one that is still on its way.
+    pub fn publish_state(&self, kind: TaskKind, bound: f64, payload: Bytes) {
+        (self.on_event)(JobEvent::PublishState { kind, bound, payload });
+    }
+
+    /// Returns the latest state of `kind` that another process or an earlier run has published. A
+    /// process has it before it becomes the combiner.
+    pub fn get_state(&self, kind: TaskKind) -> Option<PublishedState> {
+        self.state.lock().states[kind].clone()
+    }
+}
+
+/// The side of the pool and the worker.
+impl Job {
+    pub fn new(
+        thread_count: usize,
+        is_combiner: bool,
+        on_event: impl Fn(JobEvent) + Send + Sync + 'static,
+    ) -> Self {
+        let state = JobState {
+            assignment: Assignment::for_single_process(thread_count, is_combiner),
+            incumbent: None,
+            bound: f64::NEG_INFINITY,
+            committed_threshold: f64::MAX,
+            relaxation: None,
+            candidates: VecDeque::new(),
+            mailboxes: ByKind::default(),
+            states: ByKind::default(),
+        };
+        Self { thread_count, state: Mutex::new(state), on_event: Box::new(on_event) }
+    }
+
+    pub fn set_assignment(&self, assignment: Assignment) {
+        self.state.lock().assignment = assignment;
+    }
+
+    /// Ignores an `incumbent` that is no better than the current one.
+    pub fn set_incumbent(&self, incumbent: Solution) {
+        let current = &mut self.state.lock().incumbent;
+        if current.as_ref().is_none_or(|current| incumbent.objective < current.objective) {
+            *current = Some(incumbent);
+        }
+    }
+
+    pub fn set_bound(&self, bound: f64) {
+        self.state.lock().bound = bound;
+    }
+
+    pub fn lower_committed_threshold(&self, threshold: f64) {
+        let current = &mut self.state.lock().committed_threshold;
+        *current = current.min(threshold);
+    }
+
+    pub fn deliver_message(&self, kind: TaskKind, message: Message) {
+        let mailbox = &mut self.state.lock().mailboxes[kind];
+        mailbox.byte_count += message.payload.len();
+        mailbox.messages.push_back(message);
+        while mailbox.byte_count > MAX_UNREAD_BYTES
+            && let Some(oldest) = mailbox.messages.pop_front()
+        {
+            mailbox.byte_count -= oldest.payload.len();
+        }
+    }
+
+    /// Ignores a `state` that is no newer than the current one.
+    pub fn set_state(&self, kind: TaskKind, state: PublishedState) {
+        let current = &mut self.state.lock().states[kind];
+        if current.as_ref().is_none_or(|current| current.version < state.version) {
+            *current = Some(state);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! The contract between the thread pool and the work outside the tree: relaxations, cuts, block
+//! bounds, construction and improvement. The pool imports none of these algorithms, and they know
+//! nothing about threads or networks.
+//!
+//! Invariants:
+//! - A task is preemptible. Its result and each message can arrive late, twice, at another process or
+//!   never, which costs only time.
+//! - Every solution passes the verifier, and every bound has the certified type.
+//! - Data that leaves the process assumes no cutoff below [`Job::get_committed_threshold`].
+//! - All columns are those of the presolved problem.
+
+mod context;
+mod job;
+
+pub use context::{SubMip, SubMipEffort, SubMipResult, TaskContext, TaskSource};
+pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
+pub use shunter_engine::Submission;
+pub use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
