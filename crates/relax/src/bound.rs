@@ -1,15 +1,5 @@
 //! Lower bounds that account for rounding error.
 
-/// Returns `factor` such that a sum of `term_count` products, evaluated in `f64` in any order, with
-/// or without FMA, differs from its exact value by at most `factor * magnitude`. `magnitude` is the
-/// sum of the absolute values of the products, and may itself be computed in `f64`.
-///
-/// This is twice Higham's gamma: the excess covers the rounding of `magnitude` and of the product.
-#[inline]
-pub fn get_rounding_error_factor(term_count: usize) -> f64 {
-    (term_count + 1) as f64 * f64::EPSILON
-}
-
 /// A proven lower bound on the objective over a region. Never NaN.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub struct CertifiedBound(f64);

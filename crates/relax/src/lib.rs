@@ -6,17 +6,16 @@
 mod bound;
 mod certifier;
 mod factor;
-mod implied_bounds;
 mod kernels;
 mod reduced_costs;
 mod simplex;
 mod summation;
 mod work_vector;
 
-pub use bound::{CertifiedBound, get_rounding_error_factor};
+pub use bound::CertifiedBound;
 pub use certifier::{Certifier, Precision};
-pub use implied_bounds::ImpliedBounds;
 pub use reduced_costs::{ReducedCosts, Tightening};
+pub use shunter_propagate::{ImpliedBounds, get_rounding_error_factor};
 pub use simplex::{
     Basis, Certificate, Limits, LockstepProber, LpStatus, ProbeResult, Simplex, State,
 };

@@ -8,7 +8,6 @@
 
 mod atomic_float;
 mod count;
-mod domain;
 mod formulation;
 mod general;
 mod heuristics;
@@ -31,5 +30,6 @@ pub use large::{Assignment, ClusterLink, LinkEvent};
 pub use pool::{PoolConfig, SearchEvent, SearchPool, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare};
 pub use settings::Settings;
+use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use witness::Witness;

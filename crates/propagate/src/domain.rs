@@ -7,19 +7,20 @@
 use std::collections::VecDeque;
 
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
-use shunter_relax::get_rounding_error_factor;
 use shunter_tree::{Decision, Side};
+
+use crate::{Slack, derive_bound, tolerance::iterate_bound_tolerances};
 
 /// Derived bounds of larger magnitude harm the simplex method more than they help.
 const MAX_DERIVED_BOUND: f64 = 1e9;
 
 /// The region holds no feasible point of interest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Infeasible;
+pub struct Infeasible;
 
 /// `x[column] <= value` if `is_upper`, else `x[column] >= value`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct BoundChange {
+pub struct BoundChange {
     pub column: u32,
     pub is_upper: bool,
     pub value: f64,
@@ -61,6 +62,8 @@ struct RowSide {
     slack: f64,
     /// No column is tightened while `slack` is at least this.
     max_term_range: f32,
+    /// The tolerance beyond [`FEASIBILITY_TOLERANCE`], from rounded column bounds.
+    extra_tolerance: f32,
     infinite_term_count: u32,
     is_queued: bool,
 }
@@ -74,7 +77,7 @@ impl RowSide {
 
 /// See the module documentation.
 #[derive(Clone)]
-pub(crate) struct Domain {
+pub struct Domain {
     problem: Problem,
     lower: Vec<f64>,
     upper: Vec<f64>,
@@ -98,6 +101,11 @@ impl Domain {
             changed_columns: Vec::new(),
             is_changed: vec![false; problem.column_count()],
         };
+        for (row, amount) in iterate_bound_tolerances(problem) {
+            for side in &mut domain.sides[2 * row..2 * row + 2] {
+                side.extra_tolerance = (side.extra_tolerance + amount as f32).next_up();
+            }
+        }
         for side in 0..domain.sides.len() {
             let get_range = |(column, value): (usize, f64)| {
                 value.abs() * (problem.column_upper[column] - problem.column_lower[column])
@@ -262,20 +270,14 @@ impl Domain {
             0 => (1.0, self.problem.row_upper[row]),
             _ => (-1.0, -self.problem.row_lower[row]),
         };
-        let entries = self.problem.get_row(row);
-        let (mut slack, mut magnitude, mut infinite_term_count) = (limit, limit.abs(), 0);
-        for (column, value) in entries.iter() {
+        let get_minimum_term = |(column, value): (usize, f64)| {
             let value = sign * value;
-            let term = value * if value > 0.0 { self.lower[column] } else { self.upper[column] };
-            if term.is_finite() {
-                slack -= term;
-                magnitude += term.abs();
-            } else {
-                infinite_term_count += 1;
-            }
-        }
-        self.sides[side] = RowSide { slack, infinite_term_count, ..self.sides[side] };
-        slack + FEASIBILITY_TOLERANCE + get_rounding_error_factor(entries.len() + 4) * magnitude
+            value * if value > 0.0 { self.lower[column] } else { self.upper[column] }
+        };
+        let slack = Slack::compute(limit, self.problem.get_row(row).iter().map(get_minimum_term));
+        let state = &mut self.sides[side];
+        (state.slack, state.infinite_term_count) = (slack.finite_part, slack.infinite_term_count);
+        slack.get_upper_bound(FEASIBILITY_TOLERANCE + f64::from(state.extra_tolerance))
     }
 
     fn propagate_side(&mut self, side: usize) -> Result<(), Infeasible> {
@@ -294,11 +296,12 @@ impl Domain {
             let value = sign * self.problem.rows.values[position];
             let (lower, upper) = (self.lower[column], self.upper[column]);
             let reference = if value > 0.0 { lower } else { upper };
-            let limit = match infinite_term_count {
-                0 if value.abs() * (upper - lower) > slack => reference + slack / value,
-                1 if reference.is_infinite() => slack / value,
+            let reference = match infinite_term_count {
+                0 if value.abs() * (upper - lower) > slack => reference,
+                1 if reference.is_infinite() => 0.0,
                 _ => continue,
             };
+            let limit = derive_bound(reference, value, slack, self.problem.is_integer[column]);
             self.accept_derived_bound(column, value > 0.0, limit)?;
         }
         Ok(())
@@ -309,19 +312,15 @@ impl Domain {
         &mut self,
         column: usize,
         is_upper: bool,
-        limit: f64,
+        value: f64,
     ) -> Result<(), Infeasible> {
         let (lower, upper) = (self.lower[column], self.upper[column]);
         let range = upper - lower;
-        let (value, min_step) = match (self.problem.is_integer[column], is_upper) {
-            (true, _) => {
-                let value = if is_upper { limit.floor() } else { limit.ceil() };
-                (value, if range.is_finite() { 0.002 * range } else { 0.0 })
-            }
-            (false, _) => {
-                let scale = if range.is_finite() { range } else { limit.abs() };
-                (limit, (0.05 * scale).max(1e-3))
-            }
+        let min_step = match (self.problem.is_integer[column], range.is_finite()) {
+            (true, true) => 0.002 * range,
+            (true, false) => 0.0,
+            (false, true) => (0.05 * range).max(1e-3),
+            (false, false) => (0.05 * value.abs()).max(1e-3),
         };
         let step = if is_upper { upper - value } else { value - lower };
         if step > min_step && value.abs() < MAX_DERIVED_BOUND {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use shunter_model::{Problem, SparseVector};
 
-use crate::get_rounding_error_factor;
+use crate::{Slack, derive_bound};
 
 /// Propagation visits each row at most this many times.
 const ROW_VISIT_LIMIT: u8 = 12;
@@ -74,28 +74,20 @@ impl ImpliedBounds {
         if !side.is_finite() {
             return;
         }
-        let (mut slack, mut magnitude, mut infinite_count) = (side, side.abs(), 0);
-        for (column, value) in entries.iter() {
-            let term = self.get_minimum_term(column, sign * value);
-            if term.is_finite() {
-                slack -= term;
-                magnitude += term.abs();
-            } else {
-                infinite_count += 1;
-            }
-        }
-        if infinite_count > 1 {
+        let terms =
+            entries.iter().map(|(column, value)| self.get_minimum_term(column, sign * value));
+        let slack = Slack::compute(side, terms);
+        if slack.infinite_term_count > 1 {
             return;
         }
-        // The 4 extra terms cover adding a term back, adding the error, and the division.
-        let error = get_rounding_error_factor(entries.len() + 4) * magnitude;
         for (column, value) in entries.iter() {
             let coefficient = sign * value;
-            let term = self.get_minimum_term(column, coefficient);
-            if term.is_finite() && infinite_count == 1 {
+            let reference = if coefficient > 0.0 { self.lower[column] } else { self.upper[column] };
+            if reference.is_finite() && slack.infinite_term_count == 1 {
                 continue;
             }
-            let limit = (slack + if term.is_finite() { term } else { 0.0 } + error) / coefficient;
+            let reference = if reference.is_finite() { reference } else { 0.0 };
+            let limit = derive_bound(reference, coefficient, slack.get_upper_bound(0.0), false);
             let (original, implied, direction) = if coefficient > 0.0 {
                 (problem.column_upper[column], &mut self.upper[column], 1.0)
             } else {

@@ -1,0 +1,96 @@
+//! The violation of a row that deductions have to allow (`docs/guarantees.md`).
+
+use shunter_model::{EXACT_INTEGER_LIMIT, FEASIBILITY_TOLERANCE, Problem, is_integer};
+
+/// Returns whether `value` is infinite or has at most 5 decimal places. A sum of such numbers is
+/// either 0 or well above the feasibility tolerance.
+#[inline]
+pub fn is_short_decimal(value: f64) -> bool {
+    is_integer(value) || (value * 1e5).round() / 1e5 == value
+}
+
+/// Returns whether the column bound `value` has 6 to 12 decimal places, like a rounded fraction.
+/// Derived bounds have full precision and are rounded outward, so they need no tolerance.
+#[inline]
+pub fn is_rounded_bound(value: f64) -> bool {
+    if is_short_decimal(value) {
+        return false;
+    }
+    let scale = 10f64.powi(12 - value.abs().log10().max(0.0) as i32);
+    (value * scale).round() / scale == value
+}
+
+/// Bounds the distance of `value` from the decimal number that it was read from.
+#[inline]
+pub fn get_representation_error(value: f64) -> f64 {
+    let is_exact = is_integer(value) && value.abs() < EXACT_INTEGER_LIMIT || value.is_infinite();
+    if is_exact { 0.0 } else { 0.5 * f64::EPSILON * value.abs() }
+}
+
+/// The tolerance of one row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowTolerance {
+    /// The violation that a deduction from this row alone allows.
+    pub value: f64,
+    /// Whether the row has data such as 2.66666667, so that the intended points may satisfy it only
+    /// within `value`.
+    pub has_rounded_data: bool,
+}
+
+impl RowTolerance {
+    /// Returns the tolerance of each row of `problem`.
+    pub fn compute_all(problem: &Problem) -> Vec<Self> {
+        let classify_row = |row: usize| {
+            let sides = [problem.row_lower[row], problem.row_upper[row]];
+            let mut data = sides.iter().chain(problem.get_row(row).values);
+            let has_rounded_data = !data.all(|&value| is_short_decimal(value));
+            Self { value: FEASIBILITY_TOLERANCE, has_rounded_data }
+        };
+        let mut tolerances: Vec<Self> = (0..problem.row_count()).map(classify_row).collect();
+        for (row, amount) in iterate_bound_tolerances(problem) {
+            tolerances[row] =
+                Self { value: tolerances[row].value + amount, has_rounded_data: true };
+        }
+        tolerances
+    }
+
+    /// Returns the violation that a combination of this row with other rows has to allow.
+    #[inline]
+    pub fn get_carried_value(self) -> f64 {
+        if self.has_rounded_data { self.value } else { 0.0 }
+    }
+}
+
+/// Yields `(row, activity)` for the activity that the tolerance of each rounded column bound adds.
+pub(crate) fn iterate_bound_tolerances(problem: &Problem) -> impl Iterator<Item = (usize, f64)> {
+    let has_rounded_bound = |&column: &usize| {
+        !problem.is_integer[column]
+            && (is_rounded_bound(problem.column_lower[column])
+                || is_rounded_bound(problem.column_upper[column]))
+    };
+    ((0..problem.column_count()).filter(has_rounded_bound))
+        .flat_map(|column| problem.get_column(column).iter())
+        .map(|(row, value)| (row, value.abs() * FEASIBILITY_TOLERANCE))
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+
+    #[test]
+    fn only_rows_with_rounded_data_carry_their_tolerance() {
+        let mut builder = ProblemBuilder::default();
+        let count = builder.add_column(0.0, 0.0, 9.0, true);
+        let share = builder.add_column(0.0, 0.0, 0.333333333, false);
+        let derived = builder.add_column(0.0, 0.0, 1.0 / 3.0, false);
+        builder.add_row(0.0, 13_769_064.25, [(count, 68_845.32), (derived, 0.00013)]);
+        builder.add_row(f64::NEG_INFINITY, 8.0, [(count, 2.66666667)]);
+        builder.add_row(2.0000003, f64::INFINITY, [(count, 0.5)]);
+        builder.add_row(1.0, 1.0, [(share, 3.0)]);
+        let tolerances = RowTolerance::compute_all(&builder.build());
+        let carried: Vec<f64> = tolerances.iter().map(|row| row.get_carried_value()).collect();
+        assert_eq!(carried, [0.0, 1e-6, 1e-6, 4e-6]);
+    }
+}
