@@ -1,6 +1,7 @@
 //! Searches whose tree stays out of the frontier: only their solutions reach the caller's context.
 
 use shunter_engine::{Request, SearchContext, Submission, explore_task};
+use shunter_relax::CertifiedBound;
 use shunter_tree::{Decision, Exploration, Statistics, SubtreeNode};
 
 use crate::DenseEngine;
@@ -15,7 +16,7 @@ impl DenseEngine {
         &mut self,
         context: &mut dyn SearchContext,
         node_limit: u64,
-    ) -> Option<f64> {
+    ) -> Option<CertifiedBound> {
         let (exploration, _) =
             explore_privately(self, context, &[], |node_count, _| node_count >= node_limit);
         let bounds = exploration.subtree.nodes().iter().filter_map(|node| match node {
@@ -24,7 +25,8 @@ impl DenseEngine {
         });
         let bound = bounds.fold(f64::INFINITY, f64::min);
         let is_abandoned = exploration.open_leaves.iter().any(|leaf| leaf.is_unsolvable);
-        (!is_abandoned && bound > f64::NEG_INFINITY).then_some(bound)
+        (!is_abandoned && bound > f64::NEG_INFINITY)
+            .then_some(CertifiedBound::from_leaf_bound(bound))
     }
 }
 

@@ -8,6 +8,19 @@ impl CertifiedBound {
     /// The bound that holds for every region.
     pub const TRIVIAL: Self = Self(f64::NEG_INFINITY);
 
+    /// The bound of a region that is proven to hold no feasible point within the cutoff.
+    pub const INFEASIBLE: Self = Self(f64::INFINITY);
+
+    /// Restores a bound that another process or the ledger received as a certified one.
+    pub fn from_remote_bound(bound: f64) -> Self {
+        Self::from_leaf_bound(bound)
+    }
+
+    /// Restores a certified bound that a leaf of a search tree stores as a number.
+    pub fn from_leaf_bound(bound: f64) -> Self {
+        if bound.is_nan() { Self::TRIVIAL } else { Self(bound) }
+    }
+
     /// Certifies `value`, a computed lower bound within `error` of an exact one. A `value` or
     /// `error` that is not finite gives [`Self::TRIVIAL`].
     #[inline]
@@ -20,7 +33,7 @@ impl CertifiedBound {
     /// value proves that the region is empty, which gives an infinite bound.
     #[inline]
     pub fn into_infeasibility_bound(self) -> Self {
-        if self.0 > 0.0 { Self(f64::INFINITY) } else { Self::TRIVIAL }
+        if self.0 > 0.0 { Self::INFEASIBLE } else { Self::TRIVIAL }
     }
 
     #[inline]

@@ -76,6 +76,30 @@ impl<'a> SubMip<'a> {
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipEnd {
+        self.run_search(context, on_solution).0
+    }
+
+    /// As [`Self::solve`], for a caller that closes an exhausted region. The job then counts the
+    /// uncertified bounds of the search.
+    pub fn solve_as_proof(
+        &self,
+        context: &mut ThreadContext,
+        on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
+    ) -> SubMipEnd {
+        let (end, uncertified_bound_count) = self.run_search(context, on_solution);
+        if end == SubMipEnd::Exhausted {
+            context.shared.lock_state().statistics.uncertified_bound_count +=
+                uncertified_bound_count;
+        }
+        end
+    }
+
+    /// Also returns the number of uncertified bounds.
+    fn run_search(
+        &self,
+        context: &mut ThreadContext,
+        on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
+    ) -> (SubMipEnd, u64) {
         let Self { problem, lower, upper, .. } = *self;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
         let options = Options::new(Mode::Fast);
@@ -86,7 +110,7 @@ impl<'a> SubMip<'a> {
             &options,
             &context.shared.signals.is_finished,
         ) else {
-            return SubMipEnd::Exhausted;
+            return (SubMipEnd::Exhausted, 0);
         };
         let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
         let parent_settings = &context.shared.settings;
@@ -139,9 +163,11 @@ impl<'a> SubMip<'a> {
             || is_past(self.deadline) || (is_past(self.solved_deadline) && is_solved.load(Relaxed));
         let work = run_thread(&shared, self.work_limit, &|| context.should_stop() || is_late());
         context.add_work(work);
-        let frontier = &mut shared.lock_state().frontier;
+        let mut state = shared.lock_state();
+        let frontier = &mut state.frontier;
         let is_exhausted =
             frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty();
-        if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached }
+        let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
+        (end, state.statistics.uncertified_bound_count)
     }
 }

@@ -159,7 +159,7 @@ impl Search for SolverSearch {
     }
 
     fn set_team(&self, team: &Team) {
-        self.pool.raise_root_bound(team.root.bound);
+        self.pool.adopt_remote_bound(team.root.bound);
         self.link.set_assignment(Assignment {
             process_index: team.process_index as usize,
             process_count: team.process_count as usize,

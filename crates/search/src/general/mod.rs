@@ -166,7 +166,7 @@ impl TaskEngine for GeneralEngine {
     ) -> Exploration {
         if self.tighten_root(context).is_err() {
             if !context.is_in_pass() {
-                context.shared.raise_root_bound(f64::INFINITY);
+                context.shared.raise_root_bound(CertifiedBound::INFEASIBLE);
             }
             return Subtree::closed(0).into();
         }

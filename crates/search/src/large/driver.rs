@@ -133,7 +133,7 @@ impl Driver<'_> {
             let status = self.run_round(context, &mut root, &mut balance);
             if root.get_solver().is_diverging() {
                 report_conflict(context);
-                shared.raise_root_bound(root.get_bound().get_value());
+                shared.raise_root_bound(root.get_bound());
             }
             match status {
                 RunStatus::Infeasible => break,
@@ -183,7 +183,7 @@ impl Driver<'_> {
         let status = root.run_round(
             thread_count,
             &|| shared.signals.is_finished.load(Relaxed) || !link.get_assignment().solves_root,
-            &mut |bound| shared.raise_root_bound(bound.get_value()),
+            &mut |bound| shared.raise_root_bound(bound),
         );
         let (after, rows) = (measure_gap(shared), root.get_problem().row_count());
         let (bound, objective) = after;

@@ -12,6 +12,7 @@ pub(crate) use context::ThreadContext;
 pub(crate) use schedule::Heuristic;
 pub(crate) use shared::{Activity, Shared, SharedStep, Signals};
 use shunter_model::Problem;
+use shunter_relax::CertifiedBound;
 use shunter_tree::{CutoffRule, Frontier, Statistics};
 pub(crate) use thread::run_thread;
 #[cfg(test)]
@@ -161,8 +162,8 @@ impl SearchPool {
     }
 
     /// Adopts [`Self::get_unconditional_bound`] of another pool of the same job.
-    pub fn raise_root_bound(&self, bound: f64) {
-        self.shared.raise_root_bound(bound);
+    pub fn adopt_remote_bound(&self, bound: f64) {
+        self.shared.raise_root_bound(CertifiedBound::from_remote_bound(bound));
     }
 
     /// Returns whether the root has chosen an engine for the tree.

@@ -12,6 +12,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use shunter_engine::{Request, Submission};
 use shunter_model::Problem;
+use shunter_relax::CertifiedBound;
 use shunter_tree::{CutoffRule, Frontier, Statistics, TaskId};
 
 use super::{
@@ -402,7 +403,8 @@ impl Shared {
     }
 
     /// Records that no feasible point lies below both `bound` and the current cutoff.
-    pub fn raise_root_bound(&self, bound: f64) {
+    pub fn raise_root_bound(&self, bound: CertifiedBound) {
+        let bound = bound.get_value();
         if let Some(witness) = self.get_witness() {
             witness.check_bound(bound, "the root");
         }

@@ -11,7 +11,7 @@ use std::{
 
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{Certifier, Limits, LpStatus, Precision, Simplex};
+use shunter_relax::{CertifiedBound, Certifier, Limits, LpStatus, Precision, Simplex};
 
 use crate::{SearchEvent, pool::ThreadContext};
 
@@ -52,7 +52,7 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         shared.lock_state().statistics.uncertified_bound_count +=
             u64::from(!search.has_rigorous_proof.get());
         shared.emit_event(SearchEvent::Conflict { rows });
-        shared.raise_root_bound(f64::INFINITY);
+        shared.raise_root_bound(CertifiedBound::INFEASIBLE);
     }
 }
 

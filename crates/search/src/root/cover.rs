@@ -41,7 +41,7 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
             // On wide covers this bound often closes the root long before the simplex finishes.
             compute_bounds(&cover, |bound| {
                 tracing::debug!(bound = bound.get_value(), "Lagrangian bound");
-                context.shared.raise_root_bound(bound.get_value());
+                context.shared.raise_root_bound(bound);
                 !context.should_stop()
             });
         }

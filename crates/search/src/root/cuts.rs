@@ -45,7 +45,7 @@ pub(super) fn separate_cuts(
         let threshold = context.get_threshold();
         let certificate = lp.certify(threshold.next_up());
         if !certificate.uses_tolerance {
-            context.shared.raise_root_bound(certificate.bound.get_value());
+            context.shared.raise_root_bound(certificate.bound);
         }
         let should_continue = on_round(lp, domain);
         fixing = apply_reduced_costs(domain, lp.get_reduced_costs(), threshold);

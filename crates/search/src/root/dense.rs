@@ -7,6 +7,7 @@ use shunter_dense::{
 };
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
+use shunter_relax::CertifiedBound;
 use shunter_tree::Statistics;
 
 use super::{
@@ -47,20 +48,24 @@ pub(super) fn select_without_lp(
     }
     let is_sub_mip = context.shared.settings.sub_mip_depth > 0;
     let work_limit = if is_sub_mip { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
-    (attempt_proof(context, problem, work_limit)? == f64::INFINITY)
+    (attempt_proof(context, problem, work_limit)? == CertifiedBound::INFEASIBLE)
         .then(|| create_dense_formulation(problem, input, None))
 }
 
 /// Searches all of `problem` for at most `work_limit`, and closes the root if that suffices. Many
 /// small sparse problems are finished this way long before their cut loop would be.
 /// Returns the bound, unless the engine failed.
-fn attempt_proof(context: &mut ThreadContext, problem: &Problem, work_limit: f64) -> Option<f64> {
+fn attempt_proof(
+    context: &mut ThreadContext,
+    problem: &Problem,
+    work_limit: f64,
+) -> Option<CertifiedBound> {
     let node_work = estimate_node_microseconds(problem);
     let mut engine = DenseEngine::new(problem);
     let bound = engine.search_with_limit(context, (work_limit / node_work) as u64);
     let node_count = engine.get_counters().node_count;
     context.add_work(node_count as f64 * node_work);
-    if bound == Some(f64::INFINITY) {
+    if bound == Some(CertifiedBound::INFEASIBLE) {
         context.record_statistics(Statistics { node_count, ..Statistics::default() });
     }
     bound.inspect(|&bound| context.shared.raise_root_bound(bound))

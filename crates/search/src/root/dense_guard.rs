@@ -9,6 +9,8 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use shunter_relax::CertifiedBound;
+
 use super::RootInput;
 use crate::{
     pool::{Heuristic, Shared, ThreadContext},
@@ -61,7 +63,7 @@ impl Heuristic for GeneralAttempts {
             work_limit,
         );
         if exhaust_region(context, &SubMip { is_general_proof: true, ..sub_mip }) {
-            context.shared.raise_root_bound(f64::INFINITY);
+            context.shared.raise_root_bound(CertifiedBound::INFEASIBLE);
         }
     }
 }

@@ -5,6 +5,7 @@
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_knapsack::{DEFAULT_STATE_LIMIT, KnapsackResult, is_suitable, solve_knapsack};
 use shunter_model::{Problem, ProblemBuilder};
+use shunter_relax::CertifiedBound;
 use shunter_tree::{Exploration, Statistics};
 
 use super::{dense::start_dense_search, model::RootInput};
@@ -32,8 +33,8 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
         let shared = context.shared;
         let mut context = KnapsackContext { parent: context, has_cardinality_column };
         shared.raise_root_bound(match solve_knapsack(&knapsack, &mut context, state_limit) {
-            KnapsackResult::Closed => f64::INFINITY,
-            KnapsackResult::Open(bound) => bound.get_value(),
+            KnapsackResult::Closed => CertifiedBound::INFEASIBLE,
+            KnapsackResult::Open(bound) => bound,
         });
     };
     context.shared.update_state(|state| state.jobs.push_back(Box::new(job)));

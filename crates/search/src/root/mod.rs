@@ -21,7 +21,7 @@ use std::{
 };
 
 use shunter_engine::SearchContext;
-use shunter_relax::LpStatus;
+use shunter_relax::{CertifiedBound, LpStatus};
 
 pub(crate) use self::{conflict::report_conflict, model::RootModel};
 use self::{model::RootInput, race::CutRace};
@@ -117,7 +117,7 @@ fn publish_result(shared: &Shared, result: Result<Formulation, RootEnd>) {
         Ok(formulation) => {
             shared.update_state(|state| state.formulation = Some(formulation.into()))
         }
-        Err(RootEnd::Closed) => shared.raise_root_bound(f64::INFINITY),
+        Err(RootEnd::Closed) => shared.raise_root_bound(CertifiedBound::INFEASIBLE),
         Err(RootEnd::Abandoned) => {}
     }
 }
@@ -270,7 +270,7 @@ fn solve_root_lp(
             }
             _ => {}
         }
-        let bound = relaxation.certify_bound(context).get_value();
+        let bound = relaxation.certify_bound(context);
         if status == LpStatus::Infeasible {
             report_conflict(context);
         }
@@ -279,7 +279,14 @@ fn solve_root_lp(
             (relaxation.problem.column_count(), relaxation.lp.get_problem().row_count());
         let iterations = relaxation.lp.get_iteration_count();
         if context.shared.settings.sub_mip_depth == 0 {
-            tracing::debug!(?status, bound, columns, rows, iterations, "root LP");
+            tracing::debug!(
+                ?status,
+                bound = bound.get_value(),
+                columns,
+                rows,
+                iterations,
+                "root LP"
+            );
         }
         check_stop(context)?;
         let trail_length = relaxation.domain.get_trail_length();

@@ -42,7 +42,7 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
         SubMip { threshold: f64::MAX, ..SubMip::new(context, &problem, bounds, WORK_LIMIT) };
     let flags = Arc::new([AtomicBool::new(false), AtomicBool::new(false)]);
     let (submit_solution, callback_flags) = (context.create_solution_sink(), flags.clone());
-    let end = sub_mip.solve(context, move |values| {
+    let end = sub_mip.solve_as_proof(context, move |values| {
         let [has_candidate, is_feasible] = &*callback_flags;
         has_candidate.store(true, Relaxed);
         is_feasible.fetch_or(submit_solution(values) != Submission::Rejected, Relaxed);

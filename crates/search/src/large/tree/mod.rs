@@ -69,7 +69,7 @@ fn publish_tree(shared: &Shared, root: &FirstOrderRoot, simplex_nonzero_count: u
     let mut domain = tree_root.domain.clone();
     let threshold = shared.signals.threshold.load();
     if tree_root.fix_columns(&mut domain, &tree_root.solver, threshold).is_err() {
-        return shared.raise_root_bound(f64::INFINITY);
+        return shared.raise_root_bound(shunter_relax::CertifiedBound::INFEASIBLE);
     }
     let share = tree_root.count_open_entries(&domain) as f64 / problem.nonzero_count() as f64;
     tracing::debug!(share, "first-order tree");
