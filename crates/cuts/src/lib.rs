@@ -15,7 +15,6 @@ mod blocks;
 mod clique;
 mod cut;
 mod elimination;
-mod first_order_root;
 mod flow_cover;
 mod generator;
 mod gomory;
@@ -33,7 +32,6 @@ mod variable_bounds;
 mod zero_half;
 
 pub use cut::Cut;
-pub use first_order_root::{FirstOrderRoot, RootSnapshot};
 pub use root_loop::{RootLoopOptions, RootLoopResult};
 pub use separator::{ApproximateSolution, Separator};
 

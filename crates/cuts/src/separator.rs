@@ -54,10 +54,10 @@ pub struct ApproximateSolution<'a> {
 pub struct Separator<'a> {
     pub(crate) model_row_count: usize,
     pub(crate) is_integral: Vec<bool>,
-    pub(crate) pool: CutPool,
+    pub pool: CutPool,
     /// The simplex rows after the model's, each with its count of consecutive slack rounds.
     pub(crate) lp_cuts: Vec<(Cut, u32)>,
-    pub(crate) round_count: usize,
+    pub round_count: usize,
     /// An estimate of the time spent in the current root loop, in microseconds.
     pub(crate) work: f64,
     /// Multiplies the work budget of the row paths.
@@ -96,13 +96,13 @@ impl<'a> Separator<'a> {
 
     /// Later cuts hold only for points with an objective of at most `limit`. That bounds more
     /// columns, so that fewer cuts keep the residues of rounding.
-    pub(crate) fn assume_objective_limit(&mut self, problem: &Problem, limit: f64) {
+    pub fn assume_objective_limit(&mut self, problem: &Problem, limit: f64) {
         if limit.is_finite() {
             self.magnitudes = compute_magnitudes(problem, limit);
         }
     }
 
-    pub(crate) fn into_owned(self) -> Separator<'static> {
+    pub fn into_owned(self) -> Separator<'static> {
         Separator { cliques: Cow::Owned(self.cliques.into_owned()), ..self }
     }
 

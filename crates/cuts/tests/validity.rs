@@ -5,9 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_cuts::{
-    ApproximateSolution, Cut, CutKind, CutKinds, FirstOrderRoot, RootLoopOptions, Separator,
-};
+use shunter_cuts::{ApproximateSolution, Cut, CutKind, CutKinds, RootLoopOptions, Separator};
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -230,41 +228,6 @@ fn root_loop_closes_most_of_the_gap_and_never_passes_the_optimum() {
     }
     let mean = closed_shares.iter().sum::<f64>() / closed_shares.len() as f64;
     assert!(mean > 0.9, "mean closed gap {mean}");
-}
-
-#[test]
-fn first_order_loop_raises_the_bound_and_never_passes_the_optimum() {
-    let mut raised_count = 0;
-    for (label, presolved, simplex) in generate_solved_problems().take(100) {
-        let Some(optimum) = solve_by_enumeration(&presolved.problem).into_optimum() else {
-            continue;
-        };
-        let mut root = FirstOrderRoot::new(&presolved);
-        // Local cuts begin in the later rounds.
-        (0..15).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
-        let bound = root.get_bound().get_value();
-        assert!(
-            bound <= optimum.objective + 1e-6 + 1e-15 * optimum.objective.abs(),
-            "{label}: bound {bound}, {optimum:?}"
-        );
-        raised_count += usize::from(bound > simplex.get_objective_value() + 1e-2);
-    }
-    assert!(raised_count >= 20, "cuts raised only {raised_count} bounds");
-}
-
-#[test]
-fn snapshot_restores_the_cuts_and_the_bound() {
-    let mut cut_count = 0;
-    for (label, presolved, _) in generate_solved_problems().take(60) {
-        let mut root = FirstOrderRoot::new(&presolved);
-        (0..2).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
-        let bytes = postcard::to_stdvec(&root.export_snapshot()).unwrap();
-        let resumed = FirstOrderRoot::resume(&presolved, postcard::from_bytes(&bytes).unwrap());
-        assert_eq!(resumed.get_problem(), root.get_problem(), "{label}");
-        assert_eq!(resumed.get_bound(), root.get_bound(), "{label}");
-        cut_count += root.get_problem().row_count() - presolved.problem.row_count();
-    }
-    assert!(cut_count >= 20, "only {cut_count} cuts");
 }
 
 fn separate_point(problem: &Problem, values: &[f64]) -> Vec<Cut> {

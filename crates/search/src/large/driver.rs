@@ -6,11 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shunter_cuts::{FirstOrderRoot, RootSnapshot};
 use shunter_first_order::RunStatus;
 use shunter_lns::Guide;
 use shunter_model::Problem;
 use shunter_presolve::Presolved;
+use shunter_root::{FirstOrderRoot, RootSnapshot};
 
 use super::{
     Improvement, LinkEvent,
@@ -69,8 +69,8 @@ pub(super) fn run_search(
     improve_until_futile(context, improvement, FUTILE_ATTEMPT_LIMIT);
     if !context.should_stop() && context.shared.lock_state().formulation.is_none() {
         let resume_root = || {
-            let snapshot = postcard::from_bytes(&improvement.link.get_root_snapshot()?.1).ok()?;
-            Some(FirstOrderRoot::resume(presolved, snapshot))
+            let snapshot = RootSnapshot::from_bytes(&improvement.link.get_root_snapshot()?.1)?;
+            Some(FirstOrderRoot::from_snapshot(presolved, snapshot))
         };
         finished_root.or_else(resume_root).inspect(|root| start_tree(context.shared, root));
     }
@@ -93,12 +93,11 @@ impl Driver<'_> {
                 && let Some(snapshot) = self.read_snapshot(self.snapshot_version)
             {
                 context.set_activity(Activity::Heuristics);
-                let (relaxation, values, duals) =
-                    snapshot.build_relaxation(&self.presolved.problem);
+                let relaxation = snapshot.build_relaxation(&self.presolved.problem);
                 self.use_relaxation(
                     context,
-                    (&relaxation, values, duals),
-                    snapshot.get_round_count(),
+                    (&relaxation.problem, relaxation.values, relaxation.duals),
+                    relaxation.round_count,
                 );
             }
             self.loan.borrow_threads(1, Activity::Heuristics);
@@ -115,7 +114,7 @@ impl Driver<'_> {
         let latest = self.improvement.link.get_root_snapshot();
         let (version, bytes) = latest.filter(|(version, _)| *version > known_version)?;
         self.snapshot_version = version;
-        postcard::from_bytes(&bytes).ok()
+        RootSnapshot::from_bytes(&bytes)
     }
 
     /// Returns false if the role went to another process before the root was finished.
@@ -123,7 +122,7 @@ impl Driver<'_> {
         let (shared, link) = (context.shared, &self.improvement.link);
         context.set_activity(Activity::Search);
         let mut root = match self.read_snapshot(0) {
-            Some(snapshot) => FirstOrderRoot::resume(self.presolved, snapshot),
+            Some(snapshot) => FirstOrderRoot::from_snapshot(self.presolved, snapshot),
             None => FirstOrderRoot::new(self.presolved),
         };
         let (mut balance, started_at) = (Balance::default(), Instant::now());
@@ -141,8 +140,8 @@ impl Driver<'_> {
                 _ => {}
             }
             if link.has_peers() && (Instant::now() >= next_snapshot_at || root.has_stalled()) {
-                let bytes = postcard::to_stdvec(&root.export_snapshot());
-                link.emit_event(LinkEvent::RootSnapshot(bytes.expect("postcard supports it")));
+                let bytes = root.export_snapshot().to_bytes();
+                link.emit_event(LinkEvent::RootSnapshot(bytes.into()));
                 let interval = started_at.elapsed().mul_f64(SNAPSHOT_INTERVAL_SHARE);
                 next_snapshot_at =
                     Instant::now() + interval.clamp(MIN_SNAPSHOT_INTERVAL, MAX_SNAPSHOT_INTERVAL);

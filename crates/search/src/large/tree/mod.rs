@@ -11,9 +11,9 @@ mod tests;
 
 use std::sync::Arc;
 
-use shunter_cuts::FirstOrderRoot;
 use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::Problem;
+use shunter_root::FirstOrderRoot;
 
 use self::node::FirstOrderEngine;
 use super::balance::measure_gap;

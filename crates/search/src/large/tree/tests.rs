@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, atomic::AtomicBool, mpsc};
 
-use shunter_cuts::FirstOrderRoot;
 use shunter_generate::Generator;
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
 use shunter_model::Problem;
+use shunter_root::FirstOrderRoot;
 use shunter_tree::{CutoffRule, get_optimality_tolerance};
 
 use super::publish_tree;

@@ -4,9 +4,9 @@
 
 use std::{error::Error, path::Path, sync::atomic::AtomicBool, time::Instant};
 
-use shunter_cuts::FirstOrderRoot;
 use shunter_model::read_model;
 use shunter_presolve::{Mode, Options, presolve};
+use shunter_root::FirstOrderRoot;
 
 /// As in the `shunter` binary.
 #[global_allocator]

@@ -1,49 +1,32 @@
 //! The cut loop for models whose LP is too large for the simplex method: rounds of a first-order
 //! method, each followed by separation at its approximate solution.
 
-mod snapshot;
-
+use shunter_cuts::{ApproximateSolution, Cut, Separator};
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
 use shunter_model::{Problem, SparseMatrix};
 use shunter_presolve::Presolved;
 use shunter_relax::CertifiedBound;
+use shunter_task::RootRelaxation;
 
-pub use self::snapshot::RootSnapshot;
-use crate::{ApproximateSolution, Cut, Separator};
+use crate::schedule::RoundSchedule;
 
 /// A cut with at most this dual returns to the pool.
 const IDLE_DUAL: f64 = 1e-6;
-const FIRST_ITERATION_LIMIT: u64 = 2000;
-/// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
-/// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
-const SHORT_ITERATION_LIMIT: u64 = 1000;
-const LONG_ITERATION_LIMIT: u64 = 3000;
-const SLOW_GAIN: f64 = 1e-4;
-const GROWTH: f64 = 1.25;
-/// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
-/// loose, so it falls with the fourth power of the round length.
-const LP_TOLERANCE: f64 = 5e-8;
 const SLACK_TOLERANCE: f64 = 0.05;
-/// The loop has stalled when this many rounds together have gained less than `STALL_GAIN`.
-const STALL_ROUND_COUNT: usize = 10;
-const STALL_GAIN: f64 = 5e-6;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
-    model: Problem,
-    separator: Separator<'static>,
+    pub(crate) model: Problem,
+    pub(crate) separator: Separator<'static>,
     /// The solver's rows after the model's.
-    cuts: Vec<Cut>,
-    solver: FirstOrderSolver,
-    bound: CertifiedBound,
+    pub(crate) cuts: Vec<Cut>,
+    pub(crate) solver: FirstOrderSolver,
+    pub(crate) bound: CertifiedBound,
     /// The cuts hold for points up to this objective, so it caps the bound.
-    objective_limit: f64,
-    /// The bound after each completed round.
-    history: Vec<f64>,
-    iteration_limit: u64,
-    is_separation_due: bool,
+    pub(crate) objective_limit: f64,
+    pub(crate) schedule: RoundSchedule,
 }
 
 impl FirstOrderRoot {
@@ -51,7 +34,7 @@ impl FirstOrderRoot {
         Self::from_solver(presolved, FirstOrderSolver::new(&presolved.problem))
     }
 
-    fn from_solver(presolved: &Presolved, solver: FirstOrderSolver) -> Self {
+    pub(crate) fn from_solver(presolved: &Presolved, solver: FirstOrderSolver) -> Self {
         let Presolved { problem, cliques, implications, is_implied_integer, .. } = presolved;
         Self {
             model: problem.clone(),
@@ -61,9 +44,7 @@ impl FirstOrderRoot {
             solver,
             bound: CertifiedBound::TRIVIAL,
             objective_limit: f64::INFINITY,
-            history: Vec::new(),
-            iteration_limit: SHORT_ITERATION_LIMIT,
-            is_separation_due: false,
+            schedule: RoundSchedule::new(),
         }
     }
 
@@ -75,19 +56,30 @@ impl FirstOrderRoot {
         should_stop: &(dyn Fn() -> bool + Sync),
         on_bound: &mut dyn FnMut(CertifiedBound),
     ) -> RunStatus {
-        if self.is_separation_due && !self.update_cuts(thread_count, should_stop) {
-            return RunStatus::Interrupted;
+        if self.is_separation_due() {
+            self.update_cuts(thread_count, should_stop);
         }
-        self.is_separation_due = false;
-        let iteration_limit =
-            if self.history.is_empty() { FIRST_ITERATION_LIMIT } else { self.iteration_limit };
+        self.run_iterations(thread_count, should_stop, on_bound)
+    }
+
+    pub(crate) fn is_separation_due(&self) -> bool {
+        self.schedule.remaining_iteration_count == 0
+    }
+
+    /// Runs the remaining iterations of the current round.
+    pub(crate) fn run_iterations(
+        &mut self,
+        thread_count: usize,
+        should_stop: &dyn Fn() -> bool,
+        on_bound: &mut dyn FnMut(CertifiedBound),
+    ) -> RunStatus {
         let options = RunOptions {
             thread_count,
-            iteration_limit,
-            tolerance: LP_TOLERANCE
-                * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(4),
+            iteration_limit: self.schedule.remaining_iteration_count,
+            tolerance: self.schedule.get_tolerance(),
             should_stop: Some(should_stop),
         };
+        let first_iteration = self.solver.get_progress().iteration_count;
         let mut raise_bound = |bound: CertifiedBound| {
             let bound = if bound.get_value() > self.objective_limit {
                 CertifiedBound::from_value_and_error(self.objective_limit, 0.0)
@@ -103,13 +95,10 @@ impl FirstOrderRoot {
         };
         let status = self.solver.run(&options, |progress| raise_bound(progress.bound));
         raise_bound(self.solver.certify());
-        if matches!(status, RunStatus::Converged | RunStatus::IterationLimit) {
-            self.history.push(self.bound.get_value());
-            self.is_separation_due = true;
-            if self.has_gained_less(SLOW_GAIN, 1) {
-                self.iteration_limit =
-                    LONG_ITERATION_LIMIT.min((self.iteration_limit as f64 * GROWTH) as u64);
-            }
+        self.schedule.remaining_iteration_count -=
+            self.solver.get_progress().iteration_count - first_iteration;
+        if status != RunStatus::Interrupted {
+            self.schedule.finish_round(self.bound.get_value());
         }
         status
     }
@@ -135,29 +124,31 @@ impl FirstOrderRoot {
     }
 
     pub fn get_round_count(&self) -> usize {
-        self.history.len()
+        self.schedule.get_round_count()
     }
 
     /// Returns whether further rounds are unlikely to raise the bound.
     pub fn has_stalled(&self) -> bool {
-        self.iteration_limit == LONG_ITERATION_LIMIT
-            && self.has_gained_less(STALL_GAIN, STALL_ROUND_COUNT)
+        self.schedule.has_stalled() || self.bound.reaches(self.objective_limit)
     }
 
-    fn has_gained_less(&self, relative_gain: f64, round_count: usize) -> bool {
-        let Some(earlier) = self.history.len().checked_sub(1 + round_count) else { return false };
-        let gain = self.bound.get_value() - self.history[earlier];
-        gain.is_nan() || gain.is_finite() && gain <= relative_gain * self.history[earlier].abs()
+    pub fn export_relaxation(&self) -> RootRelaxation {
+        RootRelaxation {
+            problem: self.get_problem().clone(),
+            values: self.solver.get_primal_values().to_vec(),
+            duals: self.solver.get_row_duals().to_vec(),
+            round_count: self.get_round_count(),
+        }
     }
 
-    /// Returns false, with the relaxation unchanged, if `should_stop` ended the separation.
-    fn update_cuts(
+    /// Starts the next round, with the cuts that are found before `should_stop`.
+    pub(crate) fn update_cuts(
         &mut self,
         thread_count: usize,
         should_stop: &(dyn Fn() -> bool + Sync),
-    ) -> bool {
+    ) {
         let bound = self.bound.get_value();
-        if self.history.len() == 1 && bound.is_finite() {
+        if self.get_round_count() == 1 && bound.is_finite() {
             let magnitude = (bound - self.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
             self.separator.assume_objective_limit(&self.model, self.objective_limit);
@@ -170,10 +161,6 @@ impl FirstOrderRoot {
             tolerance: SLACK_TOLERANCE,
         };
         let new_cuts = self.separator.separate_solution(&solution, thread_count, should_stop);
-        if should_stop() {
-            new_cuts.into_iter().for_each(|cut| self.separator.pool.add_cut(cut));
-            return false;
-        }
         let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
         for (row, cut) in (self.model.row_count()..).zip(std::mem::take(&mut self.cuts)) {
             if row_duals[row].abs() > IDLE_DUAL {
@@ -187,11 +174,14 @@ impl FirstOrderRoot {
         let problem = append_cuts(&self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);
-        true
+        self.schedule.start_round();
     }
 }
 
-fn append_cuts(model: &Problem, cuts: &[Cut]) -> Problem {
+pub(crate) fn append_cuts(model: &Problem, cuts: &[Cut]) -> Problem {
+    if cuts.is_empty() {
+        return model.clone();
+    }
     let (mut starts, mut indices) = (model.rows.starts.to_vec(), model.rows.indices.to_vec());
     let mut values = model.rows.values.to_vec();
     for cut in cuts {

@@ -1,0 +1,19 @@
+//! The root bound of a model whose LP is too large for the simplex method: rounds of a first-order
+//! method with cuts, run as tasks.
+//!
+//! Invariants:
+//! - Every bound is certified, and capped by the objective limit that the cuts assume. No cut assumes
+//!   a cutoff.
+//! - The published state is all that a new combiner needs. An unreadable state is ignored, because it
+//!   can be recomputed.
+//! - No task waits for a task of another kind or for another process.
+
+mod cut_loop;
+mod packing;
+mod relax_source;
+mod schedule;
+mod snapshot;
+
+pub use cut_loop::FirstOrderRoot;
+pub use relax_source::RelaxSource;
+pub use snapshot::RootSnapshot;

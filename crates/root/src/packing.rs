@@ -1,0 +1,77 @@
+//! Compact forms of cuts and iterates, for a format with variable-length integers.
+
+use serde::{Deserialize, Serialize};
+use shunter_cuts::{Cut, CutKind};
+
+/// An exact copy of a cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedCut {
+    index_differences: Vec<u32>,
+    values: PackedValues,
+    upper: f64,
+    kind: CutKind,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum PackedValues {
+    Integers(Vec<i32>),
+    Reals(Vec<f64>),
+}
+
+impl PackedCut {
+    pub fn pack_cut(cut: &Cut) -> Self {
+        let values = if cut.values.iter().all(|&value| f64::from(value as i32) == value) {
+            PackedValues::Integers(cut.values.iter().map(|&value| value as i32).collect())
+        } else {
+            PackedValues::Reals(cut.values.clone())
+        };
+        let index_differences = compute_differences(&cut.indices);
+        Self { index_differences, values, upper: cut.upper, kind: cut.kind }
+    }
+
+    pub fn unpack_cut(&self) -> Cut {
+        let values = match &self.values {
+            PackedValues::Integers(values) => values.iter().copied().map(f64::from).collect(),
+            PackedValues::Reals(values) => values.clone(),
+        };
+        let indices = accumulate_differences(&self.index_differences).collect();
+        Cut { indices, values, upper: self.upper, kind: self.kind }
+    }
+}
+
+/// The nonzero entries of a vector, in single precision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedVector {
+    length: usize,
+    index_differences: Vec<u32>,
+    values: Vec<f32>,
+}
+
+impl PackedVector {
+    pub fn pack_vector(vector: &[f64]) -> Self {
+        let entries = (0..).zip(vector).map(|(index, &value)| (index, value as f32));
+        let (indices, values): (Vec<u32>, _) = entries.filter(|entry| entry.1 != 0.0).unzip();
+        Self { length: vector.len(), index_differences: compute_differences(&indices), values }
+    }
+
+    pub fn unpack_vector(&self) -> Vec<f64> {
+        let mut vector = vec![0.0; self.length];
+        for (index, &value) in accumulate_differences(&self.index_differences).zip(&self.values) {
+            vector[index as usize] = value.into();
+        }
+        vector
+    }
+}
+
+/// `indices` ascend.
+fn compute_differences(indices: &[u32]) -> Vec<u32> {
+    let previous_indices = std::iter::once(&0).chain(indices);
+    indices.iter().zip(previous_indices).map(|(index, previous)| index - previous).collect()
+}
+
+fn accumulate_differences(differences: &[u32]) -> impl Iterator<Item = u32> {
+    differences.iter().scan(0, |index, difference| {
+        *index += difference;
+        Some(*index)
+    })
+}

@@ -1,0 +1,4 @@
+//! Runs the task sources in simulated processes, without a pool or a network.
+
+mod process;
+mod relax;

@@ -1,0 +1,112 @@
+//! A process with one thread, and the models that the tests give it.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+};
+
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_generate::Generator;
+use shunter_model::Problem;
+use shunter_presolve::{Mode, Options, Presolved, presolve};
+use shunter_relax::CertifiedBound;
+use shunter_root::RelaxSource;
+use shunter_task::{
+    Job, JobEvent, PublishedState, SubMip, SubMipResult, Submission, TaskContext, TaskSource,
+};
+
+pub fn presolve_problem(problem: &Problem) -> Option<Arc<Presolved>> {
+    let options = Options::new(Mode::ColumnPreserving);
+    presolve(problem, &options, &AtomicBool::new(false)).ok().map(Arc::new)
+}
+
+pub fn generate_presolved(arguments: &str) -> Arc<Presolved> {
+    let model = Generator::parse_arguments(arguments).unwrap().generate_model().unwrap();
+    presolve_problem(&model.problem).unwrap()
+}
+
+pub struct Context {
+    pub bound: Cell<f64>,
+    /// The calls of `should_stop` that still return false.
+    pub remaining_poll_count: Cell<usize>,
+    random: Xoshiro256PlusPlus,
+}
+
+impl TaskContext for Context {
+    fn should_stop(&self) -> bool {
+        self.remaining_poll_count.replace(self.remaining_poll_count.get().saturating_sub(1)) == 0
+    }
+
+    fn get_random(&mut self) -> &mut Xoshiro256PlusPlus {
+        &mut self.random
+    }
+
+    fn submit_solution(&mut self, _values: &[f64]) -> Submission {
+        unreachable!("the root submits no solution")
+    }
+
+    fn raise_bound(&self, bound: CertifiedBound) {
+        self.bound.set(self.bound.get().max(bound.get_value()));
+    }
+
+    fn record_gain(&self, _gain: f64) {}
+
+    fn solve_sub_mip(&mut self, _sub_mip: &SubMip) -> SubMipResult {
+        unreachable!("the root solves no sub-MIP")
+    }
+
+    fn reserve_threads(&self, _thread_count: usize) -> usize {
+        1
+    }
+}
+
+pub struct Process {
+    pub job: Arc<Job>,
+    pub relax: RelaxSource,
+    pub context: Context,
+    pub has_diverged: Arc<AtomicBool>,
+    events: mpsc::Receiver<JobEvent>,
+}
+
+impl Process {
+    pub fn new(presolved: &Arc<Presolved>, is_combiner: bool) -> Self {
+        let ((sender, events), has_diverged) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+        let job = Arc::new(Job::new(1, is_combiner, move |event| _ = sender.send(event)));
+        let flag = has_diverged.clone();
+        let relax =
+            RelaxSource::new(job.clone(), presolved.clone(), move |_| flag.store(true, Relaxed));
+        let context = Context {
+            bound: Cell::new(f64::NEG_INFINITY),
+            remaining_poll_count: Cell::new(usize::MAX),
+            random: Xoshiro256PlusPlus::seed_from_u64(1),
+        };
+        Self { job, relax, context, has_diverged, events }
+    }
+
+    /// Runs up to `task_limit` tasks while there is a demand.
+    pub fn run_tasks(&mut self, task_limit: usize) {
+        for _ in (0..task_limit).take_while(|_| self.relax.get_demand() > 0) {
+            self.relax.run_task(&mut self.context);
+        }
+    }
+
+    pub fn get_round_count(&self) -> usize {
+        self.job.get_relaxation().expect("a task has set the relaxation").round_count
+    }
+
+    /// Returns the latest state that this process has published since the last call.
+    pub fn take_state(&self, version: u64) -> Option<PublishedState> {
+        let states = self.events.try_iter().filter_map(|event| match event {
+            JobEvent::PublishState { bound, payload, .. } => {
+                Some(PublishedState { version, bound, payload })
+            }
+            _ => None,
+        });
+        states.last()
+    }
+}

@@ -1,0 +1,136 @@
+//! The rounds of the combiner, and their continuation by another process.
+
+use rand::{Rng, SeedableRng, seq::index::sample};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_generate::random::{RandomOptions, generate_random_model, solve_by_enumeration};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_presolve::Presolved;
+use shunter_root::FirstOrderRoot;
+use shunter_task::{Assignment, PublishedState, TaskKind, TaskSource};
+
+use crate::process::{Process, generate_presolved, presolve_problem};
+
+const RAIL_ARGUMENTS: &str = "rail --variables 3000 --seed 1";
+
+fn generate_packing_problem(seed: u64) -> Problem {
+    let (mut random, mut builder) =
+        (Xoshiro256PlusPlus::seed_from_u64(seed), ProblemBuilder::default());
+    for _ in 0..10 {
+        builder.add_column(-f64::from(random.random_range(5..10)), 0.0, 1.0, true);
+    }
+    for _ in 0..8 {
+        let columns = sample(&mut random, 10, 7);
+        let entries = columns.iter().map(|column| (column, f64::from(random.random_range(2..9))));
+        builder.add_row(f64::NEG_INFINITY, 19.0, entries);
+    }
+    builder.build()
+}
+
+fn solve_rounds(presolved: &Presolved, round_count: usize) -> (FirstOrderRoot, PublishedState) {
+    let mut root = FirstOrderRoot::new(presolved);
+    (0..round_count).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
+    let (bound, payload) = (root.get_bound().get_value(), root.export_snapshot().to_bytes());
+    (root, PublishedState { version: round_count as u64, bound, payload })
+}
+
+#[test]
+fn rounds_raise_the_bound_and_never_pass_the_optimum() {
+    let mut raised_count = 0;
+    for seed in 0..60 {
+        let random_problem = generate_random_model(seed, &RandomOptions::default()).problem;
+        for problem in [random_problem, generate_packing_problem(seed)] {
+            let optimum = solve_by_enumeration(&problem).into_optimum();
+            let Some((optimum, presolved)) = optimum.zip(presolve_problem(&problem)) else {
+                continue;
+            };
+            let mut process = Process::new(&presolved, true);
+            process.run_tasks(1);
+            let first_bound = process.context.bound.get();
+            process.run_tasks(15);
+            let bound = process.context.bound.get();
+            assert!(
+                bound <= optimum.objective + 1e-6 + 1e-15 * optimum.objective.abs(),
+                "seed {seed}: bound {bound}, {optimum:?}"
+            );
+            raised_count += usize::from(bound > first_bound + 1e-2);
+        }
+    }
+    assert!(raised_count >= 40, "cuts raised only {raised_count} bounds");
+}
+
+#[test]
+fn follower_decodes_a_state_and_continues_it_as_the_combiner() {
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let ((root, state), mut process) =
+        (solve_rounds(&presolved, 3), Process::new(&presolved, false));
+    assert_eq!(process.relax.get_demand(), 0);
+    process.job.set_state(TaskKind::Relax, state.clone());
+    process.run_tasks(1);
+    assert!(root.get_problem().row_count() > presolved.problem.row_count());
+    assert_eq!(&process.job.get_relaxation().unwrap().problem, root.get_problem());
+    assert_eq!(process.relax.get_demand(), 0);
+    assert_eq!(process.take_state(0), None);
+
+    process.job.set_assignment(Assignment::for_single_process(1, true));
+    process.run_tasks(1);
+    assert_eq!(process.get_round_count(), 4);
+    assert!(process.context.bound.get() > state.bound);
+}
+
+#[test]
+fn combiner_adopts_only_a_state_that_is_ahead() {
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let mut process = Process::new(&presolved, true);
+    process.run_tasks(3);
+    for (state_round_count, expected_round_count) in [(1, 4), (7, 8)] {
+        process.job.set_state(TaskKind::Relax, solve_rounds(&presolved, state_round_count).1);
+        process.run_tasks(1);
+        assert_eq!(process.get_round_count(), expected_round_count);
+    }
+}
+
+#[test]
+fn stalled_root_is_published_and_not_repeated() {
+    let presolved = presolve_problem(&generate_packing_problem(1)).unwrap();
+    let [mut first, mut second] = [(); 2].map(|()| Process::new(&presolved, true));
+    first.run_tasks(1000);
+    assert_eq!(first.relax.get_demand(), 0);
+    second.job.set_state(TaskKind::Relax, first.take_state(1).unwrap());
+    second.run_tasks(1000);
+    assert_eq!(second.get_round_count(), first.get_round_count());
+    assert_eq!(second.context.bound.get(), first.context.bound.get());
+}
+
+#[test]
+fn state_of_another_format_is_ignored() {
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let (mut process, state) = (Process::new(&presolved, true), solve_rounds(&presolved, 2).1);
+    let payload = [&[u8::MAX], &state.payload[1..]].concat().into();
+    process.job.set_state(TaskKind::Relax, PublishedState { payload, ..state });
+    process.run_tasks(1);
+    assert_eq!(process.get_round_count(), 1);
+}
+
+#[test]
+fn preempted_tasks_complete_rounds() {
+    let mut process = Process::new(&generate_presolved(RAIL_ARGUMENTS), true);
+    for _ in 0..30 {
+        process.context.remaining_poll_count.set(3);
+        process.run_tasks(1);
+    }
+    assert!((2..30).contains(&process.get_round_count()), "{}", process.get_round_count());
+}
+
+#[test]
+fn infeasible_relaxation_reports_divergence() {
+    let mut builder = ProblemBuilder::default();
+    (0..9).for_each(|_| _ = builder.add_column(1.0, 0.0, 10.0, false));
+    for column in 0..9 {
+        builder.add_row(1.0, f64::INFINITY, [(column, 1.0), ((column + 1) % 9, 1.0)]);
+    }
+    builder.add_row(f64::NEG_INFINITY, 4.0, (0..9).map(|column| (column, 1.0)));
+    let mut process = Process::new(&presolve_problem(&builder.build()).unwrap(), true);
+    process.run_tasks(10);
+    assert!(process.has_diverged.load(std::sync::atomic::Ordering::Relaxed));
+    assert_eq!((process.context.bound.get(), process.relax.get_demand()), (f64::INFINITY, 0));
+}
