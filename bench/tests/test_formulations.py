@@ -1,0 +1,51 @@
+"""Generated models must be reproducible, and their witnesses feasible according to HiGHS."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import highspy
+import pytest
+
+from formulations import SHAPES
+from formulations.model import Model
+
+GENERATOR = Path(__file__).parents[1] / "generate_formulation.py"
+
+
+def generate_files(output_directory, shape, seed):
+    model_path, witness_path = output_directory / "model.mps", output_directory / "witness.sol"
+    command = [sys.executable, GENERATOR, shape, "--variables=3000", f"--seed={seed}"]
+    subprocess.run([*command, "--output", model_path, "--witness", witness_path], check=True)
+    return model_path, witness_path
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_witness_is_feasible(tmp_path, shape):
+    model_path, witness_path = generate_files(tmp_path, shape, seed=2)
+    values = dict(line.split() for line in witness_path.read_text().splitlines())
+    highs = highspy.Highs()
+    highs.silent()
+    assert highs.readModel(str(model_path)) == highspy.HighsStatus.kOk
+    lp = highs.getLp()
+    assert lp.num_col_ == pytest.approx(3000, rel=0.02)
+    for index, (name, upper) in enumerate(zip(lp.col_names_, lp.col_upper_, strict=True)):
+        value = float(values.get(name, 0))
+        assert 0 <= value <= upper
+        highs.changeColBounds(index, value, value)
+    highs.run()
+    assert highs.getModelStatus() == highspy.HighsModelStatus.kOptimal
+    assert highs.getObjectiveValue() == pytest.approx(float(values["=obj="]))
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_seed_determines_the_model(tmp_path, shape):
+    contents = [generate_files(tmp_path, shape, seed)[0].read_bytes() for seed in (1, 1, 2)]
+    assert contents[0] == contents[1] != contents[2]
+
+
+@pytest.mark.parametrize(("sense", "rhs"), [("E", 0), ("E", 2), ("L", 0), ("G", 2)])
+def test_violated_row_is_rejected(sense, rhs):
+    model = Model()
+    with pytest.raises(ValueError, match="violates row 0 by 1"):
+        model.add_row([(model.add_column(cost=0, witness=1), 1)], sense, rhs)
