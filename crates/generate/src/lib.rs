@@ -5,6 +5,7 @@
 
 mod builder;
 mod knapsack;
+pub mod planted;
 mod railway;
 pub mod random;
 mod set_cover;

@@ -220,22 +220,23 @@ impl Problem {
 
     fn check_row(&self, row: usize, values: &[f64]) -> Option<Violation> {
         let mut sum = CompensatedSum::default();
-        let mut continuous_magnitude = 0.0;
+        let mut inexact_magnitude = 0.0;
         let mut exact_activity = Some(0i128);
         for (column, coefficient) in self.get_row(row).iter() {
             let value = values[column];
             sum.add_product(coefficient, value);
-            if !self.is_integer[column] {
-                continuous_magnitude += (coefficient * value).abs();
-            }
             let is_integer_term = self.is_integer[column] && coefficient.fract() == 0.0;
+            if !is_integer_term {
+                inexact_magnitude += (coefficient * value).abs();
+            }
             exact_activity = exact_activity
                 .filter(|_| is_integer_term && coefficient.abs().max(value.abs()) < 1e38)
                 .and_then(|sum| sum.checked_add((coefficient as i128).checked_mul(value as i128)?));
         }
         let (lower, upper) = (self.row_lower[row], self.row_upper[row]);
-        // Above 4.5e9 the spacing of the continuous values alone exceeds the absolute tolerance.
-        let tolerance = FEASIBILITY_TOLERANCE.max(f64::EPSILON * continuous_magnitude);
+        // Decimal coefficients, values and sides were each rounded to binary by half an ulp.
+        let tolerance = FEASIBILITY_TOLERANCE
+            + f64::EPSILON * (inexact_magnitude + 0.5 * sum.get_value().abs());
         let (meets_lower, meets_upper) = match exact_activity {
             Some(activity) => (activity >= lower.ceil() as i128, activity <= upper.floor() as i128),
             None => (

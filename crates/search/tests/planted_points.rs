@@ -1,0 +1,65 @@
+//! No result may exclude a point that was planted in a model with decimal or rounded data.
+//!
+//! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed. Models
+//! that fail are written to `SHUNTER_FAILURE_DIRECTORY` if it is set.
+
+use std::{path::Path, time::Duration};
+
+use shunter_generate::planted::{DataKind, PlantedModel, generate_planted_model};
+use shunter_model::write_mps_file;
+use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
+use shunter_tree::get_optimality_tolerance;
+
+fn list_seeds() -> std::ops::Range<u64> {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first_seed = read_variable("SHUNTER_FIRST_SEED", 0);
+    first_seed..first_seed + read_variable("SHUNTER_SEED_COUNT", 2000)
+}
+
+/// Runs `check` on the model of each seed, and reports all failures together.
+fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {
+    let mut failures = Vec::new();
+    for seed in list_seeds() {
+        let planted = generate_planted_model(seed);
+        let Err(message) = check(seed, &planted) else { continue };
+        failures.push(format!("seed {seed} ({:?}): {message}", planted.kind));
+        if let Ok(directory) = std::env::var("SHUNTER_FAILURE_DIRECTORY") {
+            let path = Path::new(&directory).join(format!("{seed}.mps"));
+            write_mps_file(&planted.model, &path).unwrap();
+            std::fs::write(path.with_extension("txt"), format!("{:?}", planted.values)).unwrap();
+        }
+    }
+    assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// Returns the objective value that an optimal result may not exceed.
+fn get_objective_limit(planted: &PlantedModel) -> f64 {
+    // Bounds cover the integer values of a point that needs the tolerance, but not its objective.
+    let uses_tolerance = planted.kind == DataKind::RoundedFraction
+        && planted.model.problem.is_integer.contains(&false);
+    planted.objective
+        + if uses_tolerance { 1e-2 } else { 2.0 * get_optimality_tolerance(planted.objective) }
+}
+
+#[test]
+#[ignore = "presolve and certification do not pass it yet"]
+fn optimum_is_no_worse_than_the_planted_point() {
+    check_models(|seed, planted| {
+        let settings = Settings { uses_special_engines: seed / 4 % 2 == 0, ..Settings::default() };
+        let time_limit = Some(Duration::from_secs(10));
+        let options = SolveOptions { seed, time_limit, settings, ..SolveOptions::default() };
+        let result = solve(&planted.model.problem, &options);
+        let (status, bound, limit) = (result.status, result.bound, get_objective_limit(planted));
+        match result.objective {
+            Some(objective) if status == SolveStatus::Optimal && objective > limit => {
+                Err(format!("wrong optimum {objective}, planted {}", planted.objective))
+            }
+            Some(objective) if bound > objective => {
+                Err(format!("bound {bound} is above objective {objective}"))
+            }
+            _ if status != SolveStatus::Optimal => Err(format!("status {status:?}")),
+            _ => Ok(()),
+        }
+    });
+}
