@@ -36,6 +36,8 @@ pub struct Assignment {
     pub is_combiner: ByKind<bool>,
     /// The relative share of the threads for each kind that has a demand.
     pub weights: ByKind<f32>,
+    /// Whether some process has finished its root, so that the others can expect to finish theirs.
+    pub has_tree: bool,
 }
 
 impl Assignment {
@@ -47,7 +49,8 @@ impl Assignment {
             first_thread_index: 0,
             cluster_thread_count: thread_count,
             is_combiner: ByKind::from_fn(|_| is_combiner),
-            weights: ByKind::from_fn(|_| 1.0),
+            weights: crate::gains::get_initial_weights(),
+            has_tree: false,
         }
     }
 }

@@ -1,7 +1,18 @@
 //! Allocates the threads of one machine or a thousand to the kinds of tasks, and assigns the roles.
 //!
+//! One [`Policy`] for each job turns the [`Report`]s of the processes into their [`Assignment`]s. One
+//! [`ThreadAllocator`] in each process turns its assignment into a kind for each thread.
+//!
 //! Invariants: there is no I/O and no clock, and no answer depends on a decision made here.
 
+mod allocator;
 mod assignment;
+mod gains;
+mod policy;
+mod report;
+mod roles;
 
+pub use allocator::{Slot, ThreadAllocator};
 pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
+pub use policy::Policy;
+pub use report::{Report, Usage, get_report_interval};

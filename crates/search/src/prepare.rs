@@ -31,7 +31,7 @@ pub fn prepare(original: &Problem, options: &PrepareOptions, stop: &AtomicBool) 
 
 /// Lets the search branch on implied integers that measure the excess of one row, such as leased
 /// vehicles. That is a branch on the row's sum, which no other column offers.
-fn declare_slacks_integer(mut presolved: Presolved) -> Presolved {
+pub(crate) fn declare_slacks_integer(mut presolved: Presolved) -> Presolved {
     let Presolved { problem, is_implied_integer, .. } = &mut presolved;
     let is_integer = |column: usize| {
         problem.is_integer[column]

@@ -10,6 +10,8 @@ pub struct Settings {
     pub heuristic_share: f64,
     /// The limit on rounds of cuts at the root.
     pub cut_round_limit: usize,
+    /// Whether those rounds may cost only as much as a few dozen nodes.
+    pub limits_cut_work: bool,
     /// Whether the other threads search a provisional tree during the cut loop.
     pub races_cuts: bool,
     /// Strong branching skips a column with this many samples on both sides.
@@ -40,6 +42,7 @@ impl Default for Settings {
         Self {
             heuristic_share: 0.06,
             cut_round_limit: 100,
+            limits_cut_work: false,
             races_cuts: true,
             reliability: 4,
             plunge_gap_fraction: 0.5,

@@ -6,6 +6,8 @@ use std::{
 };
 
 use shunter_model::Problem;
+use shunter_policy::{Policy, get_report_interval};
+use shunter_task::Job;
 use shunter_tree::{CutoffRule, Frontier, Leaf, LeafId, Statistics, SubtreeNode};
 
 use crate::{PoolConfig, PrepareOptions, SearchEvent, SearchPool, Settings, prepare};
@@ -76,6 +78,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     let rule = CutoffRule { lattice: prepared.get_lattice(), gap, objective_limit, is_counting };
     let config = PoolConfig {
         link: None,
+        job: Some(Arc::new(Job::new(thread_count, true, |_| {}))),
         original: problem.clone(),
         prepared,
         cutoff_rule: rule,
@@ -99,8 +102,21 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
         statistics: Statistics::default(),
     };
     let time_limit = options.time_limit.unwrap_or(Duration::MAX);
-    while let Ok(event) = events.recv_timeout(time_limit.saturating_sub(start.elapsed())) {
-        if matches!(event, SearchEvent::Drained) || !result.apply_event(event) {
+    let (mut policy, mut report_at) = (Policy::new(Duration::ZERO), get_report_interval(1));
+    while start.elapsed() < time_limit {
+        let now = start.elapsed();
+        if now >= report_at {
+            report_at = now + get_report_interval(1);
+            pool.take_report().inspect(|report| policy.handle_report((), report, now));
+            let bound = pool.with_frontier(|frontier| frontier.get_lowest_bound());
+            for ((), assignment) in policy.poll_assignments(bound, result.objective, now) {
+                pool.set_assignment(assignment);
+            }
+        }
+        if let Ok(event) = events.recv_timeout(report_at.min(time_limit).saturating_sub(now))
+            && (matches!(event, SearchEvent::Drained | SearchEvent::GapReached)
+                || !result.apply_event(event))
+        {
             break;
         }
     }
@@ -145,8 +161,8 @@ impl SolveResult {
                 self.solution_count = self.solution_count.saturating_add(solution_count);
             }
         }
-        let cutoff = frontier.get_cutoff();
-        self.bound = rule.round_bound(open_bound.min(cutoff.value));
+        self.bound = rule.round_bound(open_bound.min(frontier.get_cutoff().value));
+        let cutoff = rule.get_cutoff(self.objective);
         self.status = match self.objective {
             _ if !cutoff.prunes(open_bound) && is_drained => SolveStatus::Failed,
             _ if !cutoff.prunes(open_bound) => SolveStatus::TimeLimit,

@@ -16,11 +16,15 @@ use rand::Rng;
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};
+use shunter_relax::CertifiedBound;
+use shunter_task::SubMipEffort;
 use shunter_tree::CutoffRule;
 
 use crate::{
     PoolConfig, SearchEvent, Settings,
     pool::{Shared, ThreadContext, run_thread},
+    prepare::declare_slacks_integer,
+    root::process_root,
     solve::add_root_leaf,
 };
 
@@ -40,6 +44,14 @@ pub(crate) struct SubMip<'a> {
     pub solved_deadline: Option<Instant>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
+    pub effort: SubMipEffort,
+}
+
+pub(crate) struct SubMipOutcome {
+    pub end: SubMipEnd,
+    /// Holds for every feasible point of the neighbourhood.
+    pub bound: CertifiedBound,
+    pub uncertified_bound_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +79,7 @@ impl<'a> SubMip<'a> {
             deadline: None,
             solved_deadline: None,
             is_general_proof: false,
+            effort: SubMipEffort::Solutions,
         }
     }
 
@@ -76,7 +89,7 @@ impl<'a> SubMip<'a> {
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipEnd {
-        self.run_search(context, on_solution).0
+        self.run_search(context, on_solution).end
     }
 
     /// As [`Self::solve`], for a caller that closes an exhausted region. The job then counts the
@@ -86,7 +99,8 @@ impl<'a> SubMip<'a> {
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipEnd {
-        let (end, uncertified_bound_count) = self.run_search(context, on_solution);
+        let SubMipOutcome { end, uncertified_bound_count, .. } =
+            self.run_search(context, on_solution);
         if end == SubMipEnd::Exhausted {
             context.shared.lock_state().statistics.uncertified_bound_count +=
                 uncertified_bound_count;
@@ -94,15 +108,15 @@ impl<'a> SubMip<'a> {
         end
     }
 
-    /// Also returns the number of uncertified bounds.
-    fn run_search(
+    pub fn run_search(
         &self,
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
-    ) -> (SubMipEnd, u64) {
+    ) -> SubMipOutcome {
         let Self { problem, lower, upper, .. } = *self;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
-        let options = Options::new(Mode::Fast);
+        let is_proof = self.effort == SubMipEffort::Proof;
+        let options = Options::new(if is_proof { Mode::Full } else { Mode::Fast });
         let Ok(presolved) = presolve_with_bounds(
             problem,
             lower,
@@ -110,37 +124,25 @@ impl<'a> SubMip<'a> {
             &options,
             &context.shared.signals.is_finished,
         ) else {
-            return (SubMipEnd::Exhausted, 0);
+            let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
+            return SubMipOutcome { end, bound, uncertified_bound_count: 0 };
         };
         let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
-        let parent_settings = &context.shared.settings;
         let config = PoolConfig {
             link: None,
+            job: None,
             original: problem.clone(),
             cutoff_rule: CutoffRule {
                 lattice: presolved.lattice,
                 objective_limit,
                 ..CutoffRule::default()
             },
-            prepared: Arc::new(presolved.into()),
+            prepared: Arc::new(
+                if is_proof { declare_slacks_integer(presolved) } else { presolved }.into(),
+            ),
             thread_count: 1,
             seed: context.random.random(),
-            settings: Settings {
-                cut_round_limit: parent_settings.cut_round_limit.min(5),
-                reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
-                uses_special_engines: parent_settings.uses_special_engines
-                    && !self.is_general_proof,
-                witness: None,
-                searches_neighbourhoods: self.start.is_some(),
-                heuristic_share: if self.start.is_some() {
-                    1.0
-                } else {
-                    parent_settings.heuristic_share
-                },
-                plunge_gap_fraction: 0.5,
-                sub_mip_depth: parent_settings.sub_mip_depth + 1,
-                ..parent_settings.clone()
-            },
+            settings: self.derive_settings(&context.shared.settings),
             max_open_node_count: 100_000,
         };
         // The stop condition is also polled under the lock of the state, so it cannot read that.
@@ -156,7 +158,10 @@ impl<'a> SubMip<'a> {
         if let Some(start) = self.start {
             shared.set_incumbent(problem.compute_objective(start), Some(start.into()));
         }
-        shared.update_state(|state| add_root_leaf(&mut state.frontier));
+        shared.update_state(|state| {
+            state.jobs.push_back(Box::new(process_root));
+            add_root_leaf(&mut state.frontier);
+        });
         let is_past =
             |deadline: Option<Instant>| deadline.is_some_and(|time| Instant::now() > time);
         let is_late =
@@ -165,9 +170,38 @@ impl<'a> SubMip<'a> {
         context.add_work(work);
         let mut state = shared.lock_state();
         let frontier = &mut state.frontier;
+        let bound = frontier.get_lowest_open_bound().min(frontier.get_cutoff().value);
         let is_exhausted =
             frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty();
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
-        (end, state.statistics.uncertified_bound_count)
+        let uncertified_bound_count = state.statistics.uncertified_bound_count;
+        SubMipOutcome {
+            end,
+            bound: CertifiedBound::from_leaf_bound(bound),
+            uncertified_bound_count,
+        }
+    }
+
+    fn derive_settings(&self, parent_settings: &Settings) -> Settings {
+        if self.effort == SubMipEffort::Proof {
+            let sub_mip_depth = parent_settings.sub_mip_depth + 1;
+            return Settings { sub_mip_depth, ..Settings::default() };
+        }
+        Settings {
+            limits_cut_work: true,
+            cut_round_limit: parent_settings.cut_round_limit.min(5),
+            reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
+            uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
+            witness: None,
+            searches_neighbourhoods: self.start.is_some(),
+            heuristic_share: if self.start.is_some() {
+                1.0
+            } else {
+                parent_settings.heuristic_share
+            },
+            plunge_gap_fraction: 0.5,
+            sub_mip_depth: parent_settings.sub_mip_depth + 1,
+            ..parent_settings.clone()
+        }
     }
 }

@@ -37,6 +37,7 @@ fn start_member(problem: &Problem, solves_root: bool) -> Member {
         seed: 0,
         settings: Settings::default(),
         max_open_node_count: usize::MAX,
+        job: None,
         link: Some(link.clone()),
     };
     let pool = SearchPool::start(config, move |event| _ = sender.send(event));

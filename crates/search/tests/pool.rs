@@ -55,6 +55,7 @@ impl Harness {
         assert_eq!(decoded, prepared);
         let config = PoolConfig {
             link: None,
+            job: None,
             original: problem.clone(),
             cutoff_rule: CutoffRule {
                 lattice: prepared.get_lattice(),

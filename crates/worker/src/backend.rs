@@ -25,6 +25,8 @@ pub enum SearchEvent {
     /// A thread found no node. It is sent at most once between two accesses to the frontier.
     RunningDry,
     RootBoundRaised,
+    /// The bounds of all held nodes have come within the job's gap.
+    GapReached,
     UnboundedRay,
     /// Names the rows that make the problem infeasible. It precedes the closing of the root.
     Conflict(String),

@@ -74,6 +74,7 @@ impl SearchBackend for SolverBackend {
             let model = Array::from_owner(setup.model);
             let config = PoolConfig {
                 link: Some(link.clone()),
+                job: None,
                 original: Problem::decode_blob(model.clone())?,
                 prepared: Arc::new(Prepared::decode(Array::from_owner(setup.presolved))?),
                 cutoff_rule: setup.cutoff_rule,
@@ -214,6 +215,7 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
         Event::Drained | Event::Flushed | Event::SurplusAvailable | Event::RootSolved => {
             SearchEvent::FrontierChanged
         }
+        Event::GapReached => SearchEvent::GapReached,
         Event::RootBoundRaised => SearchEvent::RootBoundRaised,
         Event::Unbounded { .. } => SearchEvent::UnboundedRay,
         Event::Conflict { rows } => {

@@ -54,6 +54,7 @@ const MAX_SOLVER_THREAD_COUNT: usize = 12;
 pub(crate) fn create_improvement(config: &PoolConfig) -> Option<Arc<Improvement>> {
     let problem = config.prepared.get_problem();
     let is_large = config.settings.sub_mip_depth == 0
+        && !crate::sources::is_enabled()
         && config.settings.uses_special_engines
         && !config.cutoff_rule.is_counting
         && problem.is_integer.contains(&true)

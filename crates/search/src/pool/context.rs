@@ -1,6 +1,7 @@
 //! The services that a pool thread offers to the engine, job or heuristic that it runs.
 
 use std::{
+    cell::Cell,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,6 +13,7 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_defects::Defect;
 use shunter_engine::{Request, SearchContext, Submission};
+use shunter_task::TaskKind;
 use shunter_tree::{Exploration, Statistics, Subtree, SubtreeNode, TaskId};
 
 use super::{
@@ -59,7 +61,14 @@ pub(crate) struct ThreadContext<'a> {
     pub random: Xoshiro256PlusPlus,
     /// Maps submitted solutions to the presolved columns. `None` is the identity.
     pub columns: Option<Arc<Restriction>>,
-    /// Whether a solution from this thread lowered the threshold.
+    /// What the thread's gains are credited to.
+    pub kind: TaskKind,
+    /// A heuristic seeks every improvement, even if the gap lets the tree ignore it.
+    is_in_heuristic: bool,
+    pub(super) job_started_at: Option<Instant>,
+    pub(super) next_check_at: Cell<Instant>,
+    pub(super) is_preempted: Cell<bool>,
+    /// Whether a solution from this thread improved the incumbent.
     has_improved: Arc<AtomicBool>,
     pub(super) thread_index: usize,
     pub(super) task: Option<ActiveTask>,
@@ -83,6 +92,11 @@ impl<'a> ThreadContext<'a> {
             shared,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             columns: None,
+            kind: TaskKind::Tree,
+            is_in_heuristic: false,
+            job_started_at: None,
+            next_check_at: Instant::now().into(),
+            is_preempted: false.into(),
             has_improved: Arc::default(),
             thread_index,
             task: None,
@@ -142,20 +156,26 @@ impl<'a> ThreadContext<'a> {
             || (self.is_preemptible
                 && (self.has_queued_work() || signals.has_shared_step.load(Relaxed)))
             || self.should_parent_stop.is_some_and(|should_stop| should_stop())
+            || self.poll_preemption()
     }
 
     /// Returns [`SearchContext::submit_solution`] as a function that does not borrow this context.
     pub fn create_solution_sink(&self) -> impl Fn(&[f64]) -> Submission + Send + Sync + use<> {
         let (shared, columns) = (self.shared.clone(), self.columns.clone());
-        let has_improved = self.has_improved.clone();
+        let (has_improved, kind) = (self.has_improved.clone(), self.kind);
         move |values| {
-            let threshold = shared.signals.threshold.load();
+            let threshold = shared.signals.improvement_threshold.load();
             let submission = shared.submit_presolved_solution(match &columns {
                 Some(columns) => columns.expand_values(values),
                 None => values.to_vec(),
             });
-            if matches!(submission, Submission::Feasible { objective } if objective <= threshold) {
+            if let Submission::Feasible { objective } = submission
+                && objective <= threshold
+            {
                 has_improved.store(true, Relaxed);
+                if threshold < f64::MAX {
+                    shared.record_gain(kind, threshold - objective);
+                }
             }
             submission
         }
@@ -173,7 +193,9 @@ impl<'a> ThreadContext<'a> {
         let (columns, start_work, start) = (self.columns.take(), self.work, Instant::now());
         self.has_improved.store(false, Relaxed);
         self.is_preemptible = attempt.funding == Funding::IdleThread;
+        let was_in_heuristic = std::mem::replace(&mut self.is_in_heuristic, true);
         attempt.heuristic.run_attempt(self, attempt.call_index);
+        self.is_in_heuristic = was_in_heuristic;
         // The floor keeps an attempt that returns at once from being repeated without limit.
         self.work = self.work.max(start_work + 50.0);
         (self.columns, self.is_preemptible) = (columns, false);
@@ -199,6 +221,9 @@ impl<'a> ThreadContext<'a> {
 impl SearchContext for ThreadContext<'_> {
     #[inline]
     fn get_threshold(&self) -> f64 {
+        if self.is_in_heuristic {
+            return self.shared.signals.improvement_threshold.load();
+        }
         let threshold = self.shared.signals.threshold.load();
         self.pass_threshold.map_or(threshold, |pass_threshold| pass_threshold.min(threshold))
     }

@@ -120,6 +120,10 @@ impl HeuristicSchedule {
         self.credit = self.credit.max(0.0) + work;
     }
 
+    pub fn has_applicable_heuristic(&self, has_solution: bool) -> bool {
+        self.entries.iter().any(|(heuristic, _)| heuristic.is_applicable(has_solution))
+    }
+
     pub fn is_proof_predicted(&self) -> bool {
         self.entries.iter().any(|(heuristic, _)| heuristic.predicts_proof())
     }

@@ -13,10 +13,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use shunter_engine::{Request, Submission};
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
-use shunter_tree::{CutoffRule, Frontier, Statistics, TaskId};
+use shunter_task::{Solution, TaskKind};
+use shunter_tree::{Cutoff, CutoffRule, Frontier, Statistics, TaskId};
 
 use super::{
-    PoolConfig, SearchEvent, ThreadContext,
+    PoolConfig, SearchEvent, SourceTable, ThreadContext,
     pass::PassSchedule,
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
@@ -27,7 +28,6 @@ use crate::{
     heuristics::NeighbourhoodSizes,
     polish::{Polisher, refine_solution},
     pseudocosts::Pseudocosts,
-    root,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -56,13 +56,6 @@ pub(crate) struct ThreadState {
     accounted_until: Instant,
 }
 
-/// The best solution that has values, in the original columns.
-#[derive(Clone)]
-pub(crate) struct Solution {
-    pub objective: f64,
-    pub values: Arc<[f64]>,
-}
-
 pub(crate) struct State {
     pub frontier: Frontier,
     pub jobs: VecDeque<Job>,
@@ -73,9 +66,13 @@ pub(crate) struct State {
     pub has_simplex_root: bool,
     pub heuristics: HeuristicSchedule,
     pub passes: PassSchedule,
+    pub sources: Option<SourceTable>,
+    /// The jobs whose threads serve a source for the moment.
+    pub interrupted_job_count: usize,
     pub threads: Vec<ThreadState>,
     pub cutoff_rule: CutoffRule,
     pub incumbent_objective: Option<f64>,
+    /// The best solution that has values, in the original columns.
     pub best_solution: Option<Solution>,
     /// No feasible point lies below both this bound and the cutoff.
     pub root_bound: f64,
@@ -89,12 +86,34 @@ pub(crate) struct State {
     pub is_suspended: bool,
     pub is_stopped: bool,
     was_drained: bool,
+    was_gap_reached: bool,
     was_root_solved: bool,
 }
 
 impl State {
-    pub fn apply_cutoff_rule(&mut self) {
-        self.frontier.tighten_cutoff(self.cutoff_rule.get_cutoff(self.incumbent_objective));
+    /// Returns the cutoff of a job without a gap.
+    fn get_exact_cutoff(&self) -> Cutoff {
+        CutoffRule { gap: 0.0, ..self.cutoff_rule }.get_cutoff(self.incumbent_objective)
+    }
+
+    /// Only a depth-first search prunes by the gap. A best-first one ends before it reaches most nodes
+    /// that the gap would prune, and the others hold the small improvements that add up to reaching it
+    /// (`journal/gap-target.md`).
+    fn apply_cutoff_rule(&mut self) {
+        let is_depth_first = self.formulation.as_ref().is_some_and(|formulation| {
+            !formulation.is_best_first || self.frontier.queued_count() >= self.max_open_node_count
+        });
+        self.frontier.tighten_cutoff(match is_depth_first {
+            true => self.cutoff_rule.get_cutoff(self.incumbent_objective),
+            false => self.get_exact_cutoff(),
+        });
+    }
+
+    /// Returns whether a thread without a node would find a heuristic to run.
+    pub(super) fn has_idle_heuristic(&self) -> bool {
+        let has_solution = self.best_solution.is_some();
+        has_solution == self.incumbent_objective.is_some()
+            && self.heuristics.has_applicable_heuristic(has_solution)
     }
 
     pub fn is_root_closed(&self) -> bool {
@@ -142,6 +161,9 @@ impl State {
 /// The part of [`State`] that engines read at each node.
 pub(crate) struct Signals {
     pub threshold: AtomicFloat,
+    /// The highest objective that improves the incumbent, whatever the gap.
+    pub improvement_threshold: AtomicFloat,
+    pub has_sources: AtomicBool,
     /// The lowest bound of a queued node, or infinity if the frontier is too full for a switch.
     pub queued_bound: AtomicFloat,
     /// The queued jobs, and the queued nodes once tasks can start.
@@ -173,6 +195,8 @@ pub(crate) struct Shared {
     pub neighbourhood_sizes: NeighbourhoodSizes,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
+    pub reservation_changed: Condvar,
+    pub job: Option<Arc<shunter_task::Job>>,
     polisher: Polisher,
     /// Only for a large problem.
     pub improvement: Option<Arc<crate::large::Improvement>>,
@@ -190,7 +214,9 @@ impl Shared {
         };
         let state = State {
             frontier: Frontier::default(),
-            jobs: VecDeque::from([Box::new(root::process_root) as Job]),
+            jobs: VecDeque::new(),
+            sources: None,
+            interrupted_job_count: 0,
             shared_steps: Vec::new(),
             formulation: None,
             has_simplex_root: false,
@@ -210,10 +236,13 @@ impl Shared {
             is_suspended: false,
             is_stopped: false,
             was_drained: true,
+            was_gap_reached: false,
             was_root_solved: false,
         };
         let signals = Signals {
             threshold: AtomicFloat::new(f64::MAX),
+            improvement_threshold: AtomicFloat::new(f64::MAX),
+            has_sources: AtomicBool::new(false),
             queued_bound: AtomicFloat::new(f64::INFINITY),
             available_work_count: AtomicUsize::new(0),
             has_shared_step: AtomicBool::new(false),
@@ -233,11 +262,13 @@ impl Shared {
             neighbourhood_sizes: NeighbourhoodSizes::default(),
             signals: Arc::new(signals),
             wakeup: Condvar::new(),
+            reservation_changed: Condvar::new(),
+            job: config.job,
             polisher: Polisher::default(),
             state: Mutex::new(state),
             on_event,
         });
-        shared.update_state(State::apply_cutoff_rule);
+        shared.publish_state(&mut shared.lock_state());
         shared
     }
 
@@ -271,12 +302,15 @@ impl Shared {
     /// Derives the signals and events from `state`, and wakes the threads that have work.
     pub fn publish_state(&self, state: &mut State) {
         state.was_drained &= state.frontier.queued_count() == 0;
+        state.apply_cutoff_rule();
         if state.frontier.raise_bounds(state.cutoff_rule.round_bound(state.root_bound)) {
             self.emit_event(SearchEvent::RootBoundRaised);
         }
         self.emit_frontier_events(state);
         let (signals, queued_count) = (&self.signals, state.frontier.queued_count());
         signals.threshold.store(state.frontier.get_cutoff().threshold);
+        signals.improvement_threshold.store(state.get_exact_cutoff().threshold);
+        signals.has_sources.store(state.sources.is_some(), Relaxed);
         let is_full = queued_count >= state.max_open_node_count;
         signals.queued_bound.store(if is_full {
             f64::INFINITY
@@ -310,6 +344,13 @@ impl Shared {
         let is_drained = queued_count + state.frontier.running_count() == 0;
         if !std::mem::replace(&mut state.was_drained, is_drained) && is_drained {
             self.emit_event(SearchEvent::Drained);
+        }
+        let is_gap_reached = state.cutoff_rule.gap > 0.0 && !is_drained && {
+            let cutoff = state.cutoff_rule.get_cutoff(state.incumbent_objective);
+            cutoff.prunes(state.frontier.get_lowest_bound())
+        };
+        if !std::mem::replace(&mut state.was_gap_reached, is_gap_reached) && is_gap_reached {
+            self.emit_event(SearchEvent::GapReached);
         }
         if state.is_root_solved() && !std::mem::replace(&mut state.was_root_solved, true) {
             self.emit_event(SearchEvent::RootSolved);
@@ -354,19 +395,37 @@ impl Shared {
 
     fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
         let values: Arc<[f64]> = values.into();
-        self.update_state(|state| {
+        let is_accepted = self.update_state(|state| {
             // A gain within the optimality tolerance is not worth a commit.
             let is_better = state
                 .incumbent_objective
                 .is_none_or(|best| !state.cutoff_rule.proves_optimal(best, objective));
-            if is_better && state.cutoff_rule.admits_objective(objective) {
+            let is_accepted = is_better && state.cutoff_rule.admits_objective(objective);
+            if is_accepted {
                 self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
                 state.incumbent_objective = Some(objective);
-                state.best_solution = Some(Solution { objective, values });
-                state.apply_cutoff_rule();
+                state.best_solution = Some(Solution { objective, values: values.clone() });
             }
+            is_accepted
         });
+        if is_accepted {
+            self.share_incumbent(objective, &values);
+        }
         Submission::Feasible { objective }
+    }
+
+    fn share_incumbent(&self, objective: f64, original_values: &[f64]) {
+        if let Some(job) = &self.job
+            && job.get_incumbent().is_none_or(|known| objective < known.objective)
+        {
+            let values = self.prepared.reduce_solution(original_values).into();
+            job.set_incumbent(Solution { objective, values });
+        }
+    }
+
+    /// Credits `kind` with `gain`, in objective units.
+    pub fn record_gain(&self, kind: TaskKind, gain: f64) {
+        self.lock_state().sources.iter_mut().for_each(|sources| sources.record_gain(kind, gain));
     }
 
     /// As [`Self::submit_original_solution`], for a point in the presolved columns.
@@ -388,13 +447,18 @@ impl Shared {
         })
     }
 
+    /// Adopts a committed incumbent.
     pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
+        let values = values.filter(|values| values.len() == self.original.column_count());
+        values.iter().for_each(|values| self.share_incumbent(objective, values));
         self.update_state(|state| {
             let lowest = state.incumbent_objective.map_or(objective, |best| best.min(objective));
             state.incumbent_objective = Some(lowest);
-            state.apply_cutoff_rule();
-            if let Some(values) =
-                values.filter(|values| values.len() == self.original.column_count())
+            if let Some(job) = &self.job {
+                let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
+                job.lower_committed_threshold(rule.get_cutoff(Some(objective)).threshold);
+            }
+            if let Some(values) = values
                 && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)
             {
                 state.best_solution = Some(Solution { objective, values });
@@ -408,6 +472,9 @@ impl Shared {
         if let Some(witness) = self.get_witness() {
             witness.check_bound(bound, "the root");
         }
-        self.update_state(|state| state.root_bound = state.root_bound.max(bound));
+        self.update_state(|state| {
+            state.root_bound = state.root_bound.max(bound);
+            self.job.iter().for_each(|job| job.set_bound(state.root_bound));
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! The loop of one pool thread: jobs first, then tasks and heuristics by their budget.
+//! The loop of one pool thread: jobs first, then sources, nodes and heuristics by their shares.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -8,6 +8,7 @@ use std::{
 
 use parking_lot::MutexGuard;
 use rand::seq::IndexedRandom;
+use shunter_policy::{Slot, TaskKind};
 use shunter_tree::{Cutoff, Exploration, Selection, Subtree, Task, TaskId};
 
 use super::{
@@ -30,6 +31,7 @@ enum Work {
     Pass(Task, Arc<Formulation>, Cutoff),
     Heuristic(Attempt),
     SharedStep(Arc<dyn SharedStep>),
+    Source(Slot),
 }
 
 struct PoolThread<'a> {
@@ -88,12 +90,21 @@ impl<'a> PoolThread<'a> {
             self.context.columns = None;
             self.was_idle_heuristic = self.is_idle && matches!(work, Work::Heuristic(_));
             state = match work {
-                Work::Job(job) => self.run_job(job),
+                Work::Source(slot) => self.run_job(|context| context.serve_slot(slot)),
+                Work::Job(job) => {
+                    self.context.job_started_at = Some(Instant::now());
+                    self.run_job(job)
+                }
                 Work::SharedStep(step) => self.run_job(move |context| step.run_part(context)),
                 Work::Task(task, formulation) => self.run_task(task, formulation),
                 Work::Pass(task, formulation, cutoff) => self.run_pass(task, formulation, cutoff),
                 Work::Heuristic(attempt) => self.run_heuristic(attempt),
             };
+            self.context.job_started_at = None;
+            if let Some(sources) = &mut state.sources {
+                sources.finish_task(self.context.thread_index, TaskKind::Tree);
+                sources.record_nodes(self.context.statistics.node_count);
+            }
             self.total_work += std::mem::take(&mut self.context.work);
             state.statistics += std::mem::take(&mut self.context.statistics);
         }
@@ -121,7 +132,7 @@ impl<'a> PoolThread<'a> {
             if !state.is_suspended
                 && let Some(step) = state.shared_steps.choose(&mut self.context.random).cloned()
             {
-                state.set_activity(self.context.thread_index, Activity::Search);
+                state.start_tree_work(self.context.thread_index, Activity::Search);
                 return Some(Work::SharedStep(step));
             } else if !std::mem::replace(&mut has_spun, true) {
                 MutexGuard::unlocked(state, || spin_for_work(shared));
@@ -130,6 +141,11 @@ impl<'a> PoolThread<'a> {
             } else if has_waited && let Some(work) = self.take_heuristic(state, Funding::IdleThread)
             {
                 return Some(work);
+            } else if has_waited
+                && let Some(slot) = state.take_source_slot(self.context.thread_index, false)
+            {
+                state.idle_count -= usize::from(std::mem::take(&mut self.is_idle));
+                return Some(Work::Source(slot));
             } else {
                 let timeout = IDLE_HEURISTIC_DELAY * if has_waited { 10 } else { 1 };
                 has_waited |= shared.wakeup.wait_for(state, timeout).timed_out();
@@ -156,8 +172,11 @@ impl<'a> PoolThread<'a> {
             return None;
         }
         if let Some(job) = state.jobs.pop_front() {
-            state.set_activity(index, Activity::Search);
+            state.start_tree_work(index, Activity::Search);
             return Some(Work::Job(job));
+        }
+        if let Some(slot) = state.take_source_slot(index, true) {
+            return Some(Work::Source(slot));
         }
         let formulation = state.formulation.clone()?;
         let queued_count = state.frontier.queued_count();
@@ -182,7 +201,7 @@ impl<'a> PoolThread<'a> {
         let selection = if is_depth_first { Selection::Newest } else { Selection::BestBound };
         let task = state.frontier.take_task(selection)?;
         state.threads[index].task = Some(task.id);
-        state.set_activity(index, Activity::Search);
+        state.start_tree_work(index, Activity::Search);
         Some(match pass_cutoff {
             Some(cutoff) => Work::Pass(task, formulation, cutoff),
             None => Work::Task(task, formulation),
@@ -191,7 +210,7 @@ impl<'a> PoolThread<'a> {
 
     fn take_heuristic(&mut self, state: &mut State, funding: Funding) -> Option<Work> {
         let attempt = state.start_attempt(funding)?;
-        state.set_activity(self.context.thread_index, Activity::Heuristics);
+        state.start_tree_work(self.context.thread_index, Activity::Heuristics);
         Some(Work::Heuristic(attempt))
     }
 

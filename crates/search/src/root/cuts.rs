@@ -37,7 +37,7 @@ pub(super) fn separate_cuts(
         objective_limit: context.get_threshold().next_up(),
         ..RootLoopOptions::default()
     };
-    if context.shared.settings.sub_mip_depth > 0 {
+    if context.shared.settings.limits_cut_work {
         options.work_limit = SUB_MIP_ITERATION_COUNT * relaxation.get_iteration_work();
     }
     let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));

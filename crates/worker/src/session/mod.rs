@@ -271,6 +271,7 @@ impl<S: Search> Session<S> {
                 self.checkpoint_at = self.checkpoint_at.min(now + FLUSH_TIMEOUT);
                 self.inspect_at = self.inspect_at.min(self.checkpoint_at);
             }
+            SearchEvent::GapReached => (self.checkpoint_at, self.inspect_at) = (now, now),
             SearchEvent::RootBoundRaised | SearchEvent::RootSnapshot(_) => {}
             SearchEvent::Sharing(report) => self.send_sharing_report(report),
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),

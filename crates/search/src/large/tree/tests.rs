@@ -32,6 +32,7 @@ fn solve_by_tree(
     (0..round_count).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
     let config = PoolConfig {
         link: None,
+        job: None,
         original: problem.clone(),
         prepared: Arc::new(prepared),
         cutoff_rule: CutoffRule::default(),

@@ -1,0 +1,111 @@
+//! Weights each kind of task by the fraction of the gap that it recently closed per thread-second.
+
+use std::time::Duration;
+
+use crate::{ByKind, Report, TaskKind};
+
+/// Gains and costs decay with this fraction of the job's age as their time constant.
+const WINDOW_FRACTION: f64 = 0.12;
+const MIN_WINDOW_SECONDS: f64 = 2.0;
+/// At the rate at which all threads close this fraction of the gap in one window, the gains are worth
+/// a total weight of 0.5. Far above it they are worth 1, and far below it only the base weights remain.
+const REFERENCE_GAP_FRACTION: f64 = 0.02;
+/// A tree can be near its end while its bound is constant, so its base weight follows its nodes per
+/// thread-second instead: logarithmically between these two (rate, weight) points.
+const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
+
+/// Returns the weights before the first solution, when there is no gap to measure gains by.
+pub(crate) fn get_initial_weights() -> ByKind<f32> {
+    ByKind::from_fn(|kind| match kind {
+        TaskKind::Construct | TaskKind::Relax | TaskKind::Improve => 1.0,
+        TaskKind::Tree => 0.7,
+        TaskKind::Separate | TaskKind::Decompose => 0.2,
+    })
+}
+
+#[derive(Default)]
+pub(crate) struct GainTracker {
+    /// In fractions of the gap at the time of each gain.
+    gains: ByKind<f64>,
+    thread_seconds: ByKind<f64>,
+    node_count: f64,
+    bound: Option<f64>,
+    objective: Option<f64>,
+    /// The times of the first and of the latest decay.
+    times: Option<(Duration, Duration)>,
+}
+
+impl GainTracker {
+    pub fn record_report(&mut self, report: &Report) {
+        self.node_count += report.node_count as f64;
+        for (kind, usage) in report.usage {
+            self.thread_seconds[kind] += f64::from(usage.thread_seconds);
+            self.record_gain(kind, usage.gain);
+            self.record_bound(kind, usage.bound);
+        }
+    }
+
+    /// Credits the tree with the part of `bound` that no report has claimed.
+    pub fn record_progress(&mut self, bound: f64, objective: Option<f64>) {
+        self.objective = objective;
+        self.record_bound(TaskKind::Tree, bound);
+    }
+
+    fn record_bound(&mut self, kind: TaskKind, bound: f64) {
+        if bound.is_finite()
+            && self.bound.is_none_or(|previous| bound > previous)
+            && let Some(previous) = self.bound.replace(bound)
+        {
+            self.record_gain(kind, bound - previous);
+        }
+    }
+
+    fn record_gain(&mut self, kind: TaskKind, gain: f64) {
+        let Some(objective) = self.objective.filter(|_| gain > 0.0 && gain.is_finite()) else {
+            return;
+        };
+        let gap = self.bound.map_or(objective.abs(), |bound| (objective - bound).max(0.0));
+        self.gains[kind] += gain / (gap + gain);
+    }
+
+    pub fn decay_history(&mut self, now: Duration) {
+        let (started_at, decayed_at) = self.times.get_or_insert((now, now));
+        let window = MIN_WINDOW_SECONDS.max(WINDOW_FRACTION * (now - *started_at).as_secs_f64());
+        let factor = (-(now - std::mem::replace(decayed_at, now)).as_secs_f64() / window).exp();
+        let totals = self.gains.values_mut().chain(self.thread_seconds.values_mut());
+        totals.chain([&mut self.node_count]).for_each(|total| *total *= factor);
+    }
+
+    pub fn compute_weights(&self) -> ByKind<f32> {
+        if self.objective.is_none() {
+            return get_initial_weights();
+        }
+        let total_seconds = self.thread_seconds.values().sum::<f64>() + 1e-3;
+        let rates = ByKind::from_fn(|kind| {
+            // A cut gains only through the relaxation that takes it.
+            let kinds: &[_] = match kind {
+                TaskKind::Relax | TaskKind::Separate => &[TaskKind::Relax, TaskKind::Separate],
+                _ => &[kind],
+            };
+            let sum = |totals: &ByKind<f64>| kinds.iter().map(|&kind| totals[kind]).sum::<f64>();
+            // The second term keeps one gain of a rarely run kind from taking all threads.
+            sum(&self.gains) / (sum(&self.thread_seconds) + 0.1 * total_seconds)
+        });
+        let total_rate = rates.values().sum::<f64>() + REFERENCE_GAP_FRACTION / total_seconds;
+        rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32)
+    }
+
+    fn get_base_weight(&self, kind: TaskKind) -> f64 {
+        match kind {
+            TaskKind::Tree => {
+                let [(low_rate, low_weight), (high_rate, high_weight)] = TREE_WEIGHTS;
+                let rate = (self.node_count + high_rate) / (self.thread_seconds[kind] + 1.0);
+                let position = (rate / low_rate).ln() / (high_rate / low_rate).ln();
+                low_weight + position.clamp(0.0, 1.0) * (high_weight - low_weight)
+            }
+            TaskKind::Improve => 0.1,
+            TaskKind::Relax | TaskKind::Separate | TaskKind::Decompose => 0.05,
+            TaskKind::Construct => 0.04,
+        }
+    }
+}

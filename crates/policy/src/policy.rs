@@ -1,0 +1,130 @@
+//! The state machine that turns reports into assignments.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{
+    Assignment, Recipient, Report, TaskKind,
+    gains::GainTracker,
+    get_report_interval,
+    roles::{Member, Roles},
+};
+
+/// A change of the members is passed on after this fraction of the report interval.
+const URGENT_INTERVAL_FRACTION: f64 = 0.1;
+
+/// `Id` names a process. Times count from any fixed instant.
+pub struct Policy<Id> {
+    /// By process index. A removal changes the index of the last member only.
+    members: Vec<Member<Id>>,
+    indices: BTreeMap<Id, usize>,
+    roles: Roles<Id>,
+    gains: GainTracker,
+    has_tree: bool,
+    updated_at: Option<Duration>,
+    first_update_at: Duration,
+    is_update_urgent: bool,
+}
+
+impl<Id: Copy + Ord> Policy<Id> {
+    /// Until `first_update_at`, the processes keep the assignments of an earlier policy.
+    pub fn new(first_update_at: Duration) -> Self {
+        Self {
+            members: Vec::new(),
+            indices: BTreeMap::new(),
+            roles: Roles::new(),
+            gains: GainTracker::default(),
+            has_tree: false,
+            updated_at: None,
+            first_update_at,
+            is_update_urgent: false,
+        }
+    }
+
+    /// The first report of a process makes it a member.
+    pub fn handle_report(&mut self, id: Id, report: &Report, now: Duration) {
+        let index = *self.indices.entry(id).or_insert(self.members.len());
+        if index == self.members.len() {
+            self.members.push(Member::new(id, now));
+            self.is_update_urgent = true;
+            for (kind, _) in report.is_combiner.iter().filter(|(_, is_held)| **is_held) {
+                self.roles.combiners[kind].get_or_insert(id);
+            }
+        }
+        self.members[index].record_report(report, now);
+        self.gains.record_report(report);
+        self.is_update_urgent |= report.has_tree && !self.has_tree;
+        self.has_tree |= report.has_tree;
+    }
+
+    pub fn remove_process(&mut self, id: Id, now: Duration) {
+        let Some(index) = self.indices.remove(&id) else { return };
+        self.members.swap_remove(index);
+        self.indices.extend(self.members.get(index).map(|moved| (moved.id, index)));
+        self.roles.remove_member(id, now);
+        self.is_update_urgent = true;
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let fraction = if self.is_update_urgent { URGENT_INTERVAL_FRACTION } else { 1.0 };
+        let interval = get_report_interval(self.members.len()).mul_f64(fraction);
+        let timeout = self.updated_at.map_or(self.first_update_at, |time| time + interval);
+        (!self.members.is_empty()).then_some(timeout)
+    }
+
+    /// Returns the assignment of each process, if [`Self::poll_timeout`] has passed. `bound` and
+    /// `objective` are those of the job.
+    pub fn poll_assignments(
+        &mut self,
+        bound: f64,
+        objective: Option<f64>,
+        now: Duration,
+    ) -> Vec<(Id, Assignment)> {
+        if self.poll_timeout().is_none_or(|timeout| now < timeout) {
+            return Vec::new();
+        }
+        (self.updated_at, self.is_update_urgent) = (Some(now), false);
+        self.gains.record_progress(bound, objective);
+        self.gains.decay_history(now);
+        self.roles.elect_combiners(&self.members, now);
+        let weights = self.gains.compute_weights();
+        let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
+        let mut first_thread_index = 0;
+        let assign = |(process_index, member): (usize, &Member<Id>)| {
+            let mut assignment = Assignment {
+                process_index,
+                process_count: self.members.len(),
+                first_thread_index,
+                cluster_thread_count,
+                is_combiner: self.roles.combiners.map(|_, holder| holder == Some(member.id)),
+                weights,
+                has_tree: self.has_tree,
+            };
+            // One process spends the whole cluster's share for the relaxation.
+            if assignment.is_combiner[TaskKind::Relax] {
+                assignment.weights[TaskKind::Relax] *=
+                    cluster_thread_count as f32 / member.thread_count.max(1) as f32;
+            }
+            first_thread_index += member.thread_count;
+            (member.id, assignment)
+        };
+        self.members.iter().enumerate().map(assign).collect()
+    }
+
+    pub fn get_process_index(&self, id: Id) -> Option<usize> {
+        self.indices.get(&id).copied()
+    }
+
+    pub fn get_combiner(&self, kind: TaskKind) -> Option<Id> {
+        self.roles.combiners[kind]
+    }
+
+    /// Returns the processes that a message of `sender` for the source of `kind` goes to.
+    pub fn list_recipients(&self, sender: Id, kind: TaskKind, recipient: Recipient) -> Vec<Id> {
+        let mut ids = self.members.iter().map(|member| member.id);
+        match recipient {
+            Recipient::Combiner => self.get_combiner(kind).into_iter().collect(),
+            Recipient::Process(index) => ids.nth(index).into_iter().collect(),
+            Recipient::Others => ids.filter(|&id| id != sender).collect(),
+        }
+    }
+}

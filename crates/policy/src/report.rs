@@ -1,0 +1,42 @@
+//! What a process tells the policy.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ByKind;
+
+/// Returns the time between two reports of a process, and between two updates of its weights.
+pub fn get_report_interval(process_count: usize) -> Duration {
+    Duration::from_millis(500) + Duration::from_millis(1) * process_count as u32
+}
+
+/// What one kind of task has cost and gained since the previous report.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub thread_seconds: f32,
+    /// In objective units, apart from `bound`.
+    pub gain: f64,
+    /// The highest bound proven. It is a gain only where it passes the bound of the job.
+    pub bound: f64,
+}
+
+impl Default for Usage {
+    fn default() -> Self {
+        Self { thread_seconds: 0.0, gain: 0.0, bound: f64::NEG_INFINITY }
+    }
+}
+
+/// The state of a process, and its work since the previous report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub thread_count: usize,
+    pub usage: ByKind<Usage>,
+    /// The processor time that the process got for the `thread_seconds` of `usage`.
+    pub cpu_seconds: f32,
+    pub node_count: u64,
+    /// The roles that the process holds, which a new leader confirms.
+    pub is_combiner: ByKind<bool>,
+    /// Whether its root has chosen an engine for the tree.
+    pub has_tree: bool,
+}

@@ -1,0 +1,106 @@
+//! Elects the combiner of each kind by the processor time that the processes really get.
+
+use std::time::Duration;
+
+use crate::{ByKind, Report, TaskKind, get_report_interval};
+
+/// A change of the combiner repeats work, so a process needs this multiple of its capacity.
+const REPLACEMENT_FACTOR: f64 = 1.9;
+/// After a combiner is lost, a new process gets no role for this long. Each further loss doubles it,
+/// so a process that keeps crashing stops taking roles.
+const FIRST_PROBATION: Duration = Duration::from_secs(10);
+const MAX_PROBATION: Duration = Duration::from_secs(600);
+/// The weight of the earlier reports in the measured speed of a process.
+const SPEED_DECAY: f64 = 0.7;
+/// A process that has sent no report for this many intervals loses capacity in proportion.
+const OVERDUE_INTERVAL_COUNT: u32 = 4;
+
+pub(crate) struct Member<Id> {
+    pub id: Id,
+    pub thread_count: usize,
+    joined_at: Duration,
+    reported_at: Duration,
+    cpu_seconds: f64,
+    thread_seconds: f64,
+}
+
+impl<Id> Member<Id> {
+    pub fn new(id: Id, now: Duration) -> Self {
+        let (cpu_seconds, thread_seconds) = (0.0, 0.0);
+        Self { id, thread_count: 0, joined_at: now, reported_at: now, cpu_seconds, thread_seconds }
+    }
+
+    pub fn record_report(&mut self, report: &Report, now: Duration) {
+        let thread_seconds: f32 = report.usage.values().map(|usage| usage.thread_seconds).sum();
+        self.cpu_seconds = SPEED_DECAY * self.cpu_seconds + f64::from(report.cpu_seconds);
+        self.thread_seconds = SPEED_DECAY * self.thread_seconds + f64::from(thread_seconds);
+        (self.thread_count, self.reported_at) = (report.thread_count, now);
+    }
+
+    /// Returns the cores that the process is worth.
+    fn estimate_capacity(&self, process_count: usize, now: Duration) -> f64 {
+        let speed = ((self.cpu_seconds + 0.5) / (self.thread_seconds + 0.5)).min(1.0);
+        let timeout = OVERDUE_INTERVAL_COUNT * get_report_interval(process_count);
+        let lateness = (now - self.reported_at).div_duration_f64(timeout).max(1.0);
+        self.thread_count as f64 * speed / lateness.powi(2)
+    }
+}
+
+pub(crate) struct Roles<Id> {
+    pub combiners: ByKind<Option<Id>>,
+    probation: Duration,
+    /// The processes that joined before the latest loss are not on probation.
+    lost_at: Duration,
+}
+
+impl<Id: Copy + Eq> Roles<Id> {
+    pub fn new() -> Self {
+        Self { combiners: ByKind::default(), probation: Duration::ZERO, lost_at: Duration::ZERO }
+    }
+
+    pub fn remove_member(&mut self, id: Id, now: Duration) {
+        let roles = self.combiners.values_mut().filter_map(|role| role.take_if(|held| *held == id));
+        if roles.count() > 0 {
+            self.probation = (2 * self.probation).clamp(FIRST_PROBATION, MAX_PROBATION);
+            self.lost_at = now;
+        }
+    }
+
+    pub fn elect_combiners(&mut self, members: &[Member<Id>], now: Duration) {
+        use TaskKind::*;
+        for kind in [Relax, Improve, Decompose, Tree, Construct] {
+            let get_capacity = |member: &Member<Id>| {
+                member.estimate_capacity(members.len(), now)
+                    / (1.0 + self.sum_load(member.id, kind))
+            };
+            let get_rank = |member| (!self.is_on_probation(member, now), get_capacity(member));
+            // Among equals, the earliest member wins.
+            let ranked = members.iter().map(|member| (get_rank(member), member.id));
+            let best = ranked.reduce(|best, next| if next.0 > best.0 { next } else { best });
+            let Some(((is_trusted, capacity), id)) = best else { return };
+            let holder = members.iter().find(|member| Some(member.id) == self.combiners[kind]);
+            if holder.is_none_or(|holder| {
+                is_trusted && capacity >= REPLACEMENT_FACTOR * get_capacity(holder)
+            }) {
+                self.combiners[kind] = Some(id);
+            }
+        }
+        self.combiners[Separate] = self.combiners[Relax];
+    }
+
+    fn is_on_probation(&self, member: &Member<Id>, now: Duration) -> bool {
+        member.joined_at >= self.lost_at && now < member.joined_at + self.probation
+    }
+
+    /// Returns how much the other roles of `id` hinder that of `kind`. The relaxation stays where it
+    /// is, and the other roles avoid it.
+    fn sum_load(&self, id: Id, kind: TaskKind) -> f64 {
+        let get_load = |(other, holder): (TaskKind, &Option<Id>)| match other {
+            _ if other == kind || kind == TaskKind::Relax || *holder != Some(id) => 0.0,
+            TaskKind::Relax => 1.0,
+            TaskKind::Improve | TaskKind::Decompose | TaskKind::Tree => 0.25,
+            TaskKind::Separate | TaskKind::Construct => 0.0,
+        };
+        self.combiners.iter().map(get_load).sum()
+    }
+}

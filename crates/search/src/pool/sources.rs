@@ -1,0 +1,136 @@
+//! The task sources of a pool, their share of its threads, and what they have gained.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use shunter_policy::{ByKind, Slot, TaskKind, ThreadAllocator, Usage};
+use shunter_task::Job;
+
+use super::{Activity, State, ThreadContext};
+
+/// The demands of the sources are polled at most this often, and after each of their tasks.
+const DEMAND_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A [`shunter_task::TaskSource`] that can see the state of the pool.
+pub(crate) trait PoolSource: Send + Sync {
+    fn get_demand(&self, state: &State) -> usize;
+
+    fn run_task(&self, context: &mut ThreadContext);
+}
+
+pub(crate) struct SourceTable {
+    pub allocator: ThreadAllocator,
+    sources: ByKind<Option<Arc<dyn PoolSource>>>,
+    job: Arc<Job>,
+    demands: ByKind<usize>,
+    weights: ByKind<f32>,
+    next_poll_at: Duration,
+    usage: ByKind<Usage>,
+    node_count: u64,
+    started_at: Instant,
+}
+
+impl SourceTable {
+    pub fn new(job: Arc<Job>, sources: ByKind<Option<Arc<dyn PoolSource>>>) -> Self {
+        Self {
+            allocator: ThreadAllocator::new(job.thread_count),
+            sources,
+            job,
+            demands: ByKind::default(),
+            weights: ByKind::default(),
+            next_poll_at: Duration::ZERO,
+            usage: ByKind::default(),
+            node_count: 0,
+            started_at: Instant::now(),
+        }
+    }
+
+    pub fn get_age(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    pub fn get_source(&self, kind: TaskKind) -> Arc<dyn PoolSource> {
+        self.sources[kind].clone().expect("only a source has a demand")
+    }
+
+    pub fn finish_task(&mut self, thread_index: usize, kind: TaskKind) {
+        self.allocator.advance_time(self.started_at.elapsed());
+        self.allocator.finish_task(thread_index);
+        if kind != TaskKind::Tree {
+            self.next_poll_at = Duration::ZERO;
+        }
+    }
+
+    pub fn record_gain(&mut self, kind: TaskKind, gain: f64) {
+        self.usage[kind].gain += gain;
+    }
+
+    pub fn record_bound(&mut self, kind: TaskKind, bound: f64) {
+        self.usage[kind].bound = self.usage[kind].bound.max(bound);
+    }
+
+    pub fn record_nodes(&mut self, node_count: u64) {
+        self.node_count += node_count;
+    }
+
+    /// Returns the usage and the node count since the previous call.
+    pub fn take_usage(&mut self) -> (ByKind<Usage>, u64) {
+        self.allocator.advance_time(self.started_at.elapsed());
+        let seconds = self.allocator.take_thread_seconds();
+        let usage = std::mem::take(&mut self.usage)
+            .map(|kind, usage| Usage { thread_seconds: seconds[kind] as f32, ..usage });
+        (usage, std::mem::take(&mut self.node_count))
+    }
+}
+
+impl State {
+    /// Brings the allocator up to date. Returns `None` for a pool without sources.
+    pub(super) fn update_allocator(&mut self) -> Option<&mut ThreadAllocator> {
+        let table = self.sources.as_ref()?;
+        let now = table.started_at.elapsed();
+        let get_demand =
+            |kind| table.sources[kind].as_ref().map_or(0, |source| source.get_demand(self));
+        let demands = (now >= table.next_poll_at).then(|| ByKind::from_fn(get_demand));
+        let can_tree_grow = self.formulation.is_some()
+            && self.frontier.queued_count() + self.frontier.running_count() > 0;
+        let has_tree_work = can_tree_grow || self.has_idle_heuristic();
+        let job_count = self.jobs.len() + self.interrupted_job_count;
+        let table = self.sources.as_mut()?;
+        if let Some(demands) = demands {
+            (table.demands, table.next_poll_at) = (demands, now + DEMAND_INTERVAL);
+            table.weights = table.job.get_assignment().weights;
+        }
+        table.demands[TaskKind::Tree] = match has_tree_work {
+            true => usize::MAX,
+            false => table.allocator.get_task_count(TaskKind::Tree) + job_count,
+        };
+        table.allocator.advance_time(now);
+        table.allocator.set_demands(table.demands, table.weights);
+        Some(&mut table.allocator)
+    }
+
+    /// Gives thread `thread_index` to a source, unless the tree `has_tree_work` and it is its turn.
+    pub(super) fn take_source_slot(
+        &mut self,
+        thread_index: usize,
+        has_tree_work: bool,
+    ) -> Option<Slot> {
+        if self.is_suspended || self.is_root_closed() {
+            return None;
+        }
+        let allocator = self.update_allocator()?;
+        let slot = allocator.choose_slot(|kind| has_tree_work || kind != TaskKind::Tree);
+        let slot = slot.filter(|&slot| slot != Slot::Task(TaskKind::Tree))?;
+        allocator.occupy_slot(thread_index, slot);
+        Some(slot)
+    }
+
+    pub(super) fn start_tree_work(&mut self, thread_index: usize, activity: Activity) {
+        self.set_activity(thread_index, activity);
+        if let Some(table) = &mut self.sources {
+            table.allocator.occupy_slot(thread_index, Slot::Task(TaskKind::Tree));
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The interface of one process's search: it starts the root and the task sources on a thread pool.
+
+use std::{
+    sync::{Arc, Once},
+    thread::JoinHandle,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use shunter_policy::{Assignment, Report};
+use shunter_relax::CertifiedBound;
+use shunter_tree::{Frontier, Statistics};
+
+use crate::{
+    PoolConfig, SearchEvent,
+    pool::{Shared, ThreadContext, run_thread_reporting_panic},
+    root, sources, start_solution,
+};
+
+/// Nested sub-MIPs and the factorization of large bases need more than the default.
+const THREAD_STACK_BYTES: usize = 16 << 20;
+
+/// Search threads with work stealing. Only [`Self::stop`] waits for a thread.
+///
+/// The root relaxation is solved from the start, whether or not the frontier holds a leaf.
+pub struct SearchPool {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+    root_start: Once,
+    reported_cpu_time: Mutex<Duration>,
+}
+
+impl SearchPool {
+    /// Starts the threads. `on_event` runs under the pool's lock: it must not block or call the pool.
+    pub fn start(
+        config: PoolConfig,
+        on_event: impl Fn(SearchEvent) + Send + Sync + 'static,
+    ) -> Self {
+        assert!(config.thread_count > 0, "thread_count is 0");
+        let shared = Shared::new(config, Box::new(on_event));
+        shared.update_state(|state| state.sources = sources::create_sources(&shared, state));
+        let spawn_thread = |index| {
+            let shared = shared.clone();
+            std::thread::Builder::new()
+                .name(format!("search-{index}"))
+                .stack_size(THREAD_STACK_BYTES)
+                .spawn(move || run_thread_reporting_panic(&shared, index))
+                .expect("failed to spawn a search thread")
+        };
+        let threads = (0..shared.thread_count).map(spawn_thread).collect();
+        let reported_cpu_time = read_process_cpu_time().into();
+        let pool = Self { shared, threads, root_start: Once::new(), reported_cpu_time };
+        pool.start_root_if_due();
+        pool
+    }
+
+    fn start_root_if_due(&self) {
+        if sources::is_simplex_root_due(&self.shared) {
+            self.root_start.call_once(|| {
+                self.shared
+                    .update_state(|state| state.jobs.push_back(Box::new(root::process_root)));
+            });
+        }
+    }
+
+    /// Returns the work since the previous call, or `None` while the search has no use for the policy.
+    pub fn take_report(&self) -> Option<Report> {
+        let mut state = self.shared.lock_state();
+        let job =
+            self.shared.job.as_ref().filter(|_| sources::are_sources_due(&self.shared, &state))?;
+        let (usage, node_count) = state.sources.as_mut()?.take_usage();
+        let cpu_time = read_process_cpu_time();
+        let previous_cpu_time = std::mem::replace(&mut *self.reported_cpu_time.lock(), cpu_time);
+        Some(Report {
+            thread_count: self.shared.thread_count,
+            usage,
+            cpu_seconds: (cpu_time - previous_cpu_time).as_secs_f32(),
+            node_count,
+            is_combiner: job.get_assignment().is_combiner,
+            has_tree: state.formulation.is_some(),
+        })
+    }
+
+    pub fn set_assignment(&self, assignment: Assignment) {
+        self.shared.job.iter().for_each(|job| job.set_assignment(assignment));
+        self.start_root_if_due();
+    }
+
+    /// Runs `access` under the pool's lock, then wakes threads for added leaves and interrupts the
+    /// threads whose task was revoked.
+    pub fn with_frontier<R>(&self, access: impl FnOnce(&mut Frontier) -> R) -> R {
+        self.shared.update_state(|state| {
+            state.is_dry_reported = false;
+            access(&mut state.frontier)
+        })
+    }
+
+    /// Prunes with a committed incumbent. `values`, in the original columns, guide the heuristics,
+    /// and may follow in a later call with the same `objective`.
+    pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
+        self.shared.set_incumbent(objective, values);
+    }
+
+    pub fn set_max_open_node_count(&self, max_open_node_count: usize) {
+        self.shared.update_state(|state| state.max_open_node_count = max_open_node_count);
+    }
+
+    /// Makes the threads return their depth-first stacks. [`SearchEvent::Flushed`] follows.
+    pub fn request_flush(&self) {
+        self.shared.update_state(|state| {
+            state.is_flush_requested = true;
+            state.threads.iter_mut().for_each(|thread| thread.must_yield = thread.task.is_some());
+        });
+    }
+
+    /// Makes the threads share open nodes until one is queued.
+    pub fn request_surplus(&self) {
+        self.shared.update_state(|state| state.is_surplus_requested = true);
+    }
+
+    /// Parks or resumes all threads, with their state intact.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.shared.update_state(|state| state.is_suspended = is_suspended);
+    }
+
+    /// Returns the number of threads that are not waiting.
+    pub fn get_busy_thread_count(&self) -> usize {
+        self.shared.lock_state().count_busy_threads()
+    }
+
+    /// Returns a bound on all feasible points, which holds whatever becomes of the incumbent.
+    pub fn get_unconditional_bound(&self) -> f64 {
+        let state = self.shared.lock_state();
+        state.root_bound.min(state.frontier.get_cutoff().value)
+    }
+
+    /// Adopts [`Self::get_unconditional_bound`] of another pool of the same job.
+    pub fn adopt_remote_bound(&self, bound: f64) {
+        self.shared.raise_root_bound(CertifiedBound::from_remote_bound(bound));
+    }
+
+    /// Returns whether the root has chosen an engine for the tree.
+    pub fn has_formulation(&self) -> bool {
+        self.shared.lock_state().formulation.is_some()
+    }
+
+    /// Returns whether an added leaf would be searched at once, and its subtree be released on demand.
+    pub fn is_root_solved(&self) -> bool {
+        self.shared.lock_state().is_root_solved()
+    }
+
+    /// Returns the work done since the previous call.
+    pub fn take_statistics(&self) -> Statistics {
+        self.shared.lock_state().take_statistics()
+    }
+
+    /// Returns the branching statistics of this pool for [`Self::import_hints`], if it has any.
+    pub fn export_hints(&self) -> Option<Vec<u8>> {
+        self.shared.pseudocosts.encode()
+    }
+
+    /// Merges the branching statistics of another pool. Malformed `bytes` are ignored.
+    pub fn import_hints(&self, bytes: &[u8]) {
+        self.shared.pseudocosts.merge_encoded(bytes);
+    }
+
+    /// Verifies, completes or repairs a start solution in the background. `values` has one entry
+    /// per original column, `None` for undecided. [`SearchEvent::StartSolutionProcessed`] follows.
+    pub fn repair_start_solution(&self, values: Vec<Option<f64>>) {
+        let job = move |context: &mut ThreadContext| {
+            let outcome = start_solution::process_start_solution(context, &values);
+            context.shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
+        };
+        self.shared.update_state(|state| state.jobs.push_front(Box::new(job)));
+    }
+
+    /// Interrupts the threads and waits until their open nodes are back in the frontier.
+    pub fn stop(&mut self) {
+        self.shared.update_state(|state| {
+            state.is_stopped = true;
+            state.frontier.keep_provisional_subtrees();
+        });
+        for thread in self.threads.drain(..) {
+            thread.join().expect("a search thread catches its panics");
+        }
+    }
+}
+
+impl Drop for SearchPool {
+    /// Interrupts the threads without waiting for them.
+    fn drop(&mut self) {
+        self.shared.update_state(|state| state.is_stopped = true);
+    }
+}
+
+fn read_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("a processor time is not negative")
+}

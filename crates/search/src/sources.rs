@@ -1,0 +1,123 @@
+//! Which task sources a job has, and from when.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use shunter_model::Problem;
+use shunter_presolve::Presolved;
+use shunter_task::{ByKind, Job, TaskKind, TaskSource};
+
+use crate::pool::{PoolSource, Shared, SourceTable, State, ThreadContext};
+
+/// Below either size, the dual simplex solves a typical root within seconds.
+const LARGE_ROW_COUNT: usize = 4000;
+const LARGE_NONZERO_COUNT: usize = 50_000;
+/// From this size on, only one process tries the simplex root.
+const UNRACED_ROW_COUNT: usize = 20_000;
+/// Most smaller problems are solved before this time, and never pay for a source.
+const SMALL_PROBLEM_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns the source of `kind`. It runs as the first task of that kind, so it may take a while.
+fn create_source(
+    kind: TaskKind,
+    _presolved: &Arc<Presolved>,
+    _job: &Arc<Job>,
+    _shared: &Arc<Shared>,
+) -> Option<Arc<dyn TaskSource>> {
+    match kind {
+        TaskKind::Tree => None,
+
+        TaskKind::Relax => None,
+
+        TaskKind::Separate => None,
+
+        TaskKind::Decompose => None,
+
+        TaskKind::Construct => None,
+
+        TaskKind::Improve => None,
+    }
+}
+
+pub(crate) fn is_large(problem: &Problem) -> bool {
+    problem.row_count() >= LARGE_ROW_COUNT && problem.nonzero_count() >= LARGE_NONZERO_COUNT
+}
+
+fn is_unraced(problem: &Problem) -> bool {
+    is_large(problem) && problem.row_count() >= UNRACED_ROW_COUNT
+}
+
+pub(crate) fn is_enabled() -> bool {
+    std::env::var_os("SHUNTER_TASKS").is_some()
+}
+
+pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTable> {
+    let problem = &shared.prepared.get_presolved()?.problem;
+    let job = shared.job.clone().filter(|_| {
+        is_enabled()
+            && shared.settings.uses_special_engines
+            && !state.cutoff_rule.is_counting
+            && problem.is_integer.contains(&true)
+    })?;
+    let create_lazy_source = |kind| {
+        let (problem, job) = (problem.clone(), job.clone());
+        Some(Arc::new(LazySource { kind, problem, job, source: OnceLock::new() }) as _)
+    };
+    let sources = ByKind::from_fn(create_lazy_source);
+    Some(SourceTable::new(job, sources))
+}
+
+pub(crate) fn are_sources_due(shared: &Shared, state: &State) -> bool {
+    are_due(shared.prepared.get_problem(), state)
+}
+
+/// A special engine has heuristics of its own.
+fn are_due(problem: &Problem, state: &State) -> bool {
+    let is_general = state.formulation.as_ref().is_none_or(|formulation| formulation.is_best_first);
+    let age = state.sources.as_ref().map(SourceTable::get_age);
+    age.is_some_and(|age| is_large(problem) || (is_general && age >= SMALL_PROBLEM_DELAY))
+}
+
+pub(crate) fn is_simplex_root_due(shared: &Shared) -> bool {
+    let Some(job) = shared.job.as_ref().filter(|_| shared.lock_state().sources.is_some()) else {
+        return true;
+    };
+    let assignment = job.get_assignment();
+    !is_unraced(shared.prepared.get_problem())
+        || assignment.is_combiner[TaskKind::Tree]
+        || assignment.has_tree
+}
+
+struct LazySource {
+    kind: TaskKind,
+    problem: Problem,
+    job: Arc<Job>,
+    source: OnceLock<Option<Arc<dyn TaskSource>>>,
+}
+
+impl PoolSource for LazySource {
+    fn get_demand(&self, state: &State) -> usize {
+        // Sources follow the clock, so a job on one thread has them only where it cannot do without.
+        let is_reproducible =
+            || self.job.get_assignment().cluster_thread_count == 1 && !is_unraced(&self.problem);
+        match self.source.get() {
+            Some(None) => 0,
+            _ if !are_due(&self.problem, state) || is_reproducible() => 0,
+            Some(Some(source)) => source.get_demand(),
+            None => 1,
+        }
+    }
+
+    fn run_task(&self, context: &mut ThreadContext) {
+        let shared = context.shared;
+        match (self.source.get(), shared.prepared.get_presolved()) {
+            (Some(Some(source)), _) => source.run_task(context),
+            (None, Some(presolved)) => {
+                self.source.get_or_init(|| create_source(self.kind, presolved, &self.job, shared));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A pool thread as the context of a task.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_relax::CertifiedBound;
+use shunter_task::{Solution, SubMipEffort, SubMipResult, Submission, TaskContext};
+
+use crate::{
+    pool::ThreadContext,
+    sub_mip::{SubMip, SubMipEnd},
+};
+
+/// See [`SubMipResult::solutions`].
+const KEPT_SOLUTION_COUNT: usize = 4;
+
+impl TaskContext for ThreadContext<'_> {
+    fn should_stop(&self) -> bool {
+        ThreadContext::should_stop(self)
+    }
+
+    fn get_random(&mut self) -> &mut Xoshiro256PlusPlus {
+        &mut self.random
+    }
+
+    fn submit_solution(&mut self, values: &[f64]) -> Submission {
+        self.create_solution_sink()(values)
+    }
+
+    fn raise_bound(&self, bound: CertifiedBound) {
+        self.shared.raise_root_bound(bound);
+        if let Some(sources) = &mut self.shared.lock_state().sources {
+            sources.record_bound(self.kind, bound.get_value());
+        }
+    }
+
+    fn record_gain(&self, gain: f64) {
+        self.shared.record_gain(self.kind, gain);
+    }
+
+    fn solve_sub_mip(&mut self, request: &shunter_task::SubMip) -> SubMipResult {
+        let sub_mip = SubMip {
+            threshold: request.threshold,
+            start: request.start,
+            deadline: request.deadline,
+            solved_deadline: request.solved_deadline,
+            effort: request.effort,
+            ..SubMip::new(self, request.problem, (request.lower, request.upper), request.work_limit)
+        };
+        let solutions = Arc::new(Mutex::new(Vec::new()));
+        let (sink, problem) = (solutions.clone(), request.problem.clone());
+        let outcome = sub_mip.run_search(self, move |values| {
+            let mut solutions = sink.lock();
+            if solutions.len() == KEPT_SOLUTION_COUNT {
+                solutions.remove(0);
+            }
+            let objective = problem.compute_objective(values);
+            solutions.push(Solution { objective, values: values.into() });
+        });
+        if request.effort == SubMipEffort::Proof {
+            self.shared.lock_state().statistics.uncertified_bound_count +=
+                outcome.uncertified_bound_count;
+        }
+        let solutions = std::mem::take(&mut *solutions.lock());
+        let is_exhausted = outcome.end == SubMipEnd::Exhausted;
+        SubMipResult { solutions, bound: outcome.bound, is_exhausted }
+    }
+
+    fn reserve_threads(&self, thread_count: usize) -> usize {
+        ThreadContext::reserve_threads(self, thread_count)
+    }
+}
