@@ -17,11 +17,11 @@ use shunter_engine::SearchContext;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::CertifiedBound;
-use shunter_task::SubMipEffort;
-use shunter_tree::CutoffRule;
+use shunter_task::{CancelCondition, SubMipEffort, SubMipTree};
+use shunter_tree::{Cutoff, CutoffRule, LeafId, Selection, Subtree};
 
 use crate::{
-    PoolConfig, SearchEvent, Settings,
+    PoolConfig, Prepared, SearchEvent, Settings,
     pool::{Shared, ThreadContext, run_thread},
     prepare::declare_slacks_integer,
     root::process_root,
@@ -45,6 +45,9 @@ pub(crate) struct SubMip<'a> {
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
     pub effort: SubMipEffort,
+    /// See [`shunter_task::SubMip::tree`].
+    pub tree: Option<&'a SubMipTree>,
+    pub should_cancel: Option<CancelCondition<'a>>,
 }
 
 pub(crate) struct SubMipOutcome {
@@ -52,6 +55,7 @@ pub(crate) struct SubMipOutcome {
     /// Holds for every feasible point of the neighbourhood.
     pub bound: CertifiedBound,
     pub uncertified_bound_count: u64,
+    pub tree: Option<SubMipTree>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +84,8 @@ impl<'a> SubMip<'a> {
             solved_deadline: None,
             is_general_proof: false,
             effort: SubMipEffort::Solutions,
+            tree: None,
+            should_cancel: None,
         }
     }
 
@@ -125,21 +131,19 @@ impl<'a> SubMip<'a> {
             &context.shared.signals.is_finished,
         ) else {
             let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
-            return SubMipOutcome { end, bound, uncertified_bound_count: 0 };
+            return SubMipOutcome { end, bound, uncertified_bound_count: 0, tree: None };
         };
+        let lattice = presolved.lattice;
+        let prepared =
+            Prepared::from(if is_proof { declare_slacks_integer(presolved) } else { presolved });
+        let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
         let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
         let config = PoolConfig {
             link: None,
             job: None,
             original: problem.clone(),
-            cutoff_rule: CutoffRule {
-                lattice: presolved.lattice,
-                objective_limit,
-                ..CutoffRule::default()
-            },
-            prepared: Arc::new(
-                if is_proof { declare_slacks_integer(presolved) } else { presolved }.into(),
-            ),
+            cutoff_rule: CutoffRule { lattice, objective_limit, ..CutoffRule::default() },
+            prepared: Arc::new(prepared),
             thread_count: 1,
             seed: context.random.random(),
             settings: self.derive_settings(&context.shared.settings),
@@ -161,24 +165,42 @@ impl<'a> SubMip<'a> {
         shared.update_state(|state| {
             state.jobs.push_back(Box::new(process_root));
             add_root_leaf(&mut state.frontier);
+            if let Some(tree) = self.tree.filter(|tree| Some(tree.root_id) == root_id)
+                && let Some(root) = state.frontier.take_task(Selection::BestBound)
+            {
+                state.frontier.complete_task(root.id, tree.subtree.clone().into(), Cutoff::NONE);
+            }
         });
         let is_past =
             |deadline: Option<Instant>| deadline.is_some_and(|time| Instant::now() > time);
         let is_late =
             || is_past(self.deadline) || (is_past(self.solved_deadline) && is_solved.load(Relaxed));
-        let work = run_thread(&shared, self.work_limit, &|| context.should_stop() || is_late());
+        let is_cancelled =
+            || self.should_cancel.is_some_and(|should_cancel| should_cancel(context));
+        let should_stop = || context.should_stop() || is_late() || is_cancelled();
+        let work = run_thread(&shared, self.work_limit, &should_stop);
         context.add_work(work);
         let mut state = shared.lock_state();
         let frontier = &mut state.frontier;
         let bound = frontier.get_lowest_open_bound().min(frontier.get_cutoff().value);
-        let is_exhausted =
-            frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty();
+        let is_drained = frontier.queued_count() == 0;
+        let mut checkpoint =
+            if is_drained || is_proof { frontier.take_checkpoint() } else { Default::default() };
+        let is_exhausted = is_drained && checkpoint.unsolvable_leaves.is_empty();
+        // The frontier holds the root only, so there is at most one refinement.
+        let subtree = checkpoint.refinements.pop().map(|refinement| refinement.subtree);
+        let tree = root_id.map(|root_id| SubMipTree {
+            root_id,
+            subtree: subtree.unwrap_or_else(|| Subtree::open(bound)),
+            cutoff: frontier.get_cutoff().value,
+        });
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
         let uncertified_bound_count = state.statistics.uncertified_bound_count;
         SubMipOutcome {
             end,
             bound: CertifiedBound::from_leaf_bound(bound),
             uncertified_bound_count,
+            tree,
         }
     }
 

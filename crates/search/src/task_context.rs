@@ -46,6 +46,8 @@ impl TaskContext for ThreadContext<'_> {
             deadline: request.deadline,
             solved_deadline: request.solved_deadline,
             effort: request.effort,
+            tree: request.tree,
+            should_cancel: request.should_cancel,
             ..SubMip::new(self, request.problem, (request.lower, request.upper), request.work_limit)
         };
         let solutions = Arc::new(Mutex::new(Vec::new()));
@@ -64,7 +66,7 @@ impl TaskContext for ThreadContext<'_> {
         }
         let solutions = std::mem::take(&mut *solutions.lock());
         let is_exhausted = outcome.end == SubMipEnd::Exhausted;
-        SubMipResult { solutions, bound: outcome.bound, is_exhausted }
+        SubMipResult { solutions, bound: outcome.bound, is_exhausted, tree: outcome.tree }
     }
 
     fn reserve_threads(&self, thread_count: usize) -> usize {

@@ -3,9 +3,11 @@
 use std::time::Instant;
 
 use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::{Deserialize, Serialize};
 use shunter_engine::Submission;
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
+use shunter_tree::{LeafId, Subtree};
 
 use crate::Solution;
 
@@ -55,6 +57,19 @@ pub enum SubMipEffort {
     Proof,
 }
 
+/// The search tree of a sub-MIP. Its branches refer to the columns of the sub-MIP's own presolve.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SubMipTree {
+    /// The hash of the presolved problem. A sub-MIP with another one starts from its root.
+    pub root_id: LeafId,
+    pub subtree: Subtree,
+    /// The lower bound of the leaves that the latest search has closed.
+    pub cutoff: f64,
+}
+
+/// See [`SubMip::should_cancel`].
+pub type CancelCondition<'a> = &'a dyn Fn(&dyn TaskContext) -> bool;
+
 /// A problem, and the column bounds within which it is to be solved.
 pub struct SubMip<'a> {
     pub problem: &'a Problem,
@@ -71,6 +86,11 @@ pub struct SubMip<'a> {
     /// An earlier deadline, which applies once the search has found a solution.
     pub solved_deadline: Option<Instant>,
     pub effort: SubMipEffort,
+    /// Continues a [`SubMipEffort::Proof`] of the same problem and bounds in the open leaves of this
+    /// tree. The result then holds for those leaves only.
+    pub tree: Option<&'a SubMipTree>,
+    /// Polled during the search, with the context of the calling task.
+    pub should_cancel: Option<CancelCondition<'a>>,
 }
 
 impl<'a> SubMip<'a> {
@@ -86,6 +106,8 @@ impl<'a> SubMip<'a> {
             deadline: None,
             solved_deadline: None,
             effort: SubMipEffort::Solutions,
+            tree: None,
+            should_cancel: None,
         }
     }
 }
@@ -98,4 +120,6 @@ pub struct SubMipResult {
     pub bound: CertifiedBound,
     /// Whether no point up to the threshold is better than the best solution or the start.
     pub is_exhausted: bool,
+    /// Only for [`SubMipEffort::Proof`].
+    pub tree: Option<SubMipTree>,
 }

@@ -12,7 +12,9 @@
 mod context;
 mod job;
 
-pub use context::{SubMip, SubMipEffort, SubMipResult, TaskContext, TaskSource};
+pub use context::{
+    CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
+};
 pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
 pub use shunter_engine::Submission;
 pub use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
