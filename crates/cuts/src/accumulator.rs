@@ -1,5 +1,7 @@
 //! Sums of linear terms that account for their own rounding error.
 
+use shunter_propagate::get_representation_error;
+
 use crate::point::Point;
 
 /// `terms * variables <= upper`, over the variables of a [`Point`].
@@ -49,10 +51,14 @@ impl Accumulator {
         self.add_rounded_term(point, variable, coefficient, || 0.0);
     }
 
+    /// `second` is a decimal number of the model.
     #[inline]
     pub fn add_product(&mut self, point: &Point, variable: usize, first: f64, second: f64) {
         let product = first * second;
-        self.add_rounded_term(point, variable, product, || first.mul_add(second, -product).abs());
+        let get_error = || {
+            first.mul_add(second, -product).abs() + first.abs() * get_representation_error(second)
+        };
+        self.add_rounded_term(point, variable, product, get_error);
     }
 
     /// `coefficient` may carry the error of a few roundings.
@@ -98,8 +104,10 @@ impl Accumulator {
         self.error += f64::EPSILON * (2.0 * value.abs() + self.constant.abs());
     }
 
-    /// Adds `weight * a x` for the coefficients `a` of `row`.
+    /// Adds `weight * a x` for the coefficients `a` of `row`. It stands for the activity variable,
+    /// from which it differs by the carried tolerance of the row.
     pub fn add_row_terms(&mut self, point: &Point, row: usize, weight: f64) {
+        self.error += weight.abs() * point.get_row_tolerance(row);
         for (column, value) in point.problem.get_row(row).iter() {
             self.add_product(point, column, weight, value);
         }

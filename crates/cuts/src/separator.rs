@@ -1,9 +1,10 @@
 //! One round of separation and selection, with or without a simplex basis.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 use shunter_model::Problem;
 use shunter_presolve::{CliqueTable, Implication};
+use shunter_propagate::RowTolerance;
 use shunter_relax::Simplex;
 
 use crate::{
@@ -64,6 +65,7 @@ pub struct Separator<'a> {
     pub(crate) effort: f64,
     model_nonzero_count: usize,
     magnitudes: Vec<f64>,
+    row_tolerances: Arc<[f64]>,
     cliques: Cow<'a, CliqueTable>,
     variable_bounds: Vec<VariableBound>,
 }
@@ -79,6 +81,8 @@ impl<'a> Separator<'a> {
         let is_integral = |column: usize| {
             problem.is_integer[column] || is_implied_integer.get(column) == Some(&true)
         };
+        let tolerances = RowTolerance::compute_all(problem).into_iter();
+        let row_tolerances: Arc<[f64]> = tolerances.map(RowTolerance::get_carried_value).collect();
         Self {
             model_row_count: problem.row_count(),
             is_integral: (0..problem.column_count()).map(is_integral).collect(),
@@ -90,7 +94,8 @@ impl<'a> Separator<'a> {
             model_nonzero_count: problem.nonzero_count(),
             magnitudes: compute_magnitudes(problem, f64::INFINITY),
             cliques: Cow::Borrowed(cliques),
-            variable_bounds: collect_variable_bounds(problem, implications),
+            variable_bounds: collect_variable_bounds(problem, &row_tolerances, implications),
+            row_tolerances,
         }
     }
 
@@ -123,6 +128,7 @@ impl<'a> Separator<'a> {
             &self.is_integral,
             &self.magnitudes,
         );
+        point.row_tolerances = self.row_tolerances.clone();
         point.slack_tolerance = tolerance.max(TOLERANCE);
         self.round_count += 1;
         let work_budget = APPROXIMATE_WORK_FACTOR * self.get_work_budget() / thread_count as u64;
@@ -197,14 +203,15 @@ impl<'a> Separator<'a> {
     }
 
     pub(crate) fn create_point<'p>(&self, problem: &'p Problem, simplex: &Simplex) -> Point<'p> {
-        Point::new(
+        let point = Point::new(
             problem,
             simplex.get_column_lower(),
             simplex.get_column_upper(),
             simplex.get_column_values(),
             &self.is_integral,
             &self.magnitudes,
-        )
+        );
+        Point { row_tolerances: self.row_tolerances.clone(), ..point }
     }
 
     /// Runs the separators that need no basis.

@@ -2,6 +2,7 @@
 
 use shunter_model::Problem;
 use shunter_presolve::Implication;
+use shunter_propagate::is_short_decimal;
 
 use crate::{accumulator::Inequality, point::Point};
 
@@ -32,6 +33,7 @@ impl VariableBound {
 /// Collects the variable bounds on non-binary columns from rows of length 2 and from implications.
 pub fn collect_variable_bounds(
     problem: &Problem,
+    row_tolerances: &[f64],
     implications: &[Implication],
 ) -> Vec<VariableBound> {
     let mut bounds = Vec::new();
@@ -44,8 +46,19 @@ pub fn collect_variable_bounds(
                 && problem.column_upper[column] - problem.column_lower[column] <= 1.0;
             for (sign, side) in [(1.0, problem.row_upper[row]), (-1.0, -problem.row_lower[row])] {
                 if problem.is_integer[integer_column] && !is_binary && side.is_finite() {
-                    let (coefficient, constant) =
-                        (-sign * integer_value / value.abs(), side / value.abs());
+                    let (mut weight, mut side) = (-sign * integer_value, side);
+                    // A rounded coefficient needs no tolerance while its column is 0.
+                    if problem.column_lower[integer_column] == 0.0
+                        && [value, side, problem.column_lower[column]]
+                            .into_iter()
+                            .all(is_short_decimal)
+                        && (side == 0.0 || is_short_decimal(problem.column_upper[column]))
+                    {
+                        weight += row_tolerances[row];
+                    } else {
+                        side += row_tolerances[row];
+                    }
+                    let (coefficient, constant) = (weight / value.abs(), side / value.abs());
                     bounds.push(VariableBound {
                         column,
                         sign: sign * value.signum(),

@@ -4,6 +4,8 @@
 pub use shunter_model::FEASIBILITY_TOLERANCE;
 pub use shunter_model::is_integer;
 
+use shunter_propagate::{RowTolerance, derive_bound, get_representation_error};
+
 use crate::working::WorkingProblem;
 
 /// The violation that one reduction may introduce in one row.
@@ -41,11 +43,18 @@ impl Sum {
         self.is_fractional |= !is_integer(term);
     }
 
+    /// A product of fractions is inexact even if it rounds to an integer.
+    #[inline]
+    pub fn add_product(&mut self, first: f64, second: f64) {
+        self.add(first * second);
+        self.is_fractional |= !(is_integer(first) && is_integer(second));
+    }
+
     pub fn get_value(&self) -> f64 {
         self.sum + self.compensation
     }
 
-    /// Bounds the error of the value, also after one term is subtracted again.
+    /// Bounds the distance from the sum of the decimal data, also after one term is subtracted again.
     pub fn get_error(&self) -> f64 {
         let is_exact = !self.is_fractional && self.magnitude < EXACT_LIMIT;
         if is_exact { 0.0 } else { 4.0 * f64::EPSILON * self.magnitude }
@@ -61,11 +70,12 @@ pub struct Activity {
 
 impl Activity {
     #[inline]
-    fn add(&mut self, term: f64) {
+    fn add_product(&mut self, coefficient: f64, bound: f64) {
+        let term = coefficient * bound;
         if term == f64::NEG_INFINITY {
             self.infinite_count += 1;
         } else if term != 0.0 {
-            self.finite_part.add(term);
+            self.finite_part.add_product(coefficient, bound);
         }
     }
 
@@ -92,6 +102,10 @@ pub struct RowActivity {
     negated_maximum: Activity,
     /// The largest difference between the maximum and the minimum of one term.
     pub largest_term_range: f64,
+    /// The violation that a proof of infeasibility or a bound on an integer column has to allow.
+    pub tolerance: f64,
+    /// The violation that a bound on a continuous column or a combination of rows has to allow.
+    pub carried_tolerance: f64,
 }
 
 impl RowActivity {
@@ -130,40 +144,57 @@ impl WorkingProblem<'_> {
     pub fn compute_activity(&mut self, row: usize) -> RowActivity {
         self.work += self.rows[row].entries.len() as u64;
         let mut activity = RowActivity::default();
+        let mut tolerance = RowTolerance::from_sides(self.rows[row].lower, self.rows[row].upper);
         for (column, coefficient) in self.iterate_row(row) {
-            let (minimum, maximum) = self.columns[column].get_term_range(coefficient);
-            activity.minimum.add(minimum);
-            activity.negated_maximum.add(-maximum);
-            activity.largest_term_range = activity.largest_term_range.max(maximum - minimum);
+            let state = &self.columns[column];
+            activity.minimum.add_product(coefficient, state.get_minimizer(coefficient));
+            activity.negated_maximum.add_product(-coefficient, state.get_minimizer(-coefficient));
+            let range = coefficient.abs() * (state.upper - state.lower);
+            activity.largest_term_range = activity.largest_term_range.max(range);
+            tolerance.add_entry(coefficient, state.has_rounded_bound);
         }
+        activity.tolerance = tolerance.value + self.rows[row].error;
+        activity.carried_tolerance = tolerance.get_carried_value() + self.rows[row].error;
         activity
     }
 
-    /// Returns the bounds on `column` that `row` and the bounds of its other columns imply.
+    /// See [`RowTolerance::has_rounded_data`].
+    pub fn has_rounded_data(&self, row: usize) -> bool {
+        let mut tolerance = RowTolerance::from_sides(self.rows[row].lower, self.rows[row].upper);
+        for (column, coefficient) in self.iterate_row(row) {
+            tolerance.add_entry(coefficient, self.columns[column].has_rounded_bound);
+        }
+        tolerance.has_rounded_data
+    }
+
+    /// Returns whether reductions may assume that `row` holds without any violation.
+    pub fn is_row_exact(&self, row: usize) -> bool {
+        self.rows[row].error == 0.0 && !self.has_rounded_data(row)
+    }
+
+    /// Returns an upper bound on `side - minimum` for `sign * a x <= side`, without the tolerance.
+    pub fn compute_slack(&self, row: usize, sign: f64, minimum: f64) -> f64 {
+        let side = self.rows[row].get_side(sign);
+        let slack = side - minimum;
+        slack + 2.0 * (get_representation_error(side) + get_representation_error(slack))
+    }
+
+    /// Returns the bounds on the column of `entry` that `row`, violated by at most `tolerance`, and
+    /// the bounds of its other columns imply.
     pub fn get_implied_bounds(
         &self,
         row: usize,
         activity: &RowActivity,
-        column: usize,
-        coefficient: f64,
+        (column, coefficient): (usize, f64),
+        tolerance: f64,
+        is_integer: bool,
     ) -> (f64, f64) {
-        let (minimum, maximum) = self.columns[column].get_term_range(coefficient);
-        let term_upper = self.rows[row].upper - activity.minimum.get_residual_bound(minimum);
-        let term_lower =
-            self.rows[row].lower + activity.negated_maximum.get_residual_bound(-maximum);
-        let (first, second) = (term_lower / coefficient, term_upper / coefficient);
+        let [first, second] = [-1.0, 1.0].map(|sign: f64| {
+            let term = self.columns[column].get_term_range(sign * coefficient).0;
+            let residual = activity.get_minimum(sign).get_residual_bound(term);
+            let slack = self.compute_slack(row, sign, residual) + tolerance;
+            derive_bound(0.0, sign * coefficient, slack, is_integer)
+        });
         if coefficient > 0.0 { (first, second) } else { (second, first) }
     }
-}
-
-/// Rounds down an upper bound that a row with `coefficient` implies for an integer column. The
-/// tolerance applies to the row, so that a large coefficient does not amplify it.
-#[inline]
-pub fn round_down(bound: f64, coefficient: f64) -> f64 {
-    (bound + 0.5 * FEASIBILITY_TOLERANCE / coefficient.abs().max(1.0)).floor()
-}
-
-#[inline]
-pub fn round_up(bound: f64, coefficient: f64) -> f64 {
-    -round_down(-bound, coefficient)
 }

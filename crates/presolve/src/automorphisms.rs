@@ -145,8 +145,8 @@ impl<'a> AutomorphismSearch<'a> {
             self.rows_by_hash.get(&self.hash_row(row, |column| images[column] as u64)).is_some_and(
                 |&image| {
                     let (first, second) = (&self.problem.rows[row], &self.problem.rows[image]);
-                    (first.lower, first.upper, first.length)
-                        == (second.lower, second.upper, second.length)
+                    (first.lower, first.upper, first.error, first.length)
+                        == (second.lower, second.upper, second.error, second.length)
                         && self.problem.iterate_row(row).all(|(column, value)| {
                             self.problem.get_coefficient(image, images[column]) == value
                         })

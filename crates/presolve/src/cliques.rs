@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use shunter_model::Problem;
 
-use crate::activity::{FEASIBILITY_TOLERANCE, Sum};
+use shunter_propagate::RowTolerance;
+
+use crate::activity::Sum;
 
 /// The most table entries that the greedy phase of one extension visits.
 const EXTENSION_WORK_LIMIT: u64 = 500_000;
@@ -185,7 +187,7 @@ impl CliqueSearch<'_> {
 pub(crate) fn extract_cliques(problem: &Problem) -> Vec<Vec<Literal>> {
     let mut cliques = Vec::new();
     let mut weights: Vec<(f64, Literal)> = Vec::new();
-    for row in 0..problem.row_count() {
+    for (row, tolerance) in RowTolerance::compute_all(problem).into_iter().enumerate() {
         for (sign, side) in [(1.0, problem.row_upper[row]), (-1.0, -problem.row_lower[row])] {
             if side.is_infinite() {
                 continue;
@@ -194,12 +196,12 @@ pub(crate) fn extract_cliques(problem: &Problem) -> Vec<Vec<Literal>> {
             let mut slack = Sum::from(side);
             for (column, value) in problem.get_row(row).iter() {
                 let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
-                slack.add(-sign * value * if sign * value > 0.0 { lower } else { upper });
+                slack.add_product(-sign * value, if sign * value > 0.0 { lower } else { upper });
                 if problem.is_integer[column] && (lower, upper) == (0.0, 1.0) {
                     weights.push((value.abs(), Literal::new(column, sign * value > 0.0)));
                 }
             }
-            let capacity = slack.get_value() + slack.get_error() + FEASIBILITY_TOLERANCE;
+            let capacity = slack.get_value() + slack.get_error() + tolerance.value;
             if capacity.is_finite() && weights.iter().any(|entry| 2.0 * entry.0 > capacity) {
                 extract_knapsack_cliques(&mut weights, capacity, &mut cliques);
             }

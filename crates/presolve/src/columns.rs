@@ -1,7 +1,10 @@
 //! Dual reductions that read one column: dual fixing and dual bound tightening.
 
+use shunter_propagate::is_rounded_bound;
+
 use crate::{
-    activity::{ActivityCache, BOUND_LIMIT, round_up},
+    activity::{ActivityCache, BOUND_LIMIT},
+    number::Number,
     postsolve::{Constraint, Domain, Step},
     working::{Kind, WorkingProblem},
 };
@@ -66,6 +69,10 @@ impl WorkingProblem<'_> {
         let Some(&(_, bound)) = bounds.iter().find(|(direction, _)| is_free(*direction)) else {
             return;
         };
+        let state = &self.columns[column];
+        if state.has_rounded_bound && state.length > 0 && is_rounded_bound(bound) {
+            return;
+        }
         if bound.abs() <= BOUND_LIMIT || bound.is_finite() && cost != 0.0 {
             self.fix_column(column, bound);
         } else if bound.is_infinite() && cost == 0.0 {
@@ -130,11 +137,9 @@ impl WorkingProblem<'_> {
             let state = &self.columns[column];
             let term = state.get_term_range(-sign * value).0;
             let others_maximum = -activity.get_minimum(-sign).get_residual_bound(term);
-            let bound = (others_maximum - self.rows[row].get_side(sign)) / value.abs();
-            // The rounding tolerance must not discard an exactly feasible point, so it is tiny.
-            let scale = 1e3 * value.abs().max(1.0);
-            threshold =
-                threshold.max(if state.is_integral() { round_up(bound, scale) } else { bound });
+            let excess = Number::from(others_maximum) - self.rows[row].get_side(sign);
+            let bound = (excess / value.abs()).get_upper_bound();
+            threshold = threshold.max(if state.is_integral() { bound.ceil() } else { bound });
         }
         threshold
     }

@@ -9,9 +9,7 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 
 use crate::{
-    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE},
-    parallel::group_by_hash,
-    working::WorkingProblem,
+    activity::ActivityCache, number::Number, parallel::group_by_hash, working::WorkingProblem,
 };
 
 /// Bloom filters of the rows that a column can violate by moving up, and by moving down.
@@ -122,9 +120,10 @@ impl WorkingProblem<'_> {
             || !search.signatures[better].may_dominate(search.signatures[worse])
             || !(self.is_column_active[better] && self.is_column_active[worse])
             || first.is_integral() && !second.is_integral()
-// Whole units of `worse` could leave a continuous `better` just short of its bound.
-|| !first.is_integral() && second.is_integral() && first.upper.is_finite()
+            // Whole units of `worse` could leave a continuous `better` just short of its bound.
+            || !first.is_integral() && second.is_integral() && first.upper.is_finite()
             || second.lower.is_infinite()
+            || second.has_rounded_bound && second.lower != 0.0
             || self.should_stop(search.work_limit)
         {
             return false;
@@ -170,21 +169,23 @@ impl WorkingProblem<'_> {
             let better_value = self.get_coefficient(row, better);
             let sign = value.signum();
             let shift = if sign * better_value > 0.0 {
-                better_value.abs() * (first.upper - first.lower)
+                (Number::from(first.upper) - first.lower) * better_value.abs()
             } else {
-                0.0
+                Number::default()
             };
             // The minimum of `sign * a x` with `better` at its upper and `worse` at its lower bound.
-            let minimum = activity.get_minimum(sign).get_bound() + shift;
+            let minimum = (shift + activity.get_minimum(sign).get_bound()).get_lower_bound();
             if !minimum.is_finite() {
                 is_unneeded &= !self.is_locked_by(row, value, -1.0);
                 continue;
             }
-            let slack = self.rows[row].get_side(sign) - minimum;
-            if slack <= 0.0 || second.is_integral() && value.abs() > slack + FEASIBILITY_TOLERANCE {
+            let slack = self.compute_slack(row, sign, minimum);
+            if slack + activity.carried_tolerance <= 0.0
+                || second.is_integral() && value.abs() > slack + activity.tolerance
+            {
                 return true;
             }
-            is_unneeded &= -minimum <= self.rows[row].get_side(-sign) + EPSILON;
+            is_unneeded &= -minimum <= self.rows[row].get_side(-sign);
         }
         is_unneeded
     }

@@ -11,6 +11,7 @@ impl WorkingProblem<'_> {
             if self
                 .iterate_row(row)
                 .all(|(column, value)| value == 1.0 && self.columns[column].lower == 0.0)
+                && self.is_row_exact(row)
             {
                 signatures[row] =
                     self.iterate_row(row).fold(0, |bits, entry| bits | 1 << (entry.0 % 64));

@@ -1,7 +1,8 @@
 //! Replaces a column by the binary that switches its only obstructing row on and off.
 
 use crate::{
-    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE},
+    activity::ActivityCache,
+    number::Number,
     postsolve::Constraint,
     working::{Outcome, WorkingProblem},
 };
@@ -19,7 +20,7 @@ impl WorkingProblem<'_> {
                     && self.columns[column].cost * direction <= 0.0
                     && !self.should_stop(work_limit)
                     && let Some(equality) = self.find_switch(column, direction, &mut activities)
-                    && self.can_substitute(column, &equality)
+                    && self.can_substitute(column, &equality, None)
                 {
                     activities.invalidate_column(self, column);
                     self.substitute_doubleton(column, equality, None)?;
@@ -40,12 +41,15 @@ impl WorkingProblem<'_> {
         let sign = (value * direction).signum();
         let side = self.rows[row].get_side(sign);
         let excess = activity.get_maximum_bound(sign) - side;
-        let slack = side - activity.get_minimum(sign).get_bound();
+        let slack = self.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
         let state = &self.columns[column];
         // The weight that a binary needs to make the row redundant, and to leave the column no room.
-        let room =
-            if state.is_integral() { value.abs() - 2.0 * FEASIBILITY_TOLERANCE } else { 0.0 };
-        let weight = (excess - EPSILON).max(slack - room);
+        let room = if state.is_integral() {
+            value.abs() - 2.0 * activity.tolerance
+        } else {
+            -activity.carried_tolerance
+        };
+        let weight = excess.max(slack - room);
         if weight > activity.largest_term_range || weight.is_nan() {
             return None;
         }
@@ -58,7 +62,7 @@ impl WorkingProblem<'_> {
             if direction > 0.0 { (state.upper, state.lower) } else { (state.lower, state.upper) };
         let (if_false, if_true) =
             if sign * binary_value > 0.0 { (better, worse) } else { (worse, better) };
-        let entries = vec![(binary as u32, if_false - if_true)];
+        let entries = vec![(binary as u32, (Number::from(if_false) - if_true).get_exact_value()?)];
         Some(Constraint { lower: if_false, upper: if_false, coefficient: 1.0, entries })
     }
 }

@@ -42,6 +42,7 @@ impl WorkingProblem<'_> {
                 Kind::Continuous => value.abs() == scale.abs(),
                 _ => is_multiple(value),
             })
+            && self.is_row_exact(row)
     }
 
     fn mark_implied_integer(&mut self, column: usize) {

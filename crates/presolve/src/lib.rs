@@ -4,6 +4,8 @@
 //! - Every feasible point of the reduced problem postsolves to a feasible point of the original
 //!   problem with the same objective value, and the two optimal values are equal. An unbounded
 //!   problem stays unbounded, and only an infeasible one is reported as infeasible.
+//! - A row carries its rounding error through every reduction, and the reduced row is widened by it.
+//!   A row with rounded data is never combined with another, which would lose its tolerance.
 //! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points.
 //! - Integer columns of the reduced problem have integral bounds.
 //! - Limits count work and not time, so the result is deterministic unless `stop` is set.
@@ -11,6 +13,7 @@
 mod activity;
 mod automorphisms;
 mod blob;
+mod bounds;
 mod clique_merging;
 mod cliques;
 mod columns;
@@ -22,6 +25,7 @@ mod dual_substitution;
 mod explanation;
 mod implied_integers;
 mod lattice;
+mod number;
 mod output;
 mod parallel;
 mod postsolve;

@@ -6,8 +6,9 @@ use crate::{
     CliqueTable, Implication, Literal, Postsolve, Presolved,
     cliques::extract_cliques,
     lattice::find_objective_lattice,
+    number::Number,
     postsolve::Step,
-    working::{Entry, Kind, WorkingProblem},
+    working::{Entry, Kind, Row, WorkingProblem},
 };
 
 impl WorkingProblem<'_> {
@@ -69,7 +70,9 @@ impl WorkingProblem<'_> {
         for row in self.list_active_rows() {
             let entries =
                 self.iterate_row(row).map(|(column, value)| (reduced_columns[column], value));
-            builder.add_row(self.rows[row].lower, self.rows[row].upper, entries);
+            let Row { lower, upper, error, .. } = self.rows[row];
+            let [lower, upper] = [lower, upper].map(|side| Number::from(side).add_error(error));
+            builder.add_row(lower.get_lower_bound(), upper.get_upper_bound(), entries);
         }
         if has_cardinality_column {
             let cardinality = builder.add_column(0.0, 0.0, columns.len() as f64, true);

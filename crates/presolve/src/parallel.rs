@@ -5,7 +5,8 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 
 use crate::{
-    activity::{EPSILON, FEASIBILITY_TOLERANCE, is_integer},
+    activity::{EPSILON, is_integer},
+    number::Number,
     postsolve::Step,
     working::{Kind, Outcome, WorkingProblem},
 };
@@ -20,20 +21,23 @@ fn hash_direction(entries: impl Iterator<Item = (usize, f64)>) -> u64 {
     hasher.finish()
 }
 
-/// Returns `scale` such that `second = scale * first`, for vectors of equal length.
+/// Returns `scale` such that `second` is about `scale * first`, for vectors of equal length, and the
+/// sum of `get_error(index, difference)` over the entries.
 fn find_scale(
     first: impl Iterator<Item = (usize, f64)>,
     second: impl Iterator<Item = (usize, f64)>,
-) -> Option<f64> {
-    let mut scale = None;
+    get_error: impl Fn(usize, f64) -> f64,
+) -> Option<(f64, f64)> {
+    let (mut scale, mut error) = (None, 0.0);
     for (first, second) in first.zip(second) {
-        let scale = *scale.get_or_insert(second.1 / first.1);
-        let residual = scale.mul_add(first.1, -second.1).abs();
-        if first.0 != second.0 || residual > (1e-15 * second.1.abs()).min(1e-12) {
+        let scale = *scale.get_or_insert_with(|| (Number::from(second.1) / first.1).value);
+        let residual = Number::from(first.1) * scale - second.1;
+        if first.0 != second.0 || residual.value.abs() > 1e-15 * second.1.abs() {
             return None;
         }
+        error += get_error(first.0, residual.value.abs() + residual.error);
     }
-    scale
+    Some((scale?, error))
 }
 
 /// Returns the groups of two or more indices with equal hashes, each in ascending order.
@@ -62,26 +66,33 @@ impl WorkingProblem<'_> {
     }
 
     fn merge_row(&mut self, kept: usize, removed: usize) -> Outcome {
-        let scale = find_scale(self.iterate_row(removed), self.iterate_row(kept));
-        let Some(scale) = scale.filter(|_| self.rows[kept].length == self.rows[removed].length)
+        let get_error = |column: usize, error: f64| self.columns[column].get_term_error(error);
+        let Some((scale, error)) =
+            find_scale(self.iterate_row(removed), self.iterate_row(kept), get_error)
         else {
             return Ok(());
         };
-        let sides = [self.rows[removed].lower * scale, self.rows[removed].upper * scale];
-        if scale.abs() != 1.0 && sides.iter().any(|side| side.is_finite() && side.abs() > 1e6) {
+        let (first, second) = (&self.rows[kept], &self.rows[removed]);
+        let sides = [second.lower, second.upper]
+            .map(|side| Number::from(side).add_error(second.error) * scale);
+        let error = error + sides[0].error.max(sides[1].error);
+        // Scaling a row up would tighten its tolerance.
+        if first.length != second.length
+            || error > EPSILON
+            || scale.abs() != 1.0 && self.has_rounded_data(removed)
+        {
             return Ok(());
         }
-        let lower = self.rows[kept].lower.max(sides[0].min(sides[1]));
-        let upper = self.rows[kept].upper.min(sides[0].max(sides[1]));
-        if lower > upper + FEASIBILITY_TOLERANCE * (1.0 + scale.abs()) {
-            return Err(self.create_conflict(removed));
-        } else if lower <= upper + EPSILON && self.is_row_active[kept] {
+        let lower = first.lower.max(sides[0].value.min(sides[1].value));
+        let upper = first.upper.min(sides[0].value.max(sides[1].value));
+        if lower <= upper {
             self.remove_row(removed);
-            self.set_sides(
-                kept,
-                if upper - lower <= 1e-3 * EPSILON { upper } else { lower },
-                upper,
-            );
+            self.rows[kept].error = self.rows[kept].error.max(error);
+            self.set_sides(kept, lower, upper);
+        } else if (Number::from(lower) - upper).get_lower_bound()
+            > self.compute_activity(kept).tolerance * (1.0 + scale.abs()) + error
+        {
+            return Err(self.create_conflict(removed));
         }
         Ok(())
     }
@@ -109,23 +120,29 @@ impl WorkingProblem<'_> {
         let get_shape = |state: &crate::working::Column| {
             (state.length, state.cost == 0.0, state.kind == Kind::Integer)
         };
-        let scale =
-            find_scale(self.iterate_costed_column(kept), self.iterate_costed_column(removed));
-        let Some(scale) = scale.filter(|_| get_shape(first) == get_shape(second)) else { return };
+        let iterate = |column: usize| self.iterate_costed_column(column);
+        let scale = find_scale(iterate(kept), iterate(removed), |_, error| error);
+        let Some((scale, 0.0)) = scale.filter(|_| get_shape(first) == get_shape(second)) else {
+            return;
+        };
         let has_no_gaps = is_integer(scale) && scale.abs() <= first.upper - first.lower + 1.0;
         let (minimum, maximum) = second.get_term_range(scale);
         let bounds = [first.lower, first.upper, minimum, maximum];
         if first.kind == Kind::Integer && !has_no_gaps
+            || first.has_rounded_bound
+            || second.has_rounded_bound
             || !(1e-3..=1e3).contains(&scale.abs())
             || bounds.iter().any(|bound| bound.is_finite() && bound.abs() > 1e7)
         {
             return;
         }
+        let lower = Number::from(second.get_minimizer(scale)) * scale + first.lower;
+        let upper = Number::from(second.get_minimizer(-scale)) * scale + first.upper;
         let domains = Box::new([self.get_domain(kept), self.get_domain(removed)]);
         self.steps.push(Step::Merge { kept: kept as u32, removed: removed as u32, scale, domains });
         self.remove_column(removed, 0.0);
         let state = &mut self.columns[kept];
-        (state.lower, state.upper) = (state.lower + minimum, state.upper + maximum);
+        (state.lower, state.upper) = (lower.get_lower_bound(), upper.get_upper_bound());
         state.kind = if state.kind == Kind::Integer { Kind::Integer } else { Kind::Continuous };
         state.is_dirty = true;
     }

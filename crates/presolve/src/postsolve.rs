@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    activity::{Sum, round_down, round_up},
+    activity::{FEASIBILITY_TOLERANCE, Sum},
     working::Entry,
 };
 
@@ -173,8 +173,8 @@ fn solve_constraints(domain: &Domain, constraints: &[Constraint], values: &[f64]
     if domain.is_integer && lower == upper {
         return lower.round();
     } else if domain.is_integer {
-        (lower, upper) =
-            (round_up(lower, largest_coefficient), round_down(upper, largest_coefficient));
+        let margin = 0.5 * FEASIBILITY_TOLERANCE / largest_coefficient.max(1.0);
+        (lower, upper) = ((lower - margin).ceil(), (upper + margin).floor());
     }
     let value = 0.0f64.clamp(domain.lower, domain.upper).max(lower).min(upper);
     // A residual violation goes to the bound or to the rows, wherever it is smaller.

@@ -163,7 +163,7 @@ impl WorkingProblem<'_> {
         let equality = Constraint { lower: offset, upper: offset, coefficient: 1.0, entries };
         if self.is_column_active[column]
             && self.is_column_active[binary]
-            && self.can_substitute(column, &equality)
+            && self.can_substitute(column, &equality, None)
         {
             self.substitute_doubleton(column, equality, None)?;
         }

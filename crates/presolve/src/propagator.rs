@@ -1,10 +1,8 @@
 //! Incremental bound propagation on a snapshot of the working problem, for probing.
 
-use crate::{
-    Literal,
-    activity::{BOUND_LIMIT, FEASIBILITY_TOLERANCE},
-    working::WorkingProblem,
-};
+use shunter_propagate::derive_bound;
+
+use crate::{Literal, activity::BOUND_LIMIT, working::WorkingProblem};
 
 /// One propagation stops after this many bound changes of columns that are not fixed by them.
 const PARTIAL_CHANGE_LIMIT: usize = 1000;
@@ -37,7 +35,10 @@ impl Bound {
 /// `sum(weight * (signed column - its lower bound)) <= slack`, with positive weights.
 #[derive(Clone, Copy)]
 struct Inequality {
+    /// Includes the carried tolerance of the row.
     slack: f64,
+    /// The rest of the tolerance, for conflicts and integer columns.
+    tolerance: f64,
     largest_term_range: f64,
     start: u32,
     end: u32,
@@ -80,7 +81,7 @@ impl Propagator {
             let activity = problem.compute_activity(row);
             for sign in [1.0, -1.0] {
                 let slack =
-                    problem.rows[row].get_side(sign) - activity.get_minimum(sign).get_bound();
+                    problem.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
                 if !slack.is_finite() {
                     continue;
                 }
@@ -91,10 +92,17 @@ impl Propagator {
                     this.occurrence_starts[index + 1] += 1;
                 }
                 // The margin covers the rounding error of the incremental updates.
-                let slack = slack + 1e-13 * slack.abs();
+                let slack = slack + 1e-13 * slack.abs() + activity.carried_tolerance;
+                let tolerance = activity.tolerance - activity.carried_tolerance;
                 let (largest_term_range, end) =
                     (activity.largest_term_range, this.terms.len() as u32);
-                this.inequalities.push(Inequality { slack, largest_term_range, start, end });
+                this.inequalities.push(Inequality {
+                    slack,
+                    tolerance,
+                    largest_term_range,
+                    start,
+                    end,
+                });
             }
         }
         for index in 0..this.bounds.len() {
@@ -184,7 +192,7 @@ impl Propagator {
             let state = &mut self.inequalities[inequality as usize];
             self.slack_trail.push((inequality, state.slack));
             state.slack -= weight * (value - old_value);
-            if state.slack < -FEASIBILITY_TOLERANCE {
+            if state.slack < -state.tolerance {
                 return false;
             } else if state.slack < state.largest_term_range && !self.is_queued[inequality as usize]
             {
@@ -196,24 +204,20 @@ impl Propagator {
     }
 
     fn propagate_inequality(&mut self, inequality: usize, partial_count: &mut usize) -> bool {
-        let Inequality { slack, start, end, .. } = self.inequalities[inequality];
+        let Inequality { slack, tolerance, start, end, .. } = self.inequalities[inequality];
         self.work += u64::from(end - start);
         for position in start as usize..end as usize {
             let (index, weight) = (self.terms[position].0 as usize, self.terms[position].1);
             let (lower, upper) = (self.bounds[index], -self.bounds[index ^ 1]);
-            if weight * (upper - lower) <= slack + FEASIBILITY_TOLERANCE {
+            if weight * (upper - lower) <= slack + tolerance {
                 continue;
             }
-            let step = if self.is_integral[index / 2] {
-                ((slack + FEASIBILITY_TOLERANCE) / weight).floor()
-            } else {
-                slack.max(0.0) / weight
-            };
-            let margin =
-                if step > 0.0 && !self.is_integral[index / 2] { 1e-15 * lower.abs() } else { 0.0 };
-            if step < 0.95 * (upper - lower) && (lower + step).abs() <= BOUND_LIMIT {
-                *partial_count += usize::from(step > 0.0);
-                if !self.raise_bound(Bound { index: index ^ 1, value: -(lower + step + margin) }) {
+            let is_integral = self.is_integral[index / 2];
+            let slack = if is_integral { slack + tolerance } else { slack.max(0.0) };
+            let bound = derive_bound(lower, weight, slack, is_integral);
+            if bound - lower < 0.95 * (upper - lower) && bound.abs() <= BOUND_LIMIT {
+                *partial_count += usize::from(bound > lower);
+                if !self.raise_bound(Bound { index: index ^ 1, value: -bound }) {
                     return false;
                 }
             }

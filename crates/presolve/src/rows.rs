@@ -1,12 +1,12 @@
-//! Reductions that read one row: redundancy, bound tightening, coefficient tightening and scaling.
+//! Reductions that read one row: redundancy, coefficient tightening and scaling to integers.
 
 use num_integer::gcd;
 
+use shunter_propagate::derive_bound;
+
 use crate::{
-    activity::{
-        BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_integer,
-        round_down, round_up,
-    },
+    activity::{BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_integer},
+    number::{Decimal, Number},
     working::{Outcome, WorkingProblem},
 };
 
@@ -50,7 +50,9 @@ impl WorkingProblem<'_> {
         let (mut lower, mut upper) = (self.rows[row].lower, self.rows[row].upper);
         let (minimum, maximum) =
             (-activity.get_maximum_bound(-1.0), activity.get_maximum_bound(1.0));
-        if minimum > upper + FEASIBILITY_TOLERANCE || maximum < lower - FEASIBILITY_TOLERANCE {
+        let slack =
+            self.compute_slack(row, 1.0, minimum).min(self.compute_slack(row, -1.0, -maximum));
+        if slack + activity.tolerance < 0.0 {
             return Err(self.create_conflict(row));
         }
         let is_redundant = (minimum >= lower - EPSILON, maximum <= upper + EPSILON);
@@ -59,7 +61,6 @@ impl WorkingProblem<'_> {
             return Ok(());
         }
         let change_count = self.change_count;
-        let slack = (upper - minimum).min(maximum - lower);
         if activity.largest_term_range > slack.min(f64::MAX) {
             self.tighten_column_bounds(row, &activity)?;
         }
@@ -81,19 +82,35 @@ impl WorkingProblem<'_> {
     }
 
     /// Scales a row of integer columns to coprime integer coefficients, and rounds its sides.
-    fn normalize_integer_row(&mut self, row: usize) -> Outcome {
+    pub fn normalize_integer_row(&mut self, row: usize) -> Outcome {
         if !self.iterate_row(row).all(|(column, _)| self.columns[column].is_integral()) {
             return Ok(());
         }
         let values = self.iterate_row(row).map(|(_, value)| value);
         let Some((denominator, divisor)) = find_integral_scale(values) else { return Ok(()) };
         let old_sides = (self.rows[row].lower, self.rows[row].upper);
-        // The sides carry the representation error of a decimal fraction.
-        let scale_side = |side: f64| {
-            let tolerance = if denominator > 1.0 { 4e-16 * side.abs() } else { 0.0 };
-            round_down((side + tolerance) * denominator / divisor, divisor / denominator)
+        let is_too_large =
+            |side: f64| side.is_finite() && side.abs() * denominator > EXACT_LIMIT * divisor;
+        if is_too_large(old_sides.0) || is_too_large(old_sides.1) {
+            return Ok(());
+        }
+        // A coefficient that is no decimal number changes by its representation error.
+        let get_scaling_error = |(column, value): (usize, f64)| match Decimal::from_float(value) {
+            Some(decimal) if decimal.place_count <= 5 => 0.0,
+            _ => 4e-16 * value.abs() * self.columns[column].get_term_error(1.0).min(BOUND_LIMIT),
         };
-        let scale_side = |side: f64| if side.is_finite() { scale_side(side) } else { side };
+        let mut tolerance = FEASIBILITY_TOLERANCE + std::mem::take(&mut self.rows[row].error);
+        if denominator > 1.0 {
+            tolerance += self.iterate_row(row).map(get_scaling_error).sum::<f64>();
+        }
+        let scale_side = |side: f64| {
+            let step = divisor / denominator;
+            match (Number::from(side) * denominator / divisor).get_exact_value() {
+                _ if side.is_infinite() => side,
+                Some(scaled) if is_integer(scaled) && tolerance < step => scaled,
+                _ => derive_bound(0.0, step, side + tolerance, true),
+            }
+        };
         let (lower, upper) = (0.0 - scale_side(-old_sides.0), scale_side(old_sides.1));
         if lower > upper {
             return Err(self.create_conflict(row));
@@ -109,112 +126,34 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
-    fn tighten_column_bounds(&mut self, row: usize, activity: &RowActivity) -> Outcome {
-        let is_singleton = self.rows[row].length == 1;
-        // Fixing a column shifts the sides, so all bounds are computed before the first is applied.
-        let mut changes = Vec::new();
-        for (column, coefficient) in self.iterate_row(row) {
-            let state = &self.columns[column];
-            let (mut lower, mut upper) =
-                self.get_implied_bounds(row, activity, column, coefficient);
-            if state.is_integral() {
-                (lower, upper) = (round_up(lower, coefficient), round_down(upper, coefficient));
-            }
-            if state.is_integral() && lower.max(state.lower) > upper.min(state.upper) {
-                // Between the rounding tolerance and the feasibility tolerance, the search decides.
-                let relaxation = FEASIBILITY_TOLERANCE / coefficient.abs();
-                let (lower, upper) = self.get_implied_bounds(row, activity, column, coefficient);
-                if (lower - relaxation).max(state.lower).ceil()
-                    > (upper + relaxation).min(state.upper)
-                {
-                    return Err(self.create_conflict(row));
-                }
-                continue;
-            }
-            if !is_singleton {
-                (lower, upper) = self.filter_bounds(column, lower, upper);
-            }
-            if lower > state.lower || upper < state.upper {
-                changes.push((column, lower, upper));
-            }
-        }
-        let is_absorbed = is_singleton && !changes.is_empty();
-        for (column, lower, upper) in changes {
-            self.reasons.push((column as u32, row as u32));
-            self.tighten_bounds(column, lower, upper);
-        }
-        if is_absorbed {
-            self.remove_row(row);
-        }
-        Ok(())
-    }
-
-    /// Discards implied bounds that gain too little. They would converge slowly and leave tiny
-    /// domains, which amplify the LP tolerance.
-    pub fn filter_bounds(&self, column: usize, lower: f64, upper: f64) -> (f64, f64) {
-        let state = &self.columns[column];
-        let (lower, upper) = (lower.max(state.lower), upper.min(state.upper));
-        if !state.is_integral() && upper - lower < 1e-3 {
-            let largest = self.iterate_column(column).fold(1.0f64, |a, entry| a.max(entry.1.abs()));
-            let tolerance = 1e-2 * EPSILON / largest.max(state.cost.abs());
-            return if upper <= state.lower + tolerance {
-                (state.lower, state.lower)
-            } else if lower >= state.upper - tolerance {
-                (state.upper, state.upper)
-            } else {
-                (state.lower, state.upper)
-            };
-        }
-        let range = state.upper - state.lower;
-        let filter = |new: f64, old: f64| {
-            let scale = if range.is_finite() { range } else { old.abs().clamp(1.0, BOUND_LIMIT) };
-            let is_small_integer = state.is_integral() && scale <= 1000.0 && range.is_finite();
-            let is_useful = is_small_integer || (new - old).abs() >= 0.05 * scale;
-            if is_useful && new.abs() <= BOUND_LIMIT { new } else { old }
-        };
-        (filter(lower, state.lower), filter(upper, state.upper))
-    }
-
     /// In `sign * a x <= side`, shrinks the coefficient of each integer column that makes the row
     /// redundant by moving one unit away from its worst bound.
     fn tighten_coefficients(&mut self, row: usize, activity: &RowActivity, sign: f64) {
-        let mut side = self.rows[row].get_side(sign);
-        let maximum = activity.get_minimum(-sign);
+        let side = self.rows[row].get_side(sign);
         let excess = activity.get_maximum_bound(sign) - side;
         // The new row is at the scale of `excess`, so the error must be negligible at that scale.
-        if !(1e-3..EXACT_LIMIT).contains(&excess) || maximum.finite_part.get_error() > EPSILON {
+        if !(1e-3..EXACT_LIMIT).contains(&excess)
+            || activity.get_minimum(-sign).finite_part.get_error() > EPSILON
+        {
             return;
         }
-        let excess = excess - maximum.finite_part.get_error();
         let is_reducible = |&(column, value): &(usize, f64)| {
             value.abs() > excess * (1.0 + 1e-6) && self.columns[column].is_integral()
         };
         let entries: Vec<_> = self.iterate_row(row).filter(is_reducible).collect();
-        for &(column, value) in &entries {
-            let state = &self.columns[column];
-            let worst_bound = if sign * value > 0.0 { state.upper } else { -state.lower };
-            side -= (value.abs() - excess) * worst_bound;
-            self.set_coefficient(row, column, excess.copysign(value));
+        if entries.is_empty() {
+            return;
         }
-        match (entries.is_empty(), sign > 0.0) {
-            (true, _) => {}
-            (false, true) => self.set_sides(row, f64::NEG_INFINITY, side),
-            (false, false) => self.set_sides(row, 0.0 - side, f64::INFINITY),
+        let excess = -self.sum_finite_minimum_terms(row, -sign) - side;
+        for (column, value) in entries {
+            self.set_coefficient(row, column, excess.value.copysign(value));
         }
-    }
-
-    /// Scales up rows with only small coefficients by a power of two, which is exact. Scaling down
-    /// is left to the LP, because it would loosen the feasibility tolerance of the row.
-    pub fn scale_small_rows(&mut self) {
-        for row in self.list_active_rows() {
-            let largest = self.iterate_row(row).fold(0.0f64, |a, entry| a.max(entry.1.abs()));
-            if (1e-9..0.125).contains(&largest) {
-                let scale = (-largest.log2()).floor().exp2();
-                for (column, value) in self.iterate_row(row).collect::<Vec<_>>() {
-                    self.set_coefficient(row, column, value * scale);
-                }
-                self.set_sides(row, self.rows[row].lower * scale, self.rows[row].upper * scale);
-            }
+        let side = -self.sum_finite_minimum_terms(row, -sign) - excess;
+        self.rows[row].error += side.error;
+        if sign > 0.0 {
+            self.set_sides(row, f64::NEG_INFINITY, side.value);
+        } else {
+            self.set_sides(row, 0.0 - side.value, f64::INFINITY);
         }
     }
 }

@@ -39,6 +39,17 @@ const REDUCTIONS: [Reduction; 8] = [
 impl WorkingProblem<'_> {
     /// Runs all reductions of the mode, and returns the implications that probing found.
     pub fn run_reductions(&mut self) -> Outcome<Vec<Implication>> {
+        let implications = self.run_phases()?;
+        // The search applies no tolerance to a row of integers, so its sides have to include it.
+        for row in self.list_active_rows() {
+            if self.rows[row].is_dirty {
+                self.normalize_integer_row(row)?;
+            }
+        }
+        Ok(implications)
+    }
+
+    fn run_phases(&mut self) -> Outcome<Vec<Implication>> {
         let mut probing = ProbingState::default();
         self.propagate_changes()?;
         // The knapsack engines finish in less time than the other reductions would take.
@@ -64,7 +75,6 @@ impl WorkingProblem<'_> {
             }
             self.break_symmetry();
         }
-        self.scale_small_rows();
         Ok(probing.implications)
     }
 

@@ -152,8 +152,8 @@ impl WorkingProblem<'_> {
                 (0..stride * (size - 1))
                     .for_each(|index| activities.push(activities[index] + value));
             }
-            let sides = self.rows[row].lower - 0.5 * FEASIBILITY_TOLERANCE
-                ..=self.rows[row].upper + 0.5 * FEASIBILITY_TOLERANCE;
+            let tolerance = FEASIBILITY_TOLERANCE + self.rows[row].error;
+            let sides = self.rows[row].lower - tolerance..=self.rows[row].upper + tolerance;
             is_feasible
                 .iter_mut()
                 .zip(activities)

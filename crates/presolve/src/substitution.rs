@@ -1,8 +1,11 @@
 //! Eliminates columns through equalities: doubletons, slack columns and implied free columns.
 
+use shunter_propagate::derive_bound;
+
 use crate::{
     Mode,
-    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE, is_integer, round_down, round_up},
+    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE, is_integer},
+    number::Number,
     postsolve::{Constraint, Step},
     working::{Column, Kind, Outcome, WorkingProblem},
 };
@@ -11,16 +14,21 @@ use crate::{
 const PIVOT_THRESHOLD: f64 = 1e-3;
 /// The number of nonzeros by which one substitution may grow the matrix.
 const FILL_LIMIT: usize = 4;
+/// The error that one substitution may add to the objective, far below the optimality tolerance.
+const OBJECTIVE_ERROR_LIMIT: f64 = 1e-8;
 
 /// Returns whether adding `term` to a coefficient, a side or the offset loses no needed accuracy.
 fn is_accurate(term: f64) -> bool {
     term.abs() <= if is_integer(term) { 1e12 } else { 1e7 }
 }
 
-/// Returns `value - term`, or 0 if only rounding error would remain.
-fn subtract_with_cancellation(value: f64, term: f64) -> f64 {
-    let difference = value - term;
-    if difference.abs() <= 1e-14 * value.abs() { 0.0 } else { difference }
+/// Returns `value - term`, or 0 with a larger error if only rounding error would remain.
+fn subtract_with_cancellation(value: f64, term: Number) -> Number {
+    let difference = -term + value;
+    if difference.error > 0.0 && difference.value.abs() <= 1e-14 * value.abs() {
+        return Number { value: 0.0, error: difference.error + difference.value.abs() };
+    }
+    difference
 }
 
 impl WorkingProblem<'_> {
@@ -31,6 +39,8 @@ impl WorkingProblem<'_> {
                 continue;
             } else if self.should_stop(work_limit) {
                 break;
+            } else if self.has_rounded_data(row) || self.rows[row].error > EPSILON {
+                continue;
             }
             let mut columns: Vec<usize> = self.iterate_row(row).map(|entry| entry.0).collect();
             columns.sort_by_key(|&column| {
@@ -38,7 +48,7 @@ impl WorkingProblem<'_> {
             });
             for column in columns {
                 let equality = self.copy_constraint(row, column);
-                if self.can_substitute(column, &equality) {
+                if self.can_substitute(column, &equality, Some(row)) {
                     self.substitute_doubleton(column, equality, Some(row))?;
                     break;
                 }
@@ -55,16 +65,25 @@ impl WorkingProblem<'_> {
         row: Option<usize>,
     ) -> Outcome {
         let (other, value) = (equality.entries[0].0 as usize, equality.entries[0].1);
-        let (minimum, maximum) = self.columns[column].get_term_range(equality.coefficient);
-        let [first, second] = [minimum, maximum].map(|term| (equality.upper - term) / value);
-        let (mut lower, mut upper) = (first.min(second), first.max(second));
-        let state = &self.columns[other];
-        if state.is_integral() {
-            let scale = value.abs().max((value / equality.coefficient).abs());
-            (lower, upper) = (round_up(lower, scale), round_down(upper, scale));
-        }
+        let (side, state) = (self.get_equality_side(&equality, row), &self.columns[other]);
+        let [negated_lower, upper] = [-value.signum(), value.signum()].map(|sign| {
+            let coefficient = sign * equality.coefficient;
+            let minimizer = Number::from(self.columns[column].get_minimizer(coefficient));
+            let slack = side * sign - minimizer * coefficient;
+            if state.is_integral() {
+                derive_bound(
+                    0.0,
+                    value.abs(),
+                    slack.get_upper_bound() + FEASIBILITY_TOLERANCE,
+                    true,
+                )
+            } else {
+                (slack / value.abs()).get_upper_bound()
+            }
+        });
+        let lower = -negated_lower;
         let violation = lower.max(state.lower) - upper.min(state.upper);
-        if violation * value.abs() > FEASIBILITY_TOLERANCE {
+        if state.is_integral() && violation > 0.0 {
             return Err(self.create_conflict(row.unwrap_or(usize::MAX)));
         } else if violation <= 0.0 {
             self.substitute_column(column, equality, row);
@@ -74,8 +93,13 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
+    /// Returns the side of `equality` with the error of the `row` that it was copied from.
+    fn get_equality_side(&self, equality: &Constraint, row: Option<usize>) -> Number {
+        Number::from(equality.upper).add_error(row.map_or(0.0, |row| self.rows[row].error))
+    }
+
     /// Checks integrality and numerical safety, but neither the bounds nor the fill.
-    pub fn can_substitute(&self, column: usize, equality: &Constraint) -> bool {
+    pub fn can_substitute(&self, column: usize, equality: &Constraint, row: Option<usize>) -> bool {
         let (state, pivot) = (&self.columns[column], equality.coefficient);
         let mut largest_ratio = 0.0f64;
         let mut is_integral = is_integer(equality.upper / pivot);
@@ -97,25 +121,49 @@ impl WorkingProblem<'_> {
                     && is_accurate(value * constant)
                     && is_accurate(value * largest_ratio)
             })
+            && !state.has_rounded_bound
+            && self.has_small_rounding_error(column, equality, row)
+    }
+
+    /// Returns whether the substitution adds a negligible error to each row and to the objective.
+    fn has_small_rounding_error(
+        &self,
+        column: usize,
+        equality: &Constraint,
+        row: Option<usize>,
+    ) -> bool {
+        let constant = self.get_equality_side(equality, row) / equality.coefficient;
+        let compute_error = |multiplier: f64, get_old_value: &dyn Fn(usize) -> f64| {
+            let get_term_error = |&(other, value): &(u32, f64)| {
+                let term = Number::from(value) / equality.coefficient * multiplier;
+                let error = subtract_with_cancellation(get_old_value(other as usize), term).error;
+                self.columns[other as usize].get_term_error(error)
+            };
+            (constant * multiplier).error + equality.entries.iter().map(get_term_error).sum::<f64>()
+        };
+        let is_target_accurate = |(target, multiplier): (usize, f64)| {
+            Some(target) == row
+                || compute_error(multiplier, &|other| self.get_coefficient(target, other))
+                    <= EPSILON
+        };
+        compute_error(self.columns[column].cost, &|other| self.columns[other].cost)
+            <= OBJECTIVE_ERROR_LIMIT
+            && self.iterate_column(column).all(is_target_accurate)
     }
 
     /// Eliminates `column`, whose bounds must follow from the remaining problem.
     fn substitute_column(&mut self, column: usize, equality: Constraint, row: Option<usize>) {
+        let constant = self.get_equality_side(&equality, row) / equality.coefficient;
         if let Some(row) = row {
             self.reasons.push((column as u32, row as u32));
             self.remove_row(row);
         }
         let targets: Vec<_> = self.iterate_column(column).collect();
-        let Column { cost, cost_magnitude, kind, .. } = self.columns[column];
+        let Column { cost, kind, .. } = self.columns[column];
         for &(other, value) in &equality.entries {
-            let (other, ratio) = (other as usize, value / equality.coefficient);
+            let (other, ratio) = (other as usize, Number::from(value) / equality.coefficient);
             let state = &mut self.columns[other];
-            state.cost = subtract_with_cancellation(state.cost, cost * ratio);
-            state.cost_magnitude += cost_magnitude * ratio.abs();
-            // The residue of earlier substitutions would make a free column an improving ray.
-            if state.cost.abs() <= (1e-14 * state.cost_magnitude).min(1e-9) {
-                state.cost = 0.0;
-            }
+            state.cost = subtract_with_cancellation(state.cost, ratio * cost).value;
             state.is_dirty = true;
             if kind == Kind::Integer {
                 // Nothing else enforces the integrality of `column` from here on.
@@ -123,15 +171,16 @@ impl WorkingProblem<'_> {
             }
             for &(target, multiplier) in &targets {
                 let old_value = self.get_coefficient(target, other);
-                let value = subtract_with_cancellation(old_value, multiplier * ratio);
-                self.set_coefficient(target, other, value);
+                let value = subtract_with_cancellation(old_value, ratio * multiplier);
+                self.rows[target].error += self.columns[other].get_term_error(value.error);
+                self.set_coefficient(target, other, value.value);
                 let shifted_count =
                     self.rows[target].entries.len() + self.columns[other].entries.len();
                 self.work += 4 + shifted_count as u64 / 32;
             }
         }
         let domain = self.get_domain(column);
-        self.remove_column(column, equality.upper / equality.coefficient);
+        self.remove_column(column, constant);
         self.steps.push(Step::Solve { column: column as u32, domain, constraints: vec![equality] });
     }
 
@@ -159,9 +208,10 @@ impl WorkingProblem<'_> {
                 self.work += self.rows[row].entries.len() as u64;
                 let equality =
                     Constraint { lower: side, upper: side, ..self.copy_constraint(row, column) };
-                if self.can_substitute(column, &equality)
-                    && self.keeps_objective_bounded(column, &equality)
+                if self.keeps_objective_bounded(column, &equality)
                     && self.has_small_fill(column, row)
+                    && (self.columns[column].length == 1 || !self.has_rounded_data(row))
+                    && self.can_substitute(column, &equality, Some(row))
                 {
                     activities.invalidate_column(self, column);
                     self.substitute_column(column, equality, Some(row));
@@ -207,15 +257,13 @@ impl WorkingProblem<'_> {
         let (mut lower, mut upper) = (f64::NEG_INFINITY, f64::INFINITY);
         for (row, value) in self.iterate_column(column).collect::<Vec<_>>() {
             let activity = activities.get_activity(self, row);
-            let (mut row_lower, mut row_upper) =
-                self.get_implied_bounds(row, &activity, column, value);
-            if self.columns[column].kind == Kind::Integer {
-                let tolerance = 2.0 * FEASIBILITY_TOLERANCE / value.abs();
-                (row_lower, row_upper) =
-                    ((row_lower - tolerance).ceil(), (row_upper + tolerance).floor());
-            } else if value.abs() < PIVOT_THRESHOLD {
+            let is_integer = self.columns[column].kind == Kind::Integer;
+            if !is_integer && value.abs() < PIVOT_THRESHOLD {
                 continue;
             }
+            let tolerance = if is_integer { 2.0 * activity.tolerance } else { 0.0 };
+            let (row_lower, row_upper) =
+                self.get_implied_bounds(row, &activity, (column, value), tolerance, is_integer);
             (lower, upper) = (lower.max(row_lower), upper.min(row_upper));
         }
         lower >= self.columns[column].lower - EPSILON
@@ -257,6 +305,7 @@ impl WorkingProblem<'_> {
         if state.length != 1
             || !self.allows_substitution()
             || state.cost != 0.0
+            || state.has_rounded_bound
             || !(self.allows_dual_reductions() || self.rows[row].is_equality())
             || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
         {
@@ -275,11 +324,13 @@ impl WorkingProblem<'_> {
         let (row, value) = self.iterate_column(column).next().expect("a slack column has one row");
         // The charge keeps the copies on the postsolve stack within a few times the matrix.
         self.work += 10 * u64::from(self.rows[row].length);
-        let (minimum, maximum) = self.columns[column].get_term_range(value);
+        let [minimum, maximum] = [value, -value]
+            .map(|sign| Number::from(self.columns[column].get_minimizer(sign)) * value);
         let (domain, constraints) =
             (self.get_domain(column), vec![self.copy_constraint(row, column)]);
         self.steps.push(Step::Solve { column: column as u32, domain, constraints });
         self.remove_column(column, 0.0);
-        self.set_sides(row, self.rows[row].lower - maximum, self.rows[row].upper - minimum);
+        self.rows[row].shift_sides(maximum, minimum);
+        self.set_sides(row, self.rows[row].lower, self.rows[row].upper);
     }
 }

@@ -3,10 +3,12 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use shunter_model::{Problem, order_by_clusters};
+use shunter_propagate::is_rounded_bound;
 
 use crate::{
     Mode,
     activity::{FEASIBILITY_TOLERANCE, Sum, is_integer},
+    number::Number,
     postsolve::Step,
 };
 
@@ -34,11 +36,12 @@ pub enum Kind {
 #[derive(Clone, Debug)]
 pub struct Column {
     pub cost: f64,
-    /// The sum of the absolute terms that `cost` was computed from.
-    pub cost_magnitude: f64,
     pub lower: f64,
     pub upper: f64,
     pub kind: Kind,
+    /// Whether it is continuous with a bound such as 0.333333333. The intended points may then need
+    /// the tolerance of the bound, which its rows only have while the column stays in them.
+    pub has_rounded_bound: bool,
     /// The number of entries in active rows.
     pub length: u32,
     pub is_dirty: bool,
@@ -65,10 +68,10 @@ impl Column {
         let cost = problem.objective[column];
         Ok(Self {
             cost,
-            cost_magnitude: cost.abs(),
             lower: lower.min(upper),
             upper,
             kind,
+            has_rounded_bound: is_rounded_bound(lower) || is_rounded_bound(upper),
             length: entries.len() as u32,
             is_dirty: true,
             entries,
@@ -83,6 +86,18 @@ impl Column {
         self.kind == Kind::Integer && self.lower == 0.0 && self.upper == 1.0
     }
 
+    /// Returns the bound at which `coefficient * x` is minimal.
+    #[inline]
+    pub fn get_minimizer(&self, coefficient: f64) -> f64 {
+        if coefficient > 0.0 { self.lower } else { self.upper }
+    }
+
+    /// Returns the error of a term whose coefficient has `coefficient_error`.
+    pub fn get_term_error(&self, coefficient_error: f64) -> f64 {
+        let magnitude = self.lower.abs().max(self.upper.abs());
+        if coefficient_error == 0.0 { 0.0 } else { coefficient_error * magnitude }
+    }
+
     /// Returns the minimum and the maximum of `coefficient * x`.
     pub fn get_term_range(&self, coefficient: f64) -> (f64, f64) {
         let (at_lower, at_upper) = (coefficient * self.lower, coefficient * self.upper);
@@ -94,6 +109,8 @@ impl Column {
 pub struct Row {
     pub lower: f64,
     pub upper: f64,
+    /// The violation that the rounding of earlier reductions can cause at a feasible point.
+    pub error: f64,
     /// The number of entries in active columns.
     pub length: u32,
     pub is_dirty: bool,
@@ -102,6 +119,17 @@ pub struct Row {
 }
 
 impl Row {
+    fn new(lower: f64, upper: f64) -> Self {
+        Self { lower, upper, error: 0.0, length: 0, is_dirty: true, entries: Vec::new() }
+    }
+
+    /// Subtracts `from_lower` and `from_upper` from the sides.
+    pub fn shift_sides(&mut self, from_lower: Number, from_upper: Number) {
+        let (lower, upper) = (-from_lower + self.lower, -from_upper + self.upper);
+        (self.lower, self.upper) = (lower.value, upper.value);
+        self.error += lower.error.max(upper.error);
+    }
+
     pub fn is_equality(&self) -> bool {
         self.lower == self.upper
     }
@@ -142,7 +170,7 @@ impl<'a> WorkingProblem<'a> {
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
         let mut objective_offset = Sum::from(problem.objective_offset);
-        let mut fixed_activities = vec![Sum::default(); problem.row_count()];
+        let mut fixed_activities = vec![Number::default(); problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
         let mut original_columns = Vec::new();
         let (column_order, row_order) = choose_order(problem, mode);
@@ -153,24 +181,26 @@ impl<'a> WorkingProblem<'a> {
             } else if lower[column] != 0.0 {
                 objective_offset.add(problem.objective[column] * lower[column]);
                 for (row, value) in problem.get_column(column).iter() {
-                    fixed_activities[row].add(value * lower[column]);
+                    fixed_activities[row] =
+                        fixed_activities[row] + Number::from(value) * lower[column];
                 }
             }
         }
         let mut working_rows = vec![0u32; problem.row_count()];
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
         for row in row_order.into_iter().map(|row| row as usize) {
-            let (length, activity) = (row_lengths[row], fixed_activities[row].get_value());
-            let (lower, upper) = get_effective_sides(problem, row);
-            let (lower, upper) = (lower - activity, upper - activity);
-            let tolerance = FEASIBILITY_TOLERANCE + fixed_activities[row].get_error();
+            let ((lower, upper), length) = (get_effective_sides(problem, row), row_lengths[row]);
+            let mut state = Row::new(lower, upper);
+            state.shift_sides(fixed_activities[row], fixed_activities[row]);
+            let Row { lower, upper, error, .. } = state;
+            let tolerance = FEASIBILITY_TOLERANCE + error;
             if lower > upper + tolerance || length == 0 && lower.max(-upper) > tolerance {
                 return Err(Conflict(Some(row)));
             } else if length > 0 {
                 working_rows[row] = rows.len() as u32;
                 original_rows.push(row as u32);
                 let entries = Vec::with_capacity(length as usize);
-                rows.push(Row { lower: lower.min(upper), upper, length, is_dirty: true, entries });
+                rows.push(Row { lower: lower.min(upper), length, entries, ..state });
             }
         }
         let mut columns = Vec::with_capacity(original_columns.len());
@@ -263,7 +293,7 @@ impl<'a> WorkingProblem<'a> {
         entries: impl Iterator<Item = (usize, f64)>,
         source: usize,
     ) {
-        self.rows.push(Row { lower, upper, length: 0, is_dirty: true, entries: Vec::new() });
+        self.rows.push(Row::new(lower, upper));
         self.is_row_active.push(true);
         self.original_rows.push(self.original_rows[source]);
         entries
@@ -282,44 +312,30 @@ impl<'a> WorkingProblem<'a> {
     }
 
     /// Removes `column` and moves its contribution at `value` to the sides and the offset.
-    pub fn remove_column(&mut self, column: usize, value: f64) {
+    pub fn remove_column(&mut self, column: usize, value: impl Into<Number>) {
+        let value: Number = value.into();
         self.is_column_active[column] = false;
         self.columns[column].length = 0;
         self.change_count += 1;
-        self.objective_offset.add(self.columns[column].cost * value);
+        self.objective_offset.add((value * self.columns[column].cost).value);
         let entries = std::mem::take(&mut self.columns[column].entries);
         for (row, coefficient) in iterate_active(&entries, &self.is_row_active) {
             let row = &mut self.rows[row];
-            row.lower -= coefficient * value;
-            row.upper -= coefficient * value;
+            if value != Number::default() {
+                let term = value * coefficient;
+                row.shift_sides(term, term);
+            }
             row.length -= 1;
             row.is_dirty = true;
         }
     }
 
-    pub fn fix_column(&mut self, column: usize, value: f64) {
-        if value != 0.0 {
-            self.steps.push(Step::Fix { column: column as u32, value });
+    pub fn fix_column(&mut self, column: usize, value: impl Into<Number>) {
+        let number: Number = value.into();
+        if number.value != 0.0 {
+            self.steps.push(Step::Fix { column: column as u32, value: number.value });
         }
-        self.remove_column(column, value);
-    }
-
-    /// Intersects the bounds of `column` with `lower..=upper`, which must not be disjoint from
-    /// them, and removes the column if that fixes it.
-    pub fn tighten_bounds(&mut self, column: usize, lower: f64, upper: f64) {
-        let state = &mut self.columns[column];
-        let lower = lower.clamp(state.lower, state.upper) + 0.0;
-        let upper = upper.clamp(lower, state.upper) + 0.0;
-        if lower == upper {
-            return self.fix_column(column, lower);
-        } else if (lower, upper) == (state.lower, state.upper) {
-            return;
-        }
-        (state.lower, state.upper, state.is_dirty) = (lower, upper, true);
-        self.change_count += 1;
-        for &(row, _) in &state.entries {
-            self.rows[row as usize].is_dirty = true;
-        }
+        self.remove_column(column, number);
     }
 
     pub fn set_sides(&mut self, row: usize, lower: f64, upper: f64) {

@@ -1,8 +1,8 @@
 //! The tolerance rule, and bound propagation.
 //!
-//! Invariant: every deduction from a row goes through [`Slack`] and [`derive_bound`]. They account
-//! for the row's tolerance, the rounding of decimal data to binary and the rounding of the
-//! arithmetic, so no deduction excludes a point that satisfies the row within its tolerance.
+//! Invariant: no deduction excludes a point that satisfies the rows within their [`RowTolerance`].
+//! A propagator bounds the slack of a row from above, as [`Slack`] does, with that tolerance and the
+//! rounding of the decimal data and of the arithmetic. [`derive_bound`] turns it into a column bound.
 
 mod domain;
 mod implied_bounds;

@@ -6,7 +6,10 @@ use shunter_model::{EXACT_INTEGER_LIMIT, FEASIBILITY_TOLERANCE, Problem, is_inte
 /// either 0 or well above the feasibility tolerance.
 #[inline]
 pub fn is_short_decimal(value: f64) -> bool {
-    is_integer(value) || (value * 1e5).round() / 1e5 == value
+    // The cast is faster than `round` on baseline x86-64. Above 1e11 the spacing exceeds 1e-5.
+    is_integer(value)
+        || value.abs() > 1e11
+        || (value.abs() * 1e5 + 0.5) as i64 as f64 / 1e5 == value.abs()
 }
 
 /// Returns whether the column bound `value` has 6 to 12 decimal places, like a rounded fraction.
@@ -38,18 +41,33 @@ pub struct RowTolerance {
 }
 
 impl RowTolerance {
+    /// Returns the tolerance of a row without entries.
+    #[inline]
+    pub fn from_sides(lower: f64, upper: f64) -> Self {
+        let has_rounded_data = !(is_short_decimal(lower) && is_short_decimal(upper));
+        Self { value: FEASIBILITY_TOLERANCE, has_rounded_data }
+    }
+
+    /// `has_rounded_bound` tells whether [`is_rounded_bound`] holds for a bound of a continuous column.
+    #[inline]
+    pub fn add_entry(&mut self, coefficient: f64, has_rounded_bound: bool) {
+        self.has_rounded_data =
+            self.has_rounded_data || has_rounded_bound || !is_short_decimal(coefficient);
+        if has_rounded_bound {
+            self.value += coefficient.abs() * FEASIBILITY_TOLERANCE;
+        }
+    }
+
     /// Returns the tolerance of each row of `problem`.
     pub fn compute_all(problem: &Problem) -> Vec<Self> {
         let classify_row = |row: usize| {
-            let sides = [problem.row_lower[row], problem.row_upper[row]];
-            let mut data = sides.iter().chain(problem.get_row(row).values);
-            let has_rounded_data = !data.all(|&value| is_short_decimal(value));
-            Self { value: FEASIBILITY_TOLERANCE, has_rounded_data }
+            let mut tolerance = Self::from_sides(problem.row_lower[row], problem.row_upper[row]);
+            problem.get_row(row).iter().for_each(|(_, value)| tolerance.add_entry(value, false));
+            tolerance
         };
         let mut tolerances: Vec<Self> = (0..problem.row_count()).map(classify_row).collect();
-        for (row, amount) in iterate_bound_tolerances(problem) {
-            tolerances[row] =
-                Self { value: tolerances[row].value + amount, has_rounded_data: true };
+        for (row, value) in iterate_rounded_bound_entries(problem) {
+            tolerances[row].add_entry(value, true);
         }
         tolerances
     }
@@ -61,8 +79,8 @@ impl RowTolerance {
     }
 }
 
-/// Yields `(row, activity)` for the activity that the tolerance of each rounded column bound adds.
-pub(crate) fn iterate_bound_tolerances(problem: &Problem) -> impl Iterator<Item = (usize, f64)> {
+/// Yields `(row, coefficient)` for each continuous column with a rounded bound.
+fn iterate_rounded_bound_entries(problem: &Problem) -> impl Iterator<Item = (usize, f64)> {
     let has_rounded_bound = |&column: &usize| {
         !problem.is_integer[column]
             && (is_rounded_bound(problem.column_lower[column])
@@ -70,6 +88,11 @@ pub(crate) fn iterate_bound_tolerances(problem: &Problem) -> impl Iterator<Item 
     };
     ((0..problem.column_count()).filter(has_rounded_bound))
         .flat_map(|column| problem.get_column(column).iter())
+}
+
+/// Yields `(row, activity)` for the activity that the tolerance of each rounded column bound adds.
+pub(crate) fn iterate_bound_tolerances(problem: &Problem) -> impl Iterator<Item = (usize, f64)> {
+    iterate_rounded_bound_entries(problem)
         .map(|(row, value)| (row, value.abs() * FEASIBILITY_TOLERANCE))
 }
 

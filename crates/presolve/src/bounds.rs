@@ -1,0 +1,150 @@
+//! Tightens column bounds from single rows.
+
+use crate::{
+    activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity},
+    number::Number,
+    working::{Outcome, WorkingProblem},
+};
+
+impl WorkingProblem<'_> {
+    /// Intersects the bounds of `column` with `lower..=upper`, which must not be disjoint from
+    /// them, and removes the column if that fixes it.
+    pub fn tighten_bounds(&mut self, column: usize, lower: f64, upper: f64) {
+        let (old_lower, old_upper) = (self.columns[column].lower, self.columns[column].upper);
+        let lower = lower.clamp(old_lower, old_upper) + 0.0;
+        let upper = upper.clamp(lower, old_upper) + 0.0;
+        if self.is_range_negligible(column, upper - lower) {
+            let value = match (lower == old_lower, upper == old_upper) {
+                (true, _) => lower,
+                (_, true) => upper,
+                _ => lower.midpoint(upper),
+            };
+            return self.fix_column(column, Number { value, error: upper - lower });
+        } else if (lower, upper) == (old_lower, old_upper) {
+            return;
+        }
+        let state = &mut self.columns[column];
+        (state.lower, state.upper, state.is_dirty) = (lower, upper, true);
+        self.change_count += 1;
+        for &(row, _) in &state.entries {
+            self.rows[row as usize].is_dirty = true;
+        }
+    }
+
+    /// Returns whether moving `column` by `range` changes no row and no cost by more than `EPSILON`.
+    fn is_range_negligible(&self, column: usize, range: f64) -> bool {
+        range <= 0.0
+            || range * self.columns[column].cost.abs().max(1.0) <= EPSILON
+                && self.iterate_column(column).all(|(_, value)| range * value.abs() <= EPSILON)
+    }
+
+    pub fn tighten_column_bounds(&mut self, row: usize, activity: &RowActivity) -> Outcome {
+        if self.rows[row].length == 1 && self.absorb_continuous_singleton(row, activity) {
+            return Ok(());
+        }
+        // Fixing a column shifts the sides, so all bounds are computed before the first is applied.
+        let (mut changes, mut slacks) = (Vec::new(), [None; 2]);
+        for entry @ (column, _) in self.iterate_row(row) {
+            let state = &self.columns[column];
+            let (lower, upper) = if state.is_integral() {
+                let bounds =
+                    self.get_implied_bounds(row, activity, entry, activity.tolerance, true);
+                if bounds.0.max(state.lower) > bounds.1.min(state.upper) {
+                    return Err(self.create_conflict(row));
+                }
+                bounds
+            } else {
+                self.get_continuous_bounds(row, activity, entry, &mut slacks)
+            };
+            let is_absorbed = self.rows[row].length == 1 && state.is_integral();
+            let (lower, upper) =
+                if is_absorbed { (lower, upper) } else { self.filter_bounds(column, lower, upper) };
+            if is_absorbed || lower > state.lower || upper < state.upper {
+                changes.push((column, lower, upper, is_absorbed));
+            }
+        }
+        for (column, lower, upper, is_absorbed) in changes {
+            self.reasons.push((column as u32, row as u32));
+            if is_absorbed {
+                self.remove_row(row);
+            }
+            self.tighten_bounds(column, lower, upper);
+        }
+        Ok(())
+    }
+
+    /// Replaces a row of one continuous column by bounds, unless other rows depend on its tolerance.
+    fn absorb_continuous_singleton(&mut self, row: usize, activity: &RowActivity) -> bool {
+        let (column, coefficient) = self.iterate_row(row).next().expect("the row has length 1");
+        let (state, error) = (&self.columns[column], self.rows[row].error);
+        if state.is_integral()
+            || error > 0.1 * FEASIBILITY_TOLERANCE
+            || activity.carried_tolerance > error && state.length > 1
+        {
+            return false;
+        }
+        let [negated_lower, upper] = [-coefficient, coefficient].map(|sign| {
+            let side = Number::from(self.rows[row].get_side(sign)).add_error(error);
+            (side / coefficient.abs()).get_upper_bound()
+        });
+        self.reasons.push((column as u32, row as u32));
+        self.remove_row(row);
+        self.tighten_bounds(column, -negated_lower, upper);
+        true
+    }
+
+    /// Returns the bounds that `row` implies for a continuous column, exactly if they are decimal.
+    /// `slacks` caches the finite part of the slack of each side.
+    fn get_continuous_bounds(
+        &self,
+        row: usize,
+        activity: &RowActivity,
+        (column, coefficient): (usize, f64),
+        slacks: &mut [Option<Number>; 2],
+    ) -> (f64, f64) {
+        let state = &self.columns[column];
+        let [negated_lower, upper] = [-1.0, 1.0].map(|direction: f64| {
+            let sign = direction * coefficient.signum();
+            let (minimum, maximum) = state.get_term_range(sign * coefficient);
+            let residual = activity.get_minimum(sign).get_residual_bound(minimum);
+            if self.rows[row].get_side(sign) - residual >= maximum {
+                return f64::INFINITY;
+            }
+            let slack = *slacks[usize::from(sign > 0.0)].get_or_insert_with(|| {
+                -self.sum_finite_minimum_terms(row, sign) + self.rows[row].get_side(sign)
+            });
+            let reference = direction * state.get_minimizer(direction);
+            let step = slack.add_error(activity.carried_tolerance) / coefficient.abs();
+            (step + if reference.is_finite() { reference } else { 0.0 }).get_upper_bound()
+        });
+        (-negated_lower, upper)
+    }
+
+    /// Returns the minimum of `sign * a x` without its infinite terms.
+    pub fn sum_finite_minimum_terms(&self, row: usize, sign: f64) -> Number {
+        self.iterate_row(row).fold(Number::default(), |sum, (column, value)| {
+            let bound = self.columns[column].get_minimizer(sign * value);
+            if bound.is_finite() { sum + Number::from(bound) * (sign * value) } else { sum }
+        })
+    }
+
+    /// Discards implied bounds that gain too little. They would converge slowly and leave tiny
+    /// domains, which amplify the LP tolerance.
+    pub fn filter_bounds(&self, column: usize, lower: f64, upper: f64) -> (f64, f64) {
+        let state = &self.columns[column];
+        let (lower, upper) = (lower.max(state.lower), upper.min(state.upper));
+        if !state.is_integral() && upper - lower < 1e-3 {
+            let range = (upper - state.lower).min(state.upper - lower);
+            let is_fixed = !state.has_rounded_bound && self.is_range_negligible(column, range);
+            return if is_fixed { (lower, upper) } else { (state.lower, state.upper) };
+        }
+        let range = state.upper - state.lower;
+        let filter = |new: f64, old: f64| {
+            let scale = if range.is_finite() { range } else { old.abs().clamp(1.0, BOUND_LIMIT) };
+            let is_small_integer = state.is_integral() && scale <= 1000.0 && range.is_finite();
+            let is_useful = is_small_integer || (new - old).abs() >= 0.05 * scale;
+            if is_useful && new.abs() <= BOUND_LIMIT { new } else { old }
+        };
+        (filter(lower, state.lower), filter(upper, state.upper))
+    }
+}
