@@ -42,6 +42,24 @@ pub fn find_fusion_move(point: &WorkingPoint, target: &[f64], random: &mut impl 
     subproblem.convert_to_move(fusion.get_values())
 }
 
+/// Returns a move of `current` that gains as much as possible of what `step` gains at `start`. The
+/// parts that still apply are added, and the others may replace the changes that they conflict with.
+pub fn rebase_move(
+    start: &WorkingPoint,
+    step: Move,
+    current: &WorkingPoint,
+    random: &mut impl Rng,
+) -> Move {
+    if start.get_version() == current.get_version() {
+        return step;
+    }
+    let (mut result, mut target) = (current.create_snapshot(), start.values.clone());
+    step.0.iter().for_each(|&(column, change)| target[column as usize] += change);
+    result.apply_move(&step);
+    result.apply_move(&find_fusion_move(&result, &target, random));
+    Move::from_difference(&current.values, &result.values)
+}
+
 impl Fusion {
     pub fn new(problem: &Problem, values: Vec<f64>) -> Self {
         let compute_activity = |row| {

@@ -32,6 +32,10 @@ impl Guide {
         }
     }
 
+    pub fn get_values(&self) -> &[f64] {
+        &self.values
+    }
+
     /// Returns a guide that prefers the columns of `values` and cheap columns.
     pub fn from_point(problem: &Problem, values: Vec<f64>) -> Self {
         Self::new(problem, values, &vec![0.0; problem.row_count()])

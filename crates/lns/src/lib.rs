@@ -10,6 +10,7 @@
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
 mod closure;
+mod difference;
 mod fusion;
 mod guide;
 mod merging;
@@ -21,7 +22,8 @@ mod strategy;
 mod structure;
 mod subproblem;
 
-pub use fusion::{Fusion, find_fusion_move};
+pub use difference::select_difference;
+pub use fusion::{Fusion, find_fusion_move, rebase_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;
 pub use point::{Move, WorkingPoint, decode_moves, encode_moves};

@@ -16,8 +16,15 @@ const HISTORY_LIMIT: usize = 4096;
 const MAX_LOCAL_ROW_LENGTH: usize = 300;
 
 /// A sparse change to a point, as `(column, change)`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Move(pub Vec<(u32, f64)>);
+
+impl Move {
+    pub fn from_difference(start: &[f64], end: &[f64]) -> Self {
+        let changes = start.iter().zip(end).map(|(start, end)| end - start);
+        Self((0..).zip(changes).filter(|entry| entry.1 != 0.0).collect())
+    }
+}
 
 pub fn encode_moves(moves: &[Move]) -> Vec<u8> {
     postcard::to_stdvec(moves).expect("postcard supports Move")
@@ -46,6 +53,8 @@ pub struct WorkingPoint {
     slack_columns: FxHashMap<usize, usize>,
     recent_moves: VecDeque<Move>,
     is_rebased: bool,
+    /// Rises with each change of the values.
+    version: u64,
 }
 
 impl WorkingPoint {
@@ -63,6 +72,7 @@ impl WorkingPoint {
             slack_columns: find_slack_columns(problem),
             recent_moves: VecDeque::new(),
             is_rebased: false,
+            version: 0,
         };
         (0..problem.row_count()).for_each(|row| point.refresh_row(row));
         point
@@ -87,6 +97,14 @@ impl WorkingPoint {
 
     pub fn get_objective(&self) -> f64 {
         self.objective
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn is_feasible(&self) -> bool {
+        self.violated_rows.is_empty()
     }
 
     pub fn violated_row_count(&self) -> usize {
@@ -141,6 +159,7 @@ impl WorkingPoint {
         rows.into_iter().for_each(|row| self.refresh_row(row));
         self.objective = self.problem.compute_objective(&self.values);
         self.recent_moves.clear();
+        self.version += 1;
         self.is_rebased = self.violated_rows.is_empty();
     }
 
@@ -188,6 +207,7 @@ impl WorkingPoint {
         new_values.into_iter().for_each(|(column, value)| self.values[column] = value);
         row_changes.into_keys().for_each(|row| self.refresh_row(row));
         self.objective -= gain;
+        self.version += 1;
         if self.recent_moves.len() == HISTORY_LIMIT {
             self.recent_moves.pop_front();
         }

@@ -92,7 +92,7 @@ pub fn select_columns(
             break;
         }
     }
-    growth.collect_columns()
+    structure.add_singleton_columns(&point.problem, growth.free_columns.into_iter().collect())
 }
 
 impl<R: Rng> Growth<'_, R> {
@@ -191,19 +191,5 @@ impl<R: Rng> Growth<'_, R> {
         if self.free_columns.insert(column as u32) {
             self.size += self.point.problem.get_column(column).len();
         }
-    }
-
-    /// Adds the singleton columns of the rows that the free columns touch.
-    fn collect_columns(self) -> Vec<u32> {
-        let problem = &self.point.problem;
-        let list_rows = |&column: &u32| problem.get_column(column as usize).indices;
-        let rows: FxHashSet<_> = self.free_columns.iter().flat_map(list_rows).collect();
-        let mut columns: Vec<_> = self.free_columns.iter().copied().collect();
-        for row in rows.into_iter().map(|&row| row as usize) {
-            columns.extend(self.structure.singleton_columns.get(&row).into_iter().flatten());
-        }
-        columns.sort_unstable();
-        columns.dedup();
-        columns
     }
 }

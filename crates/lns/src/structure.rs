@@ -4,7 +4,7 @@
 //! qualifications. Each uses its own kind of row, so a search through some classes of rows stays
 //! inside a submodel, where a neighbourhood of a given size reaches much further.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::Problem;
 
 const CLASS_COUNT: u8 = 4;
@@ -73,7 +73,7 @@ impl RowStructure {
     }
 
     /// Returns the sets worth a dive: all classes, and those without the links and the choices.
-    pub(crate) fn list_dive_class_sets(&self) -> Vec<ClassSet> {
+    pub fn list_dive_class_sets(&self) -> Vec<ClassSet> {
         let mut sets = vec![ClassSet::ALL];
         for bit in [LINK_ROWS, CHOICE_ROWS].into_iter().filter(|&bit| self.is_common(bit)) {
             let rest = sets[sets.len() - 1].0 & !bit;
@@ -84,8 +84,28 @@ impl RowStructure {
     }
 
     /// Returns the class of the covering, partitioning and packing rows, if those are common.
-    pub(crate) fn get_choice_classes(&self) -> Option<ClassSet> {
+    pub fn get_choice_classes(&self) -> Option<ClassSet> {
         self.is_common(CHOICE_ROWS).then_some(ClassSet(CHOICE_ROWS))
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Returns, in ascending order, `columns` and the singleton columns of their rows.
+    pub(crate) fn add_singleton_columns(
+        &self,
+        problem: &Problem,
+        mut columns: Vec<u32>,
+    ) -> Vec<u32> {
+        let list_rows = |&column: &u32| problem.get_column(column as usize).indices;
+        let rows: FxHashSet<_> = columns.iter().flat_map(list_rows).collect();
+        for row in rows.into_iter().map(|&row| row as usize) {
+            columns.extend(self.singleton_columns.get(&row).into_iter().flatten());
+        }
+        columns.sort_unstable();
+        columns.dedup();
+        columns
     }
 
     fn is_common(&self, bit: u8) -> bool {

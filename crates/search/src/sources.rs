@@ -22,8 +22,8 @@ const SMALL_PROBLEM_DELAY: Duration = Duration::from_secs(1);
 /// Returns the source of `kind`. It runs as the first task of that kind, so it may take a while.
 fn create_source(
     kind: TaskKind,
-    _presolved: &Arc<Presolved>,
-    _job: &Arc<Job>,
+    presolved: &Arc<Presolved>,
+    job: &Arc<Job>,
     _shared: &Arc<Shared>,
 ) -> Option<Arc<dyn TaskSource>> {
     match kind {
@@ -37,7 +37,9 @@ fn create_source(
 
         TaskKind::Construct => None,
 
-        TaskKind::Improve => None,
+        TaskKind::Improve => {
+            Some(Arc::new(shunter_improve::ImproveSource::new(&presolved.problem, job.clone())))
+        }
     }
 }
 

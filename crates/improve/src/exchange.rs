@@ -1,0 +1,200 @@
+//! Synchronizes the main lineage of a process with the incumbent of the job.
+//!
+//! The combiner merges the moves of all processes, and submits the result. Every other process
+//! continues from each incumbent, and sends its moves to the combiner. No move is acknowledged: one
+//! that still applies to a later incumbent is sent again, and one that does not was either merged or
+//! in conflict. A process whose moves get no answer submits its whole point.
+
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use shunter_lns::{Move, MoveMerger, WorkingPoint, find_fusion_move};
+use shunter_model::Problem;
+use shunter_task::{Job, Recipient, Submission, TaskContext, TaskKind};
+
+use crate::{
+    lineage::{Lineage, LineageState},
+    message::{ImproveMessage, decode_solution, take_messages},
+};
+
+/// The least time between two submissions, as a multiple of the duration of one.
+const SUBMISSION_INTERVAL_FACTOR: u32 = 5;
+/// A move that an incumbent lacks after this time was lost or refused.
+const RESEND_DELAY: Duration = Duration::from_millis(1500);
+/// If no incumbent at all follows a move for this long, there is no working combiner.
+const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
+const STATISTICS_INTERVAL: Duration = Duration::from_secs(2);
+/// One exchange merges the moves with the highest gain, up to this many entries. Early in a large
+/// cluster all processes find the same gains, and the senders repeat the moves that still apply.
+const MAX_MERGED_ENTRY_COUNT: usize = 100_000;
+
+pub(crate) struct Exchange {
+    /// The objective of the latest incumbent that the lineage has produced or absorbed.
+    known_objective: f64,
+    /// The moves that no incumbent is known to contain, each with the time at which it was sent.
+    pending_moves: Vec<(Instant, Move)>,
+    /// The first time at which a move was sent since the last incumbent.
+    waiting_since: Option<Instant>,
+    /// Whether the verifier rejected the point of the lineage, so that the incumbent has to replace it.
+    is_rejected: bool,
+    next_submission_at: Instant,
+    next_statistics_at: Instant,
+}
+
+impl Exchange {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            known_objective: f64::INFINITY,
+            pending_moves: Vec::new(),
+            waiting_since: None,
+            is_rejected: false,
+            next_submission_at: now,
+            next_statistics_at: now,
+        }
+    }
+
+    /// Exchanges moves, incumbents and statistics. Returns the solutions that other processes sent.
+    pub fn synchronize_lineage(
+        &mut self,
+        context: &mut dyn TaskContext,
+        (problem, job): (&Problem, &Job),
+        lineage: &Lineage,
+    ) -> Vec<WorkingPoint> {
+        let (assignment, now) = (job.get_assignment(), Instant::now());
+        let is_combiner = assignment.is_combiner[TaskKind::Improve] || assignment.process_count < 2;
+        let solutions = lineage.try_update(|state| {
+            let unsent_moves =
+                std::mem::replace(&mut state.unsent_moves, (!is_combiner).then(Vec::new));
+            self.send_moves(job, unsent_moves.unwrap_or_default(), now);
+            if is_combiner {
+                self.pending_moves.clear();
+            }
+            self.absorb_incumbent(job, &mut state.merger, is_combiner, context.get_random());
+            if now >= self.next_statistics_at && assignment.process_count > 1 {
+                self.next_statistics_at = now + STATISTICS_INTERVAL;
+                send_statistics(job, state, is_combiner);
+            }
+            receive_messages(job, state, is_combiner)
+        });
+        let point = lineage.get_point();
+        if !is_better(point.get_objective(), self.known_objective) {
+            self.waiting_since = None;
+        } else if now >= self.next_submission_at
+            && (is_combiner || now >= *self.waiting_since.get_or_insert(now) + MERGE_TIMEOUT)
+        {
+            self.submit_point(context, &point);
+        }
+        solutions.iter().flatten().filter_map(|entries| decode_solution(problem, entries)).collect()
+    }
+
+    fn submit_point(&mut self, context: &mut dyn TaskContext, point: &WorkingPoint) {
+        let started_at = Instant::now();
+        match context.submit_solution(point.get_values()) {
+            Submission::Feasible { objective } => {
+                self.known_objective = objective.min(point.get_objective());
+            }
+            Submission::Rejected => self.is_rejected = true,
+        }
+        self.pending_moves.clear();
+        self.next_submission_at = started_at + SUBMISSION_INTERVAL_FACTOR * started_at.elapsed();
+    }
+
+    fn send_moves(&mut self, job: &Job, moves: Vec<Move>, now: Instant) {
+        if !moves.is_empty() {
+            self.pending_moves.extend(moves.iter().map(|step| (now, step.clone())));
+            ImproveMessage::Moves(moves).send_to(job, Recipient::Combiner);
+        }
+    }
+
+    /// Continues from an incumbent that was found elsewhere, and keeps the own gains that it lacks.
+    fn absorb_incumbent(
+        &mut self,
+        job: &Job,
+        merger: &mut MoveMerger,
+        is_combiner: bool,
+        random: &mut impl Rng,
+    ) {
+        let Some(incumbent) = job.get_incumbent() else { return };
+        if std::mem::take(&mut self.is_rejected) {
+            tracing::debug!("the verifier rejected the improved point");
+            self.known_objective = incumbent.objective;
+            return merger.set_values(&incumbent.values);
+        }
+        if incumbent.objective >= self.known_objective {
+            return;
+        }
+        (self.known_objective, self.waiting_since) = (incumbent.objective, None);
+        let previous = merger.get_point().create_snapshot();
+        merger.set_values(&incumbent.values);
+        if !merger.get_point().is_feasible() {
+            merger.set_values(previous.get_values());
+            merger.merge_move(&find_fusion_move(&previous, &incumbent.values, random));
+        } else if is_combiner {
+            merger.merge_move(&find_fusion_move(merger.get_point(), previous.get_values(), random));
+            if previous.get_objective() < merger.get_point().get_objective() {
+                merger.set_values(previous.get_values());
+            }
+        } else {
+            self.replay_pending_moves(job, merger);
+        }
+    }
+
+    fn replay_pending_moves(&mut self, job: &Job, merger: &mut MoveMerger) {
+        let now = Instant::now();
+        self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
+        let is_lost = |(sent_at, _): &mut (Instant, Move)| now >= *sent_at + RESEND_DELAY;
+        let lost_moves = self.pending_moves.extract_if(.., is_lost).map(|entry| entry.1).collect();
+        self.send_moves(job, lost_moves, now);
+    }
+}
+
+fn send_statistics(job: &Job, state: &mut LineageState, is_combiner: bool) {
+    let usage = state.strategies.take_usage();
+    match is_combiner {
+        true => ImproveMessage::Statistics(state.strategies.export_statistics())
+            .send_to(job, Recipient::Others),
+        false => ImproveMessage::Usage(usage).send_to(job, Recipient::Combiner),
+    }
+}
+
+/// Returns the entries of the solutions among the messages.
+fn receive_messages(
+    job: &Job,
+    state: &mut LineageState,
+    is_combiner: bool,
+) -> Vec<Vec<(u32, f64)>> {
+    let (mut moves, mut solutions) = (Vec::new(), Vec::new());
+    for message in take_messages(job) {
+        match message {
+            ImproveMessage::Solution(entries) => solutions.push(entries),
+            ImproveMessage::Moves(steps) if is_combiner => {
+                let point = state.merger.get_point();
+                moves.extend(steps.into_iter().map(|step| (point.estimate_gain(&step), step)));
+            }
+            ImproveMessage::Usage(usages) if is_combiner => {
+                usages
+                    .into_iter()
+                    .for_each(|(index, usage)| state.strategies.record_usage(index, usage));
+            }
+            ImproveMessage::Statistics(statistics) if !is_combiner => {
+                state.strategies.import_statistics(statistics);
+            }
+            // The role of this process changed while the message was in transit.
+            _ => {}
+        }
+    }
+    moves.sort_by(|first, second| second.0.total_cmp(&first.0));
+    let mut entry_count = 0;
+    for (_, step) in moves {
+        state.merger.merge_move(&step);
+        entry_count += step.0.len();
+        if entry_count > MAX_MERGED_ENTRY_COUNT {
+            break;
+        }
+    }
+    solutions
+}
+
+pub(crate) fn is_better(objective: f64, other: f64) -> bool {
+    objective + 1e-9 * objective.abs() + 1e-6 < other
+}

@@ -1,0 +1,19 @@
+//! The tasks of [`shunter_task::TaskKind::Improve`]: neighbourhood searches around the incumbent and
+//! around other solutions, their recombination, and the merging of the results of all processes.
+//!
+//! Invariants:
+//! - Threads read immutable snapshots and queue their results. Each mutex is only ever tried, so no
+//!   thread waits for another.
+//! - Every point that is shared is feasible in the presolved problem, whatever a message contains.
+//! - No message is acknowledged, and no process waits for one.
+
+mod exchange;
+mod lineage;
+mod message;
+mod methods;
+mod neighbourhood;
+mod population;
+mod source;
+mod strategy;
+
+pub use source::ImproveSource;

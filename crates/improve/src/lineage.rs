@@ -1,0 +1,95 @@
+//! One solution that several threads improve at the same time.
+
+use std::{sync::Arc, time::Duration};
+
+use arc_swap::ArcSwap;
+use crossbeam_queue::SegQueue;
+use parking_lot::Mutex;
+use shunter_lns::{Move, MoveMerger, WorkingPoint};
+
+use crate::strategy::{StrategyIndex, StrategyTable, StrategyWeights, Usage};
+
+/// The result of one search.
+pub(crate) struct Proposal {
+    pub step: Move,
+    /// The strategy that is credited with the gain, and the time that it took.
+    pub attempt: Option<(StrategyIndex, Duration)>,
+}
+
+/// The mutable state of a [`Lineage`].
+pub(crate) struct LineageState {
+    pub merger: MoveMerger,
+    pub strategies: StrategyTable,
+    /// The merged proposals that the combiner has yet to get. `None` if no other process needs them.
+    pub unsent_moves: Option<Vec<Move>>,
+}
+
+pub(crate) struct Lineage {
+    point: ArcSwap<WorkingPoint>,
+    weights: ArcSwap<StrategyWeights>,
+    /// Each thread merges after it proposes, so the length stays near the number of threads.
+    proposals: SegQueue<Proposal>,
+    state: Mutex<LineageState>,
+}
+
+impl Lineage {
+    pub fn new(point: WorkingPoint, strategies: StrategyTable) -> Self {
+        Self {
+            point: ArcSwap::from_pointee(point.create_snapshot()),
+            weights: ArcSwap::from_pointee(strategies.compute_weights()),
+            proposals: SegQueue::new(),
+            state: Mutex::new(LineageState {
+                merger: MoveMerger::new(point),
+                strategies,
+                unsent_moves: None,
+            }),
+        }
+    }
+
+    pub fn get_point(&self) -> Arc<WorkingPoint> {
+        self.point.load_full()
+    }
+
+    pub fn get_objective(&self) -> f64 {
+        self.point.load().get_objective()
+    }
+
+    pub fn get_weights(&self) -> Arc<StrategyWeights> {
+        self.weights.load_full()
+    }
+
+    /// Merges `proposal`, or leaves it to the thread that is merging.
+    pub fn submit_proposal(&self, proposal: Proposal) {
+        self.proposals.push(proposal);
+        while !self.proposals.is_empty() && self.try_update(|_| ()).is_some() {}
+    }
+
+    /// Merges the queued proposals, calls `update` and publishes the result. Returns `None` at once
+    /// if another thread holds the state.
+    pub fn try_update<T>(&self, update: impl FnOnce(&mut LineageState) -> T) -> Option<T> {
+        let mut state = self.state.try_lock()?;
+        self.merge_proposals(&mut state);
+        let result = update(&mut state);
+        self.merge_proposals(&mut state);
+        let point = state.merger.get_point();
+        if point.get_version() != self.point.load().get_version() {
+            self.point.store(point.create_snapshot().into());
+        }
+        self.weights.store(state.strategies.compute_weights().into());
+        Some(result)
+    }
+
+    fn merge_proposals(&self, state: &mut LineageState) {
+        let proposals = std::iter::from_fn(|| self.proposals.pop()).take(self.proposals.len());
+        for Proposal { step, attempt } in proposals {
+            let gain = state.merger.merge_move(&step);
+            if let Some((index, duration)) = attempt {
+                let (gain, seconds) = (gain.unwrap_or(0.0).max(0.0), duration.as_secs_f64());
+                state.strategies.record_usage(index, Usage { attempt_count: 1, gain, seconds });
+            }
+            if let (Some(_), Some(moves)) = (gain, &mut state.unsent_moves) {
+                moves.push(step);
+            }
+        }
+    }
+}

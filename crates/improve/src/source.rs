@@ -1,0 +1,135 @@
+//! The task source. A task searches one neighbourhood, and does whatever shared work is due.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use shunter_lns::{Guide, RowStructure, WorkingPoint};
+use shunter_model::Problem;
+use shunter_task::{Job, RootRelaxation, TaskContext, TaskKind, TaskSource};
+
+use crate::{
+    exchange::{Exchange, is_better},
+    lineage::Lineage,
+    neighbourhood::NeighbourhoodSearch,
+    population::Population,
+    strategy::StrategyTable,
+};
+
+/// While an exchange is expected, one task of the process keeps to attempts of this duration.
+const SHORT_ATTEMPT_SECONDS: f64 = 0.1;
+
+/// The source of [`TaskKind::Improve`] in one process.
+pub struct ImproveSource {
+    problem: Problem,
+    job: Arc<Job>,
+    structure: RowStructure,
+    /// Follows the incumbent.
+    main: ArcSwapOption<Lineage>,
+    population: Population,
+    exchange: Mutex<Exchange>,
+    guide: ArcSwapOption<Guide>,
+    /// The origin of `guide`.
+    relaxation: Mutex<Weak<RootRelaxation>>,
+    /// The bits of the objective of an incumbent that is infeasible in the presolved problem.
+    unusable_objective: AtomicU64,
+    short_attempt_count: AtomicUsize,
+}
+
+impl ImproveSource {
+    /// `problem` is the presolved problem.
+    pub fn new(problem: &Problem, job: Arc<Job>) -> Self {
+        Self {
+            problem: problem.clone(),
+            job,
+            structure: RowStructure::new(problem),
+            main: ArcSwapOption::empty(),
+            population: Population::new(),
+            exchange: Mutex::new(Exchange::new(Instant::now())),
+            guide: ArcSwapOption::empty(),
+            relaxation: Mutex::default(),
+            unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
+            short_attempt_count: AtomicUsize::new(0),
+        }
+    }
+
+    /// Creates the main lineage from the incumbent on the first call.
+    fn get_main_lineage(&self) -> Option<Arc<Lineage>> {
+        if self.main.load().is_none() {
+            let incumbent = self.job.get_incumbent()?;
+            let point = WorkingPoint::new(&self.problem, incumbent.values.to_vec());
+            if !point.is_feasible() {
+                self.unusable_objective.store(incumbent.objective.to_bits(), Relaxed);
+                return None;
+            }
+            let guide = Guide::from_point(&self.problem, incumbent.values.to_vec());
+            self.guide.compare_and_swap(&None::<Arc<_>>, Some(guide.into()));
+            let lineage = Lineage::new(point, StrategyTable::new(&self.structure));
+            self.main.compare_and_swap(&None::<Arc<_>>, Some(lineage.into()));
+        }
+        self.main.load_full()
+    }
+
+    fn get_guide(&self) -> Arc<Guide> {
+        if let Some(relaxation) = self.job.get_relaxation()
+            && let Some(mut known) = self.relaxation.try_lock()
+            && known.as_ptr() != Arc::as_ptr(&relaxation)
+        {
+            *known = Arc::downgrade(&relaxation);
+            let RootRelaxation { problem, values, duals, .. } = &*relaxation;
+            self.guide.store(Some(Guide::new(problem, values.clone(), duals).into()));
+        }
+        self.guide.load_full().expect("the guide is set before the main lineage")
+    }
+
+    fn synchronize_lineage(&self, context: &mut dyn TaskContext, main: &Lineage) {
+        if let Some(mut exchange) = self.exchange.try_lock() {
+            let immigrants =
+                exchange.synchronize_lineage(context, (&self.problem, &self.job), main);
+            immigrants.iter().for_each(|point| self.population.add_immigrant(point));
+        }
+    }
+
+    /// Returns whether moves of other processes may arrive, or `main` is ahead of the incumbent.
+    fn is_exchange_expected(&self, main: &Lineage) -> bool {
+        let assignment = self.job.get_assignment();
+        let is_ahead =
+            |best: shunter_task::Solution| is_better(main.get_objective(), best.objective);
+        (assignment.is_combiner[TaskKind::Improve] && assignment.process_count > 1)
+            || self.job.get_incumbent().is_some_and(is_ahead)
+    }
+}
+
+impl TaskSource for ImproveSource {
+    fn get_demand(&self) -> usize {
+        let is_usable = |objective: f64| {
+            self.main.load().is_some()
+                || objective.to_bits() != self.unusable_objective.load(Relaxed)
+        };
+        let has_point = self.job.get_incumbent().is_some_and(|best| is_usable(best.objective));
+        if has_point { self.job.thread_count } else { 0 }
+    }
+
+    fn run_task(&self, context: &mut dyn TaskContext) {
+        let Some(main) = self.get_main_lineage() else { return };
+        self.synchronize_lineage(context, &main);
+        let inputs = (&self.problem, &*self.job);
+        self.population.update_members(inputs, &self.structure, &main, context.get_random());
+        let challenger = self.population.choose_challenger(context.get_random());
+        let (guide, donors) = (self.get_guide(), self.population.get_donors());
+        let search =
+            NeighbourhoodSearch { structure: &self.structure, guide: &guide, donors: &donors };
+        let is_short = self.is_exchange_expected(&main)
+            && self.short_attempt_count.compare_exchange(0, 1, Relaxed, Relaxed).is_ok();
+        let max_seconds = if is_short { SHORT_ATTEMPT_SECONDS } else { f64::INFINITY };
+        search.improve_lineage(context, challenger.as_ref().unwrap_or(&main), max_seconds);
+        self.short_attempt_count.fetch_sub(usize::from(is_short), Relaxed);
+        self.synchronize_lineage(context, &main);
+    }
+}
