@@ -1,28 +1,25 @@
 //! Turns a first-order solution into a point: penalties round the integer columns, and exact solves
 //! decide the last of them and the continuous ones.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rand::Rng;
-use shunter_first_order::{
-    RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, is_dependent,
-};
+use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::Problem;
-use shunter_task::{SubMip, TaskContext};
+use shunter_task::TaskContext;
+
+use crate::{attempt::Attempt, completion::Completion};
+
+/// The first repair starts when one in this many columns is unsettled.
+const COLUMNS_PER_EARLY_UNSETTLED: usize = 200;
+/// A dive gains nothing from a thread with fewer matrix entries, or from more threads.
+const NONZEROS_PER_THREAD: usize = 200_000;
+const MAX_THREAD_COUNT: usize = 8;
 
 /// The first sub-MIP gets at most this many unsettled columns, and each later one a third as many.
 const FIRST_UNSETTLED_LIMIT: usize = 100;
 /// A rounding that stalls with more unsettled columns gets no sub-MIP.
 const REGION_UNSETTLED_LIMIT: usize = 300;
-/// A sub-MIP frees this many columns for each unsettled one, within `REGION_SIZES`.
-const REGION_FACTOR: usize = 15;
-const REGION_SIZES: (usize, usize) = (1000, 5000);
-/// It may take this share of the time that the dive has taken so far.
-const REGION_TIME_SHARE: f64 = 0.3;
-/// Any exact solve ends after this share if it has a solution.
-const SOLVED_TIME_SHARE: f64 = 0.15;
-/// Without its continuous columns a dive is lost, so this limit is generous.
-const LP_TIME_PER_NONZERO: Duration = Duration::from_micros(50);
 
 /// An iterate of the first-order solver.
 pub struct DiveStart<'a> {
@@ -33,7 +30,7 @@ pub struct DiveStart<'a> {
 }
 
 impl<'a> DiveStart<'a> {
-    fn create_rounding(
+    pub(crate) fn create_rounding(
         self,
         context: &mut dyn TaskContext,
         model: &'a Problem,
@@ -83,80 +80,31 @@ pub fn run_dive(
     (!context.should_stop()).then_some(values)
 }
 
-/// The exact solves at the end of a dive.
-struct Completion<'a> {
-    context: &'a mut dyn TaskContext,
-    model: &'a Problem,
-    /// The time that the dive has taken so far.
-    dive_time: Duration,
-}
-
-impl Completion<'_> {
-    /// Solves for the dependent columns, and for the region of the unsettled ones.
-    fn solve_region(&mut self, point: &RoundedPoint) -> Option<Vec<f64>> {
-        let (model, size) = (self.model, REGION_FACTOR * point.get_unsettled_count());
-        let is_in_region = point.select_region(size.clamp(REGION_SIZES.0, REGION_SIZES.1));
-        let is_fixed = |column| !is_dependent(model, column) && !is_in_region[column];
-        let time_limit = self.dive_time.mul_f64(REGION_TIME_SHARE);
-        self.solve_restricted(model, &point.values, &is_fixed, time_limit)
-    }
-
-    /// Solves for the columns that follow from the decisions of `point`. Each attempt accepts more of
-    /// its violated rows. Those of a network come last, because no local repair can balance them.
-    fn solve_dependent_columns(&mut self, point: RoundedPoint) -> Vec<f64> {
-        let (model, RoundedPoint { values, violated_rows, .. }) = (self.model, point);
-        let time_limit = LP_TIME_PER_NONZERO * model.nonzero_count() as u32;
-        let is_integer = |column: usize| model.is_integer[column];
-        let mut solution = self.solve_restricted(model, &values, &is_integer, time_limit);
-        if solution.is_none() {
-            let is_fixed = |column| !is_dependent(model, column);
-            let is_decided =
-                |&row: &usize| model.get_row(row).iter().all(|entry| is_fixed(entry.0));
-            let relaxed =
-                relax_rows(model, &values, violated_rows.iter().copied().filter(is_decided));
-            solution = self.solve_restricted(&relaxed, &values, &is_fixed, self.dive_time);
-        }
-        if solution.is_none() && !violated_rows.is_empty() {
-            let relaxed = relax_rows(model, &values, violated_rows.into_iter());
-            solution = self.solve_restricted(&relaxed, &values, &is_integer, time_limit);
-        }
-        solution.unwrap_or(values)
-    }
-
-    /// Solves `problem` with the columns that `is_fixed` at `values`.
-    fn solve_restricted(
+impl Attempt<'_> {
+    /// Repairs an early point of a dive, and after each failure one with fewer unsettled columns: a
+    /// repair is quicker for most models, and the dive for the others. Returns the objective.
+    pub fn dive_with_repairs(
         &mut self,
-        problem: &Problem,
-        values: &[f64],
-        is_fixed: &dyn Fn(usize) -> bool,
-        time_limit: Duration,
-    ) -> Option<Vec<f64>> {
-        let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-        for column in (0..values.len()).filter(|&column| is_fixed(column)) {
-            (lower[column], upper[column]) = (values[column], values[column]);
+        start: DiveStart,
+        schedule: RoundingSchedule,
+    ) -> Option<f64> {
+        let thread_count = reserve_dive_threads(self.context, self.problem);
+        let mut rounding =
+            start.create_rounding(self.context, self.problem, schedule, thread_count);
+        let mut unsettled_limit = self.problem.column_count() / COLUMNS_PER_EARLY_UNSETTLED;
+        loop {
+            let point = rounding.run_phases(unsettled_limit, &|| self.should_stop())?;
+            let count = point.get_unsettled_count();
+            tracing::debug!(count, thread_count, time = ?self.started_at.elapsed(), "unsettled columns");
+            let objective = self.repair_point(&point.round_columns().values);
+            if objective.is_some() || count == 0 || !rounding.resume_phases() {
+                return objective;
+            }
+            unsettled_limit = unsettled_limit.min(count) / 10;
         }
-        let sub_mip = SubMip {
-            lower: &lower,
-            upper: &upper,
-            deadline: Some(Instant::now() + time_limit),
-            solved_deadline: Some(Instant::now() + self.dive_time.mul_f64(SOLVED_TIME_SHARE)),
-            ..SubMip::new(problem, f64::INFINITY)
-        };
-        let started_at = Instant::now();
-        let solution = self.context.solve_sub_mip(&sub_mip).solutions.pop();
-        tracing::trace!(is_solved = solution.is_some(), time = ?started_at.elapsed(), "completion");
-        solution.map(|solution| solution.values.to_vec())
     }
 }
 
-/// Widens the sides of `rows` to include their activities at `values`.
-fn relax_rows(model: &Problem, values: &[f64], rows: impl Iterator<Item = usize>) -> Problem {
-    let (mut lower, mut upper) = (model.row_lower.to_vec(), model.row_upper.to_vec());
-    for row in rows {
-        let terms = model.get_row(row).iter().map(|(column, value)| value * values[column]);
-        let activity: f64 = terms.sum();
-        lower[row] = lower[row].min(activity.floor());
-        upper[row] = upper[row].max(activity.ceil());
-    }
-    Problem { row_lower: lower.into(), row_upper: upper.into(), ..model.clone() }
+pub(crate) fn reserve_dive_threads(context: &dyn TaskContext, problem: &Problem) -> usize {
+    context.reserve_threads(MAX_THREAD_COUNT.min(1 + problem.nonzero_count() / NONZEROS_PER_THREAD))
 }

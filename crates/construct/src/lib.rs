@@ -1,7 +1,19 @@
 //! Builds solutions from scratch, from a relaxation or from a start.
 //!
+//! Each method gives an integral point that may violate rows, and one repair makes it feasible.
+//!
 //! Invariant: a method only proposes points. The verifier of the task context accepts them.
 
+mod attempt;
+mod chain;
+mod completion;
 mod dive;
+mod portfolio;
+mod propagation;
+mod repair;
+mod source;
+mod start;
 
 pub use dive::{DiveStart, run_dive};
+pub use source::ConstructionSource;
+pub use start::repair_start;

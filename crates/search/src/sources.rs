@@ -35,7 +35,10 @@ fn create_source(
 
         TaskKind::Decompose => None,
 
-        TaskKind::Construct => None,
+        TaskKind::Construct => Some(Arc::new(shunter_construct::ConstructionSource::new(
+            &presolved.problem,
+            job.clone(),
+        ))),
 
         TaskKind::Improve => {
             Some(Arc::new(shunter_improve::ImproveSource::new(&presolved.problem, job.clone())))

@@ -38,6 +38,17 @@ pub(crate) fn process_start_solution(
     if let Some(improvement) = &shared.improvement {
         return crate::large::repair_start(context, improvement, values);
     }
+    let problem = shared.prepared.get_problem();
+    if let Some(job) = shared.job.as_ref().filter(|_| crate::sources::is_large(problem)) {
+        let get_value =
+            |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
+        let values: Vec<_> = values.iter().map(get_value).collect();
+        let values = shared.prepared.reduce_solution(&values);
+        return match shunter_construct::repair_start(context, job, problem, &values) {
+            true => StartOutcome::Repaired,
+            false => StartOutcome::Ignored,
+        };
+    }
     let mut domain = Domain::new(&shared.original);
     if domain.propagate().is_err() {
         return StartOutcome::Ignored;

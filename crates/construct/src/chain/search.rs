@@ -1,0 +1,305 @@
+//! Best-first search for one ejection chain.
+//!
+//! A node is a sequence of moves, and its open rows are those that it violates more than the point
+//! does. Its children repair one open row. A row is expanded only a few times, so on a network the
+//! search is Dijkstra's algorithm in the residual graph.
+
+use std::{cmp::Reverse, collections::BinaryHeap, hash::BuildHasher};
+
+use ordered_float::OrderedFloat;
+use rand::Rng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use shunter_model::Problem;
+
+use super::{
+    point::WeightedPoint,
+    structure::{ChainStructure, MAX_CANDIDATE_COUNT},
+};
+
+/// A row is expanded again, beyond the limit, by a node whose violation is lower by this much.
+const MIN_LEVEL_DECREASE: f32 = 0.25;
+const MIN_GAIN: f32 = 1e-3;
+const MAX_OPEN_ROW_COUNT: usize = 64;
+
+/// The settings of one search.
+#[derive(Clone, Copy)]
+pub struct ChainOptions<'a> {
+    /// In visits of matrix entries.
+    pub work_limit: usize,
+    /// The expansions of a row in each direction.
+    pub expansion_limit: u32,
+    /// The mean length of a move, in violated rows.
+    pub move_length: f32,
+    /// A move against its reduced cost is longer by that cost times `cost_weight`.
+    pub reduced_costs: &'a [f32],
+    pub cost_weight: f32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Node {
+    parent: u32,
+    depth: u32,
+    column: u32,
+    /// The increase of the weighted violation over that of the point.
+    level: f32,
+    length: f32,
+    cost: f32,
+    value: f64,
+}
+
+/// An applied move, with what undoes it exactly.
+struct PathEntry {
+    node: u32,
+    previous_value: f64,
+    previous_direction: i8,
+}
+
+pub struct ChainSearch<'a> {
+    problem: &'a Problem,
+    structure: &'a ChainStructure,
+    pub point: WeightedPoint,
+    pub random: Xoshiro256PlusPlus,
+    /// The visits of matrix entries in all searches.
+    pub work: usize,
+    nodes: Vec<Node>,
+    queue: BinaryHeap<Reverse<(OrderedFloat<f32>, u32)>>,
+    /// The node with the lowest sum of level and cost.
+    best_node: u32,
+    path: Vec<PathEntry>,
+    previous_activities: Vec<f64>,
+    pending_nodes: Vec<u32>,
+    /// By column, the sign of its change on the path.
+    directions: Vec<i8>,
+    /// By row, its violation before the search.
+    base_violations: Vec<f32>,
+    open_rows: Vec<u32>,
+    /// By row and direction, the number of expansions and their lowest level.
+    expansions: FxHashMap<(u32, bool), (u32, f32)>,
+    signatures: FxHashSet<u64>,
+}
+
+impl<'a> ChainSearch<'a> {
+    pub fn new(
+        problem: &'a Problem,
+        structure: &'a ChainStructure,
+        point: WeightedPoint,
+        random: Xoshiro256PlusPlus,
+    ) -> Self {
+        let violations = point.rows.iter().map(|row| row.measure_violation(row.activity));
+        Self {
+            problem,
+            structure,
+            base_violations: violations.collect(),
+            point,
+            random,
+            work: 0,
+            nodes: Vec::new(),
+            queue: BinaryHeap::new(),
+            best_node: 0,
+            path: Vec::new(),
+            previous_activities: Vec::new(),
+            pending_nodes: Vec::new(),
+            directions: vec![0; problem.column_count()],
+            open_rows: Vec::new(),
+            expansions: FxHashMap::default(),
+            signatures: FxHashSet::default(),
+        }
+    }
+
+    /// Applies a chain that lowers the violation of `row` and raises no other, or else the one that
+    /// lowers the weighted violation most. Adds the rows that it leaves open to `violated_rows`, and
+    /// returns whether it moved the point.
+    pub fn repair_row(
+        &mut self,
+        row: u32,
+        options: &ChainOptions,
+        violated_rows: &mut Vec<u32>,
+    ) -> bool {
+        let end_work = self.work + options.work_limit;
+        self.nodes.clear();
+        self.queue.clear();
+        // Clearing takes time in the capacity, which one long search can have raised.
+        self.expansions.clear();
+        self.expansions.shrink_to(options.work_limit / 16);
+        self.signatures.clear();
+        self.signatures.shrink_to(options.work_limit / 16);
+        self.nodes.push(Node::default());
+        self.best_node = 0;
+        self.expand_row(0, row, options);
+        while self.work < end_work
+            && let Some(Reverse((_, index))) = self.queue.pop()
+        {
+            self.move_to_node(index);
+            let Node { level, cost, .. } = self.nodes[index as usize];
+            if self.open_rows.is_empty() && level + cost < -MIN_GAIN {
+                self.best_node = index;
+                break;
+            }
+            if let Some(row) = self.select_open_row(level, options) {
+                self.expand_row(index, row, options);
+            }
+        }
+        self.move_to_node(self.best_node);
+        violated_rows.append(&mut self.open_rows);
+        self.commit_path();
+        self.best_node != 0
+    }
+
+    /// Returns `None` if earlier nodes make the current one redundant.
+    fn select_open_row(&mut self, level: f32, options: &ChainOptions) -> Option<u32> {
+        if self.open_rows.len() > MAX_OPEN_ROW_COUNT {
+            return None;
+        }
+        let rows = &self.point.rows;
+        let get_rank = |row: &u32| self.structure.ranks[*row as usize];
+        let row = self.open_rows.iter().copied().rev().min_by_key(get_rank)?;
+        let is_above = rows[row as usize].activity > rows[row as usize].upper;
+        let (count, lowest_level) = self.expansions.entry((row, is_above)).or_insert((0, level));
+        let is_lower = level < *lowest_level - MIN_LEVEL_DECREASE;
+        let hash_row = |&row: &u32| {
+            let hash = FxBuildHasher.hash_one((row, rows[row as usize].activity.to_bits()));
+            hash.wrapping_mul(hash | 1)
+        };
+        let signature = self.open_rows.iter().map(hash_row).fold(0, u64::wrapping_add);
+        if !is_lower && (*count >= options.expansion_limit || !self.signatures.insert(signature)) {
+            return None;
+        }
+        (*count, *lowest_level) = (*count + 1, lowest_level.min(level));
+        Some(row)
+    }
+
+    fn expand_row(&mut self, parent: u32, row: u32, options: &ChainOptions) {
+        let (problem, state) = (self.problem, self.point.rows[row as usize]);
+        let (entries, shortfall) =
+            (problem.get_row(row as usize), state.get_shortfall(state.activity));
+        let (mut first, mut short_positions) = (0, &[][..]);
+        if entries.len() > MAX_CANDIDATE_COUNT {
+            first = self.random.random_range(0..entries.len());
+            short_positions = &self.structure.short_positions[&(row as usize)];
+        }
+        let node_limit = self.nodes.len() + MAX_CANDIDATE_COUNT;
+        for position in short_positions.iter().copied().chain(first..entries.len()).chain(0..first)
+        {
+            let (column, coefficient) =
+                (entries.indices[position] as usize, entries.values[position]);
+            let (value, is_up) = (self.point.values[column], shortfall * coefficient > 0.0);
+            let (direction, bound) = match is_up {
+                true => (1, problem.column_upper[column]),
+                false => (-1, problem.column_lower[column]),
+            };
+            self.work += 1;
+            if value == bound || self.directions[column] == -direction {
+                continue;
+            }
+            let (mut step, mut unit_step) = ((shortfall / coefficient).abs(), 1.0);
+            match problem.is_integer[column] {
+                true => step = (step - 1e-9).ceil().max(1.0),
+                false => unit_step /= (coefficient * f64::from(state.scale)).abs(),
+            }
+            let get_target = |step: f64| match is_up {
+                true => (value + step).min(bound),
+                false => (value - step).max(bound),
+            };
+            self.add_node(parent, column, get_target(step), options);
+            if step.min((bound - value).abs()) > 1.5 * unit_step {
+                self.add_node(parent, column, get_target(unit_step), options);
+            }
+            if self.nodes.len() >= node_limit && !short_positions.is_empty() {
+                break;
+            }
+        }
+    }
+
+    fn add_node(&mut self, parent: u32, column: usize, value: f64, options: &ChainOptions) {
+        let (previous, change) = (self.nodes[parent as usize], value - self.point.values[column]);
+        let cost = options.cost_weight * (options.reduced_costs[column] * change as f32).max(0.0);
+        let node = Node {
+            parent,
+            depth: previous.depth + 1,
+            column: column as u32,
+            level: previous.level + self.point.evaluate_move(self.problem, column, change),
+            length: previous.length + options.move_length * self.random.random_range(0.5..1.5),
+            cost: previous.cost + cost,
+            value,
+        };
+        self.work += self.problem.get_column(column).len() + 4;
+        let (index, best) = (self.nodes.len() as u32, &self.nodes[self.best_node as usize]);
+        if node.level + node.cost < best.level + best.cost - MIN_GAIN {
+            self.best_node = index;
+        }
+        self.queue.push(Reverse(((node.level + node.cost + node.length).into(), index)));
+        self.nodes.push(node);
+    }
+
+    /// Undoes and applies moves until the path ends at `target`.
+    fn move_to_node(&mut self, mut target: u32) {
+        loop {
+            let Node { parent, depth, .. } = self.nodes[target as usize];
+            while self.path.len() > depth as usize {
+                self.undo_move();
+            }
+            if self.path.last().map_or(0, |entry| entry.node) == target {
+                break;
+            }
+            self.pending_nodes.push(target);
+            target = parent;
+        }
+        while let Some(node) = self.pending_nodes.pop() {
+            self.apply_move(node);
+        }
+    }
+
+    fn apply_move(&mut self, node: u32) {
+        let Node { column, value, .. } = self.nodes[node as usize];
+        let column = column as usize;
+        let previous_value = std::mem::replace(&mut self.point.values[column], value);
+        let direction = if value > previous_value { 1 } else { -1 };
+        let previous_direction = std::mem::replace(&mut self.directions[column], direction);
+        self.path.push(PathEntry { node, previous_value, previous_direction });
+        for (row, coefficient) in self.problem.get_column(column).iter() {
+            let activity = self.point.rows[row].activity;
+            self.previous_activities.push(activity);
+            self.set_activity(row, activity + coefficient * (value - previous_value));
+        }
+    }
+
+    fn undo_move(&mut self) {
+        let entry = self.path.pop().expect("the path has a move");
+        let column = self.nodes[entry.node as usize].column as usize;
+        self.point.values[column] = entry.previous_value;
+        self.directions[column] = entry.previous_direction;
+        for &row in self.problem.get_column(column).indices.iter().rev() {
+            let activity = self.previous_activities.pop().expect("each entry saved an activity");
+            self.set_activity(row as usize, activity);
+        }
+    }
+
+    #[inline]
+    fn set_activity(&mut self, row: usize, activity: f64) {
+        let (state, base) = (&mut self.point.rows[row], self.base_violations[row] + 1e-6);
+        let was_open = state.measure_violation(state.activity) > base;
+        state.activity = activity;
+        self.work += 1;
+        match (was_open, state.measure_violation(activity) > base) {
+            (false, true) => self.open_rows.push(row as u32),
+            (true, false) => {
+                let position = self.open_rows.iter().rposition(|&open| open as usize == row);
+                self.open_rows.remove(position.expect("an open row is listed"));
+            }
+            _ => {}
+        }
+    }
+
+    fn commit_path(&mut self) {
+        for entry in self.path.drain(..) {
+            let column = self.nodes[entry.node as usize].column as usize;
+            self.directions[column] = 0;
+            for (row, _) in self.problem.get_column(column).iter() {
+                let state = &self.point.rows[row];
+                self.base_violations[row] = state.measure_violation(state.activity);
+            }
+        }
+        self.previous_activities.clear();
+    }
+}

@@ -1,0 +1,129 @@
+//! Makes an integral point feasible: by ejection chains, and by elastic sub-MIPs where those stall.
+
+use std::time::{Duration, Instant};
+
+use rand::{Rng, seq::IndexedRandom};
+use shunter_lns::{
+    ClassSet, Guide, Region, RowStructure, Shape, Subproblem, WorkingPoint, get_work_limit,
+    select_columns,
+};
+use shunter_model::Problem;
+use shunter_task::SubMip;
+
+use crate::{attempt::Attempt, chain::ChainRepair};
+
+/// The chains stall after this many passes over the matrix without progress, plus `MIN_STALL_WORK`.
+const STALL_PASS_COUNT: f64 = 8.0;
+const MIN_STALL_WORK: f64 = 4e6;
+/// Progress means that at most this share of the violated rows remains.
+const PROGRESS_SHARE: f64 = 0.9;
+/// A point with more violated rows gets no sub-MIPs.
+const MAX_SUB_MIP_ROW_COUNT: usize = 100;
+/// The matrix entries of the smallest sub-MIP. Each level doubles them and the penalty.
+const SMALLEST_SIZE: usize = 2000;
+/// The level rises after this many failures in a row.
+const FAILURES_PER_LEVEL: usize = 4;
+
+impl Attempt<'_> {
+    /// Rounds `values`, repairs them and submits the result. Returns its objective.
+    pub fn repair_point(&mut self, values: &[f64]) -> Option<f64> {
+        let reduced_costs = match self.job.get_relaxation() {
+            Some(root) => compute_reduced_costs(&root.problem, &root.duals, values),
+            None => compute_reduced_costs(self.problem, &[], values),
+        };
+        let mut values = self.structure.round_point(self.problem, values);
+        let mut previous_count = usize::MAX;
+        loop {
+            let started_at = Instant::now();
+            values = self.repair_by_chains(values, &reduced_costs);
+            let mut point = WorkingPoint::new(self.problem, values);
+            let chain_count = point.violated_row_count();
+            if (1..=MAX_SUB_MIP_ROW_COUNT).contains(&chain_count) && !self.should_stop() {
+                self.repair_by_sub_mips(&mut point, started_at.elapsed() / 2);
+            }
+            let count = point.violated_row_count();
+            tracing::debug!(chain_count, count, time = ?started_at.elapsed(), "repair");
+            values = point.get_values().to_vec();
+            if count == 0 {
+                return self.submit_point(values);
+            } else if count >= previous_count.min(chain_count) {
+                return None;
+            }
+            previous_count = count;
+        }
+    }
+
+    /// Returns the point with the fewest violated rows.
+    fn repair_by_chains(&mut self, mut values: Vec<f64>, reduced_costs: &[f32]) -> Vec<f64> {
+        let (problem, seed) = (self.problem, self.context.get_random().random());
+        let mut repair =
+            ChainRepair::new(problem, self.structure, values.clone(), reduced_costs, seed);
+        let stall_work =
+            self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * problem.nonzero_count() as f64);
+        let mut best_count = repair.get_violated_rows().len();
+        let (mut progress_count, mut progress_work) = (best_count, 0);
+        while best_count > 0
+            && repair.get_work() < progress_work + (stall_work as usize).max(progress_work / 2)
+            && !self.should_stop()
+        {
+            repair.run_round();
+            let count = repair.get_violated_rows().len();
+            if count < best_count {
+                best_count = count;
+                values.copy_from_slice(repair.get_values());
+            }
+            if count as f64 <= PROGRESS_SHARE * progress_count as f64 {
+                (progress_count, progress_work) = (count, repair.get_work());
+            }
+        }
+        values
+    }
+
+    /// Ends when all sub-MIPs have failed for `timeout`.
+    fn repair_by_sub_mips(&mut self, point: &mut WorkingPoint, timeout: Duration) {
+        let structure = RowStructure::new(self.problem);
+        let guide = match self.job.get_relaxation() {
+            Some(root) => Guide::new(&root.problem, root.values.clone(), &root.duals),
+            None => Guide::from_point(self.problem, point.get_values().to_vec()),
+        };
+        let largest_cost = self.problem.objective.iter().fold(1.0, |max, cost| cost.abs().max(max));
+        let (mut failure_count, mut deadline) = (0, Instant::now() + timeout);
+        while point.violated_row_count() > 0 && Instant::now() < deadline && !self.should_stop() {
+            let level = (failure_count / FAILURES_PER_LEVEL).min(10);
+            let (random, size) = (self.context.get_random(), SMALLEST_SIZE << level);
+            let shape = *Shape::ALL.choose(random).expect("there is a shape");
+            let region = Region { shape, classes: ClassSet::ALL, size };
+            let columns = select_columns(point, &guide, &structure, region, random);
+            let subproblem = Subproblem::new(point, columns, largest_cost * f64::from(8 << level));
+            let sub_mip = SubMip {
+                threshold: -1e-3,
+                deadline: Some(deadline),
+                ..SubMip::new(&subproblem.problem, get_work_limit(size))
+            };
+            let count = point.violated_row_count();
+            if let Some(solution) = self.context.solve_sub_mip(&sub_mip).solutions.pop() {
+                point.apply_move(&subproblem.convert_to_move(&solution.values));
+            }
+            failure_count += 1;
+            if point.violated_row_count() < count {
+                (failure_count, deadline) = (0, Instant::now() + timeout);
+            }
+        }
+    }
+}
+
+/// Returns the reduced costs in units of the mean cost of the columns that `values` use. A row
+/// without an entry in `duals` has none.
+fn compute_reduced_costs(problem: &Problem, duals: &[f64], values: &[f64]) -> Vec<f32> {
+    let (mut total_cost, mut total_usage) = (1e-30, 1e-30);
+    for (cost, value) in problem.objective.iter().zip(values).filter(|(cost, _)| **cost != 0.0) {
+        let usage = value.abs().min(1.0) + 1e-3;
+        (total_cost, total_usage) = (total_cost + usage * cost.abs(), total_usage + usage);
+    }
+    let compute_cost = |column: usize| {
+        let entries = problem.get_column(column).iter();
+        let price: f64 = entries.filter_map(|(row, value)| Some(duals.get(row)? * value)).sum();
+        ((problem.objective[column] - price) * total_usage / total_cost) as f32
+    };
+    (0..problem.column_count()).map(compute_cost).collect()
+}
