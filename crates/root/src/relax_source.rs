@@ -30,13 +30,10 @@ const DECODING_SHARE: f64 = 0.02;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-type DivergenceHandler = Box<dyn Fn(&dyn TaskContext) + Send + Sync>;
-
 /// See the module documentation.
 pub struct RelaxSource {
     job: Arc<Job>,
     presolved: Arc<Presolved>,
-    on_divergence: DivergenceHandler,
     /// Locked by the running task.
     state: Mutex<SourceState>,
 }
@@ -53,13 +50,7 @@ struct SourceState {
 }
 
 impl RelaxSource {
-    /// `on_divergence` is called when the duals suggest or prove that the relaxation is infeasible, and
-    /// before an infinite bound is raised, so that it can name the conflicting rows.
-    pub fn new(
-        job: Arc<Job>,
-        presolved: Arc<Presolved>,
-        on_divergence: impl Fn(&dyn TaskContext) + Send + Sync + 'static,
-    ) -> Self {
+    pub fn new(job: Arc<Job>, presolved: Arc<Presolved>) -> Self {
         let state = SourceState {
             root: None,
             known_version: None,
@@ -68,7 +59,7 @@ impl RelaxSource {
             publication_interval: MIN_PUBLICATION_INTERVAL,
             diverging_round_count: 0,
         };
-        Self { job, presolved, on_divergence: Box::new(on_divergence), state: Mutex::new(state) }
+        Self { job, presolved, state: Mutex::new(state) }
     }
 
     fn is_combiner(&self) -> bool {
@@ -156,7 +147,7 @@ impl RelaxSource {
         if root.get_solver().is_diverging() {
             state.diverging_round_count += 1;
             if state.diverging_round_count.is_power_of_two() || root.has_stalled() {
-                (self.on_divergence)(context);
+                context.report_conflict();
             }
             context.raise_bound(root.get_bound());
         }

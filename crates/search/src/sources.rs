@@ -29,7 +29,9 @@ fn create_source(
     match kind {
         TaskKind::Tree => None,
 
-        TaskKind::Relax => None,
+        TaskKind::Relax => {
+            Some(Arc::new(shunter_root::RelaxSource::new(job.clone(), presolved.clone())))
+        }
 
         TaskKind::Separate => None,
 

@@ -69,6 +69,10 @@ impl TaskContext for ThreadContext<'_> {
         SubMipResult { solutions, bound: outcome.bound, is_exhausted, tree: outcome.tree }
     }
 
+    fn report_conflict(&self) {
+        crate::root::report_conflict(self);
+    }
+
     fn reserve_threads(&self, thread_count: usize) -> usize {
         ThreadContext::reserve_threads(self, thread_count)
     }

@@ -46,6 +46,10 @@ pub trait TaskContext {
     /// own until it ends or calls this again. Returns how many it has now, at least 1. The pool frees
     /// the others up to the kind's share, so a later call may return more.
     fn reserve_threads(&self, thread_count: usize) -> usize;
+
+    /// Searches the original rows for a proof that the relaxation is infeasible. With one, the job ends
+    /// and names those rows.
+    fn report_conflict(&self) {}
 }
 
 /// What a sub-MIP is tuned for.

@@ -2,11 +2,7 @@
 
 use std::{
     cell::Cell,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
+    sync::{Arc, atomic::AtomicBool, mpsc},
 };
 
 use rand::SeedableRng;
@@ -32,6 +28,7 @@ pub fn generate_presolved(arguments: &str) -> Arc<Presolved> {
 
 pub struct Context {
     pub bound: Cell<f64>,
+    pub has_conflict: Cell<bool>,
     /// The calls of `should_stop` that still return false.
     pub remaining_poll_count: Cell<usize>,
     random: Xoshiro256PlusPlus,
@@ -54,6 +51,10 @@ impl TaskContext for Context {
         self.bound.set(self.bound.get().max(bound.get_value()));
     }
 
+    fn report_conflict(&self) {
+        self.has_conflict.set(true);
+    }
+
     fn record_gain(&self, _gain: f64) {}
 
     fn solve_sub_mip(&mut self, _sub_mip: &SubMip) -> SubMipResult {
@@ -69,23 +70,21 @@ pub struct Process {
     pub job: Arc<Job>,
     pub relax: RelaxSource,
     pub context: Context,
-    pub has_diverged: Arc<AtomicBool>,
     events: mpsc::Receiver<JobEvent>,
 }
 
 impl Process {
     pub fn new(presolved: &Arc<Presolved>, is_combiner: bool) -> Self {
-        let ((sender, events), has_diverged) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+        let (sender, events) = mpsc::channel();
         let job = Arc::new(Job::new(1, is_combiner, move |event| _ = sender.send(event)));
-        let flag = has_diverged.clone();
-        let relax =
-            RelaxSource::new(job.clone(), presolved.clone(), move |_| flag.store(true, Relaxed));
+        let relax = RelaxSource::new(job.clone(), presolved.clone());
         let context = Context {
             bound: Cell::new(f64::NEG_INFINITY),
+            has_conflict: Cell::new(false),
             remaining_poll_count: Cell::new(usize::MAX),
             random: Xoshiro256PlusPlus::seed_from_u64(1),
         };
-        Self { job, relax, context, has_diverged, events }
+        Self { job, relax, context, events }
     }
 
     /// Runs up to `task_limit` tasks while there is a demand.

@@ -131,6 +131,6 @@ fn infeasible_relaxation_reports_divergence() {
     builder.add_row(f64::NEG_INFINITY, 4.0, (0..9).map(|column| (column, 1.0)));
     let mut process = Process::new(&presolve_problem(&builder.build()).unwrap(), true);
     process.run_tasks(10);
-    assert!(process.has_diverged.load(std::sync::atomic::Ordering::Relaxed));
+    assert!(process.context.has_conflict.get());
     assert_eq!((process.context.bound.get(), process.relax.get_demand()), (f64::INFINITY, 0));
 }
