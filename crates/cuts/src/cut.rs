@@ -27,6 +27,22 @@ impl Cut {
         SparseVector { indices: &self.indices, values: &self.values }
     }
 
+    /// Panics if the cut excludes `witness`, moved into the column bounds that it meets within the
+    /// tolerance. A cut says nothing about a point that is farther outside.
+    pub(crate) fn check_witness(&self, witness: &[f64], point: &Point) {
+        let get_value = |column: usize| {
+            witness[column].clamp(point.variables[column].lower, point.variables[column].upper)
+        };
+        let terms = self.get_vector().iter().map(|(column, value)| value * get_value(column));
+        let violation = terms.clone().sum::<f64>() - self.upper;
+        assert!(
+            violation <= 1e-9 + 1e-13 * terms.map(f64::abs).sum::<f64>()
+                || (0..witness.len())
+                    .any(|column| (get_value(column) - witness[column]).abs() > TOLERANCE),
+            "a cut excludes the witness by {violation}: {self:?}"
+        );
+    }
+
     pub(crate) fn compute_norm(&self) -> f64 {
         self.values.iter().map(|value| value * value).sum::<f64>().sqrt()
     }

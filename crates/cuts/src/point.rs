@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use shunter_defects::Defect;
 use shunter_model::Problem;
 use shunter_presolve::is_integer;
 
@@ -109,7 +110,8 @@ impl<'a> Point<'a> {
     #[inline]
     pub fn get_row_tolerance(&self, row: usize) -> f64 {
         let tolerance = self.row_tolerances.get(row).copied().unwrap_or(0.0);
-        if self.get_row_variable(row).is_integral { 0.0 } else { tolerance }
+        let is_ignored = shunter_defects::is_enabled(Defect::IgnoreCutTolerance);
+        if self.get_row_variable(row).is_integral || is_ignored { 0.0 } else { tolerance }
     }
 
     pub fn get_row_variable(&self, row: usize) -> &Variable {

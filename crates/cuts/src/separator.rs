@@ -66,6 +66,7 @@ pub struct Separator<'a> {
     model_nonzero_count: usize,
     magnitudes: Vec<f64>,
     row_tolerances: Arc<[f64]>,
+    witness: Option<Arc<[f64]>>,
     cliques: Cow<'a, CliqueTable>,
     variable_bounds: Vec<VariableBound>,
 }
@@ -91,12 +92,18 @@ impl<'a> Separator<'a> {
             round_count: 0,
             work: 0.0,
             effort: 1.0,
+            witness: None,
             model_nonzero_count: problem.nonzero_count(),
             magnitudes: compute_magnitudes(problem, f64::INFINITY),
             cliques: Cow::Borrowed(cliques),
             variable_bounds: collect_variable_bounds(problem, &row_tolerances, implications),
             row_tolerances,
         }
+    }
+
+    /// The debug mode: separation panics at a cut that excludes the feasible point `values`.
+    pub fn set_witness(&mut self, values: Arc<[f64]>) {
+        self.witness = Some(values);
     }
 
     /// Later cuts hold only for points with an objective of at most `limit`. That bounds more
@@ -245,6 +252,9 @@ impl<'a> Separator<'a> {
         point: &Point,
         parallelism_limit: f32,
     ) -> Vec<Cut> {
+        if let Some(witness) = &self.witness {
+            cuts.iter().for_each(|cut| cut.check_witness(witness, point));
+        }
         cuts.into_iter().for_each(|cut| self.pool.add_cut(cut));
         self.pool.select_cuts(
             point,

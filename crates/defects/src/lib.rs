@@ -16,6 +16,9 @@ pub enum Defect {
     SkipRecoveryBarrier,
     SkipFsync,
     AnswerFromDeposedLeader,
+    IgnorePresolveRounding,
+    IgnoreCutTolerance,
+    IgnoreCertificateRounding,
 }
 
 /// Returns whether this process runs with `defect`.

@@ -35,19 +35,19 @@ impl From<f64> for Sum {
 impl Sum {
     #[inline]
     pub fn add(&mut self, term: f64) {
+        self.add_product(term, 1.0);
+    }
+
+    #[inline]
+    pub fn add_product(&mut self, first: f64, second: f64) {
+        let term = first * second;
         let sum = self.sum + term;
         let rounded_term = sum - self.sum;
         self.compensation += (self.sum - (sum - rounded_term)) + (term - rounded_term);
         self.sum = sum;
         self.magnitude += term.abs();
-        self.is_fractional |= !is_integer(term);
-    }
-
-    /// A product of fractions is inexact even if it rounds to an integer.
-    #[inline]
-    pub fn add_product(&mut self, first: f64, second: f64) {
-        self.add(first * second);
-        self.is_fractional |= !(is_integer(first) && is_integer(second));
+        // A product of fractions is inexact even if it rounds to an integer.
+        self.is_fractional |= second != 1.0 && !is_integer(second) || !is_integer(first);
     }
 
     pub fn get_value(&self) -> f64 {

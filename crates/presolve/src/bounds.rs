@@ -73,13 +73,13 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
-    /// Replaces a row of one continuous column by bounds, unless other rows depend on its tolerance.
+    /// Replaces a row of one continuous column by bounds, unless that loses its tolerance.
     fn absorb_continuous_singleton(&mut self, row: usize, activity: &RowActivity) -> bool {
         let (column, coefficient) = self.iterate_row(row).next().expect("the row has length 1");
         let (state, error) = (&self.columns[column], self.rows[row].error);
         if state.is_integral()
             || error > 0.1 * FEASIBILITY_TOLERANCE
-            || activity.carried_tolerance > error && state.length > 1
+            || activity.carried_tolerance > error && (state.length > 1 || coefficient.abs() < 1.0)
         {
             return false;
         }

@@ -5,6 +5,7 @@
 
 use std::ops::{Add, Div, Mul, Neg, Sub};
 
+use shunter_defects::Defect;
 use shunter_model::{EXACT_INTEGER_LIMIT, is_integer};
 
 const MAX_PLACE_COUNT: u32 = 12;
@@ -116,6 +117,9 @@ impl Number {
         rounded: f64,
         error: f64,
     ) -> Self {
+        if shunter_defects::is_enabled(Defect::IgnorePresolveRounding) {
+            return rounded.into();
+        }
         let compute_exactly = || {
             operation(Decimal::from_float(operands[0])?, Decimal::from_float(operands[1])?)?
                 .to_float()

@@ -141,7 +141,9 @@ impl WorkingProblem<'_> {
             value.abs() > excess * (1.0 + 1e-6) && self.columns[column].is_integral()
         };
         let entries: Vec<_> = self.iterate_row(row).filter(is_reducible).collect();
-        if entries.is_empty() {
+        if entries.is_empty()
+            || self.iterate_row(row).any(|entry| self.columns[entry.0].has_rounded_bound)
+        {
             return;
         }
         let excess = -self.sum_finite_minimum_terms(row, -sign) - side;

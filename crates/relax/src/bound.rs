@@ -1,5 +1,7 @@
 //! Lower bounds that account for rounding error.
 
+use shunter_defects::Defect;
+
 /// A proven lower bound on the objective over a region. Never NaN.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub struct CertifiedBound(f64);
@@ -25,7 +27,9 @@ impl CertifiedBound {
     /// `error` that is not finite gives [`Self::TRIVIAL`].
     #[inline]
     pub fn from_value_and_error(value: f64, error: f64) -> Self {
-        let bound = if error == 0.0 { value } else { (value - error.abs()).next_down() };
+        let is_exact =
+            error == 0.0 || shunter_defects::is_enabled(Defect::IgnoreCertificateRounding);
+        let bound = if is_exact { value } else { (value - error.abs()).next_down() };
         if bound.is_finite() { Self(bound) } else { Self::TRIVIAL }
     }
 

@@ -1,11 +1,12 @@
-//! The debug mode: checks each cut, fixing, bound and closed leaf against a known feasible point.
+//! The debug mode: checks presolve and each cut, fixing, bound and closed leaf against a known feasible point.
 //!
 //! While the point's objective is not above the threshold, nothing may exclude it. A check that
 //! fails panics with the name of the step, which ends the pool with `SearchEvent::Failed`.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
+use shunter_presolve::{Mode, Options, presolve};
 use shunter_tree::{Decision, Exploration, SubtreeNode, get_optimality_tolerance};
 
 use crate::{domain::Domain, restriction::Restriction};
@@ -22,6 +23,34 @@ impl Witness {
     pub fn new(presolved: &Problem, mut values: Vec<f64>) -> Option<Self> {
         let objective = presolved.verify_solution(&mut values).ok()?;
         Some(Self { values: values.into(), objective })
+    }
+
+    /// Panics if presolve wrongly excludes `values`, a feasible point of `original`. Dual reductions
+    /// may replace it by another point, so it only has to survive the modes without them.
+    pub fn check_presolve(original: &Problem, values: &[f64]) {
+        for mode in [Mode::ColumnPreserving, Mode::CountPreserving, Mode::Fast, Mode::Full] {
+            let presolved = presolve(original, &Options::new(mode), &AtomicBool::new(false))
+                .unwrap_or_else(|conflict| {
+                    panic!("{mode:?} presolve excludes the witness: {conflict:?}")
+                });
+            if matches!(mode, Mode::ColumnPreserving | Mode::CountPreserving) {
+                let mut reduced = presolved.postsolve.reduce_solution(values);
+                if let Err(violations) = presolved.problem.verify_solution(&mut reduced) {
+                    panic!("{mode:?} presolve excludes the witness: {}", violations[0]);
+                }
+                let restored = presolved.postsolve.restore_solution(&reduced);
+                let is_changed = |&column: &usize| {
+                    original.is_integer[column] && restored[column] != values[column].round()
+                };
+                if let Some(column) = (0..values.len()).find(is_changed) {
+                    panic!("{mode:?} presolve excludes the witness: it fixes column {column}");
+                }
+            }
+        }
+    }
+
+    pub fn get_values(&self) -> Arc<[f64]> {
+        self.values.clone()
     }
 
     /// Returns the point if it still has to be in the tree under `threshold`.
