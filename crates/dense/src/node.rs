@@ -192,6 +192,8 @@ impl NodeSolver {
                     objective_limit: convert_to_local(model, threshold),
                 },
             );
+        let bound =
+            bound.cover_tolerance(self.certificate.compute_objective_gain(model), threshold);
         Some(if is_empty { NodeOutcome::PRUNED } else { NodeOutcome::Branched(bound) })
     }
 
@@ -338,6 +340,8 @@ impl NodeSolver {
                         break;
                     }
                 }
+                let gain = self.certificate.compute_objective_gain(model);
+                let bound = bound.cover_tolerance(gain, context.get_threshold());
                 self.branch_on_integral_node(frame, model, context, bound)
             },
         )

@@ -35,6 +35,12 @@ pub trait SearchContext {
     /// Verifies a candidate with one value per column, and makes it the incumbent if it is better.
     fn submit_solution(&mut self, values: &[f64]) -> Submission;
 
+    /// Submits the best point with the integer columns of `values`, found in exact arithmetic.
+    /// Returns whether no better one is left. It is slow: the last resort for a leaf.
+    fn solve_leaf_exactly(&mut self, _values: &[f64]) -> bool {
+        false
+    }
+
     /// Adds to the counters of the thread.
     fn record_statistics(&mut self, statistics: Statistics);
 

@@ -92,7 +92,7 @@ impl Certification {
     pub fn certify_crossed_bounds(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {
         let rows = problem.row_lower.iter().zip(problem.row_upper.iter());
         if lower.iter().zip(upper).chain(rows).any(|(lower, upper)| lower > upper) {
-            self.bound = CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound();
+            self.bound = CertifiedBound::INFEASIBLE;
             self.farkas_ray.fill(0.0);
         }
     }

@@ -8,7 +8,10 @@ use std::sync::Arc;
 use shunter_model::Problem;
 
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
-use crate::{CertifiedBound, CompensatedSum, ImpliedBounds, PlainSum, ProductSum, ReducedCosts};
+use crate::{
+    CertifiedBound, CompensatedSum, FARKAS_TOLERANCE, ImpliedBounds, PlainSum, ProductSum,
+    ReducedCosts, has_row_tolerance,
+};
 
 /// Smaller multipliers are replaced by 0, so that no product underflows.
 const MULTIPLIER_FLOOR: f64 = 1e-100;
@@ -55,7 +58,7 @@ impl<Sum: ProductSum> DualObjective<Sum> {
         if !loss.is_finite() {
             return cost.value == 0.0 && cost.error == 0.0;
         }
-        self.sum.add_product(cost.value, minimizer);
+        self.sum.add_decimal_product(minimizer, cost.value);
         self.loss += loss;
         true
     }
@@ -81,6 +84,9 @@ pub struct Certifier {
     row_implied_bounds: Option<Arc<ImpliedBounds>>,
     objective_implied_bounds: Option<Arc<ImpliedBounds>>,
     reduced_costs: ReducedCosts,
+    ray_tolerance: f64,
+    /// By column. All zeros between calls.
+    ray_row: Vec<f64>,
 }
 
 impl Certifier {
@@ -99,6 +105,8 @@ impl Certifier {
             row_implied_bounds: None,
             objective_implied_bounds: None,
             reduced_costs: ReducedCosts::default(),
+            ray_tolerance: 0.0,
+            ray_row: Vec::new(),
         }
     }
 
@@ -123,6 +131,11 @@ impl Certifier {
         &self.multipliers
     }
 
+    /// Returns the part of the last ray's value that the feasibility tolerance can explain.
+    pub(crate) fn get_ray_tolerance(&self) -> f64 {
+        self.ray_tolerance
+    }
+
     pub(crate) fn clear_reduced_costs(&mut self) {
         self.reduced_costs.entries.clear();
         self.reduced_costs.bound = CertifiedBound::TRIVIAL;
@@ -145,7 +158,8 @@ impl Certifier {
         }
     }
 
-    /// Returns an infinite bound if `ray` proves that no point within `lower..=upper` is feasible.
+    /// Returns an infinite bound if `ray` proves that no point within `lower..=upper` is feasible
+    /// within [`FARKAS_TOLERANCE`].
     /// A proof that needs bounds implied by the objective gives a large finite bound.
     pub fn certify_ray(&mut self, lower: &[f64], upper: &[f64], ray: &[f64]) -> CertifiedBound {
         match self.precision {
@@ -178,7 +192,9 @@ impl Certifier {
         upper: &[f64],
         ray: &[f64],
     ) -> CertifiedBound {
-        let objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
+        let mut objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
+        self.ray_tolerance = FARKAS_TOLERANCE * self.compute_tolerance_weight();
+        objective.loss += self.ray_tolerance;
         if self.unbounded_columns.is_empty() {
             return objective.get_bound().into_infeasibility_bound();
         }
@@ -198,6 +214,27 @@ impl Certifier {
         CertifiedBound::TRIVIAL
     }
 
+    /// Returns the loss of the ray in `multipliers` per unit of tolerance on rows and column bounds.
+    fn compute_tolerance_weight(&mut self) -> f64 {
+        let (problem, ray_row) = (&self.problem, &mut self.ray_row);
+        ray_row.resize(problem.column_count(), 0.0);
+        let (mut weight, mut continuous_columns) = (0.0, Vec::new());
+        for (row, &multiplier) in self.multipliers.iter().enumerate() {
+            if multiplier == 0.0 || !has_row_tolerance(problem, row) {
+                continue;
+            }
+            weight += multiplier.abs();
+            for (column, value) in problem.get_row(row).iter() {
+                if !problem.is_integer[column] {
+                    continuous_columns.extend((ray_row[column] == 0.0).then_some(column));
+                    ray_row[column] += value * multiplier;
+                }
+            }
+        }
+        let entries = continuous_columns.into_iter();
+        weight + entries.map(|column| std::mem::take(&mut ray_row[column]).abs()).sum::<f64>()
+    }
+
     /// Sums the terms that are finite, and lists the others in `unbounded_columns`.
     /// `cost_factor` is 1 for a dual vector and 0 for a ray.
     fn sum_finite_terms<Sum: ProductSum>(
@@ -208,7 +245,7 @@ impl Certifier {
         cost_factor: f64,
     ) -> DualObjective<Sum> {
         let mut objective = DualObjective::<Sum>::default();
-        objective.sum.add_product(cost_factor, self.problem.objective_offset);
+        objective.sum.add_decimal_product(self.problem.objective_offset, cost_factor);
         self.add_rows(multipliers, &mut objective.sum);
         self.unbounded_columns.clear();
         self.clear_reduced_costs();
@@ -218,9 +255,9 @@ impl Certifier {
         for &column in &self.support[..support_count] {
             let column = column as usize;
             let mut sum = Sum::default();
-            sum.add_product(cost_factor, problem.objective[column]);
+            sum.add_decimal_product(problem.objective[column], cost_factor);
             for (row, coefficient) in problem.get_column(column).iter() {
-                sum.add_product(-coefficient, multipliers[row]);
+                sum.add_decimal_product(-coefficient, multipliers[row]);
             }
             let (value, error) = sum.get_value_and_error();
             let cost = ReducedCostInterval { column, value, error };
@@ -251,7 +288,7 @@ impl Certifier {
             let is_usable = side.is_finite() && multiplier.abs() > MULTIPLIER_FLOOR;
             self.multipliers[row] = if is_usable { multiplier } else { 0.0 };
             if is_usable {
-                sum.add_product(multiplier, side);
+                sum.add_decimal_product(side, multiplier);
             }
         }
     }

@@ -1,22 +1,27 @@
 //! Bound certification and the sparse dual simplex.
 //!
 //! Invariant: a relaxation engine only proposes a dual vector or a Farkas ray. Only a
-//! [`CertifiedBound`], which accounts for rounding error against the unscaled data, may prune.
+//! [`CertifiedBound`], which accounts for rounding error against the unscaled data and for the
+//! rounding of decimal data to binary, may prune. A Farkas ray also covers [`FARKAS_TOLERANCE`].
 
 mod bound;
 mod certifier;
+mod exact;
 mod factor;
 mod kernels;
 mod reduced_costs;
 mod simplex;
 mod summation;
+mod tolerance;
 mod work_vector;
 
 pub use bound::CertifiedBound;
 pub use certifier::{Certifier, Precision};
+pub use exact::{ExactResult, solve_exactly};
 pub use reduced_costs::{ReducedCosts, Tightening};
 pub use shunter_propagate::{ImpliedBounds, get_rounding_error_factor};
 pub use simplex::{
     Basis, Certificate, Limits, LockstepProber, LpStatus, ProbeResult, Simplex, State,
 };
 pub use summation::{CompensatedSum, PlainSum, ProductSum};
+pub use tolerance::{FARKAS_TOLERANCE, RoundedRows, has_row_tolerance, widen_problem};

@@ -1,10 +1,13 @@
 //! Sums of products with a rigorous error bound. The bounds assume that no product underflows.
 
-use crate::get_rounding_error_factor;
+use shunter_propagate::{get_representation_error, get_rounding_error_factor};
 
 /// A sum of products that tracks its own rounding error.
 pub trait ProductSum: Default {
     fn add_product(&mut self, left: f64, right: f64);
+
+    /// Adds a product whose factor `datum` stands for a decimal number of the model.
+    fn add_decimal_product(&mut self, datum: f64, factor: f64);
 
     /// Returns the computed sum and an upper bound on its distance from the exact sum.
     fn get_value_and_error(&self) -> (f64, f64);
@@ -19,6 +22,12 @@ pub struct PlainSum {
 }
 
 impl ProductSum for PlainSum {
+    /// The excess of [`get_rounding_error_factor`] covers half an ulp of each term.
+    #[inline]
+    fn add_decimal_product(&mut self, datum: f64, factor: f64) {
+        self.add_product(datum, factor);
+    }
+
     #[inline]
     fn add_product(&mut self, left: f64, right: f64) {
         let product = left * right;
@@ -38,6 +47,7 @@ impl ProductSum for PlainSum {
 pub struct CompensatedSum {
     value: f64,
     residuals: PlainSum,
+    representation_error: f64,
 }
 
 /// Returns the rounded sum and its exact residual (Knuth's TwoSum).
@@ -49,6 +59,12 @@ fn add_exactly(left: f64, right: f64) -> (f64, f64) {
 }
 
 impl ProductSum for CompensatedSum {
+    #[inline]
+    fn add_decimal_product(&mut self, datum: f64, factor: f64) {
+        self.add_product(datum, factor);
+        self.representation_error += get_representation_error(datum) * factor.abs();
+    }
+
     #[inline]
     fn add_product(&mut self, left: f64, right: f64) {
         let product = left * right;
@@ -62,6 +78,8 @@ impl ProductSum for CompensatedSum {
     fn get_value_and_error(&self) -> (f64, f64) {
         let (correction, correction_error) = self.residuals.get_value_and_error();
         let (value, residual) = add_exactly(self.value, correction);
-        (value, (correction_error + residual.abs()) * (1.0 + 4.0 * f64::EPSILON))
+        let data_error = self.representation_error
+            * (1.0 + get_rounding_error_factor(self.residuals.term_count));
+        (value, (correction_error + residual.abs() + data_error) * (1.0 + 4.0 * f64::EPSILON))
     }
 }

@@ -8,6 +8,7 @@
 
 mod atomic_float;
 mod count;
+mod exact_leaf;
 mod formulation;
 mod general;
 mod heuristics;

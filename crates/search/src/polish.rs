@@ -16,6 +16,8 @@ const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
 const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
+/// The violations that are allowed in turn for integer values without an exactly feasible point.
+pub(crate) const WIDENING_AMOUNTS: [f64; 6] = [1e-11, 1e-9, 1e-8, 1e-7, 5e-7, 9.9e-7];
 
 #[derive(Default)]
 pub(crate) struct Polisher {
@@ -61,19 +63,23 @@ pub(crate) fn refine_solution(
         .filter(|(_, values)| problem.compute_largest_violation(values) < violation)
 }
 
+/// Returns `problem` with its integer columns fixed at the nearest values to `values`.
+pub(crate) fn fix_integer_columns(problem: &Problem, values: &[f64]) -> Problem {
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for column in (0..values.len()).filter(|&column| problem.is_integer[column]) {
+        lower[column] = values[column].round().max(lower[column].ceil()).min(upper[column].floor());
+        upper[column] = lower[column];
+    }
+    Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() }
+}
+
 /// Returns the best verified solution with the integer columns of `values`.
 fn complete_solution(
     problem: &Problem,
     values: &[f64],
     stop: &AtomicBool,
 ) -> Option<(f64, Vec<f64>)> {
-    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-    for column in (0..values.len()).filter(|&column| problem.is_integer[column]) {
-        lower[column] = values[column].max(lower[column].ceil()).min(upper[column].floor());
-        upper[column] = lower[column];
-    }
-    let fixed =
-        Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() };
+    let fixed = fix_integer_columns(problem, values);
     let verify = |mut values: Vec<f64>| Some((problem.verify_solution(&mut values).ok()?, values));
     // The coefficients of the fixed columns distort the scaling of the LP, so presolve removes them.
     // It also adds rounding error to the sides, which can matter above 1e8.

@@ -201,16 +201,29 @@ impl Relaxation {
         self.complete_solution(context, &values)
     }
 
-    /// The last resort for a node whose integer columns are all fixed: solves its LP from scratch,
-    /// without cuts and fixed columns, whose coefficients distort the scaling and so the tolerances.
-    /// Submits the solution and returns the bound.
+    /// The last resort for a node whose integer columns are all fixed. Submits the solution and
+    /// returns the bound.
     pub fn solve_continuous_part(&self, context: &mut dyn SearchContext) -> CertifiedBound {
+        let bound = self.solve_reduced_lp(context);
+        if bound.get_value() > context.get_threshold() {
+            return bound;
+        }
+        let bounds = self.domain.get_lower().iter().zip(self.domain.get_upper());
+        let values: Vec<f64> = (self.lp.get_column_values().iter().zip(bounds))
+            .map(|(value, (&lower, &upper))| value.max(lower).min(upper))
+            .collect();
+        if context.solve_leaf_exactly(&values) { CertifiedBound::INFEASIBLE } else { bound }
+    }
+
+    /// Solves the LP from scratch, without cuts and fixed columns, whose coefficients distort the
+    /// scaling and so the tolerances.
+    fn solve_reduced_lp(&self, context: &mut dyn SearchContext) -> CertifiedBound {
         let (lower, upper) = self.domain.get_integer_bounds();
         let options = Options::new(Mode::ColumnPreserving);
         let Ok(presolved) =
             presolve_with_bounds(&self.problem, &lower, &upper, &options, &AtomicBool::new(false))
         else {
-            return CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound();
+            return CertifiedBound::INFEASIBLE;
         };
         let mut reduced = Self::new(&presolved.problem);
         if reduced.solve_with_limits(context, Limits::default()) == LpStatus::Optimal {

@@ -54,6 +54,14 @@ impl Basis {
         Self { variable_count, is_basic: empty.clone(), is_at_upper: empty }
     }
 
+    pub(crate) fn is_basic(&self, variable: usize) -> bool {
+        self.is_basic.contains(variable)
+    }
+
+    pub(crate) fn is_at_upper(&self, variable: usize) -> bool {
+        self.is_at_upper.contains(variable)
+    }
+
     #[inline]
     pub(super) fn record_exchange(
         &mut self,

@@ -42,10 +42,15 @@ impl Simplex {
     /// Certifies the result of the last solve, whatever its status. If that result reaches
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
+        let certificate = self.certify_exact_points(threshold);
+        let gain = self.rounded_rows.compute_objective_gain(self.certifier.get_multipliers());
+        Certificate { bound: certificate.bound.cover_tolerance(gain, threshold), ..certificate }
+    }
+
+    fn certify_exact_points(&mut self, threshold: f64) -> Certificate {
         if self.crossed_bound_count > 0 {
             self.certifier.clear_reduced_costs();
-            let positive = CertifiedBound::from_value_and_error(1.0, 0.0);
-            return Certificate::from_rigorous(positive.into_infeasibility_bound());
+            return Certificate::from_rigorous(CertifiedBound::INFEASIBLE);
         }
         let bound = match (self.cached_bound, self.status) {
             (Some(bound), _) => bound,

@@ -57,6 +57,10 @@ impl Simplex {
     pub fn solve(&mut self, limits: &Limits) -> LpStatus {
         self.invalidate_result();
         self.sifting.violation_round_count = 0;
+        while let Some((variable, tolerance)) = self.widened_tolerances.pop() {
+            self.variables[variable].tolerance = tolerance;
+            self.pending.set(variable, true);
+        }
         let status = if self.crossed_bound_count > 0 {
             self.farkas_ray.fill(0.0);
             LpStatus::Infeasible
@@ -284,13 +288,17 @@ impl Simplex {
             self.is_factorized = false;
             return false;
         }
-        let (variable, value) = (
-            &mut self.variables[self.basic_variables[position] as usize],
-            self.basic.values[position],
-        );
+        let index = self.basic_variables[position] as usize;
+        let (variable, value) = (&mut self.variables[index], self.basic.values[position]);
         let infeasibility = (variable.lower - value).max(value - variable.upper);
         if infeasibility < PRIMAL_TOLERANCE {
             // The variable's tolerance was below the rounding error of its value.
+            variable.tolerance = 2.0 * infeasibility;
+            return false;
+        }
+        if !self.is_phase_one && infeasibility < 1.01 * self.certifier.get_ray_tolerance() {
+            // The verifier may accept points of this region, so the search needs its bound.
+            self.widened_tolerances.push((index, variable.tolerance));
             variable.tolerance = 2.0 * infeasibility;
             return false;
         }

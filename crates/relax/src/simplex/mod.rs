@@ -34,7 +34,7 @@ pub use self::warm_start::State;
 use self::working_set::WorkingSet;
 use crate::factor::BasisSolver;
 use crate::work_vector::WorkVector;
-use crate::{CertifiedBound, Certifier};
+use crate::{CertifiedBound, Certifier, RoundedRows};
 
 /// In scaled units. Variables with a large scale get less, to hold it in unscaled units too.
 const PRIMAL_TOLERANCE: f64 = 1e-7;
@@ -47,7 +47,7 @@ const DUAL_TOLERANCE: f64 = 1e-7;
 pub enum LpStatus {
     Optimal,
     Infeasible,
-    /// The column values are feasible, and the unbounded ray is verified against the problem.
+    /// The column values are feasible, and a ray satisfies the rows within a tolerance.
     Unbounded,
     /// The objective is certified to reach `Limits::objective_limit`.
     ObjectiveLimit,
@@ -174,12 +174,16 @@ pub struct Simplex {
     /// The bound that the last solve has already certified.
     cached_bound: Option<CertifiedBound>,
     repair_failure_count: u32,
+    rounded_rows: RoundedRows,
+    /// `(variable, previous tolerance)` for the tolerances that hold only until the next solve.
+    widened_tolerances: Vec<(usize, f64)>,
 }
 
 impl Simplex {
     /// Creates the relaxation of `problem`, with the basis of the logicals.
     pub fn new(problem: &Problem) -> Self {
-        Self::from_scaled(ScaledProblem::new(problem, &compute_column_scales(problem)))
+        let scaled = ScaledProblem::new(problem, &compute_column_scales(problem));
+        Self { rounded_rows: RoundedRows::new(problem), ..Self::from_scaled(scaled) }
     }
 
     fn from_scaled(scaled: ScaledProblem) -> Self {
@@ -248,6 +252,8 @@ impl Simplex {
             certifier: Certifier::new(problem),
             cached_bound: None,
             repair_failure_count: 0,
+            rounded_rows: RoundedRows::default(),
+            widened_tolerances: Vec::new(),
             scaled: Arc::new(scaled),
         };
         simplex.mark_all_pending();
@@ -338,6 +344,11 @@ impl Simplex {
     /// Returns the row multipliers behind [`LpStatus::Infeasible`], signed like the duals.
     pub fn get_farkas_ray(&self) -> &[f64] {
         &self.farkas_ray
+    }
+
+    /// Returns the part of the certified Farkas ray's value that covers the feasibility tolerance.
+    pub fn get_farkas_tolerance(&self) -> f64 {
+        self.certifier.get_ray_tolerance()
     }
 
     /// Returns the direction, by column, behind [`LpStatus::Unbounded`].

@@ -158,6 +158,7 @@ impl Simplex {
             (self.iteration_count, self.iteration_count);
         (new.objective, new.random_state) = (self.objective, self.random_state);
         new.column_values = std::mem::take(&mut self.column_values);
+        new.rounded_rows = std::mem::take(&mut self.rounded_rows);
         *self = new;
     }
 }

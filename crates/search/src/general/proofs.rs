@@ -122,7 +122,8 @@ impl ProofPool {
                 });
             }
         }
-        let limit = 4.0 * factor * magnitude - constant + FEASIBILITY_TOLERANCE;
+        let ray_tolerance = if uses_threshold { 0.0 } else { relaxation.lp.get_farkas_tolerance() };
+        let limit = 4.0 * factor * magnitude - constant + FEASIBILITY_TOLERANCE + ray_tolerance;
         limit.is_finite().then_some(Proof { terms, limit, uses_threshold, age: 0 })
     }
 

@@ -258,7 +258,7 @@ fn solve_root_lp(
         let status = relaxation.solve_root_lp(threshold, &should_stop);
         context.add_work(relaxation.take_work());
         match status {
-            LpStatus::Unbounded => {
+            LpStatus::Unbounded if unbounded::certify_ray(context) => {
                 return Err(unbounded::decide_feasibility(context, &relaxation.problem));
             }
             LpStatus::Optimal => {

@@ -9,7 +9,7 @@ use std::sync::{
 
 use shunter_engine::Submission;
 use shunter_model::{Problem, SparseVector};
-use shunter_relax::Simplex;
+use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
 
 use super::RootEnd;
 use crate::{
@@ -20,6 +20,37 @@ use crate::{
 
 /// With unbounded integer columns the search for a feasible point need not end.
 const WORK_LIMIT: f64 = 2e7;
+
+/// Returns whether the original problem has an improving ray, in exact arithmetic.
+pub(super) fn certify_ray(context: &ThreadContext) -> bool {
+    let (problem, should_stop) = (&context.shared.original, || context.should_stop());
+    let zero_finite_bounds = |bounds: &[f64]| {
+        bounds.iter().map(|&bound| if bound.is_finite() { 0.0 } else { bound }).collect()
+    };
+    let cone = Problem {
+        column_lower: zero_finite_bounds(&problem.column_lower),
+        column_upper: zero_finite_bounds(&problem.column_upper),
+        row_lower: zero_finite_bounds(&problem.row_lower),
+        row_upper: zero_finite_bounds(&problem.row_upper),
+        ..problem.clone()
+    };
+    let is_unbounded =
+        |cone: &Problem| matches!(solve_exactly(cone, &should_stop), ExactResult::Unbounded(_));
+    // The support of an approximate ray is usually small enough for any size of problem.
+    let mut lp = Simplex::new(&cone);
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    let restrict_to_support = |bounds: &[f64]| {
+        let entries = bounds.iter().zip(lp.get_unbounded_ray());
+        entries.map(|(&bound, &change)| if change == 0.0 { 0.0 } else { bound }).collect()
+    };
+    let has_ray_in_support = status == LpStatus::Unbounded
+        && is_unbounded(&Problem {
+            column_lower: restrict_to_support(&cone.column_lower),
+            column_upper: restrict_to_support(&cone.column_upper),
+            ..cone.clone()
+        });
+    has_ray_in_support || is_unbounded(&cone)
+}
 
 /// Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
 /// is well within it, so the row keeps a feasible problem feasible.
