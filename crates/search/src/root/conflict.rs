@@ -42,18 +42,34 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     let problem = &shared.original;
     let deadline =
         Instant::now() + BASE_DURATION + DURATION_PER_NONZERO * problem.nonzero_count() as u32;
-    let search = ConflictSearch {
-        problem,
-        thread_count: shared.thread_count.min(THREAD_LIMIT),
-        should_stop: &|| context.should_stop() || Instant::now() > deadline,
-        has_rigorous_proof: Cell::new(false),
-    };
-    if let Some(rows) = search.find_conflict() {
-        shared.lock_state().statistics.uncertified_bound_count +=
-            u64::from(!search.has_rigorous_proof.get());
+    let should_stop = || context.should_stop() || Instant::now() > deadline;
+    if let Some(Conflict { rows, is_certified }) =
+        find_conflict(problem, shared.thread_count.min(THREAD_LIMIT), &should_stop)
+    {
         shared.emit_event(SearchEvent::Conflict { rows });
-        shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+        if is_certified {
+            shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+        }
     }
+}
+
+/// Rows whose linear relaxation is infeasible.
+#[derive(Clone, Debug)]
+pub struct Conflict {
+    /// Those whose sides contribute most to the contradiction come first.
+    pub rows: Vec<usize>,
+    /// False if the ray holds only within the tolerance of the simplex method, which proves nothing.
+    pub is_certified: bool,
+}
+
+pub fn find_conflict(
+    problem: &Problem,
+    thread_count: usize,
+    should_stop: &dyn Fn() -> bool,
+) -> Option<Conflict> {
+    let search =
+        ConflictSearch { problem, thread_count, should_stop, has_rigorous_proof: Cell::new(false) };
+    Some(Conflict { rows: search.find_rows()?, is_certified: search.has_rigorous_proof.get() })
 }
 
 fn list_rows(ray: &[(usize, f64)]) -> Vec<usize> {
@@ -90,8 +106,7 @@ struct ConflictSearch<'a> {
 }
 
 impl ConflictSearch<'_> {
-    /// Returns the rows, those whose sides contribute most to the contradiction first.
-    fn find_conflict(&self) -> Option<Vec<usize>> {
+    fn find_rows(&self) -> Option<Vec<usize>> {
         let mut ray = match self.problem.row_count() {
             row_count @ ..=FIRST_PASS_SIZE => self.find_simplex_ray(&Vec::from_iter(0..row_count)),
             _ => self.find_first_order_ray(),
@@ -136,6 +151,12 @@ impl ConflictSearch<'_> {
             let ray = self.rank_multipliers(duals);
             tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
+            eprintln!(
+                "DBG {pass_size} {primal_objective} {dual_objective} {:?} {} {is_certified} {:?}",
+                solver.get_progress().bound,
+                ray.len(),
+                [0, 10, 100, 300, 1000, 3000, 10000, 30000, 100000].map(|i| ray.get(i))
+            );
             if !is_certified && dual_objective <= 0.1 * primal_objective {
                 // The violation is heading for 0.
                 return None;
