@@ -103,7 +103,7 @@ impl Coordinator {
         if let Some(values) = values {
             merger.objective = match self.commit_solution(job_id, values).await? {
                 SolutionOutcome::Improved { objective } => Some(objective),
-                SolutionOutcome::NotBetter | SolutionOutcome::Infeasible(_) => None,
+                _ => None,
             };
             outcome.merged_count *= u64::from(merger.objective.is_some());
         }

@@ -7,6 +7,7 @@ use shunter_model::{
 };
 use shunter_protocol::decode_incumbent;
 use shunter_transport::run_blocking;
+use shunter_tree::is_bound_undercut;
 
 use crate::{Coordinator, CoordinatorError};
 
@@ -22,6 +23,10 @@ pub enum SolutionOutcome {
     },
     /// It is feasible, but no better than the incumbent or the job's cutoff.
     NotBetter,
+    /// It needs the feasibility tolerance to be `undercut` better than the proven bound.
+    BelowBound {
+        undercut: f64,
+    },
     Infeasible(Vec<Violation>),
 }
 
@@ -43,6 +48,10 @@ impl Coordinator {
             Ok(verified) => verified,
             Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
         };
+        let bound = self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.bound))?;
+        if !is_exactly_feasible && is_bound_undercut(bound, objective) {
+            return Ok(SolutionOutcome::BelowBound { undercut: bound - objective });
+        }
         let (base_blob, difference) = self.encode_difference(job_id, &values).await?;
         let column_count = values.len();
         let incumbent =
@@ -67,7 +76,7 @@ impl Coordinator {
         Ok(decode_incumbent(incumbent, base.as_deref())?)
     }
 
-    /// Commits the encoded solution of a worker, and returns whether it is feasible.
+    /// Commits the encoded solution of a worker, and returns whether it may prune with it.
     pub(crate) async fn commit_offer(
         &self,
         job_id: JobId,
@@ -76,7 +85,7 @@ impl Coordinator {
         let column_count = self.load_problem(job_id).await?.column_count();
         let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
         let outcome = self.commit_solution(job_id, values).await?;
-        Ok(!matches!(outcome, SolutionOutcome::Infeasible(_)))
+        Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
     }
 
     async fn load_problem(&self, job_id: JobId) -> Result<Problem, CoordinatorError> {

@@ -380,6 +380,7 @@ impl NodeSolver {
             Submission::Feasible { objective } => {
                 NodeOutcome::Closed { has_solution: objective <= context.get_threshold() }
             }
+            Submission::BelowBound => NodeOutcome::PRUNED,
             Submission::Rejected => NodeOutcome::Failed(bound),
         }
     }

@@ -19,6 +19,9 @@ pub enum Request {
 pub enum Submission {
     /// Feasible in the original model. The threshold now accounts for it.
     Feasible { objective: f64 },
+    /// Not accepted, because it needs the feasibility tolerance to lie below a proven bound. Its
+    /// integer values need no further search.
+    BelowBound,
     /// The verifier refused it, so its node has to be branched on.
     Rejected,
 }

@@ -97,7 +97,11 @@ impl Ledger {
                 if let Some(start) = starts.find(|start| start.blob == blob)
                     && matches!(start.outcome, StartOutcome::Pending | StartOutcome::Ignored)
                 {
-                    (start.outcome, start.message) = (outcome, message);
+                    // The message of a pending start says why it was not accepted as given.
+                    if start.outcome == StartOutcome::Ignored || start.message.is_empty() {
+                        start.message = message;
+                    }
+                    start.outcome = outcome;
                 }
             }
             Action::ReportOutage(id, outage) => {

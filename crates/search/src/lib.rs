@@ -28,12 +28,12 @@ mod start_solution;
 mod sub_mip;
 mod sub_mip_proof;
 mod task_context;
+mod undercut;
 mod witness;
 
 pub use large::{Assignment, ClusterLink, LinkEvent};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare};
-pub use root::conflict::find_conflict;
 pub use search_pool::SearchPool;
 pub use settings::Settings;
 use shunter_propagate as domain;

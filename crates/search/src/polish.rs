@@ -13,7 +13,7 @@ use shunter_relax::{Limits, LpStatus, Simplex};
 /// A larger relative violation is not a numerical error.
 const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
 /// A solution with no larger violation is not refined.
-const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
+pub(crate) const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 /// The violations that are allowed in turn for integer values without an exactly feasible point.

@@ -163,6 +163,12 @@ impl SolveResult {
         }
         self.bound = rule.round_bound(open_bound.min(frontier.get_cutoff().value));
         let cutoff = rule.get_cutoff(self.objective);
+        // Rounding to the lattice can pass the objective by an ulp.
+        if let Some(objective) =
+            self.objective.filter(|&value| !shunter_tree::is_bound_undercut(self.bound, value))
+        {
+            self.bound = self.bound.min(objective);
+        }
         self.status = match self.objective {
             _ if !cutoff.prunes(open_bound) && is_drained => SolveStatus::Failed,
             _ if !cutoff.prunes(open_bound) => SolveStatus::TimeLimit,

@@ -30,10 +30,12 @@ pub(crate) fn process_start_solution(
     if values.len() != shared.original.column_count() {
         return StartOutcome::Ignored;
     }
-    if let Some(complete) = values.iter().copied().collect::<Option<Vec<_>>>()
-        && shared.submit_original_solution(complete) != Submission::Rejected
+    if let Some(mut complete) = values.iter().copied().collect::<Option<Vec<_>>>()
+        && let Submission::Feasible { objective } =
+            shared.submit_original_solution(complete.clone())
     {
-        return StartOutcome::Accepted;
+        let is_unchanged = shared.original.verify_solution(&mut complete) == Ok(objective);
+        return if is_unchanged { StartOutcome::Accepted } else { StartOutcome::Repaired };
     }
     if let Some(improvement) = &shared.improvement {
         return crate::large::repair_start(context, improvement, values);
@@ -97,8 +99,8 @@ fn complete_solution(context: &mut ThreadContext, domain: &Domain) -> bool {
         let sub_mip = SubMip::new(context, &shared.original, (&lower, &upper), work_limit);
         let (parent, flag) = (shared.clone(), has_solution.clone());
         let end = SubMip { threshold: f64::MAX, ..sub_mip }.solve(context, move |values| {
-            parent.submit_original_solution(values.to_vec());
-            flag.store(true, Relaxed);
+            let submission = parent.submit_original_solution(values.to_vec());
+            flag.fetch_or(submission != Submission::BelowBound, Relaxed);
         });
         if end == SubMipEnd::Exhausted || has_solution.load(Relaxed) {
             break;

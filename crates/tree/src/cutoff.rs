@@ -7,6 +7,11 @@ pub fn get_optimality_tolerance(objective: f64) -> f64 {
     (1e-9 * objective.abs()).max(1e-6)
 }
 
+/// Returns whether `objective` is below `bound` by more than the optimality tolerance.
+pub fn is_bound_undercut(bound: f64, objective: f64) -> bool {
+    bound - objective > get_optimality_tolerance(objective)
+}
+
 /// The attainable objective values `offset + k * step`, for integer `k` and positive `step`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ObjectiveLattice {

@@ -20,7 +20,9 @@ mod statistics;
 mod subtree;
 
 pub use branch::{Branch, Decision, Leaf, LeafId, Side};
-pub use cutoff::{Cutoff, CutoffRule, ObjectiveLattice, get_optimality_tolerance};
+pub use cutoff::{
+    Cutoff, CutoffRule, ObjectiveLattice, get_optimality_tolerance, is_bound_undercut,
+};
 pub use encoding::{decode_nodes, encode_nodes};
 pub use exploration::{Exploration, Hint, OpenLeaf};
 pub use frontier::{Checkpoint, Frontier, QueuedNode, Selection, Task, TaskId};

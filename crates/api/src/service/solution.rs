@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
+use shunter_coordinator::SolutionOutcome;
 use shunter_ledger::{Action, BlobHash, JobId, JobRecord, StartOutcome};
 use shunter_model::{Array, FEASIBILITY_TOLERANCE, Model, decode_solution, write_solution};
 use shunter_transport::run_blocking;
@@ -57,15 +58,23 @@ impl Service {
         }))
     }
 
-    /// Commits a start that is feasible as given.
+    /// Commits a start that is feasible as given. One that undercuts the bound is left to a worker.
     pub(super) async fn accept_start(
         &self,
         job: JobId,
         blob: BlobHash,
         values: Vec<f64>,
     ) -> Result<(), ApiError> {
-        self.coordinator.commit_solution(job, values).await.map_err(convert_error)?;
-        let (outcome, message) = (StartOutcome::Accepted, "feasible as given".to_owned());
+        let outcome = self.coordinator.commit_solution(job, values).await.map_err(convert_error)?;
+        let (outcome, message) = match outcome {
+            SolutionOutcome::BelowBound { undercut } => (
+                StartOutcome::Pending,
+                format!(
+                    "as given, it uses the feasibility tolerance to be {undercut:.1e} better than the proven bound"
+                ),
+            ),
+            _ => (StartOutcome::Accepted, "feasible as given".to_owned()),
+        };
         self.propose_action(Action::ReportStart { job, blob, outcome, message }).await.map(drop)
     }
 

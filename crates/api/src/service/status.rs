@@ -57,7 +57,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let metadata = JobMetadata::decode(record)?;
     let sense = get_sense(&metadata.model);
     let objective = record.get_objective().and_then(|value| convert_finite(sense, value));
-    let bound = convert_finite(sense, record.bound);
+    let bound =
+        convert_finite(sense, record.bound.min(record.get_objective().unwrap_or(f64::INFINITY)));
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
@@ -107,10 +108,14 @@ fn describe_start(record: &JobRecord, submitted_match: Option<StartMatch>) -> Op
     let start = record.starts.last()?;
     let (outcome, message) = match start.outcome {
         ledger::StartOutcome::Pending if record.status.is_active() => (StartOutcome::Pending, ""),
-        ledger::StartOutcome::Pending => (StartOutcome::Ignored, "the job ended before its repair"),
+        ledger::StartOutcome::Pending if start.message.is_empty() => {
+            (StartOutcome::Ignored, "the job ended before its repair")
+        }
         ledger::StartOutcome::Accepted => (StartOutcome::Accepted, &*start.message),
         ledger::StartOutcome::Repaired => (StartOutcome::Repaired, &*start.message),
-        ledger::StartOutcome::Ignored => (StartOutcome::Ignored, &*start.message),
+        ledger::StartOutcome::Pending | ledger::StartOutcome::Ignored => {
+            (StartOutcome::Ignored, &*start.message)
+        }
     };
     let name_match = submitted_match.filter(|_| record.starts.len() == 1);
     Some(StartReport { outcome, message: message.to_owned(), name_match })

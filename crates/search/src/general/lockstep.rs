@@ -244,7 +244,9 @@ impl GroupProber {
         {
             self.best_product = get_product(children);
             for (side, child) in children.iter_mut().enumerate() {
-                child.bound = self.certify_child(relaxation, 2 * index + side);
+                let bound = self.certify_child(relaxation, 2 * index + side);
+                let gain = self.prober.compute_objective_gain(&relaxation.lp);
+                child.bound = bound.cover_tolerance(gain, f64::INFINITY);
             }
         }
     }

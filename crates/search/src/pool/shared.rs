@@ -394,6 +394,10 @@ impl Shared {
     }
 
     fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
+        let Some((objective, values)) = crate::undercut::resolve_undercut(self, objective, values)
+        else {
+            return Submission::BelowBound;
+        };
         let values: Arc<[f64]> = values.into();
         let is_accepted = self.update_state(|state| {
             // A gain within the optimality tolerance is not worth a commit.

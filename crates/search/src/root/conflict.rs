@@ -11,7 +11,10 @@ use std::{
 
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{CertifiedBound, Certifier, Limits, LpStatus, Precision, Simplex};
+use shunter_relax::{
+    CertifiedBound, Certifier, ExactResult, FARKAS_TOLERANCE, ImpliedBounds, Limits, LpStatus,
+    Precision, Simplex, solve_exactly, widen_problem,
+};
 
 use crate::{SearchEvent, pool::ThreadContext};
 
@@ -23,6 +26,8 @@ const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
 const FIRST_PASS_SIZE: usize = 1000;
 /// This pass returns a certified ray even if it is dense, or else tries the simplex method on all its rows.
 const LAST_PASS_SIZE: usize = 2000;
+/// The simplex method tries to reduce a certified ray within this many of its rows.
+const SIMPLEX_ROW_LIMIT: usize = 32_000;
 /// On this grid the sums of a network are exact, as the unbounded arcs of a tight cycle need.
 const MULTIPLIER_GRID: f64 = (1 << 24) as f64;
 const THREAD_LIMIT: usize = 8;
@@ -33,7 +38,7 @@ const FILTER_ROW_LIMIT: usize = 200;
 type Ray = Vec<(usize, f64)>;
 
 /// Looks for conflicting rows of a problem that is known or suspected to have an infeasible relaxation.
-/// If it finds some, it reports them and closes the root.
+/// If it finds some, it reports them. A certified ray or bound closes the root.
 pub(crate) fn report_conflict(context: &ThreadContext) {
     let shared = context.shared;
     if shared.settings.sub_mip_depth > 0 || shared.lock_state().incumbent_objective.is_some() {
@@ -48,28 +53,50 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     {
         shared.emit_event(SearchEvent::Conflict { rows });
         if is_certified {
-            shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+            return shared.raise_root_bound(CertifiedBound::INFEASIBLE);
         }
     }
+    let root_bound = shared.lock_state().root_bound;
+    if exceeds_largest_objective(problem, root_bound) {
+        shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+    }
+}
+
+/// Returns whether `bound` is above the objective of every feasible point, by a margin that neither
+/// rounding error nor the feasibility tolerance explains.
+fn exceeds_largest_objective(problem: &Problem, bound: f64) -> bool {
+    let ImpliedBounds { lower, upper, .. } = ImpliedBounds::compute(problem, f64::INFINITY);
+    let costs = problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0);
+    let terms = costs.map(|(column, cost)| (cost * lower[column]).max(cost * upper[column]));
+    let terms = terms.chain([problem.objective_offset, 1.0]);
+    bound > terms.map(|term| term + 0.01 * term.abs()).sum()
 }
 
 /// Rows whose linear relaxation is infeasible.
 #[derive(Clone, Debug)]
-pub struct Conflict {
+struct Conflict {
     /// Those whose sides contribute most to the contradiction come first.
-    pub rows: Vec<usize>,
+    rows: Vec<usize>,
     /// False if the ray holds only within the tolerance of the simplex method, which proves nothing.
-    pub is_certified: bool,
+    is_certified: bool,
 }
 
-pub fn find_conflict(
+fn find_conflict(
     problem: &Problem,
     thread_count: usize,
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Conflict> {
     let search =
         ConflictSearch { problem, thread_count, should_stop, has_rigorous_proof: Cell::new(false) };
-    Some(Conflict { rows: search.find_rows()?, is_certified: search.has_rigorous_proof.get() })
+    let rows = search.find_rows()?;
+    let is_certified = search.has_rigorous_proof.get() || {
+        let subsystem =
+            problem.extract_subsystem(&rows, &problem.column_lower, &problem.column_upper);
+        solve_exactly(&widen_problem(&subsystem, FARKAS_TOLERANCE), should_stop)
+            == ExactResult::Infeasible
+    };
+    tracing::debug!(row_count = rows.len(), is_certified, "conflict");
+    Some(Conflict { rows, is_certified })
 }
 
 fn list_rows(ray: &[(usize, f64)]) -> Vec<usize> {
@@ -109,7 +136,7 @@ impl ConflictSearch<'_> {
     fn find_rows(&self) -> Option<Vec<usize>> {
         let mut ray = match self.problem.row_count() {
             row_count @ ..=FIRST_PASS_SIZE => self.find_simplex_ray(&Vec::from_iter(0..row_count)),
-            _ => self.find_first_order_ray(),
+            _ => self.find_elastic_ray().or_else(|| self.find_diverging_ray()),
         }?;
         let candidates = if ray.len() <= FILTER_ROW_LIMIT { list_rows(&ray) } else { Vec::new() };
         for row in candidates {
@@ -128,20 +155,14 @@ impl ConflictSearch<'_> {
 
     /// A first-order ray has noise in most rows, which with unbounded columns also keeps it from being
     /// certified. The simplex method therefore tries the rows with the highest multipliers.
-    fn find_first_order_ray(&self) -> Option<Ray> {
+    fn find_elastic_ray(&self) -> Option<Ray> {
         let mut solver = FirstOrderSolver::new(&build_elastic_problem(self.problem));
         let Problem { column_lower, column_upper, .. } = self.problem;
         let mut certifier = Certifier::new(self.problem);
         certifier.set_precision(Precision::Compensated);
         let mut pass_size = FIRST_PASS_SIZE;
         loop {
-            let options = RunOptions {
-                thread_count: self.thread_count,
-                iteration_limit: pass_size as u64,
-                tolerance: 1e-9,
-                should_stop: Some(self.should_stop),
-            };
-            let status = solver.run(&options, |_| {});
+            let status = solver.run(&self.create_run_options(pass_size as u64), |_| {});
             solver.certify();
             let round_dual = |dual: &f64| (dual * MULTIPLIER_GRID).round() / MULTIPLIER_GRID;
             let duals: &[f64] = &Vec::from_iter(solver.get_repaired_duals().iter().map(round_dual));
@@ -151,27 +172,49 @@ impl ConflictSearch<'_> {
             let ray = self.rank_multipliers(duals);
             tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
-            eprintln!(
-                "DBG {pass_size} {primal_objective} {dual_objective} {:?} {} {is_certified} {:?}",
-                solver.get_progress().bound,
-                ray.len(),
-                [0, 10, 100, 300, 1000, 3000, 10000, 30000, 100000].map(|i| ray.get(i))
-            );
             if !is_certified && dual_objective <= 0.1 * primal_objective {
-                // The violation is heading for 0.
+                // The violation is heading for 0, or the conflict is too large for these passes.
                 return None;
             }
             let is_last_pass = status != RunStatus::IterationLimit || pass_size >= LAST_PASS_SIZE;
             let row_limit =
                 if is_last_pass && !is_certified { ray.len() } else { ray.len().min(pass_size) };
-            let sparse_ray = [64, 16, 4, 1]
-                .into_iter()
-                .find_map(|divisor| self.find_simplex_ray(&list_rows(&ray[..row_limit / divisor])));
+            let sparse_ray = self.find_ray_in_prefix(&ray[..row_limit]);
             if sparse_ray.is_some() || is_last_pass {
                 return sparse_ray.or(is_certified.then_some(ray));
             }
             pass_size *= 2;
         }
+    }
+
+    /// Finds a conflict that spans much of the problem, such as a shortage of vehicles. Without an
+    /// objective, the first-order duals diverge along its ray.
+    fn find_diverging_ray(&self) -> Option<Ray> {
+        let objective = vec![0.0; self.problem.column_count()].into();
+        let problem = Problem { objective, objective_offset: 0.0, ..self.problem.clone() };
+        let mut solver = FirstOrderSolver::new(&problem);
+        solver.run(&self.create_run_options(u64::MAX), |_| {});
+        if solver.certify() != CertifiedBound::INFEASIBLE {
+            return None;
+        }
+        self.has_rigorous_proof.set(true);
+        let ray = self.rank_multipliers(solver.get_farkas_ray());
+        Some(self.find_ray_in_prefix(&ray[..ray.len().min(SIMPLEX_ROW_LIMIT)]).unwrap_or(ray))
+    }
+
+    fn create_run_options(&self, iteration_limit: u64) -> RunOptions<'_> {
+        RunOptions {
+            thread_count: self.thread_count,
+            iteration_limit,
+            tolerance: 1e-9,
+            should_stop: Some(self.should_stop),
+        }
+    }
+
+    /// Tries the simplex method on ever longer prefixes of the ranked `ray`.
+    fn find_ray_in_prefix(&self, ray: &[(usize, f64)]) -> Option<Ray> {
+        let mut lengths = [64, 16, 4, 1].into_iter().map(|divisor| ray.len() / divisor);
+        lengths.find_map(|length| self.find_simplex_ray(&list_rows(&ray[..length])))
     }
 
     fn rank_multipliers(&self, multipliers: &[f64]) -> Ray {

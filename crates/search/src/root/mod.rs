@@ -3,7 +3,7 @@
 //! Every pool processes the root by itself, without holding the root leaf. Its results are a bound
 //! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
 
-pub mod conflict;
+mod conflict;
 mod core_search;
 mod cover;
 mod cuts;
