@@ -18,9 +18,15 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
     if shared.settings.sub_mip_depth > 0 {
         return false;
     }
-    let values = shared.prepared.restore_solution(presolved_values);
-    let problem = fix_integer_columns(&shared.original, &values);
     let should_stop = || shared.signals.is_finished.load(Relaxed);
+    // Postsolve can derive integer columns from continuous ones, so it needs their optimal values.
+    let leaf = fix_integer_columns(shared.prepared.get_problem(), &presolved_values);
+    let values = shared.prepared.restore_solution(match solve_exactly(&leaf, &should_stop) {
+        ExactResult::Optimal(values) | ExactResult::Unbounded(values) => values,
+        ExactResult::Infeasible => presolved_values,
+        ExactResult::Interrupted => return false,
+    });
+    let problem = fix_integer_columns(&shared.original, &values);
     let submit_solution = |values| shared.submit_original_solution(values) != Submission::Rejected;
     let solve_widened = |amount| solve_exactly(&widen_problem(&problem, amount), &should_stop);
     let mut result = solve_widened(0.0);

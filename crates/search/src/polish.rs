@@ -93,7 +93,8 @@ fn complete_solution(
 fn solve_lp(problem: &Problem, stop: &AtomicBool) -> Option<Vec<f64>> {
     let (mut lp, should_stop) = (Simplex::new(problem), || stop.load(Relaxed));
     let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
-    (status == LpStatus::Optimal).then(|| lp.get_column_values().to_vec())
+    matches!(status, LpStatus::Optimal | LpStatus::Unbounded)
+        .then(|| lp.get_column_values().to_vec())
 }
 
 #[cfg(test)]

@@ -205,7 +205,8 @@ impl Relaxation {
     /// returns the bound.
     pub fn solve_continuous_part(&self, context: &mut dyn SearchContext) -> CertifiedBound {
         let bound = self.solve_reduced_lp(context);
-        if bound.get_value() > context.get_threshold() {
+        // Presolve covers less of the tolerance than the verifier, so infeasibility is checked too.
+        if bound.get_value() > context.get_threshold() && bound != CertifiedBound::INFEASIBLE {
             return bound;
         }
         let bounds = self.domain.get_lower().iter().zip(self.domain.get_upper());

@@ -31,7 +31,11 @@ pub(crate) fn resolve_undercut(
     if problem.nonzero_count() <= MAX_EXACT_NONZERO_COUNT {
         match solve_exactly(&fix_integer_columns(problem, &values), &|| stop.load(Relaxed)) {
             ExactResult::Optimal(mut values) => {
-                return Some((problem.verify_solution(&mut values).ok()?, values));
+                let objective = problem.verify_solution(&mut values).ok()?;
+                if is_bound_undercut(root_bound, objective) {
+                    tracing::error!(objective, root_bound, "an exact solution is below the bound");
+                }
+                return Some((objective, values));
             }
             ExactResult::Infeasible => return None,
             ExactResult::Unbounded(_) | ExactResult::Interrupted => {}

@@ -25,12 +25,6 @@ impl ObjectiveLattice {
         1e-6 * self.step.min(1.0) + 2.0 * f64::EPSILON * (value.abs() + self.offset.abs())
     }
 
-    /// Returns the distance by which a bound has to pass a lattice point to exclude it. Bounds refer
-    /// to exactly feasible points, and a point that needs the tolerance can lie slightly below them.
-    fn get_bound_margin(self) -> f64 {
-        2e-3 * self.step
-    }
-
     /// Returns whether `f64` still separates the lattice points around `value`.
     fn is_resolvable(self, value: f64) -> bool {
         self.get_slack(value) < 0.45 * self.step
@@ -103,20 +97,23 @@ impl CutoffRule {
     /// Attaches the pruning threshold to the cutoff `value`.
     pub fn convert_to_cutoff(&self, value: f64) -> Cutoff {
         let threshold = match self.get_lattice(value) {
-            Some(lattice) => {
-                lattice.round_up(value) - lattice.step
-                    + lattice.get_slack(value)
-                    + lattice.get_bound_margin()
-            }
+            Some(lattice) => lattice.round_up(value) - lattice.step + lattice.get_slack(value),
             None => value.next_down(),
         };
         Cutoff { value, threshold }
     }
 
+    /// Returns the threshold of `cutoff` for the engines. Their bounds refer to exactly feasible points,
+    /// and can slightly pass a lattice point that is attained within the feasibility tolerance.
+    pub fn get_engine_threshold(&self, cutoff: Cutoff) -> f64 {
+        const MARGIN_STEPS: f64 = 2e-3;
+        cutoff.threshold
+            + self.get_lattice(cutoff.value).map_or(0.0, |lattice| MARGIN_STEPS * lattice.step)
+    }
+
     /// Raises `bound` to the next attainable objective value.
     pub fn round_bound(&self, bound: f64) -> f64 {
-        self.get_lattice(bound)
-            .map_or(bound, |lattice| lattice.round_up(bound - lattice.get_bound_margin()))
+        self.get_lattice(bound).map_or(bound, |lattice| lattice.round_up(bound))
     }
 
     /// Returns whether `bound` proves that `objective` is optimal.

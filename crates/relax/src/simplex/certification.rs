@@ -1,7 +1,10 @@
 //! Turns the result of a solve into a certified bound, with no more effort than the caller needs.
 
 use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
-use crate::{CertifiedBound, Precision, ReducedCosts};
+use crate::{
+    CertifiedBound, ExactResult, FARKAS_TOLERANCE, Precision, ReducedCosts, solve_exactly,
+    widen_problem,
+};
 
 /// A bound this close to the objective, relatively, is good enough for a node that stays open.
 const ACCEPTABLE_LOSS: f64 = 1e-6;
@@ -22,6 +25,12 @@ const DISTANT_BOUND: f64 = 1e6;
 
 /// The entry of a ray's row that the fallback treats as 0, as the ratio test does.
 const RAY_TOLERANCE: f64 = 1e-9;
+
+/// This many rays that need the fallback are checked in exact arithmetic, and then a sample.
+const EXACT_RAY_COUNT: u64 = 8;
+
+/// A ray whose rows have more nonzeros is not checked in exact arithmetic.
+const MAX_EXACT_NONZERO_COUNT: usize = 2_000;
 
 /// A lower bound on the objective under the current column bounds. It is infinite if no point is feasible.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -166,7 +175,36 @@ impl Simplex {
         }
         let (lower, upper) = self.replace_distant_bounds(0.0, RAY_TOLERANCE);
         let tolerant_bound = self.certifier.certify_ray(&lower, &upper, &self.farkas_ray);
-        Certificate { bound: bound.max(tolerant_bound), uses_tolerance: tolerant_bound > bound }
+        if tolerant_bound <= bound {
+            return Certificate::from_rigorous(bound);
+        }
+        match self.solve_ray_rows_exactly() {
+            ExactResult::Infeasible => Certificate::from_rigorous(CertifiedBound::INFEASIBLE),
+            ExactResult::Interrupted => Certificate { bound: tolerant_bound, uses_tolerance: true },
+            ExactResult::Optimal(_) | ExactResult::Unbounded(_) => {
+                self.tolerant_ray_count = None;
+                Certificate::from_rigorous(bound)
+            }
+        }
+    }
+
+    /// Returns [`ExactResult::Interrupted`] if the check is not due.
+    fn solve_ray_rows_exactly(&mut self) -> ExactResult {
+        self.tolerant_ray_count = self.tolerant_ray_count.map(|count| count + 1);
+        if self
+            .tolerant_ray_count
+            .is_some_and(|count| count > EXACT_RAY_COUNT && !count.is_power_of_two())
+        {
+            return ExactResult::Interrupted;
+        }
+        let problem = &self.scaled.problem;
+        let rows =
+            Vec::from_iter((0..problem.row_count()).filter(|&row| self.farkas_ray[row] != 0.0));
+        let subsystem = problem.extract_subsystem(&rows, &self.column_lower, &self.column_upper);
+        if subsystem.nonzero_count() > MAX_EXACT_NONZERO_COUNT {
+            return ExactResult::Interrupted;
+        }
+        solve_exactly(&widen_problem(&subsystem, FARKAS_TOLERANCE), &|| false)
     }
 
     /// Returns the column bounds, with each distant bound moved to the column's value if the scaled

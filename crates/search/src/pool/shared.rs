@@ -308,7 +308,9 @@ impl Shared {
         }
         self.emit_frontier_events(state);
         let (signals, queued_count) = (&self.signals, state.frontier.queued_count());
-        signals.threshold.store(state.frontier.get_cutoff().threshold);
+        signals
+            .threshold
+            .store(state.cutoff_rule.get_engine_threshold(state.frontier.get_cutoff()));
         signals.improvement_threshold.store(state.get_exact_cutoff().threshold);
         signals.has_sources.store(state.sources.is_some(), Relaxed);
         let is_full = queued_count >= state.max_open_node_count;

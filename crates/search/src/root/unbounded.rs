@@ -2,10 +2,7 @@
 //!
 //! With rational data such a problem is unbounded as soon as it has one feasible point.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::mpsc;
 
 use shunter_engine::Submission;
 use shunter_model::{Problem, SparseVector};
@@ -71,17 +68,18 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     let bounds = (&*problem.column_lower, &*problem.column_upper);
     let sub_mip =
         SubMip { threshold: f64::MAX, ..SubMip::new(context, &problem, bounds, WORK_LIMIT) };
-    let flags = Arc::new([AtomicBool::new(false), AtomicBool::new(false)]);
-    let (submit_solution, callback_flags) = (context.create_solution_sink(), flags.clone());
-    let end = sub_mip.solve_as_proof(context, move |values| {
-        let [has_candidate, is_feasible] = &*callback_flags;
-        has_candidate.store(true, Relaxed);
-        is_feasible.fetch_or(submit_solution(values) != Submission::Rejected, Relaxed);
-    });
-    let [has_candidate, is_feasible] = flags.each_ref().map(|flag| flag.load(Relaxed));
-    if end == SubMipEnd::Exhausted && !has_candidate {
+    let (sender, candidates) = mpsc::channel();
+    let end = sub_mip.solve_as_proof(context, move |values| _ = sender.send(values.to_vec()));
+    let candidate = candidates.try_recv().ok();
+    if end == SubMipEnd::Exhausted && candidate.is_none() {
         return RootEnd::Closed;
     }
+    if let Some(values) = candidate
+        && context.submit_solution(&values) == Submission::Rejected
+    {
+        context.solve_leaf_exactly(&values);
+    }
+    let is_feasible = context.shared.lock_state().incumbent_objective.is_some();
     if !context.should_stop() {
         context.shared.emit_event(SearchEvent::Unbounded { is_feasible });
     }
