@@ -133,3 +133,25 @@ fn implied_bound_is_rounded_outward() {
     assert!(to_rational(implied.upper[0]) * RBig::from(3) >= RBig::ONE);
     assert!(implied.upper[0] < 0.334);
 }
+
+#[test]
+fn ray_covers_half_the_tolerance_of_rows_and_continuous_bounds() {
+    let mut certifier = Certifier::new(&build_single_row_problem(1.0, 3.0, INFINITY));
+    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 6.5e-7], &[7.0]), CertifiedBound::TRIVIAL);
+    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 7e-7], &[7.0]), CertifiedBound::INFEASIBLE);
+}
+
+/// In binary, 0.1 + 0.2 is above 0.3.
+#[test]
+fn bound_covers_a_point_that_is_feasible_only_in_decimal() {
+    let mut builder = ProblemBuilder::default();
+    builder.add_column(0.0, 1.0, 1.0, true);
+    builder.add_column(0.0, 1.0, 1.0, true);
+    builder.add_row(-INFINITY, 0.3, [(0, 0.1), (1, 0.2)]);
+    let mut certifier = Certifier::new(&builder.build());
+    for precision in [Precision::Plain, Precision::Compensated] {
+        certifier.set_precision(precision);
+        let bound = certifier.certify_duals(&[1.0; 2], &[1.0; 2], &[-2f64.powi(60)]).get_value();
+        assert!((-1e3..=0.0).contains(&bound), "{precision:?}: {bound}");
+    }
+}

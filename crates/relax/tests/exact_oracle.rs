@@ -3,7 +3,7 @@
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
-use shunter_relax::{Limits, LpStatus, Simplex};
+use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
 
 /// Large coefficients widen the tolerance of a row by the rounding error of its activity.
 fn is_within_tolerance(simplex: &Simplex) -> bool {
@@ -59,4 +59,25 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
         }
     }
     assert!(inexact_seeds.len() as u64 <= SEED_COUNT / 1000, "{inexact_seeds:#?}");
+}
+
+#[test]
+fn rational_simplex_agrees_with_the_oracle() {
+    let mut answer_counts = [0; 3];
+    for seed in 0..3000 {
+        let options = RandomOptions { max_integer_count: 3, ..RandomOptions::default() };
+        let mut problem = generate_random_model(seed, &options).problem;
+        problem.is_integer = vec![false; problem.column_count()].into();
+        match (solve_exactly(&problem, &|| false), solve_by_enumeration(&problem)) {
+            (ExactResult::Optimal(mut values), Answer::Optimal(optimum)) => {
+                let error = problem.verify_solution(&mut values).unwrap() - optimum.objective;
+                assert!(error.abs() <= 1e-9 * optimum.objective.abs().max(1.0), "seed {seed}");
+                answer_counts[0] += 1;
+            }
+            (ExactResult::Infeasible, Answer::Infeasible) => answer_counts[1] += 1,
+            (ExactResult::Unbounded(_), Answer::Unbounded) => answer_counts[2] += 1,
+            (result, answer) => panic!("seed {seed}: {result:?}, expected {answer:?}"),
+        }
+    }
+    assert!(answer_counts.iter().all(|&count| count > 10), "{answer_counts:?}");
 }

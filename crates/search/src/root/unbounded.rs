@@ -4,7 +4,7 @@
 
 use std::sync::mpsc;
 
-use shunter_engine::Submission;
+use shunter_engine::{SearchContext, Submission};
 use shunter_model::{Problem, SparseVector};
 use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
 
