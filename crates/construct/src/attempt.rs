@@ -45,7 +45,7 @@ impl Attempt<'_> {
             Submission::Feasible { objective } => {
                 Some(Solution { objective, values: values.into() })
             }
-            Submission::Rejected => None,
+            Submission::Rejected | Submission::BelowBound => None,
         }
     }
 }

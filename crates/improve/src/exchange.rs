@@ -93,7 +93,7 @@ impl Exchange {
             Submission::Feasible { objective } => {
                 self.known_objective = objective.min(point.get_objective());
             }
-            Submission::Rejected => self.is_rejected = true,
+            Submission::Rejected | Submission::BelowBound => self.is_rejected = true,
         }
         self.pending_moves.clear();
         self.next_submission_at = started_at + SUBMISSION_INTERVAL_FACTOR * started_at.elapsed();

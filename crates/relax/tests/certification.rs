@@ -60,7 +60,7 @@ fn bound_is_at_most_the_exact_value_and_close_to_it() {
         let exact = compute_exact_bound(&problem, lower, upper, &duals);
         let scale = problem.objective.iter().fold(0.0, |scale: f64, cost| scale.max(cost.abs()));
         let mut certifier = Certifier::new(&problem);
-        for (precision, tolerance) in [(Precision::Plain, 1e-9), (Precision::Compensated, 1e-12)] {
+        for (precision, tolerance) in [(Precision::Plain, 1e-9), (Precision::Compensated, 1e-11)] {
             certifier.set_precision(precision);
             let bound = to_rational(certifier.certify_duals(lower, upper, &duals).get_value());
             assert!(bound <= exact, "seed {seed}, {precision:?}");

@@ -50,7 +50,11 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             // A point within the feasibility tolerance can undercut the exact optimum.
             let objective = simplex.get_objective_value();
             target = target.min(objective - 1e-6f64.max(1e-9 * objective.abs()));
-            assert!(is_within_tolerance(&simplex), "seed {seed}: infeasible point");
+            // If a ray does not cover the tolerance, one row takes the violation of all its rows.
+            assert!(
+                optimum == f64::INFINITY || is_within_tolerance(&simplex),
+                "seed {seed}: infeasible point"
+            );
         }
         if !simplex.certify(target).bound.reaches(target)
             || (is_unbounded && status != LpStatus::Unbounded)

@@ -3,19 +3,21 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use shunter_engine::Submission;
+use shunter_model::Problem;
 use shunter_relax::{ExactResult, solve_exactly, widen_problem};
 
-use crate::{
-    SearchEvent,
-    polish::{WIDENING_AMOUNTS, fix_integer_columns},
-    pool::Shared,
-};
+use crate::{SearchEvent, polish::fix_integer_columns, pool::Shared};
+
+/// The violations that are tried for integer values without an exactly feasible point.
+const WIDENING_AMOUNTS: [f64; 6] = [9.9e-7, 5e-7, 1e-7, 1e-8, 1e-9, 1e-11];
 
 /// Submits the best point with the integer columns of `presolved_values`. Returns whether no better
 /// one is left.
 pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
-    // The data of a sub-MIP are rounded, so an exact result would prove nothing about the job.
-    if shared.settings.sub_mip_depth > 0 {
+    // The data of a sub-MIP are rounded, so its exact optimum would prove nothing about the job.
+    if shared.settings.sub_mip_depth > 0
+        && shared.original.objective.iter().any(|&cost| cost != 0.0)
+    {
         return false;
     }
     let should_stop = || shared.signals.is_finished.load(Relaxed);
@@ -28,15 +30,10 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
     });
     let problem = fix_integer_columns(&shared.original, &values);
     let submit_solution = |values| shared.submit_original_solution(values) != Submission::Rejected;
-    let solve_widened = |amount| solve_exactly(&widen_problem(&problem, amount), &should_stop);
-    let mut result = solve_widened(0.0);
+    let mut result = solve_exactly(&problem, &should_stop);
     let is_exactly_infeasible = result == ExactResult::Infeasible;
     if is_exactly_infeasible {
-        let results = WIDENING_AMOUNTS.into_iter().rev().map(solve_widened);
-        result = results
-            .take_while(|result| *result != ExactResult::Infeasible)
-            .last()
-            .unwrap_or(result);
+        result = solve_within_tolerance(&problem, &should_stop);
     }
     match result {
         ExactResult::Optimal(values) => submit_solution(values) || is_exactly_infeasible,
@@ -47,4 +44,16 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
         ExactResult::Infeasible => true,
         ExactResult::Interrupted => false,
     }
+}
+
+/// Solves `problem` with the smallest of [`WIDENING_AMOUNTS`] that makes it feasible.
+pub(crate) fn solve_within_tolerance(
+    problem: &Problem,
+    should_stop: &dyn Fn() -> bool,
+) -> ExactResult {
+    (WIDENING_AMOUNTS.into_iter())
+        .map(|amount| solve_exactly(&widen_problem(problem, amount), should_stop))
+        .take_while(|result| *result != ExactResult::Infeasible)
+        .last()
+        .unwrap_or(ExactResult::Infeasible)
 }

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use shunter_model::{Problem, Violation};
+use shunter_model::{Problem, SparseVector, Violation};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
@@ -16,8 +16,6 @@ const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
 pub(crate) const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
-/// The violations that are allowed in turn for integer values without an exactly feasible point.
-pub(crate) const WIDENING_AMOUNTS: [f64; 6] = [1e-11, 1e-9, 1e-8, 1e-7, 5e-7, 9.9e-7];
 
 #[derive(Default)]
 pub(crate) struct Polisher {
@@ -71,6 +69,19 @@ pub(crate) fn fix_integer_columns(problem: &Problem, values: &[f64]) -> Problem 
         upper[column] = lower[column];
     }
     Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() }
+}
+
+/// Returns `problem` with a row that keeps the objective within `lower..=upper`.
+pub(crate) fn add_objective_row(problem: &Problem, lower: f64, upper: f64) -> Problem {
+    let (indices, values): (Vec<u32>, Vec<f64>) =
+        (0..).zip(problem.objective.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
+    let (mut lp, offset) = (Simplex::new(problem), problem.objective_offset);
+    lp.add_rows([(
+        lower - offset,
+        upper - offset,
+        SparseVector { indices: &indices, values: &values },
+    )]);
+    lp.get_problem().clone()
 }
 
 /// Returns the best verified solution with the integer columns of `values`.

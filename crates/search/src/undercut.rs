@@ -6,7 +6,8 @@ use shunter_relax::{ExactResult, solve_exactly};
 use shunter_tree::is_bound_undercut;
 
 use crate::{
-    polish::{NEGLIGIBLE_VIOLATION, fix_integer_columns, refine_solution},
+    exact_leaf::solve_within_tolerance,
+    polish::{NEGLIGIBLE_VIOLATION, add_objective_row, fix_integer_columns, refine_solution},
     pool::Shared,
 };
 
@@ -29,7 +30,8 @@ pub(crate) fn resolve_undercut(
         return Some((objective, values));
     }
     if problem.nonzero_count() <= MAX_EXACT_NONZERO_COUNT {
-        match solve_exactly(&fix_integer_columns(problem, &values), &|| stop.load(Relaxed)) {
+        let (fixed, should_stop) = (fix_integer_columns(problem, &values), || stop.load(Relaxed));
+        match solve_exactly(&fixed, &should_stop) {
             ExactResult::Optimal(mut values) => {
                 let objective = problem.verify_solution(&mut values).ok()?;
                 if is_bound_undercut(root_bound, objective) {
@@ -37,7 +39,14 @@ pub(crate) fn resolve_undercut(
                 }
                 return Some((objective, values));
             }
-            ExactResult::Infeasible => return None,
+            ExactResult::Infeasible => {
+                let fixed = add_objective_row(&fixed, leaf_bound, f64::INFINITY);
+                let ExactResult::Optimal(mut values) = solve_within_tolerance(&fixed, &should_stop)
+                else {
+                    return None;
+                };
+                return Some((problem.verify_solution(&mut values).ok()?, values));
+            }
             ExactResult::Unbounded(_) | ExactResult::Interrupted => {}
         }
     }

@@ -45,6 +45,7 @@ const DUAL_TOLERANCE: f64 = 1e-7;
 /// How a solve ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LpStatus {
+    /// The values may violate a bound if the problem is infeasible by less than the tolerance.
     Optimal,
     Infeasible,
     /// The column values are feasible, and a ray satisfies the rows within a tolerance.

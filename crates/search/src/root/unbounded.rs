@@ -5,12 +5,13 @@
 use std::sync::mpsc;
 
 use shunter_engine::{SearchContext, Submission};
-use shunter_model::{Problem, SparseVector};
+use shunter_model::Problem;
 use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
 
 use super::RootEnd;
 use crate::{
     SearchEvent,
+    polish::add_objective_row,
     pool::ThreadContext,
     sub_mip::{SubMip, SubMipEnd},
 };
@@ -49,20 +50,14 @@ pub(super) fn certify_ray(context: &ThreadContext) -> bool {
     has_ray_in_support || is_unbounded(&cone)
 }
 
-/// Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
-/// is well within it, so the row keeps a feasible problem feasible.
-fn add_objective_row(problem: &Problem, limit: f64) -> Problem {
-    let (indices, values): (Vec<u32>, Vec<f64>) =
-        (0..).zip(problem.objective.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
-    let upper = limit - problem.objective_offset - 1e-3 - 1e-8 * limit.abs();
-    let mut lp = Simplex::new(problem);
-    lp.add_rows([(f64::NEG_INFINITY, upper, SparseVector { indices: &indices, values: &values })]);
-    lp.get_problem().clone()
-}
-
 pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {
     let limit = context.shared.lock_state().cutoff_rule.objective_limit;
-    let problem = limit.map_or_else(|| problem.clone(), |limit| add_objective_row(problem, limit));
+    // Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
+    // is well within it, so the row keeps a feasible problem feasible.
+    let problem = limit.map_or_else(
+        || problem.clone(),
+        |limit| add_objective_row(problem, f64::NEG_INFINITY, limit - 1e-3 - 1e-8 * limit.abs()),
+    );
     let objective = vec![0.0; problem.column_count()].into();
     let problem = Problem { objective, objective_offset: 0.0, ..problem };
     let bounds = (&*problem.column_lower, &*problem.column_upper);
