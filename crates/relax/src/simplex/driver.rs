@@ -296,10 +296,12 @@ impl Simplex {
             variable.tolerance = 2.0 * infeasibility;
             return false;
         }
-        if !self.is_phase_one && infeasibility < 1.01 * self.certifier.get_ray_tolerance() {
-            // The verifier may accept points of this region, so the search needs its bound.
+        // The verifier may accept points of this region, and the search then needs its bound. The
+        // ratio test allows half of the variable's tolerance.
+        let ray_tolerance = self.certifier.get_ray_tolerance();
+        if !self.is_phase_one && variable.tolerance < 2.0 * ray_tolerance {
             self.widened_tolerances.push((index, variable.tolerance));
-            variable.tolerance = 2.0 * infeasibility;
+            variable.tolerance = 2.5 * ray_tolerance;
             return false;
         }
         true
