@@ -3,7 +3,7 @@
 
 use std::{io, time::Duration};
 
-use shunter_ledger::{Action, BlobHash, JobId, Preparation};
+use shunter_ledger::{Action, BlobHash, JobId, Preparation, Reply, RootPart};
 use shunter_protocol::{Admission, BlobSource, Request, ToCoordinator, ToWorker, receive_blob};
 use shunter_scheduler::Departure;
 use shunter_transport::Connection;
@@ -61,10 +61,16 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             }
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
-        Request::SubmitHint => {
-            let (packed, _) = receive_blob(&mut connection.reader).await?;
-            coordinator.shared.served_blobs.insert_hint(packed);
-            connection.writer.send(&()).await
+        Request::CommitRoot { job_id, kind, version, bound } => {
+            let (packed, blob) = receive_blob(&mut connection.reader).await?;
+            let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
+            coordinator.shared.served_blobs.insert_blob(packed);
+            let action = Action::CommitRoot(job_id, kind, RootPart { version, blob, bound });
+            let is_taken = match coordinator.propose(action).await {
+                Err(CoordinatorError::Ledger(_)) => false,
+                reply => reply.map_err(io::Error::other)? == Reply::Done,
+            };
+            connection.writer.send(&is_taken).await
         }
         Request::SubmitPresolve { job_id, lattice } => {
             let (_, blob) = receive_blob(&mut connection.reader).await?;

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     LedgerMachine, LedgerReplica, blob_cells::BlobCells, connections, served_blobs::ServedBlobs,
-    sharing::Merger, term,
+    term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
@@ -68,8 +68,6 @@ pub(crate) struct Shared {
     pub job_clock: Mutex<Option<(JobClock, Instant)>>,
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, Problem)>>,
-    /// Absent while a merge is in progress.
-    pub merger: Mutex<Option<Merger>>,
     pub served_blobs: ServedBlobs,
     /// Thousands of workers ask for the same blob at once.
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
@@ -95,7 +93,6 @@ impl Coordinator {
             summary: Mutex::default(),
             job_clock: Mutex::default(),
             problem: Mutex::default(),
-            merger: Mutex::default(),
             served_blobs: ServedBlobs::default(),
             blobs: BlobCells::default(),
             changes: watch::Sender::new(0),

@@ -11,9 +11,9 @@ mod connections;
 mod coordinator;
 mod machine;
 mod served_blobs;
-mod sharing;
 mod solutions;
 mod term;
+mod vectors;
 
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, WallClock};
 pub use machine::{LedgerMachine, LedgerReplica};

@@ -1,5 +1,7 @@
 //! The ledger as a replicated state machine.
 
+use std::io;
+
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{Command, Ledger, LedgerError, Reply};
 use shunter_replication::{BlobId, Replica, StateMachine};
@@ -23,5 +25,14 @@ impl StateMachine for LedgerMachine {
 
     fn list_blobs(&self) -> Vec<BlobId> {
         self.0.list_blobs().into_iter().map(|hash| hash.0).collect()
+    }
+
+    fn encode_snapshot(&self) -> io::Result<Vec<u8>> {
+        Ok(self.0.encode_snapshot())
+    }
+
+    fn decode_snapshot(data: &[u8]) -> io::Result<Self> {
+        let ledger = Ledger::decode_snapshot(data);
+        ledger.map(Self).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

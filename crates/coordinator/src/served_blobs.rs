@@ -11,22 +11,22 @@ use shunter_transport::FrameWriter;
 
 use crate::{Coordinator, blob_cells::BlobCells};
 
-/// The model, the presolved model, a starting solution, and the latest root snapshots.
+/// The model, the presolved model, a starting solution, and the latest root states.
 const RETAINED_BLOB_COUNT: usize = 6;
 /// For fewer workers, compression takes about as long as the transfers that it shortens.
 const MIN_WORKER_COUNT_TO_COMPRESS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct ServedBlobs {
-    /// A hint exists nowhere else on this replica.
     blobs: BlobCells<PackedBlob, RETAINED_BLOB_COUNT>,
     sent_byte_count: AtomicU64,
 }
 
 impl ServedBlobs {
-    pub fn insert_hint(&self, hint: PackedBlob) {
+    /// Saves compressing `blob` again.
+    pub fn insert_blob(&self, blob: PackedBlob) {
         // An occupied cell holds the same blob.
-        _ = self.blobs.get_cell(hint.hash).set(hint);
+        _ = self.blobs.get_cell(blob.hash).set(blob);
     }
 
     pub fn contains_blob(&self, hash: BlobHash) -> bool {

@@ -17,7 +17,7 @@ use futures::{
 use rustc_hash::FxHashMap;
 use shunter_ledger::{Action, Ledger, Reply};
 use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker};
-use shunter_scheduler::{ConnectionId, Departure, Output, Scheduler, SharingResult, Time};
+use shunter_scheduler::{ConnectionId, Departure, EncodedVector, Output, Scheduler, Time};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, sleep_until},
@@ -88,8 +88,7 @@ struct Term<'a> {
     connections: FxHashMap<ConnectionId, mpsc::Sender<ToWorker>>,
     proposals: FuturesOrdered<BoxFuture<'static, Commit>>,
     solution_commit: Option<BoxFuture<'a, Result<bool, CoordinatorError>>>,
-    sharing_tasks:
-        FuturesUnordered<BoxFuture<'a, (RunId, Result<SharingResult, CoordinatorError>)>>,
+    encodings: FuturesUnordered<BoxFuture<'a, (RunId, Result<EncodedVector, CoordinatorError>)>>,
     /// The inputs of the next step.
     events: Vec<(ConnectionId, WorkerEvent)>,
     commits: Vec<Commit>,
@@ -122,9 +121,9 @@ impl<'a> Term<'a> {
                     let has_job_ended = matches!(result, Err(CoordinatorError::Ledger(_)));
                     term.solution_verdict = Some(has_job_ended || result?);
                 }
-                Some((run_id, result)) = term.sharing_tasks.next() => {
+                Some((run_id, result)) = term.encodings.next() => {
                     if !matches!(result, Err(CoordinatorError::Ledger(_))) {
-                        term.scheduler.handle_sharing_result(run_id, result?);
+                        term.scheduler.handle_encoded_vector(run_id, result?);
                     }
                 }
                 Some(commit) = term.proposals.next() => term.commits.push(commit),
@@ -152,7 +151,7 @@ impl<'a> Term<'a> {
             connections: FxHashMap::default(),
             proposals: FuturesOrdered::new(),
             solution_commit: None,
-            sharing_tasks: FuturesUnordered::new(),
+            encodings: FuturesUnordered::new(),
             events: Vec::new(),
             commits: Vec::new(),
             solution_verdict: None,
@@ -231,9 +230,9 @@ impl<'a> Term<'a> {
             Output::Refine(run_id, batches) => {
                 self.propose_action(Some(run_id), Action::Refine(run_id.job_id, batches));
             }
-            Output::Share(run_id, task) => {
-                let task = self.coordinator.run_sharing_task(run_id.job_id, task);
-                self.sharing_tasks.push(task.map(move |result| (run_id, result)).boxed());
+            Output::EncodeVector(run_id, request) => {
+                let task = self.coordinator.encode_vector(request);
+                self.encodings.push(task.map(move |result| (run_id, result)).boxed());
             }
             Output::CommitSolution(job_id, values) => {
                 self.solution_commit = Some(self.coordinator.commit_offer(job_id, values).boxed());

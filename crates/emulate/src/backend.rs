@@ -9,6 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shunter_ledger::StartOutcome;
 use shunter_model::decode_solution;
+use shunter_protocol::{MemberStatus, Team};
+use shunter_task::Job;
 use shunter_tree::{Branch, Decision, Frontier, ObjectiveLattice, Statistics};
 use shunter_worker::{PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
 use tokio::{
@@ -17,7 +19,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Fault, Monitor, Region, SyntheticTree, threads::Threads};
+use crate::{Fault, Monitor, Region, SyntheticTree, tasks::EmulatedTasks, threads::Threads};
 
 type DecodedModel = (Bytes, Arc<SyntheticTree>);
 
@@ -36,6 +38,7 @@ pub struct EmulatedSearch {
     /// Tells the timer task that the next event is earlier than it was.
     reschedule: Arc<Notify>,
     _timer_task: AbortOnDropHandle<()>,
+    tasks: Option<(Arc<EmulatedTasks>, AbortOnDropHandle<()>)>,
 }
 
 impl EmulatedBackend {
@@ -79,13 +82,19 @@ impl SearchBackend for EmulatedBackend {
 
     async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {
         let tree = self.load_tree(setup.model.clone())?;
+        let has_tasks = tree.parameters.has_tasks && !setup.cutoff_rule.is_counting;
+        let tasks = has_tasks.then(|| Arc::new(EmulatedTasks::new(&setup, self.speed)));
         let threads =
             Arc::new(Mutex::new(Threads::new(tree, setup, self.speed, self.monitor.clone())));
         self.monitor.register_search(&threads);
         let reschedule = Arc::new(Notify::new());
         let task =
             AbortOnDropHandle::new(tokio::spawn(run_timer(threads.clone(), reschedule.clone())));
-        Ok(EmulatedSearch { threads, settings_variant: 0, reschedule, _timer_task: task })
+        let tasks = tasks.map(|tasks| {
+            let task = tokio::spawn(tasks.clone().run_tasks(threads.clone()));
+            (tasks, AbortOnDropHandle::new(task))
+        });
+        Ok(EmulatedSearch { threads, settings_variant: 0, reschedule, _timer_task: task, tasks })
     }
 }
 
@@ -170,6 +179,18 @@ impl Search for EmulatedSearch {
 
     /// A synthetic tree has one way to branch, so hints change nothing.
     fn import_hints(&self, _: &[u8]) {}
+
+    fn take_member_status(&self) -> Option<MemberStatus> {
+        self.tasks.as_ref().map(|(tasks, _)| tasks.get_status())
+    }
+
+    fn set_team(&self, team: &Team) {
+        self.get_job().inspect(|job| job.set_assignment(team.assignment));
+    }
+
+    fn get_job(&self) -> Option<&Job> {
+        self.tasks.as_ref().map(|(tasks, _)| &tasks.job)
+    }
 
     /// Accepts a start whose first column is a point of the tree.
     fn repair_start(&self, start: &[u8]) {

@@ -9,6 +9,7 @@
 
 mod backend;
 mod monitor;
+mod tasks;
 mod threads;
 mod tree;
 mod walk;

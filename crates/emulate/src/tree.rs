@@ -50,6 +50,8 @@ pub struct TreeParameters {
     pub gated_fraction: f64,
     /// The size of the presolved blob.
     pub presolved_bytes: usize,
+    /// Whether the workers also emulate the tasks of a large model.
+    pub has_tasks: bool,
     pub fault: Option<Fault>,
 }
 
@@ -66,6 +68,7 @@ impl TreeParameters {
             root_time: Duration::ZERO,
             gated_fraction: 0.0,
             presolved_bytes: 64,
+            has_tasks: false,
             fault: None,
         }
     }

@@ -1,9 +1,12 @@
 //! The entries of the replicated log, and their replies.
 
 use serde::{Deserialize, Serialize};
+use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
-use crate::{BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, StartOutcome, WorkerId};
+use crate::{
+    BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, RootPart, StartOutcome, WorkerId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
@@ -22,6 +25,7 @@ pub struct JobClock {
     pub connected_thread_seconds: f64,
 }
 
+/// The log stores the variant's index, so a new action goes last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     /// With `replaced_job`, stops that job and puts this one at the front of the queue.
@@ -52,6 +56,14 @@ pub enum Action {
     },
     ReportOutage(JobId, Outage),
     Fail(JobId, String),
+    CommitRoot(JobId, TaskKind, RootPart),
+    /// Raises every open leaf to a certified bound on all feasible points, which assumes no cutoff.
+    RaiseBound(JobId, f64),
+    /// Replaces the tree of `tree_epoch` with one open leaf that keeps its bound.
+    RestartTree {
+        job: JobId,
+        tree_epoch: u64,
+    },
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -100,7 +112,7 @@ pub enum RefinementOutcome {
 pub enum Reply {
     Done,
     Submitted(JobId),
-    /// A presolve result or solution was not taken: there is an earlier or a better one.
+    /// A presolve result, solution, root state or restart was not taken: there is an earlier or a better one.
     Ignored,
     /// One outcome for each batch.
     Refined(Vec<RefinementOutcome>),
@@ -132,6 +144,7 @@ impl Command {
             Action::Update(_, change) | Action::Resume(_, change) => Vec::from_iter(change.start),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
             Action::CommitSolution(_, incumbent) => incumbent.list_blobs(),
+            Action::CommitRoot(_, _, part) => vec![part.blob],
             _ => Vec::new(),
         }
     }

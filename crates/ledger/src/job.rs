@@ -11,7 +11,7 @@ use shunter_tree::{
 use crate::{
     AuditLog, BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobRecord,
     JobStatus, LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply,
-    Start, StartOutcome, WorkerId,
+    RootState, Start, StartOutcome, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -27,9 +27,12 @@ pub struct Job {
     pub tree: Option<OpenTree>,
     /// A subset of the open leaves.
     pub quarantined_leaves: BTreeSet<LeafId>,
-    /// For an audited job, each applied refinement in order, the ledger's own prunes included.
+    /// For an audited job, each refinement of the current tree in order, the ledger's own prunes included.
     pub audit_log: AuditLog,
     pub connected_thread_seconds: f64,
+    /// [`crate::Ledger::encode_snapshot`] stores it.
+    #[serde(skip)]
+    pub root: RootState,
     /// The lowest cutoff that an applied refinement has assumed.
     lowest_cutoff: f64,
     next_sequences: BTreeMap<WorkerId, u64>,
@@ -44,6 +47,7 @@ impl Job {
             quarantined_leaves: BTreeSet::new(),
             audit_log: AuditLog::default(),
             connected_thread_seconds: 0.0,
+            root: RootState::default(),
             lowest_cutoff: f64::INFINITY,
             next_sequences: BTreeMap::new(),
         }
@@ -58,7 +62,16 @@ impl Job {
     pub fn get_root_id(&self) -> Option<LeafId> {
         let record = &self.record;
         let identity = (record.id, &record.spec.request_id, record.presolved_blob?);
-        Some(LeafId::derive_root(&postcard::to_stdvec(&identity).expect("plain data")))
+        let mut bytes = postcard::to_stdvec(&identity).expect("plain data");
+        if self.root.tree_epoch > 0 {
+            bytes.extend(self.root.tree_epoch.to_le_bytes());
+        }
+        Some(LeafId::derive_root(&bytes))
+    }
+
+    pub fn list_blobs(&self) -> Vec<BlobHash> {
+        let root_blobs = self.root.parts.values().flatten().map(|part| part.blob);
+        self.record.list_blobs().into_iter().chain(root_blobs).collect()
     }
 
     /// Returns the sequence number of the next batch that applies for `worker`.
@@ -221,6 +234,35 @@ impl Job {
         RefinementOutcome::Applied { superseded, rejected }
     }
 
+    /// The audit log shows it as one refinement for each leaf that it raises.
+    pub(crate) fn raise_leaf_bounds(&mut self, bound: f64) {
+        let is_counting = self.record.spec.options.is_counting;
+        let tree =
+            self.tree.as_ref().filter(|tree| !is_counting && tree.get_lowest_bound() < bound);
+        let leaves = tree.into_iter().flat_map(OpenTree::iter_leaves);
+        let mut ids = Vec::from_iter(leaves.filter(|leaf| leaf.1 < bound).map(|(id, _)| id));
+        ids.sort_unstable();
+        for leaf_id in ids {
+            let subtree =
+                if bound == f64::INFINITY { Subtree::closed(0) } else { Subtree::open(bound) };
+            self.apply_refinement(Refinement { leaf_id, subtree, cutoff: f64::INFINITY });
+        }
+    }
+
+    /// A counting job would count its closed leaves again, so it never restarts.
+    pub(crate) fn restart_tree(&mut self, tree_epoch: u64) -> Reply {
+        let is_current = self.tree.is_some() && tree_epoch == self.root.tree_epoch;
+        if !is_current || self.record.spec.options.is_counting {
+            return Reply::Ignored;
+        }
+        self.root.tree_epoch += 1;
+        self.tree = self.get_root_id().map(OpenTree::new);
+        self.quarantined_leaves.clear();
+        self.audit_log = AuditLog::default();
+        self.raise_leaf_bounds(self.record.bound);
+        Reply::Done
+    }
+
     pub(crate) fn quarantine_leaves(&mut self, ids: Vec<LeafId>) {
         if let Some(tree) = &self.tree {
             self.quarantined_leaves.extend(ids.into_iter().filter(|&id| tree.is_open(id)));
@@ -264,6 +306,7 @@ impl Job {
         }
         self.tree.take_if(|tree| tree.leaf_count() == 0 || status == JobStatus::Unbounded);
         if self.tree.is_none() {
+            self.root.parts = Default::default();
             self.next_sequences.clear();
             self.quarantined_leaves.clear();
         }

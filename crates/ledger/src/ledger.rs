@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, BlobHash, Command, Job, JobChange, JobId, JobRecord, JobSpec, JobStatus, LedgerError,
-    Reply, StartOutcome,
+    Reply, RootState, StartOutcome,
 };
 
-/// The replicated state. Its serde form is the snapshot.
+/// The replicated state.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     jobs: BTreeMap<JobId, Job>,
@@ -20,6 +20,22 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Returns the serde form, followed by the root state of each job.
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let roots = Vec::from_iter(self.jobs.values().map(|job| &job.root));
+        postcard::to_stdvec(&(self, roots)).expect("plain data")
+    }
+
+    /// Also reads a snapshot of storage format 2, which ends before the root states.
+    pub fn decode_snapshot(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut ledger, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !rest.is_empty() {
+            let roots: Vec<RootState> = postcard::from_bytes(rest)?;
+            ledger.jobs.values_mut().zip(roots).for_each(|(job, root)| job.root = root);
+        }
+        Ok(ledger)
+    }
+
     pub fn get_job(&self, id: JobId) -> Result<&Job, LedgerError> {
         self.jobs.get(&id).ok_or(LedgerError::UnknownJob(id))
     }
@@ -44,7 +60,7 @@ impl Ledger {
 
     /// Returns the blobs that the state refers to.
     pub fn list_blobs(&self) -> BTreeSet<BlobHash> {
-        self.iter_jobs().flat_map(|job| job.record.list_blobs()).collect()
+        self.iter_jobs().flat_map(|job| job.list_blobs()).collect()
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply, LedgerError> {
@@ -74,6 +90,14 @@ impl Ledger {
             Action::Refine(id, batches) => {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));
             }
+            Action::CommitRoot(id, kind, part) => {
+                let is_taken = self.get_running_job_mut(id)?.root.commit_part(kind, part);
+                return Ok(if is_taken { Reply::Done } else { Reply::Ignored });
+            }
+            Action::RestartTree { job, tree_epoch } => {
+                return Ok(self.get_running_job_mut(job)?.restart_tree(tree_epoch));
+            }
+            Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.raise_leaf_bounds(bound),
             Action::Cancel(id) => self.cancel_job(id, unix_ms)?,
             Action::Update(id, change) => {
                 self.get_job_mut(id, JobStatus::is_active)?.change_options(change)?;

@@ -6,6 +6,7 @@
 //! - A leaf is consumed once: a refinement applies only while its leaf is open.
 //! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
 //! - The incumbent never gets worse, and the bound never decreases.
+//! - A root state is replaced only by a successor whose bound is no lower.
 //! - Only the ledger ends a job, and at most one job is running.
 
 mod audit_log;
@@ -16,6 +17,7 @@ mod job;
 mod ledger;
 mod open_tree;
 mod record;
+mod root_state;
 
 pub use audit_log::AuditLog;
 pub use command::{
@@ -28,3 +30,4 @@ pub use job::Job;
 pub use ledger::Ledger;
 pub use open_tree::OpenTree;
 pub use record::{Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, Start, StartOutcome};
+pub use root_state::{RootPart, RootState};

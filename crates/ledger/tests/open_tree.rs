@@ -94,7 +94,7 @@ proptest! {
             refine_reference(&mut expected, leaf, &subtree);
             refine_leaves(&mut ledger, sequence, vec![(leaf_id, subtree)]);
             if is_restored {
-                ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
+                ledger = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
             }
             prop_assert_eq!(&list_leaves(&ledger), &expected);
             prop_assert_eq!(list_leaves(&clone), cloned_leaves);
@@ -148,7 +148,7 @@ fn large_tree_survives_snapshots_and_pruning() {
         if sequence % 10 == 0 {
             assert_leaves(&ledger, &leaves);
             assert_leaves(&clone, &cloned_leaves);
-            ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
+            ledger = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
         }
     }
     leaves.sort_by(|left, right| left.1.total_cmp(&right.1));

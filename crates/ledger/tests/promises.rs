@@ -1,6 +1,7 @@
 //! The promises that the ledger keeps by itself, as short scripts.
 
 use shunter_ledger::*;
+use shunter_policy::TaskKind;
 use shunter_tree::SubtreeNode::{self, Open};
 use shunter_tree::{Branch, LeafId, ObjectiveLattice, Refinement, Statistics, Subtree};
 
@@ -30,7 +31,7 @@ impl Fixture {
 
     /// Each command passes through a snapshot, so that each script also tests recovery.
     fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
-        self.0 = postcard::from_bytes(&postcard::to_stdvec(&self.0).unwrap()).unwrap();
+        self.0 = Ledger::decode_snapshot(&self.0.encode_snapshot()).unwrap();
         self.0.apply(Command { unix_ms: 0, clock: None, action })
     }
 
@@ -190,4 +191,56 @@ fn a_replaced_job_keeps_its_tree_and_resumes() {
     fixture.apply(Action::Resume(JOB, JobChange::default())).unwrap();
     let queue: Vec<_> = fixture.0.iter_queue().map(|job| job.record.id.0).collect();
     assert_eq!((queue, fixture.get_record().open_node_count), (vec![3, 2, 1], 2));
+}
+
+#[test]
+fn a_root_state_is_replaced_only_by_its_successor_and_outlives_a_cancel() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    let create_part = |(version, bound): (u64, f64)| RootPart {
+        version,
+        blob: BlobHash::hash_bytes(&bound.to_le_bytes()),
+        bound,
+    };
+    let is_taken = [(2, 1.0), (1, 10.0), (1, 11.0), (2, 9.0), (2, 12.0)].map(|state| {
+        fixture.apply(Action::CommitRoot(JOB, TaskKind::Relax, create_part(state)))
+            == Ok(Reply::Done)
+    });
+    assert_eq!(is_taken, [false, true, false, false, true]);
+    fixture.apply(Action::Cancel(JOB)).unwrap();
+    fixture.apply(Action::Resume(JOB, JobChange::default())).unwrap();
+    let (current, blobs) = (create_part((2, 12.0)), fixture.0.list_blobs());
+    assert_eq!(fixture.0.get_job(JOB).unwrap().root.parts[TaskKind::Relax], Some(current));
+    assert!(blobs.contains(&current.blob) && !blobs.contains(&create_part((1, 10.0)).blob));
+    assert_eq!(fixture.get_record().bound, f64::NEG_INFINITY);
+}
+
+#[test]
+fn a_root_bound_raises_every_leaf_and_can_end_the_job() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.refine_best_leaf(&[SPLIT, Open { bound: 3.0 }, Open { bound: 5.0 }], NO_CUTOFF);
+    fixture.commit_solution(9.0);
+    fixture.apply(Action::RaiseBound(JOB, 6.0)).unwrap();
+    assert_eq!((fixture.get_record().bound, fixture.get_record().open_node_count), (6.0, 2));
+    fixture.apply(Action::RaiseBound(JOB, 8.5)).unwrap();
+    let record = fixture.get_record();
+    assert_eq!((record.status, record.open_node_count), (JobStatus::Optimal, 0));
+}
+
+#[test]
+fn a_restart_keeps_the_bound_and_refuses_the_leaves_of_the_old_tree() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    let old_root = fixture.get_best_leaf();
+    fixture.refine_best_leaf(&[SPLIT, Open { bound: 3.0 }, Open { bound: 5.0 }], NO_CUTOFF);
+    let restart = Action::RestartTree { job: JOB, tree_epoch: 0 };
+    assert_eq!(fixture.apply(restart.clone()), Ok(Reply::Done));
+    assert_eq!(fixture.apply(restart.clone()), Ok(Reply::Ignored));
+    assert_eq!(
+        fixture.send_batch((1, 0), old_root, &[CLOSED], NO_CUTOFF),
+        RefinementOutcome::Applied { superseded: vec![old_root], rejected: vec![] }
+    );
+    let tree = fixture.0.get_job(JOB).unwrap().tree.as_ref().unwrap();
+    assert_eq!(Vec::from_iter(tree.iter_leaves()), [(tree.root_id(), 3.0)]);
+
+    let mut fixture = Fixture::start_job(JobOptions { is_counting: true, ..Default::default() });
+    assert_eq!(fixture.apply(restart), Ok(Reply::Ignored));
 }

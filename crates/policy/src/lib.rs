@@ -15,4 +15,4 @@ mod roles;
 pub use allocator::{Slot, ThreadAllocator};
 pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
 pub use policy::Policy;
-pub use report::{Report, Usage, get_report_interval};
+pub use report::{Report, Usage, get_batch_interval, get_report_interval};

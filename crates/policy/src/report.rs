@@ -11,6 +11,11 @@ pub fn get_report_interval(process_count: usize) -> Duration {
     Duration::from_millis(500) + Duration::from_millis(1) * process_count as u32
 }
 
+/// Returns the least time between two batches of task messages from or to one process.
+pub fn get_batch_interval(process_count: usize) -> Duration {
+    Duration::from_millis(5) + Duration::from_micros(100) * process_count as u32
+}
+
 /// What one kind of task has cost and gained since the previous report.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Usage {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, JobId};
+use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice};
 
 use crate::{CheckpointReport, Pacing, RunId};
@@ -16,8 +17,8 @@ pub enum Request {
     FetchBlob(BlobHash),
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
     SubmitPresolve { job_id: JobId, lattice: Option<ObjectiveLattice> },
-    /// Followed by a blob that the leader serves from memory for a while. The reply is `()`.
-    SubmitHint,
+    /// Followed by a root state as a blob. The reply tells whether it is now the current one.
+    CommitRoot { job_id: JobId, kind: TaskKind, version: u64, bound: f64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

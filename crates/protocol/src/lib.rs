@@ -20,7 +20,7 @@ use shunter_ledger::JobId;
 
 pub use connection::{Admission, Registration, Request, Resumption, WorkerDescription};
 pub use sharing::{
-    MemberStatus, RootProgress, SharingReport, SharingUpdate, Team, VectorEncoding, VectorUpdate,
+    MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team, VectorEncoding, VectorUpdate,
 };
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};

@@ -1,31 +1,30 @@
-//! What workers share besides the tree: the incumbent's vector, moves, and a large model's root.
+//! What workers share besides the tree: the incumbent's vector, roles and the messages of tasks.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_ledger::BlobHash;
+use shunter_ledger::RootPart;
+use shunter_policy::{Assignment, ByKind, Recipient, Report, TaskKind};
 
 /// From a worker. Each may be lost with its connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SharingReport {
     /// Stands until the leader has a better vector than the one with this objective.
-    RequestVector { held_objective: Option<f64> },
-    /// The first one makes the worker a member of the team that searches a large model.
-    Status(MemberStatus),
-    /// Improvements of the incumbent as sparse differences in the presolved columns.
-    Moves(Bytes),
-    /// The leader holds this blob since a [`crate::Request::SubmitHint`].
-    RootSnapshot(BlobHash),
-    /// Increments of counters that the leader sums without knowing their meaning.
-    Usage(Vec<f64>),
+    RequestVector {
+        held_objective: Option<f64>,
+    },
+    /// The first one makes the worker a member of the team that runs tasks outside the tree.
+    Status(Box<MemberStatus>),
+    Messages(Vec<TaskMessage<Recipient>>),
+    /// Only the combiner of the tree is heard.
+    RestartTree,
 }
 
 /// From the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SharingUpdate {
     Vector(VectorUpdate),
-    Team(Team),
-    /// The reply to [`SharingReport::Usage`]: what the other workers have added since the last one.
-    Usage(Vec<f64>),
+    Team(Box<Team>),
+    Messages(Vec<TaskMessage<usize>>),
 }
 
 /// The vector of a committed solution, in the original columns.
@@ -45,36 +44,26 @@ pub enum VectorEncoding {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MemberStatus {
+    pub report: Report,
     pub busy_thread_count: u32,
-    /// Present while the worker solves the root for the team.
-    pub root: Option<RootProgress>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RootProgress {
     /// Certified for every feasible point, so it assumes no cutoff.
-    pub bound: f64,
-    /// Whether the simplex root has finished, so that a tree can be searched.
-    pub has_tree: bool,
+    pub root_bound: f64,
 }
 
-impl Default for RootProgress {
-    fn default() -> Self {
-        Self { bound: f64::NEG_INFINITY, has_tree: false }
-    }
-}
-
-/// The role of one member, and what is known of the root.
+/// The assignment of one member, and what is known of the root.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Team {
-    pub process_index: u32,
-    pub process_count: u32,
-    /// The threads of the members with a lower `process_index`.
-    pub first_thread_index: u32,
-    pub cluster_thread_count: u32,
-    pub solves_root: bool,
-    /// Whether the member dives from the root's solution even though there is an incumbent.
-    pub is_diver: bool,
-    pub root: RootProgress,
-    pub root_snapshot: Option<BlobHash>,
+    pub assignment: Assignment,
+    /// The highest [`MemberStatus::root_bound`].
+    pub root_bound: f64,
+    pub root_parts: ByKind<Option<RootPart>>,
+}
+
+/// Opaque data between the task sources of `kind`. `Peer` is the recipient on the way to the leader,
+/// and the sender's process index on the way from it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskMessage<Peer> {
+    pub kind: TaskKind,
+    pub peer: Peer,
+    pub payload: Bytes,
 }

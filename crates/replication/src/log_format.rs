@@ -12,7 +12,9 @@ use shunter_transport::{ClusterId, ReplicaId, decode_message};
 use crate::log_image::{LogImage, Record};
 
 /// The version of everything in a data directory, the commands and the state included.
-pub const STORAGE_FORMAT_VERSION: u32 = 2;
+pub const STORAGE_FORMAT_VERSION: u32 = 3;
+/// Its records and commands are a subset of the current ones. A replica rewrites its log at each start.
+const OLDEST_STORAGE_FORMAT_VERSION: u32 = 2;
 pub(crate) const LOG_FILE_NAME: &str = "log";
 const MAGIC: &[u8; 8] = b"SHNTLOG\0";
 const FILE_HEADER_BYTES: usize = 40;
@@ -88,10 +90,10 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     let Some((version, identity)) = decode_header(file) else {
         return Ok(DecodedLog { is_damaged: true, ..DecodedLog::default() });
     };
-    if version != STORAGE_FORMAT_VERSION {
+    if !(OLDEST_STORAGE_FORMAT_VERSION..=STORAGE_FORMAT_VERSION).contains(&version) {
         let message = format!(
             "the data directory has storage format version {version}, expected \
-             {STORAGE_FORMAT_VERSION}"
+             {OLDEST_STORAGE_FORMAT_VERSION} to {STORAGE_FORMAT_VERSION}"
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
@@ -161,7 +163,7 @@ mod tests {
     #[test]
     fn unknown_version_is_refused_by_number() {
         let error = decode_log(&encode_header(99, IDENTITY)).err().unwrap();
-        let expected = format!("storage format version 99, expected {STORAGE_FORMAT_VERSION}");
+        let expected = format!("storage format version 99, expected 2 to {STORAGE_FORMAT_VERSION}");
         assert!(error.to_string().contains(&expected), "{error}");
     }
 }

@@ -32,6 +32,14 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
 
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
+
+    fn encode_snapshot(&self) -> io::Result<Vec<u8>> {
+        encode_message(self)
+    }
+
+    fn decode_snapshot(data: &[u8]) -> io::Result<Self> {
+        decode_message(data)
+    }
 }
 
 /// Receives the index and the encoded command of each entry before it is applied. Raft's own
@@ -55,11 +63,11 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
 
     fn capture_state(&self) -> SerializeState {
         let state = self.read().clone();
-        Box::new(move || Ok((encode_message(&state)?, state.list_blobs())))
+        Box::new(move || Ok((state.encode_snapshot()?, state.list_blobs())))
     }
 
     fn restore_state(&self, data: &[u8]) -> io::Result<()> {
-        let state = decode_message(data)?;
+        let state = M::decode_snapshot(data)?;
         // The old state is freed after the lock is released.
         let _old_state = std::mem::replace(&mut *self.write(), state);
         Ok(())

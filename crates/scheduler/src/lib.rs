@@ -28,6 +28,6 @@ pub use clock::Time;
 pub use config::{RampUp, SchedulerConfig};
 pub use outbox::Output;
 pub use scheduler::Scheduler;
-pub use sharing::{EncodedVector, MergeOutcome, SharingResult, SharingTask};
+pub use sharing::{EncodedVector, EncodingRequest};
 pub use summary::{ClusterSummary, LiveJob, Phase, SchedulerMetrics, WorkerSummary};
 pub use workers::{ConnectionId, Departure};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shunter_ledger::{Action, JobId, RefinementBatch};
 use shunter_protocol::{RunId, ToWorker};
 
-use crate::{ConnectionId, SharingTask};
+use crate::{ConnectionId, EncodingRequest};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {
@@ -18,8 +18,8 @@ pub enum Output {
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
     CommitSolution(JobId, Bytes),
-    /// The shell runs the task, then calls `handle_sharing_result` unless the job has ended.
-    Share(RunId, SharingTask),
+    /// The shell encodes the vector, then calls `handle_encoded_vector` unless the job has ended.
+    EncodeVector(RunId, EncodingRequest),
 }
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Assigns the presolve of a job to one worker, and retries it elsewhere.
+//! Assigns the presolve of a job to one worker, backs it up when it is late, and retries it elsewhere.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::{
 /// crashes count.
 const MINIMAL_CRASH_COUNT: u32 = 4;
 const FAILED_CRASH_COUNT: u32 = 8;
+/// After each of these times, a further worker presolves too. It has nothing else to do.
+const BACKUP_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
 
 #[derive(Default)]
 pub(crate) struct PresolveTask {
@@ -23,6 +25,7 @@ pub(crate) struct PresolveTask {
     pub assignee: Option<(ConnectionId, Duration)>,
     /// The processes that were lost during presolve, and have not returned.
     crashed_processes: Vec<u64>,
+    backups: Vec<ConnectionId>,
     required_uptime: Duration,
     error_count: u32,
     last_error: Option<String>,
@@ -78,10 +81,21 @@ impl PresolveTask {
         now: Duration,
         outbox: &mut Outbox,
     ) {
-        if self.assignee.is_some() || self.has_failed_job {
+        if self.has_failed_job {
             return;
         }
         let crash_count = self.count_crashes();
+        if let Some((assignee, assigned_at)) = self.assignee {
+            let delay = BACKUP_DELAYS.get(self.backups.len()).filter(|_| crash_count <= 1);
+            let is_free = |other, _: &Worker| other != assignee && !self.backups.contains(&other);
+            if delay.is_some_and(|&delay| now >= assigned_at + delay)
+                && let Some(backup) = find_largest_worker(workers, is_free)
+            {
+                self.backups.push(backup);
+                outbox.send_message(backup, ToWorker::Presolve { is_minimal: false });
+            }
+            return;
+        }
         if crash_count >= FAILED_CRASH_COUNT {
             self.has_failed_job = true;
             let cause = self.last_error.take();
@@ -89,12 +103,8 @@ impl PresolveTask {
             return outbox
                 .propose_action(Action::Fail(job_id, format!("presolve failed: {cause}")));
         }
-        let is_eligible = |worker: &Worker| now - worker.joined_at >= self.required_uptime;
-        let eligible = workers.iter_workers().filter(|(_, worker)| is_eligible(worker));
-        let largest = eligible.max_by_key(|(connection, worker)| {
-            (worker.description.thread_count, std::cmp::Reverse(*connection))
-        });
-        if let Some((connection, _)) = largest {
+        let is_eligible = |_, worker: &Worker| now - worker.joined_at >= self.required_uptime;
+        if let Some(connection) = find_largest_worker(workers, is_eligible) {
             self.assignee = Some((connection, now));
             let is_minimal = crash_count >= MINIMAL_CRASH_COUNT;
             outbox.send_message(connection, ToWorker::Presolve { is_minimal });
@@ -104,4 +114,16 @@ impl PresolveTask {
     fn count_crashes(&self) -> u32 {
         self.crashed_processes.len() as u32 + MINIMAL_CRASH_COUNT * self.error_count
     }
+}
+
+fn find_largest_worker(
+    workers: &Workers,
+    is_eligible: impl Fn(ConnectionId, &Worker) -> bool,
+) -> Option<ConnectionId> {
+    let eligible =
+        workers.iter_workers().filter(|&(connection, worker)| is_eligible(connection, worker));
+    let get_rank = |&(connection, worker): &(ConnectionId, &Worker)| {
+        (worker.description.thread_count, std::cmp::Reverse(connection))
+    };
+    eligible.max_by_key(get_rank).map(|(connection, _)| connection)
 }

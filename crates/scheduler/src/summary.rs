@@ -69,9 +69,9 @@ pub struct SchedulerMetrics {
     pub recovered_leaf_count: u64,
     pub backup_count: u64,
     pub lost_worker_count: u64,
-    pub offered_move_count: u64,
-    /// Offered moves of which at least a part is in a committed solution.
-    pub merged_move_count: u64,
+    pub relayed_task_bytes: u64,
+    /// Messages between tasks that exceeded the budget of the relay.
+    pub dropped_task_message_count: u64,
     /// Incumbent vectors and their differences, sent to workers.
     pub sent_vector_bytes: u64,
     /// Blob transfers that were started, by their source.

@@ -12,7 +12,6 @@ mod exact_leaf;
 mod formulation;
 mod general;
 mod heuristics;
-mod large;
 mod polish;
 mod pool;
 mod prepare;
@@ -31,7 +30,6 @@ mod task_context;
 mod undercut;
 mod witness;
 
-pub use large::{Assignment, ClusterLink, LinkEvent};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare};
 pub use search_pool::SearchPool;

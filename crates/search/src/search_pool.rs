@@ -82,6 +82,11 @@ impl SearchPool {
         })
     }
 
+    /// Returns whether tasks run outside the tree.
+    pub fn has_sources(&self) -> bool {
+        sources::are_sources_due(&self.shared, &self.shared.lock_state())
+    }
+
     pub fn set_assignment(&self, assignment: Assignment) {
         self.shared.job.iter().for_each(|job| job.set_assignment(assignment));
         self.start_root_if_due();

@@ -77,7 +77,6 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     tracing::debug!(column_count, row_count, lattice = ?prepared.get_lattice(), "presolved");
     let rule = CutoffRule { lattice: prepared.get_lattice(), gap, objective_limit, is_counting };
     let config = PoolConfig {
-        link: None,
         job: Some(Arc::new(Job::new(thread_count, true, |_| {}))),
         original: problem.clone(),
         prepared,

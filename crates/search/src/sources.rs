@@ -56,15 +56,10 @@ fn is_unraced(problem: &Problem) -> bool {
     is_large(problem) && problem.row_count() >= UNRACED_ROW_COUNT
 }
 
-pub(crate) fn is_enabled() -> bool {
-    std::env::var_os("SHUNTER_TASKS").is_some()
-}
-
 pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTable> {
     let problem = &shared.prepared.get_presolved()?.problem;
     let job = shared.job.clone().filter(|_| {
-        is_enabled()
-            && shared.settings.uses_special_engines
+        shared.settings.uses_special_engines
             && !state.cutoff_rule.is_counting
             && problem.is_integer.contains(&true)
     })?;

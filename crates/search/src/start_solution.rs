@@ -37,9 +37,6 @@ pub(crate) fn process_start_solution(
         let is_unchanged = shared.original.verify_solution(&mut complete) == Ok(objective);
         return if is_unchanged { StartOutcome::Accepted } else { StartOutcome::Repaired };
     }
-    if let Some(improvement) = &shared.improvement {
-        return crate::large::repair_start(context, improvement, values);
-    }
     let problem = shared.prepared.get_problem();
     if let Some(job) = shared.job.as_ref().filter(|_| crate::sources::is_large(problem)) {
         let get_value =

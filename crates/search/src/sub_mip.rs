@@ -139,7 +139,6 @@ impl<'a> SubMip<'a> {
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
         let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
         let config = PoolConfig {
-            link: None,
             job: None,
             original: problem.clone(),
             cutoff_rule: CutoffRule { lattice, objective_limit, ..CutoffRule::default() },

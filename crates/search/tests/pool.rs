@@ -54,7 +54,6 @@ impl Harness {
         let decoded = Prepared::decode(prepared.encode().into()).unwrap();
         assert_eq!(decoded, prepared);
         let config = PoolConfig {
-            link: None,
             job: None,
             original: problem.clone(),
             cutoff_rule: CutoffRule {

@@ -22,6 +22,7 @@ impl Instance {
             has_pruning: context.draw_bool(0.4),
             root_time: Duration::from_millis(context.draw_log_uniform(1..2000)),
             presolved_bytes: context.draw_log_uniform(8..100_000) as usize,
+            has_tasks: context.draw_bool(0.6),
             ..TreeParameters::new(context.draw_seed(), point_count)
         };
         if context.draw_bool(0.1) {

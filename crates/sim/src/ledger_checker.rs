@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shunter_ledger::{
     Action, Command, Job, JobId, JobOptions, JobRecord, JobStatus, Ledger, RefinementBatch,
-    RefinementOutcome, Reply, WorkerId,
+    RefinementOutcome, Reply, RootState, WorkerId,
 };
 use shunter_tree::{Decision, LeafId, Refinement, SubtreeNode};
 
@@ -37,6 +37,7 @@ struct JobChecker {
     id: Option<JobId>,
     /// `None` before presolve.
     open_leaves: Option<BTreeMap<LeafId, Vec<Decision>>>,
+    root: RootState,
     applied_batches: BTreeSet<(WorkerId, u64)>,
     objective: f64,
     bound: f64,
@@ -51,6 +52,7 @@ impl LedgerChecker {
             options,
             id: None,
             open_leaves: None,
+            root: RootState::default(),
             applied_batches: BTreeSet::new(),
             objective: f64::INFINITY,
             bound: f64::NEG_INFINITY,
@@ -74,6 +76,7 @@ impl LedgerChecker {
                     results.try_for_each(|(batch, outcome)| checker.check_batch(batch, outcome))?;
                 }
                 checker.check_record(&job.record)?;
+                checker.check_root(job)?;
                 checker.check_tree(job)?;
                 checker.check_status(&job.record)
             };
@@ -182,6 +185,24 @@ impl JobChecker {
             record.statistics.node_count <= self.reported_node_count,
             "P4: nodes are counted twice"
         );
+        Ok(())
+    }
+
+    fn check_root(&mut self, Job { root, tree, .. }: &Job) -> Verdict {
+        let previous = std::mem::replace(&mut self.root, root.clone());
+        if root.tree_epoch != previous.tree_epoch {
+            require!(!self.options.is_counting, "P4: a counting job restarted");
+            self.open_leaves = None;
+        }
+        for (kind, old) in previous.parts.into_iter().filter(|_| tree.is_some()) {
+            let (new, Some(old)) = (root.parts[kind], old) else { continue };
+            require!(
+                new.is_some_and(
+                    |new| new == old || (new.version > old.version && new.bound >= old.bound)
+                ),
+                "the root state of {kind:?} went from {old:?} to {new:?}"
+            );
+        }
         Ok(())
     }
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shunter_coordinator::{Coordinator, CoordinatorConfig, RampUp, SchedulerConfig};
 use shunter_emulate::EmulatedBackend;
-use shunter_ledger::{Action, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger, Reply};
+use shunter_ledger::{
+    Action, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger, Reply,
+};
 use shunter_transport::{Role, decode_message};
 use shunter_worker::{WorkerConfig, run_worker};
 use tokio::time::{Instant, sleep};
@@ -130,9 +132,15 @@ impl SolveWorkload {
     async fn run_coordinator(self, boot: Boot) {
         let (context, history) = (self.context.clone(), self.history.clone());
         let check_commit = move |command: &[u8]| {
-            let command = decode_message(command).expect("the log holds ledger commands");
+            let command: Command = decode_message(command).expect("the log holds ledger commands");
             tracing::trace!(?command);
             context.count_event("ledger command checked");
+            match command.action {
+                Action::CommitRoot(..) => context.count_event("root state proposed"),
+                Action::RaiseBound(..) => context.count_event("root bound proposed"),
+                Action::RestartTree { .. } => context.count_event("restart proposed"),
+                _ => {}
+            }
             if let Err(violation) = history.lock().checker.check_command(command) {
                 context.report_violation(violation);
             }

@@ -49,6 +49,7 @@ pub struct PublishedState {
 pub enum JobEvent {
     SendMessage { kind: TaskKind, recipient: Recipient, payload: Bytes },
     PublishState { kind: TaskKind, bound: f64, payload: Bytes },
+    RestartTree,
 }
 
 #[derive(Default)]
@@ -143,6 +144,11 @@ impl Job {
     /// replaces one that is still on its way.
     pub fn publish_state(&self, kind: TaskKind, bound: f64, payload: Bytes) {
         (self.on_event)(JobEvent::PublishState { kind, bound, payload });
+    }
+
+    /// Asks the leader to discard the tree of the job. It may refuse.
+    pub fn request_restart(&self) {
+        (self.on_event)(JobEvent::RestartTree);
     }
 
     /// Returns the latest state of `kind` that another process or an earlier run has published. A

@@ -4,7 +4,8 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
-use shunter_protocol::{MemberStatus, SharingReport, Team};
+use shunter_protocol::{MemberStatus, Team};
+use shunter_task::{Job, JobEvent};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
 pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
@@ -16,10 +17,8 @@ pub enum SearchEvent {
         objective: f64,
         values: Arc<[f64]>,
     },
-    /// Moves or usage for the team. No cutoff depends on them.
-    Sharing(SharingReport),
-    /// The state of the root that this worker solves for the team.
-    RootSnapshot(Bytes),
+    /// Data of a task source for other processes. No cutoff depends on it.
+    Task(JobEvent),
     /// The frontier has no node left, or has the surplus or the flush that was requested.
     FrontierChanged,
     /// A thread found no node. It is sent at most once between two accesses to the frontier.
@@ -102,16 +101,17 @@ pub trait Search: Send + 'static {
 
     fn import_hints(&self, hints: &[u8]);
 
-    /// Returns `None` unless the model is so large that the workers share one root.
-    fn get_member_status(&self) -> Option<MemberStatus> {
+    /// Returns the work since the previous call, or `None` while no task runs outside the tree.
+    fn take_member_status(&self) -> Option<MemberStatus> {
         None
     }
 
     fn set_team(&self, _team: &Team) {}
 
-    fn add_usage(&self, _usage: Vec<f64>) {}
-
-    fn import_root_snapshot(&self, _snapshot: Bytes) {}
+    /// Returns what receives the messages and root states of other processes.
+    fn get_job(&self) -> Option<&Job> {
+        None
+    }
 
     /// Tries an encoded solution, in which NaN is undecided. [`SearchEvent::StartProcessed`] follows.
     fn repair_start(&self, start: &[u8]);

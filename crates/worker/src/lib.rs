@@ -13,7 +13,7 @@ mod blob_store;
 mod config;
 mod job_tasks;
 mod link;
-mod root_snapshots;
+mod root_states;
 mod session;
 mod shell;
 mod solver;

@@ -8,11 +8,9 @@ use std::{
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
 use shunter_model::{Array, DecodeError, Model, Problem, decode_solution};
-use shunter_protocol::{MemberStatus, RootProgress, SharingReport, Team};
-use shunter_search::{
-    Assignment, ClusterLink, LinkEvent, PoolConfig, PrepareOptions, Prepared, SearchPool, Settings,
-    prepare,
-};
+use shunter_protocol::{MemberStatus, Team};
+use shunter_search::{PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, prepare};
+use shunter_task::Job;
 use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
@@ -28,7 +26,6 @@ pub struct SolverSearch {
     pool: SearchPool,
     config: PoolConfig,
     model: Array<u8>,
-    link: Arc<ClusterLink>,
     settings_variant: u32,
     events: EventSender,
 }
@@ -62,19 +59,10 @@ impl SearchBackend for SolverBackend {
     async fn start_search(&self, setup: SearchSetup) -> Result<SolverSearch, String> {
         run_catching_panic(move || {
             let events = setup.events.clone();
-            let link = Arc::new(ClusterLink::new(move |event| {
-                _ = events.send(match event {
-                    LinkEvent::Moves(moves) => {
-                        SearchEvent::Sharing(SharingReport::Moves(moves.into()))
-                    }
-                    LinkEvent::Usage(usage) => SearchEvent::Sharing(SharingReport::Usage(usage)),
-                    LinkEvent::RootSnapshot(bytes) => SearchEvent::RootSnapshot(bytes.into()),
-                });
-            }));
+            let on_event = move |event| _ = events.send(SearchEvent::Task(event));
             let model = Array::from_owner(setup.model);
             let config = PoolConfig {
-                link: Some(link.clone()),
-                job: None,
+                job: Some(Job::new(setup.thread_count, false, on_event).into()),
                 original: Problem::decode_blob(model.clone())?,
                 prepared: Arc::new(Prepared::decode(Array::from_owner(setup.presolved))?),
                 cutoff_rule: setup.cutoff_rule,
@@ -84,14 +72,7 @@ impl SearchBackend for SolverBackend {
                 max_open_node_count: usize::MAX,
             };
             let pool = start_pool(config.clone(), model.clone(), setup.events.clone());
-            Ok(SolverSearch {
-                pool,
-                config,
-                model,
-                link,
-                settings_variant: 0,
-                events: setup.events,
-            })
+            Ok(SolverSearch { pool, config, model, settings_variant: 0, events: setup.events })
         })
         .await
     }
@@ -113,7 +94,7 @@ impl Search for SolverSearch {
     fn set_settings_variant(&mut self, variant: u32) {
         // The settings do not matter before the tree, and a restart would lose the shared search.
         if std::mem::replace(&mut self.settings_variant, variant) != variant
-            && !self.link.is_in_use()
+            && !self.pool.has_sources()
         {
             self.config.settings = Settings::for_racing_variant(variant);
             self.pool = start_pool(self.config.clone(), self.model.clone(), self.events.clone());
@@ -148,36 +129,21 @@ impl Search for SolverSearch {
         self.pool.import_hints(hints);
     }
 
-    fn get_member_status(&self) -> Option<MemberStatus> {
-        let get_progress = || RootProgress {
-            bound: self.pool.get_unconditional_bound(),
-            has_tree: self.pool.has_formulation(),
-        };
-        self.link.is_in_use().then(|| MemberStatus {
+    fn take_member_status(&self) -> Option<MemberStatus> {
+        Some(MemberStatus {
+            report: self.pool.take_report()?,
             busy_thread_count: self.pool.get_busy_thread_count() as u32,
-            root: self.link.get_assignment().solves_root.then(get_progress),
+            root_bound: self.pool.get_unconditional_bound(),
         })
     }
 
     fn set_team(&self, team: &Team) {
-        self.pool.adopt_remote_bound(team.root.bound);
-        self.link.set_assignment(Assignment {
-            process_index: team.process_index as usize,
-            process_count: team.process_count as usize,
-            first_thread_index: team.first_thread_index as usize,
-            cluster_thread_count: team.cluster_thread_count as usize,
-            solves_root: team.solves_root,
-            is_diver: team.is_diver,
-            has_tree: team.root.has_tree,
-        });
+        self.pool.adopt_remote_bound(team.root_bound);
+        self.pool.set_assignment(team.assignment);
     }
 
-    fn add_usage(&self, usage: Vec<f64>) {
-        self.link.add_usage(usage);
-    }
-
-    fn import_root_snapshot(&self, snapshot: Bytes) {
-        self.link.set_root_snapshot(Array::from_owner(snapshot));
+    fn get_job(&self) -> Option<&Job> {
+        self.config.job.as_deref()
     }
 
     fn repair_start(&self, start: &[u8]) {

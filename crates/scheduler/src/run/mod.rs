@@ -44,6 +44,8 @@ pub(crate) struct Context<'a> {
 
 pub(crate) struct Run {
     id: RunId,
+    /// The root of the tree that the holdings and the pool belong to.
+    root_id: Option<LeafId>,
     holdings: Holdings,
     pool: Pool,
     searchers: Searchers,
@@ -67,6 +69,7 @@ impl Run {
     pub fn new(id: RunId, config: &SchedulerConfig, is_inherited: bool, now: Duration) -> Self {
         Self {
             id,
+            root_id: None,
             holdings: Holdings::default(),
             pool: Pool::default(),
             searchers: Searchers::new(config.heaviness),
@@ -157,11 +160,29 @@ impl Run {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        self.follow_restart(context);
         self.propose_checkpoints(context);
         self.advance_reconciliation(context);
         self.advance_race(context);
         self.dispatch_leaves(context);
         self.request_releases(context);
+    }
+
+    /// After a restart of the tree, revokes all leaves of the old one and pools the new root.
+    fn follow_restart(&mut self, context: &mut Context) {
+        let root_id = context.tree.root_id();
+        if self.root_id.replace(root_id).is_none_or(|previous| previous == root_id) {
+            return;
+        }
+        let list_claims = |(connection, _)| {
+            self.holdings.iter_leaves(connection).map(move |(id, _)| (connection, id))
+        };
+        let mut claims = Vec::from_iter(self.searchers.iter_searchers().flat_map(list_claims));
+        claims.sort_unstable();
+        self.revoke_leaves(claims, context);
+        self.pool = Pool::default();
+        self.isolated_leaves.clear();
+        self.reconciliation = Reconciliation::new(context.config, false, context.now);
     }
 
     /// The work that may scan all workers, and so runs only at the maintenance interval.

@@ -72,7 +72,8 @@ impl Scheduler {
             metrics.commit_latency_seconds = 0.0;
         }
         let mut open_node_count = 0;
-        if let Some((active, Job { record, .. })) = self.job.as_mut().zip(ledger.get_running_job())
+        if let Some((active, job @ Job { record, .. })) =
+            self.job.as_mut().zip(ledger.get_running_job())
         {
             let node_count = record.statistics.node_count;
             if node_count > active.sampled_node_count {
@@ -80,9 +81,7 @@ impl Scheduler {
             }
             update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
             open_node_count = record.open_node_count;
-            let mut blobs = record.list_blobs();
-            blobs.extend(active.sharing.get_root_snapshot());
-            self.blobs.expire_blobs(&blobs);
+            self.blobs.expire_blobs(&job.list_blobs());
         }
         self.pacing.update_pacing(
             &self.config,

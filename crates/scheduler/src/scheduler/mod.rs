@@ -18,7 +18,7 @@ use crate::{
     pacing::PacingController,
     presolve::PresolveTask,
     run::{Context, Run},
-    sharing::{Sharing, SharingResult},
+    sharing::{EncodedVector, Sharing},
     solutions::SolutionIntake,
     workers::Workers,
 };
@@ -101,10 +101,10 @@ impl Scheduler {
         self.solutions.handle_result(is_feasible, job_id, &mut self.outbox);
     }
 
-    /// Handles the end of an [`Output::Share`].
-    pub fn handle_sharing_result(&mut self, run_id: RunId, result: SharingResult) {
+    /// Handles the end of an [`Output::EncodeVector`].
+    pub fn handle_encoded_vector(&mut self, run_id: RunId, vector: EncodedVector) {
         if let Some(active) = self.job.as_mut().filter(|job| job.description.run_id == run_id) {
-            active.sharing.handle_result(result, &mut self.metrics);
+            active.sharing.set_vector(vector);
         }
     }
 
@@ -196,7 +196,7 @@ impl Scheduler {
             run: (record.presolved_blob)
                 .map(|_| Run::new(description.run_id, &self.config, is_inherited, self.now)),
             description,
-            sharing: Sharing::new(is_inherited),
+            sharing: Sharing::new(is_inherited, self.now),
             start_assignees: BTreeMap::new(),
             failure_count: 0,
             sampled_node_count: record.statistics.node_count,
@@ -204,7 +204,7 @@ impl Scheduler {
         });
         self.metrics.checkpoint_queue_depth = 0;
         self.solutions.reset_offers(job.and_then(|job| job.record.get_objective()));
-        self.blobs.retain_blobs(&job.map(|job| job.record.list_blobs()).unwrap_or_default());
+        self.blobs.retain_blobs(&job.map(Job::list_blobs).unwrap_or_default());
         for connection in Vec::from_iter(self.workers.iter_connections()) {
             self.send_job(connection);
         }
@@ -240,8 +240,8 @@ impl Scheduler {
         };
         let outputs = (&mut self.outbox, &mut self.metrics);
         active.sharing.advance(
-            (active.description.run_id, record),
-            &self.workers,
+            (active.description.run_id, job),
+            self.workers.worker_count(),
             self.now,
             outputs,
         );

@@ -84,12 +84,7 @@ impl Scheduler {
             }
             ToCoordinator::Sharing(id, report) => {
                 if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
-                    active.sharing.handle_report(
-                        (connection, thread_count),
-                        report,
-                        self.now,
-                        &mut self.outbox,
-                    );
+                    active.sharing.handle_report(connection, report, self.now, &mut self.metrics);
                 }
             }
             ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {
@@ -147,7 +142,7 @@ impl Scheduler {
         self.blobs.remove_worker(connection, description.cache_id);
         if let Some(active) = &mut self.job {
             active.presolve.handle_departure(connection, departure, &worker, self.now);
-            active.sharing.remove_worker(connection);
+            active.sharing.remove_worker(connection, self.now);
             active.start_assignees.retain(|_, assignee| *assignee != connection);
         }
         self.update_run(None, ledger, |run, context| {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use shunter_ledger::JobRecord;
 use shunter_protocol::{SharingUpdate, ToWorker, VectorEncoding, VectorUpdate};
 
-use super::{EncodedVector, SharingTask};
+use super::{EncodedVector, EncodingRequest};
 use crate::{ConnectionId, outbox::Outbox};
 
 /// Leaves half of a gigabit link to the log and the checkpoints.
@@ -49,7 +49,7 @@ impl VectorFeed {
         self.requests.remove(&connection);
     }
 
-    pub fn start_encoding(&mut self, record: &JobRecord) -> Option<SharingTask> {
+    pub fn start_encoding(&mut self, record: &JobRecord) -> Option<EncodingRequest> {
         let incumbent = record.incumbent.as_ref()?;
         let latest = self.latest.as_ref();
         let is_current = latest.is_some_and(|latest| latest.objective == incumbent.objective);
@@ -58,7 +58,7 @@ impl VectorFeed {
             return None;
         }
         let previous = latest.map(|latest| latest.complete.clone());
-        Some(SharingTask::EncodeVector { incumbent: incumbent.clone(), previous })
+        Some(EncodingRequest { incumbent: incumbent.clone(), previous })
     }
 
     pub fn set_vector(&mut self, vector: EncodedVector) {

@@ -111,7 +111,7 @@ impl Fixture {
                         self.scheduler.handle_outcomes(run_id, outcomes, &self.ledger);
                     }
                 }
-                Output::CommitSolution(..) | Output::Share(..) => {
+                Output::CommitSolution(..) | Output::EncodeVector(..) => {
                     unreachable!("no script offers a solution")
                 }
             }

@@ -118,11 +118,6 @@ impl<'a> ThreadContext<'a> {
         self.work
     }
 
-    /// Accounts the thread's time from now on to `activity`, for a job that changes its role.
-    pub fn set_activity(&self, activity: super::Activity) {
-        self.shared.lock_state().set_activity(self.thread_index, activity);
-    }
-
     /// Takes back the count of a node that the engine postponed without evaluating it.
     pub fn retract_node(&mut self) {
         self.statistics.node_count -= 1;

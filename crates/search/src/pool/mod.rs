@@ -19,7 +19,7 @@ use shunter_tree::CutoffRule;
 pub(crate) use sources::{PoolSource, SourceTable};
 pub(crate) use thread::{run_thread, run_thread_reporting_panic};
 
-use crate::{ClusterLink, Prepared, Settings};
+use crate::{Prepared, Settings};
 
 /// The job that a [`crate::SearchPool`] works on.
 #[derive(Clone)]
@@ -33,8 +33,6 @@ pub struct PoolConfig {
     pub settings: Settings,
     /// With more queued nodes than this, the threads search depth-first.
     pub max_open_node_count: usize,
-    /// Connects the search of a large model to other processes.
-    pub link: Option<Arc<ClusterLink>>,
     /// What the task sources share. Without it, only the tree is searched.
     pub job: Option<Arc<Job>>,
 }

@@ -198,8 +198,6 @@ pub(crate) struct Shared {
     pub reservation_changed: Condvar,
     pub job: Option<Arc<shunter_task::Job>>,
     polisher: Polisher,
-    /// Only for a large problem.
-    pub improvement: Option<Arc<crate::large::Improvement>>,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
 }
@@ -252,7 +250,6 @@ impl Shared {
             requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
         };
         let shared = Arc::new(Self {
-            improvement: crate::large::create_improvement(&config),
             original: config.original,
             pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
             prepared: config.prepared,

@@ -71,7 +71,6 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         let engine = CountEngine::new(problem, context.get_threshold());
         Ok(Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone()))
     } else {
-        crate::large::start_search(context);
         build_formulation(
             context,
             RootInput {
@@ -89,13 +88,6 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
 pub(crate) fn schedule_restart(shared: &Shared, root: Arc<RootModel>, domain: Domain) {
     schedule_root(shared, move |shared| {
         root.restrict_to_domain(&domain, &shared.signals.is_finished)
-    });
-}
-
-/// Solves a simplex root within `domain`, which has the columns of the job's tree.
-pub(crate) fn schedule_reduced_root(shared: &Shared, domain: Domain) {
-    schedule_root(shared, move |shared| {
-        RootInput::from_domain(shared.prepared.get_problem(), &domain, &shared.signals.is_finished)
     });
 }
 
@@ -239,7 +231,6 @@ fn solve_root_lp(
     context: &mut ThreadContext,
     relaxation: &mut Relaxation,
 ) -> Result<LpStatus, RootEnd> {
-    let mut throttle = crate::large::SimplexThrottle::start();
     loop {
         if let Some((witness, columns)) = context.shared.get_witness().zip(context.columns.as_ref())
         {
@@ -297,7 +288,6 @@ fn solve_root_lp(
             relaxation.push_bounds_to_lp();
             return Ok(status);
         }
-        throttle.yield_thread(context);
     }
 }
 

@@ -12,8 +12,10 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{BlobHash, WorkerId};
 use shunter_protocol::{
-    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, ToCoordinator, ToWorker,
+    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, TaskMessage, ToCoordinator,
+    ToWorker,
 };
+use shunter_task::JobEvent;
 use shunter_tree::{Branch, Leaf, LeafId, Statistics};
 use tokio::time::Instant;
 
@@ -272,8 +274,13 @@ impl<S: Search> Session<S> {
                 self.inspect_at = self.inspect_at.min(self.checkpoint_at);
             }
             SearchEvent::GapReached => (self.checkpoint_at, self.inspect_at) = (now, now),
-            SearchEvent::RootBoundRaised | SearchEvent::RootSnapshot(_) => {}
-            SearchEvent::Sharing(report) => self.send_sharing_report(report),
+            SearchEvent::Task(JobEvent::SendMessage { kind, recipient, payload }) => {
+                self.queue_task_message(TaskMessage { kind, peer: recipient, payload });
+            }
+            SearchEvent::Task(JobEvent::RestartTree) => {
+                self.send_sharing_report(SharingReport::RestartTree)
+            }
+            SearchEvent::RootBoundRaised | SearchEvent::Task(JobEvent::PublishState { .. }) => {}
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
             SearchEvent::Conflict(message) => {
                 let job_id = self.job.run_id.job_id;

@@ -1,11 +1,13 @@
-//! Keeps the committed incumbent's vector current, and reports to the team of a large model.
+//! Keeps the committed incumbent's vector current, and connects the task sources to their team.
 
 use std::{sync::Arc, time::Duration};
 
 use shunter_model::{DecodeError, decode_solution, decode_solution_difference};
+use shunter_policy::{Recipient, TaskKind, get_batch_interval, get_report_interval};
 use shunter_protocol::{
-    MemberStatus, SharingReport, SharingUpdate, ToCoordinator, VectorEncoding, VectorUpdate,
+    SharingReport, SharingUpdate, TaskMessage, Team, ToCoordinator, VectorEncoding, VectorUpdate,
 };
+use shunter_task::{Message, PublishedState};
 use tokio::time::Instant;
 
 use super::Session;
@@ -14,21 +16,34 @@ use crate::Search;
 /// A stale vector makes a member's moves conflict. Other searches only guide heuristics with it.
 const MEMBER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// Further task messages are dropped, so that a batch fits into a frame.
+const MAX_BATCH_BYTES: usize = 8 << 20;
 
 pub(super) struct SharingState {
     /// The latest committed solution whose values have arrived.
     vector: Option<(f64, Arc<[f64]>)>,
     /// `None` while a request stands.
     request_at: Option<Instant>,
-    reported_status: Option<MemberStatus>,
-    /// `None` if the search is no member of a team.
-    status_at: Option<Instant>,
+    is_member: bool,
+    process_count: usize,
+    status_at: Instant,
+    batch: Vec<TaskMessage<Recipient>>,
+    batch_byte_count: usize,
+    next_batch_at: Instant,
 }
 
 impl SharingState {
     pub fn new(now: Instant) -> Self {
-        Self { vector: None, request_at: Some(now), reported_status: None, status_at: Some(now) }
+        Self {
+            vector: None,
+            request_at: Some(now),
+            is_member: false,
+            process_count: 1,
+            status_at: now,
+            batch: Vec::new(),
+            batch_byte_count: 0,
+            next_batch_at: now,
+        }
     }
 
     pub fn reset_connection(&mut self, now: Instant) {
@@ -54,15 +69,17 @@ impl SharingState {
 impl<S: Search> Session<S> {
     pub(super) fn handle_sharing_update(&mut self, update: SharingUpdate, now: Instant) {
         match update {
-            SharingUpdate::Team(team) => {
-                self.search.set_team(&team);
-                self.sharing.status_at = self.sharing.status_at.map(|_| now);
+            SharingUpdate::Team(team) => self.set_team(&team),
+            SharingUpdate::Messages(messages) => {
+                let Some(job) = self.search.get_job() else { return };
+                for TaskMessage { kind, peer: sender_index, payload } in messages {
+                    job.deliver_message(kind, Message { sender_index, payload });
+                }
             }
-            SharingUpdate::Usage(usage) => self.search.add_usage(usage),
             SharingUpdate::Vector(update) => {
                 let values = self.sharing.decode_vector(&update).ok().map(Arc::from);
                 self.sharing.vector = values.clone().map(|values| (update.objective, values));
-                let is_member = self.sharing.status_at.is_some();
+                let is_member = self.sharing.is_member;
                 self.sharing.request_at =
                     Some(now + if is_member { MEMBER_REQUEST_INTERVAL } else { REQUEST_INTERVAL });
                 self.set_incumbent(update.objective, values);
@@ -70,8 +87,23 @@ impl<S: Search> Session<S> {
         }
     }
 
-    pub fn import_root_snapshot(&self, snapshot: bytes::Bytes) {
-        self.search.import_root_snapshot(snapshot);
+    pub fn set_team(&mut self, team: &Team) {
+        self.sharing.process_count = team.assignment.process_count;
+        self.search.set_team(team);
+    }
+
+    pub fn import_root_state(&self, kind: TaskKind, state: PublishedState) {
+        if let Some(job) = self.search.get_job() {
+            job.set_state(kind, state);
+        }
+    }
+
+    pub(super) fn queue_task_message(&mut self, message: TaskMessage<Recipient>) {
+        let byte_count = self.sharing.batch_byte_count + message.payload.len();
+        if self.is_connected && byte_count <= MAX_BATCH_BYTES {
+            self.sharing.batch_byte_count = byte_count;
+            self.sharing.batch.push(message);
+        }
     }
 
     pub(super) fn send_sharing_reports(&mut self, now: Instant) {
@@ -80,14 +112,20 @@ impl<S: Search> Session<S> {
             let held_objective = self.sharing.get_held_objective();
             self.send_sharing_report(SharingReport::RequestVector { held_objective });
         }
-        if self.sharing.status_at.is_some_and(|time| now >= time) {
-            let status = self.search.get_member_status();
-            self.sharing.status_at = status.map(|_| now + STATUS_INTERVAL);
-            if std::mem::replace(&mut self.sharing.reported_status, status) != status {
-                status
-                    .into_iter()
-                    .for_each(|status| self.send_sharing_report(SharingReport::Status(status)));
+        if now >= self.sharing.status_at {
+            let status = self.search.take_member_status();
+            self.sharing.is_member = status.is_some();
+            self.sharing.status_at = now + self.pacing.heartbeat_interval;
+            if let Some(status) = status {
+                self.sharing.status_at = now + get_report_interval(self.sharing.process_count);
+                self.send_sharing_report(SharingReport::Status(status.into()));
             }
+        }
+        if !self.sharing.batch.is_empty() && now >= self.sharing.next_batch_at {
+            self.sharing.next_batch_at = now + get_batch_interval(self.sharing.process_count);
+            self.sharing.batch_byte_count = 0;
+            let batch = std::mem::take(&mut self.sharing.batch);
+            self.send_sharing_report(SharingReport::Messages(batch));
         }
     }
 
@@ -98,12 +136,16 @@ impl<S: Search> Session<S> {
     }
 
     pub(super) fn poll_sharing_timeout(&self) -> Option<Instant> {
-        self.get_request_time().into_iter().chain(self.sharing.status_at).min()
+        let batch_at = (!self.sharing.batch.is_empty()).then_some(self.sharing.next_batch_at);
+        [self.get_request_time(), batch_at, Some(self.sharing.status_at)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// A member asks in advance, which saves it a round trip for each incumbent.
     fn get_request_time(&self) -> Option<Instant> {
         let is_behind = self.job.objective != self.sharing.get_held_objective();
-        self.sharing.request_at.filter(|_| is_behind || self.sharing.reported_status.is_some())
+        self.sharing.request_at.filter(|_| is_behind || self.sharing.is_member)
     }
 }

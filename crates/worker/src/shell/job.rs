@@ -3,14 +3,15 @@
 use futures::future::OptionFuture;
 use rand::Rng;
 use shunter_protocol::{JobDescription, SharingUpdate, ToCoordinator, ToWorker};
+use shunter_task::{JobEvent as TaskEvent, PublishedState, TaskKind};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Shell;
 use crate::{
-    SearchBackend, SearchEvent,
+    Search, SearchBackend, SearchEvent,
     job_tasks::{self, TaskResult},
-    root_snapshots::RootSnapshots,
+    root_states::RootStates,
     session::Session,
 };
 
@@ -20,7 +21,7 @@ pub(super) struct JobState<S> {
     known_since: Instant,
     pub presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
     tasks: JoinSet<TaskResult<S>>,
-    snapshots: RootSnapshots,
+    root_states: RootStates,
     /// Read only once `session` exists.
     events: mpsc::UnboundedReceiver<SearchEvent>,
     pub session: Option<Session<S>>,
@@ -30,7 +31,7 @@ pub(super) enum JobEvent<S> {
     Search(SearchEvent),
     Presolved(Option<ToCoordinator>),
     Task(TaskResult<S>),
-    RootSnapshot(bytes::Bytes),
+    RootState(TaskKind, PublishedState),
 }
 
 impl<B: SearchBackend> Shell<B> {
@@ -39,9 +40,6 @@ impl<B: SearchBackend> Shell<B> {
             (ToWorker::SetPacing(pacing), _) => self.pacing = *pacing,
             (ToWorker::SetObjective(objective), Some(job)) => {
                 job.description.objective = Some(*objective)
-            }
-            (ToWorker::Sharing(SharingUpdate::Team(team)), Some(job)) => {
-                job.snapshots.follow_team(team, &self.blobs);
             }
             _ => {}
         }
@@ -53,6 +51,10 @@ impl<B: SearchBackend> Shell<B> {
                 let task =
                     job_tasks::presolve_job(backend, blobs, job.description.clone(), is_minimal);
                 job.presolve_task = Some(AbortOnDropHandle::new(tokio::spawn(task)));
+            }
+            (ToWorker::Sharing(SharingUpdate::Team(team)), Some(job)) => {
+                job.root_states.follow_team(*team);
+                job.update_team();
             }
             (ToWorker::RepairStart(hash), Some(job)) => {
                 let start = self.blobs.get_blob(hash);
@@ -104,11 +106,11 @@ impl<B: SearchBackend> Shell<B> {
             ));
         }
         self.job = Some(JobState {
+            root_states: RootStates::new(description.run_id.job_id, self.blobs.clone()),
             description,
             known_since,
             presolve_task: None,
             tasks,
-            snapshots: RootSnapshots::default(),
             events,
             session: None,
         });
@@ -117,15 +119,19 @@ impl<B: SearchBackend> Shell<B> {
     pub(super) fn handle_job_event(&mut self, event: JobEvent<B::Search>) {
         let (Some(job), now) = (&mut self.job, Instant::now()) else { return };
         match (event, &mut job.session) {
-            (JobEvent::Search(SearchEvent::RootSnapshot(snapshot)), _) => {
-                job.snapshots.publish_snapshot(
-                    job.description.run_id,
-                    snapshot,
-                    self.blobs.clone(),
-                );
+            (
+                JobEvent::Search(SearchEvent::Task(TaskEvent::PublishState {
+                    kind,
+                    bound,
+                    payload,
+                })),
+                _,
+            ) => {
+                job.root_states.publish_state(kind, bound, payload);
             }
-            (JobEvent::RootSnapshot(snapshot), Some(session)) => {
-                session.import_root_snapshot(snapshot)
+            (JobEvent::RootState(kind, state), Some(session)) => {
+                session.import_root_state(kind, state);
+                job.update_team();
             }
             (JobEvent::Search(event), Some(session)) => {
                 let result = session.handle_search_event(event, now);
@@ -172,7 +178,13 @@ impl<B: SearchBackend> Shell<B> {
     }
 }
 
-impl<S: Send + 'static> JobState<S> {
+impl<S: Search> JobState<S> {
+    fn update_team(&mut self) {
+        if let Some((session, team)) = self.session.as_mut().zip(self.root_states.confirm_roles()) {
+            session.set_team(&team);
+        }
+    }
+
     /// Cancel safe. A panic of a task propagates.
     pub async fn receive_event(&mut self) -> JobEvent<S> {
         loop {
@@ -187,7 +199,7 @@ impl<S: Send + 'static> JobState<S> {
                     Ok(result) => return JobEvent::Task(result),
                     Err(error) => assert!(error.is_cancelled(), "a job task panicked: {error}"),
                 },
-                Some(snapshot) = self.snapshots.receive_snapshot() => return JobEvent::RootSnapshot(snapshot),
+                Some((kind, state)) = self.root_states.receive_state() => return JobEvent::RootState(kind, state),
                 else => std::future::pending::<()>().await,
             }
         }

@@ -1,0 +1,87 @@
+//! Emulates the tasks of a large model: one combiner raises the root bound and publishes its state,
+//! another merges the points that all workers sample, and a third restarts the tree.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_policy::{Recipient, Report, TaskKind};
+use shunter_protocol::MemberStatus;
+use shunter_task::Job;
+use shunter_worker::{SearchEvent, SearchSetup};
+use tokio::time::sleep;
+
+use crate::{Region, threads::Threads};
+
+const TASK_DURATION: Duration = Duration::from_millis(200);
+/// The bound after `n` rounds is this distance, divided by `n`, below the optimum.
+const FIRST_ROUND_SLACK: f64 = 50_000.0;
+const RESTART_PROBABILITY: f64 = 0.1;
+
+pub(crate) struct EmulatedTasks {
+    pub job: Job,
+    root_bound: Mutex<f64>,
+    speed: f64,
+    seed: u64,
+}
+
+impl EmulatedTasks {
+    pub fn new(setup: &SearchSetup, speed: f64) -> Self {
+        let events = setup.events.clone();
+        let on_event = move |event| _ = events.send(SearchEvent::Task(event));
+        let job = Job::new(setup.thread_count, false, on_event);
+        Self { job, root_bound: f64::NEG_INFINITY.into(), speed, seed: setup.seed }
+    }
+
+    pub fn get_status(&self) -> MemberStatus {
+        let thread_count = self.job.thread_count;
+        let mut report = Report {
+            thread_count,
+            cpu_seconds: thread_count as f32 * self.speed as f32,
+            is_combiner: self.job.get_assignment().is_combiner,
+            ..Report::default()
+        };
+        report.usage[TaskKind::Tree].thread_seconds = thread_count as f32;
+        MemberStatus { report, busy_thread_count: 0, root_bound: *self.root_bound.lock() }
+    }
+
+    pub async fn run_tasks(self: Arc<Self>, threads: Arc<Mutex<Threads>>) {
+        let (tree, job) = (threads.lock().tree.clone(), &self.job);
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
+        let (mut round_count, mut has_restarted) = (0, false);
+        loop {
+            sleep(TASK_DURATION.div_f64(self.speed)).await;
+            let is_combiner = job.get_assignment().is_combiner;
+            if is_combiner[TaskKind::Relax] {
+                let state = job.get_state(TaskKind::Relax);
+                round_count =
+                    1 + state.map_or(0, |state| decode_number(&state.payload)).max(round_count);
+                let bound = tree.get_optimum() - FIRST_ROUND_SLACK / round_count as f64;
+                *self.root_bound.lock() = bound;
+                let payload = round_count.to_le_bytes().repeat(tree.parameters.presolved_bytes / 8);
+                job.publish_state(TaskKind::Relax, bound, payload.into());
+            }
+            let point = random.random_range(0..tree.parameters.point_count);
+            let payload = point.to_le_bytes().to_vec().into();
+            job.send_message(TaskKind::Improve, Recipient::Combiner, payload);
+            for message in job.take_messages(TaskKind::Improve) {
+                let start = decode_number(&message.payload);
+                let solution = tree.find_best_point(Region { start, end: start + 1 });
+                let (point, objective) = solution.expect("a message names a point of this job");
+                threads.lock().record_solution(point, objective);
+            }
+            if is_combiner[TaskKind::Tree]
+                && !has_restarted
+                && random.random_bool(RESTART_PROBABILITY)
+            {
+                has_restarted = true;
+                job.request_restart();
+            }
+        }
+    }
+}
+
+fn decode_number(payload: &[u8]) -> u64 {
+    u64::from_le_bytes(*payload.first_chunk().expect("a payload starts with a number"))
+}

@@ -1,0 +1,37 @@
+//! What the workers have learned about the whole problem of a job, apart from its tree.
+
+use serde::{Deserialize, Serialize};
+use shunter_policy::{ByKind, TaskKind};
+
+use crate::BlobHash;
+
+/// The state of one kind of task, such as cuts and an iterate. Its content is opaque.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RootPart {
+    /// Consecutive from 1.
+    pub version: u64,
+    pub blob: BlobHash,
+    /// What the state claims to prove. It only orders states, and never becomes the job's bound.
+    pub bound: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RootState {
+    pub parts: ByKind<Option<RootPart>>,
+    /// The restarts of the tree so far. It is part of every leaf id.
+    pub tree_epoch: u64,
+}
+
+impl RootState {
+    /// Takes `part` only as the direct successor of the current one, and only if its bound is no lower,
+    /// so a stale or restarted worker replaces nothing.
+    pub(crate) fn commit_part(&mut self, kind: TaskKind, part: RootPart) -> bool {
+        let (version, bound) = (self.parts[kind])
+            .map_or((0, f64::NEG_INFINITY), |current| (current.version, current.bound));
+        let is_successor = part.version == version + 1 && part.bound >= bound;
+        if is_successor {
+            self.parts[kind] = Some(part);
+        }
+        is_successor
+    }
+}

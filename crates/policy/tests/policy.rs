@@ -1,0 +1,96 @@
+//! Roles and weights on virtual time.
+
+use std::time::Duration;
+
+use shunter_policy::{Assignment, Policy, Report, TaskKind, TaskKind::*, Usage};
+
+const STEP: Duration = Duration::from_millis(600);
+
+struct Fixture {
+    policy: Policy<u32>,
+    now: Duration,
+    assignments: Vec<(u32, Assignment)>,
+}
+
+/// Returns the report of a busy process that gets `speed` of its threads' time.
+fn create_report(thread_count: usize, speed: f32) -> Report {
+    let thread_seconds = thread_count as f32 * STEP.as_secs_f32();
+    let mut report =
+        Report { thread_count, cpu_seconds: speed * thread_seconds, ..Report::default() };
+    report.usage[Improve].thread_seconds = thread_seconds;
+    report
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { policy: Policy::new(Duration::ZERO), now: Duration::ZERO, assignments: Vec::new() }
+    }
+
+    /// Sends `reports` in each step. Returns the combiner of the relaxation.
+    fn run_steps(&mut self, step_count: u32, reports: &[(u32, Report)]) -> u32 {
+        for _ in 0..step_count {
+            self.now += STEP;
+            for (id, report) in reports {
+                self.policy.handle_report(*id, report, self.now);
+            }
+            self.assignments = self.policy.poll_assignments(900.0, Some(1000.0), self.now);
+        }
+        self.policy.get_combiner(Relax).unwrap()
+    }
+
+    fn get_weight(&self, kind: TaskKind) -> f32 {
+        self.assignments[0].1.weights[kind]
+    }
+}
+
+#[test]
+fn the_strongest_process_solves_the_relaxation_and_the_other_roles_avoid_it() {
+    let (mut fixture, report) = (Fixture::new(), create_report(8, 1.0));
+    assert_eq!(fixture.run_steps(1, &[(0, create_report(1, 1.0))]), 0);
+    assert_eq!(fixture.run_steps(1, &[(1, report), (2, report)]), 1);
+    assert_eq!(fixture.policy.get_combiner(Improve), Some(2));
+    let indices = fixture.assignments.iter().map(|(_, assignment)| assignment.first_thread_index);
+    assert!(indices.eq([0, 1, 9]));
+}
+
+#[test]
+fn a_stopped_or_silent_process_loses_its_roles() {
+    let healthy = (1, create_report(4, 1.0));
+    for reports in [&[(0, create_report(16, 0.025)), healthy][..], &[healthy]] {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.run_steps(10, &[(0, create_report(16, 1.0)), healthy]), 0);
+        assert_eq!(fixture.run_steps(10, reports), 1);
+    }
+}
+
+#[test]
+fn a_process_that_keeps_crashing_gets_no_role_until_it_is_stable() {
+    let (mut fixture, healthy) = (Fixture::new(), (0, create_report(4, 1.0)));
+    for boot in 1..10 {
+        let combiner = fixture.run_steps(7, &[healthy, (boot, create_report(16, 1.0))]);
+        assert_eq!(combiner, u32::from(boot == 1));
+        fixture.policy.remove_process(boot, fixture.now);
+    }
+    assert_eq!(fixture.run_steps(20, &[healthy, (10, create_report(16, 1.0))]), 10);
+}
+
+#[test]
+fn a_new_policy_confirms_the_roles_that_the_processes_hold() {
+    let (report, mut holder) = (create_report(8, 1.0), create_report(8, 1.0));
+    holder.is_combiner[Relax] = true;
+    assert_eq!(Fixture::new().run_steps(5, &[(0, report), (1, holder)]), 1);
+}
+
+#[test]
+fn weight_follows_the_gain_and_keeps_a_minimum() {
+    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+    report.usage[Decompose] = Usage { gain: 5.0, ..report.usage[Improve] };
+    // A bound below that of the job is no gain.
+    report.usage[Relax] = Usage { bound: 800.0, ..report.usage[Improve] };
+    fixture.run_steps(30, &[(0, report)]);
+    assert!(fixture.get_weight(Decompose) > 5.0 * fixture.get_weight(Improve));
+    assert!((0.01..0.1).contains(&fixture.get_weight(Relax)));
+    (report.usage[Decompose].gain, report.usage[Improve].gain) = (0.0, 5.0);
+    fixture.run_steps(30, &[(0, report)]);
+    assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Decompose));
+}
