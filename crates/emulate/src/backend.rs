@@ -149,7 +149,7 @@ impl Search for EmulatedSearch {
         }
     }
 
-    fn set_open_node_limit(&self, open_node_limit: usize) {
+    fn set_open_node_limits(&self, open_node_limit: usize, _: usize) {
         self.update_threads(|threads| threads.open_node_limit = open_node_limit);
     }
 

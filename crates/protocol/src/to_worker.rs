@@ -94,7 +94,10 @@ pub struct Pacing {
     pub checkpoint_interval: Duration,
     /// The shortest time between two load reports of a worker that still has work.
     pub load_interval: Duration,
+    /// For an engine that searches whole time slices depth-first.
     pub open_node_limit_per_thread: u32,
+    /// For an engine whose bound stalls once its frontier is full.
+    pub best_first_limit_per_thread: u32,
 }
 
 impl Pacing {
@@ -118,6 +121,7 @@ impl Default for Pacing {
             checkpoint_interval: Duration::from_secs(1),
             load_interval: Duration::from_millis(5),
             open_node_limit_per_thread: 4096,
+            best_first_limit_per_thread: 500_000,
         }
     }
 }

@@ -19,6 +19,8 @@ const MIN_OPEN_NODES_PER_WORKER: u64 = 128;
 const OVERLOAD_COMMIT_SECONDS: f64 = 0.25;
 /// The ledger's size, relative to the open node budget, above which all search is depth-first.
 const LEDGER_CAP_FACTOR: u64 = 20;
+/// Best-first engines open nodes far more slowly, and get this multiple of the open node budget.
+const BEST_FIRST_BUDGET_FACTOR: u64 = 8;
 const MAX_STRETCH: f64 = 64.0;
 /// The assignments per worker and second at which the end of the tree counts as near, and at which
 /// that is revoked. The rate is about the inverse of the remaining time.
@@ -93,12 +95,16 @@ impl PacingController {
             workers.thread_count().div_ceil(workers.worker_count().max(1) as u64).max(1);
         let min_node_limit =
             MIN_OPEN_NODES_PER_THREAD.max(MIN_OPEN_NODES_PER_WORKER / threads_per_worker);
+        let best_first_limit = (BEST_FIRST_BUDGET_FACTOR * node_share)
+            .min(base.best_first_limit_per_thread.into())
+            / u64::from(stretch);
         let previous = self.pacing;
         self.pacing = Pacing {
             heartbeat_interval,
             checkpoint_interval: (checkpoint_interval * stretch).min(MAX_CHECKPOINT_INTERVAL),
             load_interval: base.load_interval.max(get_interval(LOAD_REPORTS_PER_SECOND)),
             open_node_limit_per_thread: node_limit.max(min_node_limit) as u32,
+            best_first_limit_per_thread: best_first_limit.max(min_node_limit) as u32,
         };
         self.inherit_pacing(previous, now);
     }

@@ -20,6 +20,7 @@ use crate::{
 
 /// Nested sub-MIPs and the factorization of large bases need more than the default.
 const THREAD_STACK_BYTES: usize = 16 << 20;
+const MIN_OPEN_NODES_PER_THREAD: usize = 32;
 
 /// Search threads with work stealing. Only [`Self::stop`] waits for a thread.
 ///
@@ -107,8 +108,22 @@ impl SearchPool {
         self.shared.set_incumbent(objective, values);
     }
 
-    pub fn set_max_open_node_count(&self, max_open_node_count: usize) {
-        self.shared.update_state(|state| state.max_open_node_count = max_open_node_count);
+    /// Replaces [`PoolConfig::max_open_node_count`] with one limit for each kind of engine.
+    pub fn set_open_node_limits(&self, depth_first_limit: usize, best_first_limit: usize) {
+        self.shared
+            .update_state(|state| state.open_node_limits = [depth_first_limit, best_first_limit]);
+    }
+
+    /// Each call with `is_memory_low` shrinks the frontier and the number of tasks, and each other
+    /// call lets them grow again.
+    pub fn adapt_to_memory(&self, is_memory_low: bool) {
+        self.shared.update_state(|state| {
+            let shrunk_count = state.frontier.queued_count().min(state.memory_node_limit) / 20 * 19;
+            let min_count = MIN_OPEN_NODES_PER_THREAD * self.shared.thread_count;
+            state.memory_node_limit =
+                if is_memory_low { shrunk_count.max(min_count) } else { usize::MAX };
+            state.sources.iter_mut().for_each(|sources| sources.adapt_to_memory(is_memory_low));
+        });
     }
 
     /// Makes the threads return their depth-first stacks. [`SearchEvent::Flushed`] follows.

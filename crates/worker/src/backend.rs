@@ -46,6 +46,7 @@ pub struct SearchSetup {
     pub presolved: Bytes,
     pub cutoff_rule: CutoffRule,
     pub thread_count: usize,
+    pub memory_limit_bytes: Option<u64>,
     pub seed: u64,
     pub events: EventSender,
 }
@@ -83,7 +84,8 @@ pub trait Search: Send + 'static {
     /// Called only while the frontier holds no leaf, so the search may start afresh.
     fn set_settings_variant(&mut self, variant: u32);
 
-    fn set_open_node_limit(&self, open_node_limit: usize);
+    /// The kind of engine selects one of the limits. Beyond it, the search is depth-first.
+    fn set_open_node_limits(&self, depth_first_limit: usize, best_first_limit: usize);
 
     /// Makes the threads return their depth-first stacks to the frontier.
     fn request_flush(&self);

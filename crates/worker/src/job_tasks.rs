@@ -84,7 +84,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
     backend: B,
     blobs: BlobStore,
     (job, presolved_blob): (JobDescription, BlobHash),
-    thread_count: usize,
+    (thread_count, memory_limit_bytes): (usize, Option<u64>),
     events: EventSender,
 ) -> TaskResult<B::Search> {
     let (model, presolved) = (blobs.get_blob(job.model_blob), blobs.get_blob(presolved_blob));
@@ -92,6 +92,14 @@ pub(crate) async fn start_search<B: SearchBackend>(
     tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
     let JobDescription { cutoff_rule, seed, .. } = job;
-    let setup = SearchSetup { model, presolved, cutoff_rule, thread_count, seed, events };
+    let setup = SearchSetup {
+        model,
+        presolved,
+        cutoff_rule,
+        thread_count,
+        memory_limit_bytes,
+        seed,
+        events,
+    };
     TaskResult::SearchStarted(backend.start_search(setup).await)
 }

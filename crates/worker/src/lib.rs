@@ -13,6 +13,7 @@ mod blob_store;
 mod config;
 mod job_tasks;
 mod link;
+mod memory;
 mod root_states;
 mod session;
 mod shell;

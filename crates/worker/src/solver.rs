@@ -1,8 +1,10 @@
 //! The real solver as a [`SearchBackend`].
 
 use std::{
+    cell::Cell,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, atomic::AtomicBool},
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -14,7 +16,12 @@ use shunter_task::Job;
 use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
-use crate::{EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
+use crate::{
+    EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
+    memory::is_memory_low,
+};
+
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 const MAX_NAMED_ROWS: usize = 20;
 
@@ -27,6 +34,8 @@ pub struct SolverSearch {
     config: PoolConfig,
     model: Array<u8>,
     settings_variant: u32,
+    memory_limit_bytes: Option<u64>,
+    next_memory_check_at: Cell<Instant>,
     events: EventSender,
 }
 
@@ -72,7 +81,15 @@ impl SearchBackend for SolverBackend {
                 max_open_node_count: usize::MAX,
             };
             let pool = start_pool(config.clone(), model.clone(), setup.events.clone());
-            Ok(SolverSearch { pool, config, model, settings_variant: 0, events: setup.events })
+            Ok(SolverSearch {
+                pool,
+                config,
+                model,
+                settings_variant: 0,
+                memory_limit_bytes: setup.memory_limit_bytes,
+                next_memory_check_at: Instant::now().into(),
+                events: setup.events,
+            })
         })
         .await
     }
@@ -101,8 +118,8 @@ impl Search for SolverSearch {
         }
     }
 
-    fn set_open_node_limit(&self, open_node_limit: usize) {
-        self.pool.set_max_open_node_count(open_node_limit);
+    fn set_open_node_limits(&self, depth_first_limit: usize, best_first_limit: usize) {
+        self.pool.set_open_node_limits(depth_first_limit, best_first_limit);
     }
 
     fn request_flush(&self) {
@@ -118,6 +135,10 @@ impl Search for SolverSearch {
     }
 
     fn take_statistics(&self) -> Statistics {
+        if Instant::now() >= self.next_memory_check_at.get() {
+            self.next_memory_check_at.set(Instant::now() + MEMORY_CHECK_INTERVAL);
+            self.pool.adapt_to_memory(is_memory_low(self.memory_limit_bytes) == Some(true));
+        }
         self.pool.take_statistics()
     }
 

@@ -77,7 +77,11 @@ pub(crate) struct State {
     /// No feasible point lies below both this bound and the cutoff.
     pub root_bound: f64,
     pub statistics: Statistics,
+    /// Follows from the next two fields.
     pub max_open_node_count: usize,
+    /// For a depth-first and for a best-first engine.
+    pub open_node_limits: [usize; 2],
+    pub memory_node_limit: usize,
     /// The threads that wait, or do something only until a node is queued.
     pub idle_count: usize,
     pub is_dry_reported: bool,
@@ -227,6 +231,8 @@ impl Shared {
             root_bound: f64::NEG_INFINITY,
             statistics: Statistics::default(),
             max_open_node_count: config.max_open_node_count,
+            open_node_limits: [config.max_open_node_count; 2],
+            memory_node_limit: usize::MAX,
             idle_count: 0,
             is_dry_reported: false,
             is_flush_requested: false,
@@ -299,6 +305,10 @@ impl Shared {
     /// Derives the signals and events from `state`, and wakes the threads that have work.
     pub fn publish_state(&self, state: &mut State) {
         state.was_drained &= state.frontier.queued_count() == 0;
+        let is_best_first =
+            state.formulation.as_ref().is_some_and(|formulation| formulation.is_best_first);
+        state.max_open_node_count =
+            state.open_node_limits[usize::from(is_best_first)].min(state.memory_node_limit);
         state.apply_cutoff_rule();
         if state.frontier.raise_bounds(state.cutoff_rule.round_bound(state.root_bound)) {
             self.emit_event(SearchEvent::RootBoundRaised);

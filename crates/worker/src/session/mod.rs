@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{BlobHash, WorkerId};
 use shunter_protocol::{
-    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, TaskMessage, ToCoordinator,
-    ToWorker,
+    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, TaskMessage,
+    ToCoordinator, ToWorker,
 };
 use shunter_task::JobEvent;
 use shunter_tree::{Branch, Leaf, LeafId, Statistics};
@@ -29,8 +29,6 @@ const FIRST_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a requested checkpoint waits for threads that are inside a node.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(30);
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-/// A frontier node with its share of paths and engine hints. The estimate is generous.
-const OPEN_NODE_BYTES: u64 = 16 << 10;
 /// A full frontier searches depth-first, and would never branch the best leaves of the cluster that
 /// the leader pushes to it. Each push therefore makes room for this many nodes per thread.
 const OPEN_NODES_PER_PUSH: u64 = 128;
@@ -52,7 +50,6 @@ pub(crate) struct Session<S> {
     job: JobDescription,
     worker_id: WorkerId,
     thread_count: u32,
-    memory_limit_bytes: Option<u64>,
     /// Raises the open node limit. See [`OPEN_NODES_PER_PUSH`].
     extra_open_node_count: u64,
     pacing: Pacing,
@@ -110,7 +107,6 @@ impl<S: Search> Session<S> {
             worker_id: WorkerId(random.random()),
             thread_count: config.thread_count as u32,
             extra_open_node_count: 0,
-            memory_limit_bytes: config.memory_limit_bytes,
             pacing,
             random,
             messages: VecDeque::new(),
@@ -335,9 +331,11 @@ impl<S: Search> Session<S> {
         let factor =
             if limit_per_thread < OPEN_NODES_PER_PUSH { 1 } else { MAX_EXTRA_LIMIT_FACTOR };
         let limit = limit + self.extra_open_node_count.min(factor * limit);
-        let memory_limit =
-            self.memory_limit_bytes.map_or(u64::MAX, |bytes| bytes / OPEN_NODE_BYTES);
-        self.search.set_open_node_limit(limit.min(memory_limit) as usize);
+        let best_first_limit =
+            u64::from(self.pacing.best_first_limit_per_thread) * u64::from(self.thread_count);
+        let best_first_limit =
+            limit.max(best_first_limit + self.extra_open_node_count.min(best_first_limit));
+        self.search.set_open_node_limits(limit as usize, best_first_limit as usize);
         self.job.objective.inspect(|&objective| self.search.set_incumbent(objective, None));
     }
 

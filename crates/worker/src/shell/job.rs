@@ -101,7 +101,7 @@ impl<B: SearchBackend> Shell<B> {
                 backend,
                 blobs,
                 job,
-                self.config.thread_count,
+                (self.config.thread_count, self.config.memory_limit_bytes),
                 sender,
             ));
         }
