@@ -4,28 +4,32 @@ use reqwest::Method;
 
 use crate::{access::Replica, cluster::Cluster, process::wait_until};
 
-fn wait_for_merged_moves(cluster: &Cluster) {
+fn wait_for_task_messages(cluster: &Cluster) {
     let leader = Replica::new(cluster, cluster.find_leader());
-    wait_until("merged moves", || {
+    wait_until("relayed task messages", || {
         let text = leader.build_request(Method::GET, "/metrics").send().ok()?.text().ok()?;
         let mut lines = text.lines();
-        let count = lines.find_map(|line| line.strip_prefix("shunter_merged_moves_total "))?;
+        let count =
+            lines.find_map(|line| line.strip_prefix("shunter_relayed_task_bytes_total "))?;
         (count != "0").then_some(())
     });
 }
 
 #[test]
-fn moves_are_merged_before_and_after_a_failover() {
+fn workers_exchange_messages_and_improve_after_a_failover() {
     let mut cluster = Cluster::start(3, 0);
     let _workers = [0, 1].map(|_| cluster.spawn_node("worker --threads 2"));
     cluster.run_json("generate rail --variables 20000 --output rail.mps");
     cluster.run_json("submit rail.mps");
-    wait_for_merged_moves(&cluster);
-    let before = cluster.run_json("status 1")["objective"].as_f64().unwrap();
+    wait_for_task_messages(&cluster);
+    cluster.wait_for_status("1", |job| job["objective"].is_f64());
     cluster.kill_node(cluster.find_leader());
     cluster.wait_for_healthy_replicas(2);
-    wait_for_merged_moves(&cluster);
-    cluster.wait_for_status("1", |job| job["bound"].is_f64());
+    let before = cluster.run_json("status 1")["objective"].as_f64().unwrap();
+    wait_for_task_messages(&cluster);
+    cluster.wait_for_status("1", |job| {
+        job["bound"].is_f64() && job["objective"].as_f64() < Some(before)
+    });
 
     let job = cluster.run_json("cancel 1");
     let [bound, objective] = ["bound", "objective"].map(|name| job[name].as_f64().unwrap());
