@@ -126,6 +126,10 @@ impl Draft {
                 (bounds[0], cost) = (f64::NEG_INFINITY, 0.0);
             }
         }
+        // Some modelling tools write a missing bound as the largest 64-bit integer.
+        if self.point.len().is_multiple_of(3) {
+            bounds = bounds.map(|bound| bound.clamp(-9.2e18, 9.2e18));
+        }
         self.builder.add_column(cost, bounds[0], bounds[1], is_integer);
         self.point.push(create_fraction(value, denominator));
     }

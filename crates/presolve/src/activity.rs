@@ -61,6 +61,13 @@ impl Sum {
     }
 }
 
+/// Returns whether the minimum `term` counts as infinite, as that of a bound such as 9.2e18 does. Its
+/// rounding error would hide the other terms.
+#[inline]
+pub fn is_unbounded_term(term: f64) -> bool {
+    term < -EXACT_LIMIT
+}
+
 /// The minimum of `sign * a x` over the column bounds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Activity {
@@ -72,7 +79,7 @@ impl Activity {
     #[inline]
     fn add_product(&mut self, coefficient: f64, bound: f64) {
         let term = coefficient * bound;
-        if term == f64::NEG_INFINITY {
+        if is_unbounded_term(term) {
             self.infinite_count += 1;
         } else if term != 0.0 {
             self.finite_part.add_product(coefficient, bound);
@@ -88,9 +95,9 @@ impl Activity {
     #[inline]
     pub fn get_residual_bound(&self, term: f64) -> f64 {
         let bound = self.finite_part.get_value() - self.finite_part.get_error();
-        match (self.infinite_count, term.is_finite()) {
+        match (self.infinite_count, is_unbounded_term(term)) {
             (0, _) => bound - term,
-            (1, false) => bound,
+            (1, true) => bound,
             _ => f64::NEG_INFINITY,
         }
     }
@@ -151,7 +158,7 @@ impl WorkingProblem<'_> {
             activity.negated_maximum.add_product(-coefficient, state.get_minimizer(-coefficient));
             let range = coefficient.abs() * (state.upper - state.lower);
             activity.largest_term_range = activity.largest_term_range.max(range);
-            tolerance.add_entry(coefficient, state.has_rounded_bound);
+            tolerance.add_entry(coefficient, !state.is_integral(), state.has_rounded_bound);
         }
         activity.tolerance = tolerance.value + self.rows[row].error;
         activity.carried_tolerance = tolerance.get_carried_value() + self.rows[row].error;
@@ -162,7 +169,7 @@ impl WorkingProblem<'_> {
     pub fn has_rounded_data(&self, row: usize) -> bool {
         let mut tolerance = RowTolerance::from_sides(self.rows[row].lower, self.rows[row].upper);
         for (column, coefficient) in self.iterate_row(row) {
-            tolerance.add_entry(coefficient, self.columns[column].has_rounded_bound);
+            tolerance.add_entry(coefficient, false, self.columns[column].has_rounded_bound);
         }
         tolerance.has_rounded_data
     }
@@ -191,7 +198,12 @@ impl WorkingProblem<'_> {
     ) -> (f64, f64) {
         let [first, second] = [-1.0, 1.0].map(|sign: f64| {
             let term = self.columns[column].get_term_range(sign * coefficient).0;
-            let residual = activity.get_minimum(sign).get_residual_bound(term);
+            let is_singleton = self.rows[row].length == 1;
+            let residual = if is_singleton {
+                0.0
+            } else {
+                activity.get_minimum(sign).get_residual_bound(term)
+            };
             let slack = self.compute_slack(row, sign, residual) + tolerance;
             derive_bound(0.0, sign * coefficient, slack, is_integer)
         });

@@ -1,7 +1,7 @@
 //! Tightens column bounds from single rows.
 
 use crate::{
-    activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity},
+    activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term},
     number::Number,
     working::{Outcome, WorkingProblem},
 };
@@ -87,6 +87,10 @@ impl WorkingProblem<'_> {
             let side = Number::from(self.rows[row].get_side(sign)).add_error(error);
             (side / coefficient.abs()).get_upper_bound()
         });
+        // The search decides on a conflict that is within the tolerance.
+        if state.lower.max(-negated_lower) > state.upper.min(upper) {
+            return false;
+        }
         self.reasons.push((column as u32, row as u32));
         self.remove_row(row);
         self.tighten_bounds(column, -negated_lower, upper);
@@ -115,7 +119,7 @@ impl WorkingProblem<'_> {
             });
             let reference = direction * state.get_minimizer(direction);
             let step = slack.add_error(activity.carried_tolerance) / coefficient.abs();
-            (step + if reference.is_finite() { reference } else { 0.0 }).get_upper_bound()
+            (step + if is_unbounded_term(minimum) { 0.0 } else { reference }).get_upper_bound()
         });
         (-negated_lower, upper)
     }
@@ -124,7 +128,11 @@ impl WorkingProblem<'_> {
     pub fn sum_finite_minimum_terms(&self, row: usize, sign: f64) -> Number {
         self.iterate_row(row).fold(Number::default(), |sum, (column, value)| {
             let bound = self.columns[column].get_minimizer(sign * value);
-            if bound.is_finite() { sum + Number::from(bound) * (sign * value) } else { sum }
+            if is_unbounded_term(bound * sign * value) {
+                sum
+            } else {
+                sum + Number::from(bound) * (sign * value)
+            }
         })
     }
 
@@ -135,7 +143,8 @@ impl WorkingProblem<'_> {
         let (lower, upper) = (lower.max(state.lower), upper.min(state.upper));
         if !state.is_integral() && upper - lower < 1e-3 {
             let range = (upper - state.lower).min(state.upper - lower);
-            let is_fixed = !state.has_rounded_bound && self.is_range_negligible(column, range);
+            let is_fixed =
+                !state.has_rounded_bound && self.is_range_negligible(column, range.abs());
             return if is_fixed { (lower, upper) } else { (state.lower, state.upper) };
         }
         let range = state.upper - state.lower;

@@ -1,9 +1,35 @@
 //! Objective granularity.
 
+use std::cell::LazyCell;
+
 use shunter_model::Problem;
+use shunter_propagate::RowTolerance;
 use shunter_tree::ObjectiveLattice;
 
-use crate::{activity::Sum, rows::find_integral_scale};
+use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
+
+/// A smaller step is below what the tolerance of the continuous columns can change.
+const MIN_DECIMAL_STEP: f64 = 1e-4;
+
+/// Returns the greatest common divisor of `costs`, as fractions or as decimal numbers.
+fn find_step(costs: &[f64]) -> Option<f64> {
+    if let Some((denominator, divisor)) = find_integral_scale(costs.iter().copied()) {
+        return Some(divisor / denominator);
+    }
+    let include_cost = |divisor: i128, &cost: &f64| {
+        let Decimal { mantissa, place_count } = Decimal::from_float(cost)?;
+        Some(num_integer::gcd(divisor, mantissa * 10i128.pow(12 - place_count)))
+    };
+    let decimal_step = costs.iter().try_fold(0, include_cost).map(|divisor| divisor as f64 / 1e12);
+    // Costs with full precision can still be multiples of one unit cost.
+    let find_unit_step = || {
+        let nonzeros = costs.iter().filter(|&&cost| cost != 0.0);
+        let unit = nonzeros.fold(f64::INFINITY, |unit, cost| unit.min(cost.abs()));
+        let (denominator, divisor) = find_integral_scale(costs.iter().map(|cost| cost / unit))?;
+        Some(unit * divisor / denominator)
+    };
+    decimal_step.or_else(find_unit_step).filter(|&step| step >= MIN_DECIMAL_STEP)
+}
 
 /// Returns a lattice that contains the objective value of every feasible point that is integral in
 /// the columns for which `is_integral` holds.
@@ -13,7 +39,7 @@ pub fn find_objective_lattice(
 ) -> Option<ObjectiveLattice> {
     let mut costs = problem.objective.to_vec();
     let mut shift = Sum::default();
-    let mut work = 0;
+    let (mut work, tolerances) = (0, LazyCell::new(|| RowTolerance::compute_all(problem)));
     for column in (0..costs.len()).filter(|&column| !is_integral(column)) {
         if costs[column] == 0.0 {
             continue;
@@ -23,6 +49,7 @@ pub fn find_objective_lattice(
             work += problem.get_row(row).len();
             work <= 10 * problem.nonzero_count()
                 && problem.row_lower[row] == problem.row_upper[row]
+                && !tolerances[row].has_rounded_data
                 && problem
                     .get_row(row)
                     .iter()
@@ -33,12 +60,7 @@ pub fn find_objective_lattice(
         shift.add(multiplier * problem.row_upper[row]);
         costs[column] = 0.0;
     }
-    let step = if costs.iter().all(|&cost| cost == 0.0) {
-        1.0
-    } else {
-        let (denominator, divisor) = find_integral_scale(costs.iter().copied())?;
-        divisor / denominator
-    };
+    let step = if costs.iter().all(|&cost| cost == 0.0) { 1.0 } else { find_step(&costs)? };
     // An inexact shift must be far more accurate than the slack with which bounds are rounded.
     (shift.get_error() <= 1e-7 * step.min(1.0))
         .then(|| ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() })

@@ -62,7 +62,7 @@ struct RowSide {
     slack: f64,
     /// No column is tightened while `slack` is at least this.
     max_term_range: f32,
-    /// The tolerance beyond [`FEASIBILITY_TOLERANCE`], from rounded column bounds.
+    /// The tolerance beyond [`FEASIBILITY_TOLERANCE`], from the bounds of continuous columns.
     extra_tolerance: f32,
     infinite_term_count: u32,
     is_queued: bool,

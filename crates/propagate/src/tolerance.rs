@@ -33,7 +33,8 @@ pub fn get_representation_error(value: f64) -> f64 {
 /// The tolerance of one row.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RowTolerance {
-    /// The violation that a deduction from this row alone allows.
+    /// The violation that a deduction from this row alone allows: its own tolerance, and that of the
+    /// bounds of its continuous columns.
     pub value: f64,
     /// Whether the row has data such as 2.66666667, so that the intended points may satisfy it only
     /// within `value`.
@@ -48,28 +49,33 @@ impl RowTolerance {
         Self { value: FEASIBILITY_TOLERANCE, has_rounded_data }
     }
 
-    /// `has_rounded_bound` tells whether [`is_rounded_bound`] holds for a bound of a continuous column.
+    /// `has_rounded_bound` tells whether [`is_rounded_bound`] holds for a bound of the column.
     #[inline]
-    pub fn add_entry(&mut self, coefficient: f64, has_rounded_bound: bool) {
+    pub fn add_entry(&mut self, coefficient: f64, is_continuous: bool, has_rounded_bound: bool) {
         self.has_rounded_data =
             self.has_rounded_data || has_rounded_bound || !is_short_decimal(coefficient);
-        if has_rounded_bound {
-            self.value += coefficient.abs() * FEASIBILITY_TOLERANCE;
+        if is_continuous {
+            self.value += get_bound_tolerance(coefficient);
         }
     }
 
     /// Returns the tolerance of each row of `problem`.
     pub fn compute_all(problem: &Problem) -> Vec<Self> {
+        let has_rounded_bound = |column: usize| {
+            !problem.is_integer[column]
+                && (is_rounded_bound(problem.column_lower[column])
+                    || is_rounded_bound(problem.column_upper[column]))
+        };
+        let has_rounded_bound: Vec<bool> =
+            (0..problem.column_count()).map(has_rounded_bound).collect();
         let classify_row = |row: usize| {
             let mut tolerance = Self::from_sides(problem.row_lower[row], problem.row_upper[row]);
-            problem.get_row(row).iter().for_each(|(_, value)| tolerance.add_entry(value, false));
+            for (column, value) in problem.get_row(row).iter() {
+                tolerance.add_entry(value, !problem.is_integer[column], has_rounded_bound[column]);
+            }
             tolerance
         };
-        let mut tolerances: Vec<Self> = (0..problem.row_count()).map(classify_row).collect();
-        for (row, value) in iterate_rounded_bound_entries(problem) {
-            tolerances[row].add_entry(value, true);
-        }
-        tolerances
+        (0..problem.row_count()).map(classify_row).collect()
     }
 
     /// Returns the violation that a combination of this row with other rows has to allow.
@@ -79,21 +85,17 @@ impl RowTolerance {
     }
 }
 
-/// Yields `(row, coefficient)` for each continuous column with a rounded bound.
-fn iterate_rounded_bound_entries(problem: &Problem) -> impl Iterator<Item = (usize, f64)> {
-    let has_rounded_bound = |&column: &usize| {
-        !problem.is_integer[column]
-            && (is_rounded_bound(problem.column_lower[column])
-                || is_rounded_bound(problem.column_upper[column]))
-    };
-    ((0..problem.column_count()).filter(has_rounded_bound))
-        .flat_map(|column| problem.get_column(column).iter())
+/// Returns the activity that a continuous column gains from the tolerance of its bounds.
+#[inline]
+fn get_bound_tolerance(coefficient: f64) -> f64 {
+    coefficient.abs() * FEASIBILITY_TOLERANCE
 }
 
-/// Yields `(row, activity)` for the activity that the tolerance of each rounded column bound adds.
+/// Yields the row and the [`get_bound_tolerance`] of each entry of a continuous column.
 pub(crate) fn iterate_bound_tolerances(problem: &Problem) -> impl Iterator<Item = (usize, f64)> {
-    iterate_rounded_bound_entries(problem)
-        .map(|(row, value)| (row, value.abs() * FEASIBILITY_TOLERANCE))
+    ((0..problem.column_count()).filter(|&column| !problem.is_integer[column]))
+        .flat_map(|column| problem.get_column(column).iter())
+        .map(|(row, value)| (row, get_bound_tolerance(value)))
 }
 
 #[cfg(test)]
