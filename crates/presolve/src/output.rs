@@ -34,6 +34,10 @@ impl WorkingProblem<'_> {
         Presolved {
             lattice: find_objective_lattice(&problem, |column| {
                 problem.is_integer[column] || is_implied_integer[column]
+            })
+            .filter(|lattice| {
+                !self.has_rounded_fixing
+                    && self.objective_offset.error <= 1e-7 * lattice.step.min(1.0)
             }),
             cliques: CliqueTable::new(problem.column_count(), &cliques),
             implications,
@@ -58,7 +62,7 @@ impl WorkingProblem<'_> {
         has_cardinality_column: bool,
     ) -> Problem {
         let mut builder = ProblemBuilder::default();
-        builder.objective_offset = self.objective_offset.get_value();
+        builder.objective_offset = self.objective_offset.get_lower_bound();
         for column in columns.iter().map(|&column| &self.columns[column]) {
             builder.add_column(
                 column.cost,

@@ -3,11 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use shunter_model::{Problem, order_by_clusters};
-use shunter_propagate::is_rounded_bound;
+use shunter_propagate::{is_rounded_bound, is_short_decimal};
 
 use crate::{
     Mode,
-    activity::{FEASIBILITY_TOLERANCE, Sum, is_integer},
+    activity::{FEASIBILITY_TOLERANCE, is_integer},
     number::Number,
     postsolve::Step,
 };
@@ -146,7 +146,10 @@ pub struct WorkingProblem<'a> {
     pub rows: Vec<Row>,
     pub is_column_active: Vec<bool>,
     pub is_row_active: Vec<bool>,
-    pub objective_offset: Sum,
+    pub objective_offset: Number,
+    /// Whether a column with a cost was fixed at a value that may have been rounded outward. The
+    /// objective of an exact solution then differs slightly from that of its reduced point.
+    pub has_rounded_fixing: bool,
     pub original_columns: Vec<u32>,
     pub original_rows: Vec<u32>,
     /// The postsolve stack, in the order of the reductions.
@@ -169,7 +172,7 @@ impl<'a> WorkingProblem<'a> {
         mode: Mode,
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
-        let mut objective_offset = Sum::from(problem.objective_offset);
+        let mut objective_offset = Number::from(problem.objective_offset);
         let mut fixed_activities = vec![Number::default(); problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
         let mut original_columns = Vec::new();
@@ -179,7 +182,8 @@ impl<'a> WorkingProblem<'a> {
                 original_columns.push(column as u32);
                 problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
             } else if lower[column] != 0.0 {
-                objective_offset.add(problem.objective[column] * lower[column]);
+                objective_offset =
+                    objective_offset + Number::from(lower[column]) * problem.objective[column];
                 for (row, value) in problem.get_column(column).iter() {
                     fixed_activities[row] =
                         fixed_activities[row] + Number::from(value) * lower[column];
@@ -221,6 +225,7 @@ impl<'a> WorkingProblem<'a> {
             columns,
             rows,
             objective_offset,
+            has_rounded_fixing: false,
             original_columns,
             original_rows,
             steps: Vec::new(),
@@ -317,7 +322,7 @@ impl<'a> WorkingProblem<'a> {
         self.is_column_active[column] = false;
         self.columns[column].length = 0;
         self.change_count += 1;
-        self.objective_offset.add((value * self.columns[column].cost).value);
+        self.objective_offset = self.objective_offset + value * self.columns[column].cost;
         let entries = std::mem::take(&mut self.columns[column].entries);
         for (row, coefficient) in iterate_active(&entries, &self.is_row_active) {
             let row = &mut self.rows[row];
@@ -333,6 +338,8 @@ impl<'a> WorkingProblem<'a> {
     pub fn fix_column(&mut self, column: usize, value: impl Into<Number>) {
         let number: Number = value.into();
         if number.value != 0.0 {
+            self.has_rounded_fixing |=
+                self.columns[column].cost != 0.0 && !is_short_decimal(number.value);
             self.steps.push(Step::Fix { column: column as u32, value: number.value });
         }
         self.remove_column(column, number);

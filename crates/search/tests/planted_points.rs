@@ -43,7 +43,6 @@ fn get_objective_limit(planted: &PlantedModel) -> f64 {
 }
 
 #[test]
-#[ignore = "presolve and certification do not pass it yet"]
 fn optimum_is_no_worse_than_the_planted_point() {
     check_models(|seed, planted| {
         let settings = Settings { uses_special_engines: seed / 4 % 2 == 0, ..Settings::default() };
