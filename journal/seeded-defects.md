@@ -27,6 +27,9 @@ defects, and otherwise `--seed 2` with `--faults`:
 `kill_minority damage_minority kill_minority` (blob), `tempt_stale_majority` twice (barrier), and
 `isolate_minority isolate_minority pause_minority` (deposed leader).
 
+Three more defects drop rounding error or tolerance. The planted-point tests catch `IgnorePresolveRounding` and
+`IgnoreCutTolerance` (`tolerances.md`), and the comparison with rational arithmetic catches `IgnoreCertificateRounding` at its first seed.
+
 ## What did not work at first
 
 - `AcceptUncommittedCutoff` was caught by 0 of 300 seeds. It disabled only the ledger's guard, and the worker has its

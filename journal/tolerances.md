@@ -1,0 +1,48 @@
+# Tolerances in presolve, propagation and cuts
+
+## Problem
+
+`5657.206 a + 68845.32 c - 5036.611 b = 13769064` holds at c = 200, and presolve proved it infeasible: the quotient
+rounds to 199.99999999999997, and the tolerance, divided by the coefficient, was below one ulp. Fixing and substitution
+dropped the rounding error of the large terms, and a small coefficient then amplified it. Four propagators each had their own rule.
+
+`generate::planted` measures this. It computes tight rows in exact fractions and rounds them as a file would. Of
+its first 10,000 models, the first release called 81 infeasible, gave 11 a wrong optimum and ended 14 as `failed`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Widen every reduced row by its accumulated tolerance | Not built. Every equality that a substitution touches becomes a range, and LP solutions sit at the edge of what the check accepts. |
+| A tolerance for each row in `Problem` | Not built. It changes the blob and every engine, and amplified tolerances reach 0.1, where a node is neither infeasible nor solvable. |
+| Exact decimal arithmetic, an error for each row, and no combination of rows that may need their tolerance | Chosen |
+
+An `f64` stands for the decimal of at most 15 digits that rounds to it. Sums, products and terminating quotients of such
+numbers are computed in `i128`, so almost all reductions have no error, and equalities stay equalities. Other results
+add their error to the row, which is widened by it at the end.
+
+With at most 5 decimal places, a row's violation at an integer or decimal point is 0 or far above 1e-6. Only rows with more
+places ("rounded data") can need the tolerance at the points that a modeller means. Those rows carry it into derived
+bounds and cuts, and are never a pivot for other rows. The limit of this design: a point that uses the tolerance of a
+*short* decimal row with continuous columns is covered by each deduction from one row, but not through a chain of substitutions.
+
+## What each part gains
+
+| Change | Measured by itself |
+|---|---|
+| Decimal arithmetic and row errors | Without them (`IgnorePresolveRounding`), presolve excludes 2 of 2,000 planted points |
+| Cuts carry the tolerance of rounded rows | Without it (`IgnoreCutTolerance`), 18 and 20 of 2,000 lose their point to the two kinds of separation |
+| No objective lattice after an inexact fixing | 14 of 200,000 results had a bound one whole step above the objective: the offset was 1e-5 off, and the cutoff was rounded up |
+| Terms beyond 4e15 count as infinite | Bounds of 9.2e18 hid the other terms of a row in their rounding error |
+
+Scaling small rows up was removed, because it tightened their tolerance. The LP scales by itself.
+
+## Cost
+
+Of 116 public models, 106 presolve to the same size. Eight keep up to 3% more rows or columns; `milo-v12-6-r2-40-1` keeps 12% more
+rows and `supportcase26` 9%. The gap that root cuts close, summed over the tuning models, went from 1,374 to 1,378 points.
+
+## Wrong guesses
+
+- A row of one continuous column looked safe to turn into a bound. With a coefficient below 1 that tightens its tolerance.
+- Coefficient tightening preserves a row's violation, unless a continuous column is beyond a rounded bound such as 1.333333.
