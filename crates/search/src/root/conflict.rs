@@ -244,3 +244,49 @@ impl ConflictSearch<'_> {
         Some(entries.filter(|entry| entry.1 != 0.0).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of 3,000 trips needs a vehicle of one of two classes. The last two rows limit the fleets.
+    fn build_fleet_problem(fleet_size: f64) -> Problem {
+        let mut builder = ProblemBuilder::default();
+        for _ in 0..3000 {
+            let entries = [1.0, 2.0].map(|cost| (builder.add_column(cost, 0.0, 1.0, true), 1.0));
+            builder.add_row(1.0, 1.0, entries);
+        }
+        for class in 0..2 {
+            let entries = (0..3000).map(|trip| (2 * trip + class, 1.0));
+            builder.add_row(f64::NEG_INFINITY, fleet_size, entries);
+        }
+        builder.build()
+    }
+
+    #[test]
+    fn diverging_duals_certify_a_shortage_and_nothing_else() {
+        for (fleet_size, is_short) in [(1499.0, true), (1500.0, false)] {
+            let search = ConflictSearch {
+                problem: &build_fleet_problem(fleet_size),
+                thread_count: 1,
+                should_stop: &|| false,
+                has_rigorous_proof: Cell::new(false),
+            };
+            assert_eq!(search.find_diverging_ray().is_some(), is_short);
+            assert_eq!(search.has_rigorous_proof.get(), is_short);
+        }
+    }
+
+    #[test]
+    fn conflict_starts_with_the_fleet_rows() {
+        let conflict = find_conflict(&build_fleet_problem(1400.0), 1, &|| false).unwrap();
+        assert!(conflict.is_certified && conflict.rows[..2].iter().all(|&row| row >= 3000));
+    }
+
+    #[test]
+    fn only_a_bound_above_every_objective_proves_infeasibility() {
+        let problem = build_fleet_problem(1400.0);
+        assert!(exceeds_largest_objective(&problem, 9200.0));
+        assert!(!exceeds_largest_objective(&problem, 9000.0));
+    }
+}
