@@ -22,6 +22,54 @@ The objective limit for implied bounds is 100 times the bound's magnitude above 
 the bound and that limit, and reduced-cost fixing is refused for higher thresholds, so no incumbent is assumed.
 We did not use directed rounding: Rust gives no control over the rounding mode.
 
+## Decimal data and the feasibility tolerance
+
+**Problem.** Certificates covered the exactly feasible points of the binary data. A row that is tight in decimal can be
+violated in binary, and with 2.66666667 for 8/3 the intended point is feasible only within the tolerance. Rays then
+"proved" feasible models infeasible, and ill-conditioned leaves could be neither closed nor split.
+
+| Rule | What it fixes by itself |
+|---|---|
+| Compensated sums add half an ulp for each non-integer datum. Plain sums already had that margin. | Large duals that magnify 0.1 + 0.2 > 0.3 |
+| A ray has to exceed 5e-7 times its multipliers, on rows with a tolerance and on continuous bounds. | False infeasibility with rounded sides |
+| If it does not, the leaving variable gets that much tolerance until the next solve. | Such a node would have no bound, and the search would enumerate its integers. |
+| An open node's bound covers the tolerance of rows with rounded data. Pruning uses the exact bound. | A point in an open leaf that undercuts the reported bound |
+| Engines prune 0.002 steps above a lattice point. | A point that needs 4e-7 of a row, whose dual of 30 lifts the bound past the lattice's slack of 1e-6 |
+| A leaf that floating point cannot close is solved in rationals on the original decimals, with sides widened step by step if it is infeasible. | `failed` on ill-conditioned leaves |
+| The same solver checks unbounded rays, and Farkas rays that need the dual tolerance: the first 8 of an LP, then a sample, and all after one is refuted. | A false `unbounded` at a slope of 1e-9; 4 false `infeasible` in 10,000 seeds with nearly parallel rows |
+| A point below the bound is solved again with its integers fixed, and refused if it stays there. | A bound 0.7% past the objective |
+
+Options that we rejected without building them:
+
+- **Covering the tolerance in every bound.** The loss, 1e-6 times the sum of the duals, exceeds the optimality
+  tolerance, so no node that ties with the incumbent would close.
+- **Covering continuous bounds in open nodes too.** Each penalty column of cost 1e6 would lower the bound by 1.
+
+Wrong guesses:
+
+- The lattice margin first went into the cutoff rule. The ledger shares that rule, so a stored log would have replayed to
+  another tree. For the same reason the coordinator, and not the ledger, refuses an undercutting point.
+- The temporary tolerance first applied only if the variable's infeasibility was within the ray's tolerance. Bound flips
+  absorb most of an infeasibility, so many badly scaled LPs ended with neither a ray nor a bound.
+
+## Conflicts that span the model
+
+**Problem.** A rail model with 237,821 rows lacks about 28 locomotives. The conflict search gave up after 1,000
+iterations on the elastic LP, because its dual objective was still negative, and the job ran to its time limit.
+
+| First-order problem, on 8 threads | First check with a certified ray |
+|---|---|
+| Elastic in all rows | 4,000 iterations, 8.0 s |
+| Elastic in the inequalities with a nonzero side | 4,000 iterations, 5.4 s |
+| The original problem | 4,000 iterations, 5.7 s |
+| The original rows without an objective | 2,000 iterations, 4.4 s |
+
+**Decision.** The last one follows the elastic passes, which stay for small conflicts. In all four, the three fleet
+limits lead the ranking by multiplier times side, by a factor of 30 or more.
+
+The ray has 174,215 rows, and we failed to reduce it. The simplex method on up to 32,000 rows with the largest
+multipliers ran to the deadline, and the larger half gave no first-order ray in twice the iterations.
+
 ## What went wrong
 
 - **Reduced-cost fixing created distant bounds.** On `generate rail`, 8 to 198 of 200 to 300 nodes needed the

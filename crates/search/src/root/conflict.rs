@@ -18,7 +18,7 @@ use shunter_relax::{
 
 use crate::{SearchEvent, pool::ThreadContext};
 
-/// The search returns its best set after this long, plus `DURATION_PER_NONZERO`.
+/// The search returns its best set after this long, plus `DURATION_PER_NONZERO` on `THREAD_LIMIT` threads.
 const BASE_DURATION: Duration = Duration::from_secs(10);
 const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
 /// The first pass has this many first-order iterations, and tries the simplex method on at most this
@@ -26,8 +26,6 @@ const DURATION_PER_NONZERO: Duration = Duration::from_micros(10);
 const FIRST_PASS_SIZE: usize = 1000;
 /// This pass returns a certified ray even if it is dense, or else tries the simplex method on all its rows.
 const LAST_PASS_SIZE: usize = 2000;
-/// The simplex method tries to reduce a certified ray within this many of its rows.
-const SIMPLEX_ROW_LIMIT: usize = 32_000;
 /// On this grid the sums of a network are exact, as the unbounded arcs of a tight cycle need.
 const MULTIPLIER_GRID: f64 = (1 << 24) as f64;
 const THREAD_LIMIT: usize = 8;
@@ -45,11 +43,12 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         return;
     }
     let problem = &shared.original;
-    let deadline =
-        Instant::now() + BASE_DURATION + DURATION_PER_NONZERO * problem.nonzero_count() as u32;
+    let thread_count = shared.thread_count.min(THREAD_LIMIT);
+    let work = problem.nonzero_count() * THREAD_LIMIT / thread_count;
+    let deadline = Instant::now() + BASE_DURATION + DURATION_PER_NONZERO.mul_f64(work as f64);
     let should_stop = || context.should_stop() || Instant::now() > deadline;
     if let Some(Conflict { rows, is_certified }) =
-        find_conflict(problem, shared.thread_count.min(THREAD_LIMIT), &should_stop)
+        find_conflict(problem, thread_count, &should_stop)
     {
         shared.emit_event(SearchEvent::Conflict { rows });
         if is_certified {
@@ -199,7 +198,7 @@ impl ConflictSearch<'_> {
         }
         self.has_rigorous_proof.set(true);
         let ray = self.rank_multipliers(solver.get_farkas_ray());
-        Some(self.find_ray_in_prefix(&ray[..ray.len().min(SIMPLEX_ROW_LIMIT)]).unwrap_or(ray))
+        Some(self.find_ray_in_prefix(&ray[..ray.len().min(LAST_PASS_SIZE)]).unwrap_or(ray))
     }
 
     fn create_run_options(&self, iteration_limit: u64) -> RunOptions<'_> {
