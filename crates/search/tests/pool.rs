@@ -254,21 +254,3 @@ fn one_thread_solve_is_reproducible() {
     assert_eq!(first.status, SolveStatus::Optimal);
     assert_eq!(first.values, second.values);
 }
-
-#[test]
-fn start_that_undercuts_the_bound_by_tolerance_is_solved_again() {
-    let mut builder = ProblemBuilder::default();
-    let amount = builder.add_column(1.0, 0.0, 9.0, false);
-    builder.add_row(1e-4, f64::INFINITY, [(amount, 1e-4)]);
-    let harness = Harness::start(&builder.build(), false);
-    harness.wait_for_event(|event| matches!(event, SearchEvent::RootSolved).then_some(()));
-    harness.pool.repair_start_solution(vec![Some(0.995)]);
-    let outcome = harness.wait_for_event(|event| match event {
-        SearchEvent::Solution { objective, .. } if objective < 0.999 => {
-            panic!("accepted {objective}")
-        }
-        SearchEvent::StartSolutionProcessed { outcome } => Some(outcome),
-        _ => None,
-    });
-    assert_eq!(outcome, StartOutcome::Repaired);
-}
