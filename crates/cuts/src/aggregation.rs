@@ -48,7 +48,7 @@ impl Generator<'_> {
         let is_interior: Vec<bool> = (0..point.problem.column_count()).map(is_interior).collect();
         let mut aggregation = Accumulator::new(point);
         let work_limit = self.get_work_limit();
-        for index in self.shard.select_items(0..model_row_count) {
+        for index in 0..model_row_count {
             let row = (index + rotation * (model_row_count / 7 + 1)) % model_row_count;
             let entries = point.problem.get_row(row);
             let largest = find_largest_magnitude(entries.values.iter().copied());

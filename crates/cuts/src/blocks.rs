@@ -6,7 +6,7 @@ const BLOCK_ROW_LIMIT: usize = 500;
 const NEIGHBOR_LIMIT: usize = 12;
 
 impl Generator<'_> {
-    /// Runs `separate` on this shard's blocks of the candidate rows that have a fractional column,
+    /// Runs `separate` on blocks of the candidate rows that have a fractional column,
     /// each with its share of the work budget.
     pub fn separate_blocks(
         &mut self,
@@ -19,7 +19,6 @@ impl Generator<'_> {
         let is_pending = (0..point.problem.row_count())
             .map(|row| point.has_fractional_column[row] && is_candidate(row));
         let blocks = partition_rows(point, is_pending.collect(), rotation);
-        let blocks: Vec<_> = self.shard.select_items(blocks.into_iter()).collect();
         let (total_budget, total_count) =
             (self.work_budget, blocks.iter().map(Vec::len).sum::<usize>());
         let mut aggregation = Accumulator::new(point);

@@ -79,7 +79,7 @@ impl Generator<'_> {
         );
         let (mut seen, mut extension, work_limit) =
             (FxHashSet::default(), table.create_search(), self.get_work_limit());
-        for start in self.shard.select_items(0..literals.len()) {
+        for start in 0..literals.len() {
             if self.should_stop(work_limit) || seen.len() >= CUT_LIMIT {
                 break;
             }

@@ -1,6 +1,9 @@
 //! A finished cut, and the clean-up that makes an inequality fit for the LP.
 
-use shunter_model::SparseVector;
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::FxHasher;
+use shunter_model::{SparseVector, is_integer};
 
 use crate::{
     CutKind,
@@ -12,6 +15,9 @@ use crate::{
 const DYNAMISM_LIMIT: f64 = 1e6;
 /// Relative to the largest coefficient.
 const MINIMUM_VIOLATION: f64 = 1e-5;
+/// Shortened coefficients are multiples of the inverse of this, and keep this share of the violation.
+const GRID_SCALE: f64 = 2048.0;
+const KEPT_VIOLATION_SHARE: f64 = 0.8;
 
 /// `values * x <= upper`, with ascending `indices`.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,6 +47,59 @@ impl Cut {
                     .any(|column| (get_value(column) - witness[column]).abs() > TOLERANCE),
             "a cut excludes the witness by {violation}: {self:?}"
         );
+    }
+
+    /// Hashes the coefficients in single precision.
+    pub fn compute_hash(&self) -> u64 {
+        let mut hasher = FxHasher::default();
+        self.get_vector()
+            .iter()
+            .for_each(|(column, value)| (column, (value as f32).to_bits()).hash(&mut hasher));
+        hasher.finish()
+    }
+
+    pub fn compute_violation(&self, values: &[f64]) -> f64 {
+        self.get_vector().iter().map(|(column, value)| value * values[column]).sum::<f64>()
+            - self.upper
+    }
+
+    /// Returns the power of two that turns shortened coefficients into integers.
+    pub fn get_integer_scale(&self) -> f64 {
+        if self.values.iter().all(|&value| is_integer(value)) { 1.0 } else { GRID_SCALE }
+    }
+
+    /// Relaxes the coefficients to 13 bits, unless that loses much of the violation. The cut then takes
+    /// a third of the bytes in a message, and half of them in a first-order iteration.
+    pub(crate) fn shorten_coefficients(&mut self, point: &Point) {
+        let (mut indices, mut values, mut upper) = (Vec::new(), Vec::new(), self.upper);
+        let (mut old_activity, mut activity) = (0.0, 0.0);
+        for (column, old_value) in self.get_vector().iter() {
+            let (state, scaled) = (&point.variables[column], old_value * GRID_SCALE);
+            let rounded = if (scaled - scaled.round()).abs() * (state.upper - state.lower) < 1e-6 {
+                scaled.round()
+            } else if state.value - state.lower <= state.upper - state.value {
+                scaled.floor()
+            } else {
+                scaled.ceil()
+            };
+            let value = rounded / GRID_SCALE;
+            if value != old_value {
+                let shift =
+                    (value - old_value) * if value < old_value { state.lower } else { state.upper };
+                upper += shift + 2.0 * f64::EPSILON * (shift.abs() + upper.abs());
+            }
+            (old_activity, activity) =
+                (old_activity + old_value * state.value, activity + value * state.value);
+            if value != 0.0 {
+                indices.push(column as u32);
+                values.push(value);
+            }
+        }
+        if !indices.is_empty()
+            && activity - upper >= KEPT_VIOLATION_SHARE * (old_activity - self.upper)
+        {
+            *self = Self { indices, values, upper, kind: self.kind };
+        }
     }
 
     pub(crate) fn compute_norm(&self) -> f64 {

@@ -13,19 +13,6 @@ use crate::{
 
 const MINIMUM_EFFICACY: f64 = 1e-4;
 
-/// The part of the work that one of `count` threads does.
-#[derive(Clone, Copy)]
-pub struct Shard {
-    pub index: usize,
-    pub count: usize,
-}
-
-impl Shard {
-    pub fn select_items<I: Iterator>(self, items: I) -> impl Iterator<Item = I::Item> {
-        items.skip(self.index).step_by(self.count)
-    }
-}
-
 pub struct Generator<'a> {
     pub point: &'a Point<'a>,
     pub bounds: TightestBounds<'a>,
@@ -35,8 +22,6 @@ pub struct Generator<'a> {
     pub work: u64,
     /// The work that each phase of a separator may do.
     pub work_budget: u64,
-
-    pub shard: Shard,
     pub length_limit: usize,
     sum: Accumulator,
     should_stop: &'a dyn Fn() -> bool,
@@ -57,8 +42,6 @@ impl<'a> Generator<'a> {
             cuts: Vec::new(),
             work: 0,
             work_budget,
-            shard: Shard { index: 0, count: 1 },
-
             length_limit: (500 + point.problem.column_count() / 10).min(3000),
             sum: Accumulator::new(point),
             should_stop,

@@ -10,9 +10,11 @@
 
 mod accumulator;
 mod aggregation;
+mod approximate;
 mod bit_set;
 mod blocks;
 mod clique;
+mod clusters;
 mod cut;
 mod elimination;
 mod flow_cover;
@@ -28,12 +30,16 @@ mod pool;
 mod progress;
 mod root_loop;
 mod separator;
+mod splits;
 mod variable_bounds;
 mod zero_half;
 
+pub use approximate::{ApproximateSolution, SeparationMethod};
+pub use clusters::partition_rows;
 pub use cut::Cut;
+pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
-pub use separator::{ApproximateSolution, Separator};
+pub use separator::Separator;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum CutKind {

@@ -1,8 +1,6 @@
 //! The cuts that are not in the LP: duplicate detection, ageing and selection.
 
-use std::hash::{Hash, Hasher};
-
-use rustc_hash::{FxHashMap, FxHasher};
+use rustc_hash::FxHashMap;
 
 use crate::{Cut, point::Point};
 
@@ -26,11 +24,7 @@ pub struct CutPool {
 impl CutPool {
     /// Of two cuts with the same coefficients in single precision, the tighter one is kept.
     pub fn add_cut(&mut self, cut: Cut) {
-        let mut hasher = FxHasher::default();
-        cut.get_vector()
-            .iter()
-            .for_each(|(column, value)| (column, (value as f32).to_bits()).hash(&mut hasher));
-        let hash = hasher.finish();
+        let hash = cut.compute_hash();
         let position = *self.positions.entry(hash).or_insert(self.cuts.len());
         match self.cuts.get_mut(position) {
             None => self.cuts.push(PooledCut { cut, hash, age: 0 }),
@@ -40,7 +34,7 @@ impl CutPool {
     }
 
     /// Removes and returns efficacious, sparse and mutually non-parallel cuts, and ages the rest.
-    pub fn select_cuts(
+    pub(crate) fn select_cuts(
         &mut self,
         point: &Point,
         count_limit: usize,

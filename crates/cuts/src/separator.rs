@@ -1,4 +1,4 @@
-//! One round of separation and selection, with or without a simplex basis.
+//! The data that all separators share, and one round of separation at a simplex basis.
 
 use std::{borrow::Cow, sync::Arc};
 
@@ -9,9 +9,8 @@ use shunter_relax::Simplex;
 
 use crate::{
     Cut, CutKind, CutKinds,
-    generator::{Generator, Shard},
+    generator::Generator,
     gomory::list_fractional_positions,
-    local::LocalSeparator,
     magnitudes::compute_magnitudes,
     point::{Point, TOLERANCE},
     pool::CutPool,
@@ -26,49 +25,30 @@ const WORK_PER_ROW: u64 = 2000;
 /// The nonzeros that one round may add, relative to those of the model.
 const NONZERO_SHARE: f64 = 0.25;
 
-const APPROXIMATE_LENGTH_LIMIT: usize = 1000;
-/// Earlier rounds find enough cheaper cuts.
-const FIRST_LOCAL_ROUND: usize = 12;
-
 /// The largest cosine between two cuts that are selected together. Parallel rows make a basis
-/// ill-conditioned, and a first-order method has none.
+/// ill-conditioned.
 pub(crate) const SIMPLEX_PARALLELISM_LIMIT: f32 = 0.5;
-const APPROXIMATE_PARALLELISM_LIMIT: f32 = 0.9;
 
 const MICROSECONDS_PER_WORK: f64 = 0.004;
-/// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
-const APPROXIMATE_WORK_FACTOR: u64 = 3;
-
-/// An approximate optimum of a relaxation, such as an iterate of a first-order method.
-#[derive(Clone, Copy, Debug)]
-pub struct ApproximateSolution<'a> {
-    /// The rows given to [`Separator::new`], followed by any earlier cuts.
-    pub problem: &'a Problem,
-    pub values: &'a [f64],
-    /// Only orders the lifting of cliques, and may be empty.
-    pub row_duals: &'a [f64],
-    /// The slack up to which a row counts as tight, such as 0.05.
-    pub tolerance: f64,
-}
 
 /// The separators, the pool, and the record of which LP rows are cuts.
 pub struct Separator<'a> {
     pub(crate) model_row_count: usize,
     pub(crate) is_integral: Vec<bool>,
-    pub pool: CutPool,
+    pub(crate) pool: CutPool,
     /// The simplex rows after the model's, each with its count of consecutive slack rounds.
     pub(crate) lp_cuts: Vec<(Cut, u32)>,
-    pub round_count: usize,
+    pub(crate) round_count: usize,
     /// An estimate of the time spent in the current root loop, in microseconds.
     pub(crate) work: f64,
     /// Multiplies the work budget of the row paths.
     pub(crate) effort: f64,
-    model_nonzero_count: usize,
-    magnitudes: Vec<f64>,
-    row_tolerances: Arc<[f64]>,
-    witness: Option<Arc<[f64]>>,
-    cliques: Cow<'a, CliqueTable>,
-    variable_bounds: Vec<VariableBound>,
+    pub(crate) model_nonzero_count: usize,
+    pub(crate) magnitudes: Vec<f64>,
+    pub(crate) row_tolerances: Arc<[f64]>,
+    pub(crate) witness: Option<Arc<[f64]>>,
+    pub(crate) cliques: Cow<'a, CliqueTable>,
+    pub(crate) variable_bounds: Vec<VariableBound>,
 }
 
 impl<'a> Separator<'a> {
@@ -118,59 +98,6 @@ impl<'a> Separator<'a> {
         Separator { cliques: Cow::Owned(self.cliques.into_owned()), ..self }
     }
 
-    /// Returns a selection of cuts that `solution` violates, from all separators that need no basis.
-    /// They are valid however inaccurate `solution` is.
-    pub fn separate_solution(
-        &mut self,
-        solution: &ApproximateSolution,
-        thread_count: usize,
-        should_stop: &(dyn Fn() -> bool + Sync),
-    ) -> Vec<Cut> {
-        let &ApproximateSolution { problem, values, row_duals, tolerance } = solution;
-        let mut point = Point::new(
-            problem,
-            &problem.column_lower,
-            &problem.column_upper,
-            values,
-            &self.is_integral,
-            &self.magnitudes,
-        );
-        point.row_tolerances = self.row_tolerances.clone();
-        point.slack_tolerance = tolerance.max(TOLERANCE);
-        self.round_count += 1;
-        let work_budget = APPROXIMATE_WORK_FACTOR * self.get_work_budget() / thread_count as u64;
-        let local_separator = (self.round_count >= FIRST_LOCAL_ROUND)
-            .then(|| LocalSeparator::new(&point, self.model_row_count, row_duals));
-        let separate_shard = |index: usize| {
-            let mut generator = Generator::new(
-                &point,
-                &self.variable_bounds,
-                CutKinds::ALL,
-                work_budget,
-                should_stop,
-            );
-            generator.shard = Shard { index, count: thread_count };
-            generator.length_limit = generator.length_limit.min(APPROXIMATE_LENGTH_LIMIT);
-            self.run_row_separators(&mut generator, row_duals);
-            generator.separate_eliminated_rows(self.round_count);
-            if let Some(separator) = &local_separator {
-                let cuts =
-                    separator.separate_windows(generator.shard, self.round_count, should_stop);
-                generator.cuts.extend(cuts);
-            }
-            generator.cuts
-        };
-        let cuts = std::thread::scope(|scope| {
-            let threads: Vec<_> =
-                (0..thread_count).map(|index| scope.spawn(move || separate_shard(index))).collect();
-            threads
-                .into_iter()
-                .flat_map(|thread| thread.join().expect("a separator panicked"))
-                .collect()
-        });
-        self.select_cuts(cuts, &point, APPROXIMATE_PARALLELISM_LIMIT)
-    }
-
     /// Runs the separators in `kinds` on the optimal solution of `simplex`, and returns all cuts.
     pub fn separate_cuts(
         &mut self,
@@ -189,7 +116,7 @@ impl<'a> Separator<'a> {
         let work_budget = self.get_work_budget();
         let mut generator =
             Generator::new(&point, &self.variable_bounds, kinds, work_budget, should_stop);
-        self.run_row_separators(&mut generator, simplex.get_row_duals());
+        self.run_row_separators(&mut generator, simplex.get_row_duals(), self.round_count);
         if kinds.contains(CutKind::Gomory) {
             let positions = list_fractional_positions(&point, simplex.get_basic_variables());
             generator.separate_tableau_rows(&positions, &mut |position| {
@@ -201,7 +128,7 @@ impl<'a> Separator<'a> {
         generator.cuts
     }
 
-    fn get_work_budget(&self) -> u64 {
+    pub(crate) fn get_work_budget(&self) -> u64 {
         // With few rows and many columns the LP is cheap, and every cut is dense.
         let nonzero_count = self.model_nonzero_count as u64;
         BASE_WORK
@@ -222,10 +149,15 @@ impl<'a> Separator<'a> {
     }
 
     /// Runs the separators that need no basis.
-    fn run_row_separators(&self, generator: &mut Generator, row_duals: &[f64]) {
+    pub(crate) fn run_row_separators(
+        &self,
+        generator: &mut Generator,
+        row_duals: &[f64],
+        rotation: usize,
+    ) {
         let (point, kinds) = (generator.point, generator.kinds);
         if kinds.contains(CutKind::ImpliedBound) {
-            let bounds = generator.shard.select_items(self.variable_bounds.iter());
+            let bounds = self.variable_bounds.iter();
             for bound in bounds.filter(|bound| bound.get_slack(point) < -TOLERANCE) {
                 generator.add_inequality(&bound.to_inequality(), CutKind::ImpliedBound);
             }
@@ -237,11 +169,11 @@ impl<'a> Separator<'a> {
         if row_kinds.into_iter().any(|kind| kinds.contains(kind)) {
             let work_budget = generator.work_budget;
             generator.work_budget = (self.effort * work_budget as f64) as u64;
-            generator.separate_row_paths(self.model_row_count, self.round_count);
+            generator.separate_row_paths(self.model_row_count, rotation);
             generator.work_budget = work_budget;
         }
         if kinds.contains(CutKind::ZeroHalf) {
-            generator.separate_zero_half(self.round_count);
+            generator.separate_zero_half(rotation);
         }
     }
 
@@ -252,11 +184,24 @@ impl<'a> Separator<'a> {
         point: &Point,
         parallelism_limit: f32,
     ) -> Vec<Cut> {
+        let mut pool = std::mem::take(&mut self.pool);
+        let selected = self.select_from_pool(&mut pool, cuts, point, parallelism_limit);
+        self.pool = pool;
+        selected
+    }
+
+    pub(crate) fn select_from_pool(
+        &self,
+        pool: &mut CutPool,
+        cuts: Vec<Cut>,
+        point: &Point,
+        parallelism_limit: f32,
+    ) -> Vec<Cut> {
         if let Some(witness) = &self.witness {
             cuts.iter().for_each(|cut| cut.check_witness(witness, point));
         }
-        cuts.into_iter().for_each(|cut| self.pool.add_cut(cut));
-        self.pool.select_cuts(
+        cuts.into_iter().for_each(|cut| pool.add_cut(cut));
+        pool.select_cuts(
             point,
             200 + self.model_row_count / 4,
             2000 + (NONZERO_SHARE * self.model_nonzero_count as f64) as usize,

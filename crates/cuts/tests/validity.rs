@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicBool;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_cuts::{ApproximateSolution, Cut, CutKind, CutKinds, RootLoopOptions, Separator};
+use shunter_cuts::{
+    ApproximateSolution, Cut, CutKind, CutKinds, RootLoopOptions, SeparationMethod, Separator,
+};
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -175,7 +177,8 @@ fn slack_with_a_range_of_billions_does_not_amplify_rounding_errors() {
 #[test]
 fn cuts_from_a_noisy_solution_are_valid() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
-    let mut cut_count = 0;
+    // The later methods differ only in the size of their windows.
+    let mut cut_counts = [0; 5];
     for (label, presolved, simplex) in generate_solved_problems() {
         let problem = &presolved.problem;
         let values: Vec<f64> = simplex
@@ -183,16 +186,19 @@ fn cuts_from_a_noisy_solution_are_valid() {
             .iter()
             .map(|value| value + rng.random_range(-0.02..0.02))
             .collect();
-        let solution =
-            ApproximateSolution { problem, values: &values, row_duals: &[], tolerance: 1e-3 };
-        let mut separator =
-            Separator::new(problem, &presolved.cliques, &presolved.implications, &[]);
-        for cut in separator.separate_solution(&solution, 2, &|| false) {
-            assert_valid(problem, &cut, &label);
-            cut_count += 1;
+        let solution = ApproximateSolution { problem, values: &values, tolerance: 1e-3 };
+        let separator = Separator::new(problem, &presolved.cliques, &presolved.implications, &[]);
+        for (method, cut_count) in SeparationMethod::ALL.into_iter().zip(&mut cut_counts) {
+            for cut in separator.separate_solution(&solution, method, &mut rng, &|| false) {
+                assert_valid(problem, &cut, &label);
+                *cut_count += 1;
+            }
         }
     }
-    assert!(cut_count > 100, "only {cut_count} cuts");
+    assert!(
+        cut_counts.iter().all(|&count| count > 50),
+        "a method is hardly tested: {cut_counts:?}"
+    );
 }
 
 #[test]
@@ -230,17 +236,32 @@ fn root_loop_closes_most_of_the_gap_and_never_passes_the_optimum() {
     assert!(mean > 0.9, "mean closed gap {mean}");
 }
 
-fn separate_point(problem: &Problem, values: &[f64]) -> Vec<Cut> {
-    let solution = ApproximateSolution { problem, values, row_duals: &[], tolerance: 1e-6 };
-    Separator::new(problem, &CliqueTable::default(), &[], &[]).separate_solution(
+fn separate_point(problem: &Problem, values: &[f64], method: SeparationMethod) -> Vec<Cut> {
+    let (solution, cliques) =
+        (ApproximateSolution { problem, values, tolerance: 1e-6 }, CliqueTable::default());
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    Separator::new(problem, &cliques, &[], &[]).separate_solution(
         &solution,
-        1,
+        method,
+        &mut rng,
         &|| false,
     )
 }
 
-fn compute_violation(cut: &Cut, values: &[f64]) -> f64 {
-    cut.get_vector().iter().map(|(column, value)| value * values[column]).sum::<f64>() - cut.upper
+#[test]
+fn split_disaggregates_a_demand_over_exclusive_big_m_arcs() {
+    let mut builder = ProblemBuilder::default();
+    for _ in 0..3 {
+        let flow = builder.add_column(0.0, 0.0, INFINITY, false);
+        let switch = builder.add_column(0.0, 0.0, 1.0, true);
+        builder.add_row(-INFINITY, 0.0, [(flow, 1.0), (switch, -12.0)]);
+    }
+    builder.add_row(1.0, 1.0, [(1, 1.0), (3, 1.0), (5, 1.0)]);
+    builder.add_row(2.5, INFINITY, [(0, 1.0), (2, 1.0), (4, 1.0)]);
+    let (problem, values) = (builder.build(), [0.1, 0.5, 3.0, 0.3, 2.0, 0.2]);
+    let cuts = separate_point(&problem, &values, SeparationMethod::Splits { row_count: 5 });
+    assert!(cuts.iter().any(|cut| cut.compute_violation(&values) > 0.05), "{cuts:?}");
+    cuts.iter().for_each(|cut| assert_valid(&problem, cut, "three arcs"));
 }
 
 #[test]
@@ -254,8 +275,8 @@ fn cuts_keep_distant_points_of_an_unbounded_column() {
             builder.add_column(0.0, 0.0, 5.0, true);
             builder.add_column(0.0, lower, upper, is_integer);
             builder.add_row(-INFINITY, 0.5, [(0, 1.0), (1, -1e-13 * sign)]);
-            for cut in separate_point(&builder.build(), &[0.5, 0.0]) {
-                assert!(compute_violation(&cut, &[5.0, 1e14 * sign]) <= 0.0, "{cut:?}");
+            for cut in separate_point(&builder.build(), &[0.5, 0.0], SeparationMethod::Rows) {
+                assert!(cut.compute_violation(&[5.0, 1e14 * sign]) <= 0.0, "{cut:?}");
                 cut_count += 1;
             }
         }
@@ -274,8 +295,8 @@ fn demand_opens_an_arc_under_a_big_m_coefficient() {
         }
         builder.add_row(20.0, INFINITY, [(0, 1.0), (2, 1.0)]);
         let values = [10.0, 1e-4, 10.0, 1e-4];
-        let cuts = separate_point(&builder.build(), &values);
-        assert!(cuts.iter().any(|cut| compute_violation(cut, &values) > 0.99), "{cuts:?}");
-        assert!(cuts.iter().all(|cut| compute_violation(cut, &[20.0, 1.0, 0.0, 0.0]) <= 0.0));
+        let cuts = separate_point(&builder.build(), &values, SeparationMethod::Rows);
+        assert!(cuts.iter().any(|cut| cut.compute_violation(&values) > 0.99), "{cuts:?}");
+        assert!(cuts.iter().all(|cut| cut.compute_violation(&[20.0, 1.0, 0.0, 0.0]) <= 0.0));
     }
 }

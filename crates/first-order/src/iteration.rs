@@ -161,26 +161,15 @@ impl Iteration {
             || select_vectors(&locality.rows, &set.rows),
         );
         let (column_packing, row_packing) = (Packing::new(rows.len()), Packing::new(columns.len()));
-        let (column_ordering, row_ordering) = executor.join(
-            || {
-                Ordering::new(
-                    executor,
-                    &problem.columns,
-                    column_packing,
-                    &columns,
-                    (&set.columns, &set.rows),
-                )
-            },
-            || {
-                Ordering::new(
-                    executor,
-                    &problem.rows,
-                    row_packing,
-                    &rows,
-                    (&set.rows, &set.columns),
-                )
-            },
+        let column_ordering = Ordering::new(
+            executor,
+            &problem.columns,
+            column_packing,
+            &columns,
+            (&set.columns, &set.rows),
         );
+        let row_ordering =
+            Ordering::new(executor, &problem.rows, row_packing, &rows, (&set.rows, &set.columns));
         let columns = SlicedMatrix::build_parts(
             executor,
             &problem.columns,

@@ -16,8 +16,10 @@ mod restart;
 mod rounding;
 mod sliced_matrix;
 mod solver;
+mod thread_team;
 mod working_set;
 
+pub use executor::Executor;
 pub use options::{Progress, RunOptions, RunStatus};
 pub use rounding::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, is_dependent};
 pub use solver::FirstOrderSolver;

@@ -21,6 +21,8 @@ const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
 
 /// Certification runs on one thread, so it waits until the iteration count has grown by this share.
 const CERTIFICATION_GROWTH: f64 = 0.15;
+/// That count includes at most this many iterations of earlier runs.
+const WARM_ITERATION_LIMIT: u64 = 20_000;
 
 const DIVERGENCE_FACTOR: f64 = 2.0;
 
@@ -195,6 +197,16 @@ impl FirstOrderSolver {
         &self.current.duals
     }
 
+    /// Returns the reduced costs at the end of the last run, which are not certified.
+    pub fn get_estimated_reduced_costs(&self) -> &[f64] {
+        &self.current.reduced_costs
+    }
+
+    /// Returns the threads of the last run.
+    pub fn get_executor(&self) -> &Executor {
+        &self.executor
+    }
+
     /// Returns the duals of the last [`Self::certify`], which it adjusted for the unbounded columns.
     pub fn get_repaired_duals(&self) -> &[f64] {
         &self.certification.duals
@@ -250,7 +262,14 @@ impl FirstOrderSolver {
             self.update_working_set();
             self.restart();
         }
-        let (first_iteration, mut next_certification) = (self.iteration_count, 2 * BATCH_SIZE);
+        let first_iteration = self.iteration_count;
+        let schedule_certification = |used_count: u64| {
+            let count = used_count + first_iteration.min(WARM_ITERATION_LIMIT);
+            used_count
+                + (CERTIFICATION_GROWTH * count as f64) as u64
+                + BATCH_SIZE * (1 + options.thread_count as u64)
+        };
+        let mut next_certification = schedule_certification(0);
         let mut is_interrupted = false;
         loop {
             let remaining_count =
@@ -273,9 +292,10 @@ impl FirstOrderSolver {
             }
             self.load_candidate();
             let used_count = self.iteration_count - first_iteration;
-            if used_count >= next_certification && !is_interrupted {
-                next_certification =
-                    used_count + (CERTIFICATION_GROWTH * used_count as f64) as u64 + 2 * BATCH_SIZE;
+            if (next_certification..options.iteration_limit).contains(&used_count)
+                && !is_interrupted
+            {
+                next_certification = schedule_certification(used_count);
                 self.certify();
             }
             self.restart_if_due(&measures);
@@ -296,7 +316,7 @@ impl FirstOrderSolver {
                 return false;
             }
             let count = iteration_count.min(poll_interval);
-            self.executor.enter(|| (0..count).for_each(|_| self.iteration.iterate(&self.executor)));
+            (0..count).for_each(|_| self.iteration.iterate(&self.executor));
             iteration_count -= count;
             self.iteration_count += count;
         }

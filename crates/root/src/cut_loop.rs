@@ -1,73 +1,71 @@
 //! The cut loop for models whose LP is too large for the simplex method: rounds of a first-order
 //! method, each followed by separation at its approximate solution.
 
-use shunter_cuts::{ApproximateSolution, Cut, Separator};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use shunter_cuts::{ApproximateSolution, Cut, CutPool, Separator};
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
-use shunter_model::{Problem, SparseMatrix};
-use shunter_presolve::Presolved;
+use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 use shunter_task::RootRelaxation;
 
-use crate::schedule::RoundSchedule;
+use crate::{
+    cut_rows::append_cuts,
+    method_scores::{METHOD_COUNT, MethodScores},
+    region::pack_regions,
+    schedule::RoundSchedule,
+    separate_source::{RegionBatch, SeparationResult},
+};
 
 /// A cut with at most this dual returns to the pool.
-const IDLE_DUAL: f64 = 1e-6;
-const SLACK_TOLERANCE: f64 = 0.05;
+const IDLE_DUAL: f64 = 1e-9;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
-    pub(crate) model: Problem,
-    pub(crate) separator: Separator<'static>,
+    pub model: Problem,
+    pub pool: CutPool,
     /// The solver's rows after the model's.
-    pub(crate) cuts: Vec<Cut>,
-    pub(crate) solver: FirstOrderSolver,
-    pub(crate) bound: CertifiedBound,
+    pub cuts: Vec<Cut>,
+    pub solver: FirstOrderSolver,
+    pub bound: CertifiedBound,
     /// The cuts hold for points up to this objective, so it caps the bound.
-    pub(crate) objective_limit: f64,
-    pub(crate) schedule: RoundSchedule,
+    pub objective_limit: f64,
+    pub schedule: RoundSchedule,
+    pub scores: MethodScores,
+    /// `(row, method, violation)` of the cuts that the current round has added.
+    pub new_cuts: Vec<(usize, usize, f64)>,
+    /// What each method has spent on the cuts of the current round.
+    pub method_seconds: [f64; METHOD_COUNT],
 }
 
 impl FirstOrderRoot {
-    pub fn new(presolved: &Presolved) -> Self {
-        Self::from_solver(presolved, FirstOrderSolver::new(&presolved.problem))
+    pub fn new(model: &Problem) -> Self {
+        Self::from_solver(model, FirstOrderSolver::new(model))
     }
 
-    pub(crate) fn from_solver(presolved: &Presolved, solver: FirstOrderSolver) -> Self {
-        let Presolved { problem, cliques, implications, is_implied_integer, .. } = presolved;
+    pub fn from_solver(model: &Problem, solver: FirstOrderSolver) -> Self {
         Self {
-            model: problem.clone(),
-            separator: Separator::new(problem, cliques, implications, is_implied_integer)
-                .into_owned(),
+            model: model.clone(),
+            pool: CutPool::default(),
             cuts: Vec::new(),
             solver,
             bound: CertifiedBound::TRIVIAL,
             objective_limit: f64::INFINITY,
             schedule: RoundSchedule::new(),
+            scores: MethodScores::default(),
+            new_cuts: Vec::new(),
+            method_seconds: [0.0; METHOD_COUNT],
         }
     }
 
-    /// Separates the solution of the previous round, if there is one, and solves the new relaxation.
-    /// `on_bound` receives each improved finite bound. An interrupted round continues with the next call.
-    pub fn run_round(
-        &mut self,
-        thread_count: usize,
-        should_stop: &(dyn Fn() -> bool + Sync),
-        on_bound: &mut dyn FnMut(CertifiedBound),
-    ) -> RunStatus {
-        if self.is_separation_due() {
-            self.update_cuts(thread_count, should_stop);
-        }
-        self.run_iterations(thread_count, should_stop, on_bound)
-    }
-
-    pub(crate) fn is_separation_due(&self) -> bool {
+    pub fn is_separation_due(&self) -> bool {
         self.schedule.remaining_iteration_count == 0
     }
 
     /// Runs the remaining iterations of the current round.
-    pub(crate) fn run_iterations(
+    pub fn run_iterations(
         &mut self,
         thread_count: usize,
         should_stop: &dyn Fn() -> bool,
@@ -108,11 +106,6 @@ impl FirstOrderRoot {
         self.bound
     }
 
-    /// Returns the objective up to which the cuts hold.
-    pub fn get_objective_limit(&self) -> f64 {
-        self.objective_limit
-    }
-
     /// Returns the presolved problem with the current cuts as its last rows.
     pub fn get_problem(&self) -> &Problem {
         self.solver.get_problem()
@@ -141,71 +134,66 @@ impl FirstOrderRoot {
         }
     }
 
-    /// Starts the next round, with the cuts that are found before `should_stop`.
-    pub(crate) fn update_cuts(
-        &mut self,
-        thread_count: usize,
-        should_stop: &(dyn Fn() -> bool + Sync),
-    ) {
+    /// Credits the methods with the gains of the finished round, and divides its solution.
+    pub fn create_batch(&mut self, random: &mut impl Rng) -> RegionBatch {
         let bound = self.bound.get_value();
-        if self.get_round_count() == 1 && bound.is_finite() {
+        if self.objective_limit == f64::INFINITY && bound.is_finite() && self.get_round_count() == 1
+        {
             let magnitude = (bound - self.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
-            self.separator.assume_objective_limit(&self.model, self.objective_limit);
+        }
+        let mut gains = [0.0; METHOD_COUNT];
+        for (row, method, violation) in self.new_cuts.drain(..) {
+            gains[method] += violation * self.solver.get_row_duals()[row].abs();
+        }
+        tracing::trace!("gains {gains:.0?} in seconds {:.2?}", self.method_seconds);
+        self.scores.record_round(gains, std::mem::take(&mut self.method_seconds));
+        let regions = pack_regions(&self.model, &self.cuts, &self.solver, random);
+        RegionBatch {
+            round_count: self.get_round_count(),
+            objective_limit: self.objective_limit,
+            scores: self.scores.clone(),
+            regions: regions.into_iter().map(Into::into).collect(),
+        }
+    }
+
+    /// Starts the next round, with the best cuts of `results` and of the pool.
+    pub fn start_round(&mut self, separator: &Separator, results: &[SeparationResult]) {
+        let (mut cuts, mut methods) = (Vec::new(), FxHashMap::default());
+        // A result for the regions of another combiner may assume more than this one does.
+        for result in results.iter().filter(|result| result.objective_limit >= self.objective_limit)
+        {
+            self.method_seconds[result.method] += result.seconds;
+            for cut in result.cuts.iter().map(|cut| cut.unpack_cut()) {
+                methods.entry(cut.compute_hash()).or_insert(result.method);
+                cuts.push(cut);
+            }
         }
         let (values, row_duals) = (self.solver.get_primal_values(), self.solver.get_row_duals());
-        let solution = ApproximateSolution {
-            problem: self.solver.get_problem(),
-            values,
-            row_duals,
-            tolerance: SLACK_TOLERANCE,
-        };
-        let new_cuts = self.separator.separate_solution(&solution, thread_count, should_stop);
+        let solution = ApproximateSolution { problem: &self.model, values, tolerance: 0.0 };
+        let selected = separator.select_for_solution(&mut self.pool, cuts, &solution);
         let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
         for (row, cut) in (self.model.row_count()..).zip(std::mem::take(&mut self.cuts)) {
             if row_duals[row].abs() > IDLE_DUAL {
                 self.cuts.push(cut);
                 old_rows.push(Some(row));
             } else {
-                self.separator.pool.add_cut(cut);
+                self.pool.add_cut(cut);
             }
         }
-        self.cuts.extend(new_cuts);
+        for (row, cut) in (old_rows.len()..).zip(selected) {
+            if let Some(&method) = methods.get(&cut.compute_hash()) {
+                self.new_cuts.push((
+                    row,
+                    method,
+                    cut.get_integer_scale() * cut.compute_violation(values),
+                ));
+            }
+            self.cuts.push(cut);
+        }
         let problem = append_cuts(&self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);
         self.schedule.start_round();
-    }
-}
-
-pub(crate) fn append_cuts(model: &Problem, cuts: &[Cut]) -> Problem {
-    if cuts.is_empty() {
-        return model.clone();
-    }
-    let (mut starts, mut indices) = (model.rows.starts.to_vec(), model.rows.indices.to_vec());
-    let mut values = model.rows.values.to_vec();
-    for cut in cuts {
-        indices.extend(&cut.indices);
-        values.extend(&cut.values);
-        starts.push(indices.len() as u32);
-    }
-    let rows =
-        SparseMatrix { starts: starts.into(), indices: indices.into(), values: values.into() };
-    Problem {
-        row_lower: model
-            .row_lower
-            .iter()
-            .copied()
-            .chain(cuts.iter().map(|_| f64::NEG_INFINITY))
-            .collect(),
-        row_upper: model
-            .row_upper
-            .iter()
-            .copied()
-            .chain(cuts.iter().map(|cut| cut.upper))
-            .collect(),
-        columns: rows.transpose(model.column_count()),
-        rows,
-        ..model.clone()
     }
 }

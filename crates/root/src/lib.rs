@@ -9,11 +9,14 @@
 //! - No task waits for a task of another kind or for another process.
 
 mod cut_loop;
+mod cut_rows;
+mod method_scores;
 mod packing;
+mod region;
 mod relax_source;
 mod schedule;
+mod separate_source;
 mod snapshot;
 
-pub use cut_loop::FirstOrderRoot;
 pub use relax_source::RelaxSource;
-pub use snapshot::RootSnapshot;
+pub use separate_source::SeparateSource;

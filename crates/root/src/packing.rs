@@ -1,7 +1,20 @@
 //! Compact forms of cuts and iterates, for a format with variable-length integers.
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shunter_cuts::{Cut, CutKind};
+
+/// The first byte of each message and state. It changes with their layout.
+const FORMAT_VERSION: u8 = 2;
+
+pub fn encode_payload(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("postcard supports the type").into()
+}
+
+/// Returns `None` for another format version.
+pub fn decode_payload<Value: DeserializeOwned>(payload: &[u8]) -> Option<Value> {
+    postcard::from_bytes(payload.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
 
 /// An exact copy of a cut.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,14 +27,19 @@ pub struct PackedCut {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum PackedValues {
-    Integers(Vec<i32>),
+    Fractions { numerators: Vec<i32>, denominator: u32 },
     Reals(Vec<f64>),
 }
 
 impl PackedCut {
     pub fn pack_cut(cut: &Cut) -> Self {
-        let values = if cut.values.iter().all(|&value| f64::from(value as i32) == value) {
-            PackedValues::Integers(cut.values.iter().map(|&value| value as i32).collect())
+        let scale = cut.get_integer_scale();
+        let numerators = cut.values.iter().map(|value| value * scale);
+        let values = if numerators.clone().all(|value| f64::from(value as i32) == value) {
+            PackedValues::Fractions {
+                numerators: numerators.map(|value| value as i32).collect(),
+                denominator: scale as u32,
+            }
         } else {
             PackedValues::Reals(cut.values.clone())
         };
@@ -29,9 +47,15 @@ impl PackedCut {
         Self { index_differences, values, upper: cut.upper, kind: cut.kind }
     }
 
+    pub fn get_length(&self) -> usize {
+        self.index_differences.len()
+    }
+
     pub fn unpack_cut(&self) -> Cut {
         let values = match &self.values {
-            PackedValues::Integers(values) => values.iter().copied().map(f64::from).collect(),
+            PackedValues::Fractions { numerators, denominator } => {
+                numerators.iter().map(|&value| f64::from(value) / f64::from(*denominator)).collect()
+            }
             PackedValues::Reals(values) => values.clone(),
         };
         let indices = accumulate_differences(&self.index_differences).collect();
@@ -64,12 +88,12 @@ impl PackedVector {
 }
 
 /// `indices` ascend.
-fn compute_differences(indices: &[u32]) -> Vec<u32> {
+pub fn compute_differences(indices: &[u32]) -> Vec<u32> {
     let previous_indices = std::iter::once(&0).chain(indices);
     indices.iter().zip(previous_indices).map(|(index, previous)| index - previous).collect()
 }
 
-fn accumulate_differences(differences: &[u32]) -> impl Iterator<Item = u32> {
+pub fn accumulate_differences(differences: &[u32]) -> impl Iterator<Item = u32> {
     differences.iter().scan(0, |index, difference| {
         *index += difference;
         Some(*index)

@@ -2,21 +2,29 @@
 //! states on the other processes.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, RecvTimeoutError},
     },
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_first_order::RunStatus;
 use shunter_presolve::Presolved;
 use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
-use crate::{FirstOrderRoot, RootSnapshot};
+use crate::{
+    SeparateSource,
+    cut_loop::FirstOrderRoot,
+    method_scores::BASE_METHOD_COUNT,
+    packing::{decode_payload, encode_payload},
+    separate_source::SeparationResult,
+    snapshot::RootSnapshot,
+};
 
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
@@ -25,15 +33,17 @@ const MAX_THREAD_COUNT: usize = 12;
 /// The interval between two published states doubles within this range. A fault repeats one interval.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(8);
+const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(5);
 /// The share of its thread time that a process may spend on decoding states.
 const DECODING_SHARE: f64 = 0.02;
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// See the module documentation.
 pub struct RelaxSource {
     job: Arc<Job>,
     presolved: Arc<Presolved>,
+    separation: Arc<SeparateSource>,
     /// Locked by the running task.
     state: Mutex<SourceState>,
 }
@@ -46,20 +56,24 @@ struct SourceState {
     next_decoding_at: Instant,
     next_publication_at: Instant,
     publication_interval: Duration,
-    diverging_round_count: usize,
+    divergence_count: usize,
+    /// The thread-seconds of the current round outside the separation.
+    relaxation_seconds: f64,
 }
 
 impl RelaxSource {
-    pub fn new(job: Arc<Job>, presolved: Arc<Presolved>) -> Self {
+    pub fn new(separation: Arc<SeparateSource>) -> Self {
         let state = SourceState {
             root: None,
             known_version: None,
             next_decoding_at: Instant::now(),
             next_publication_at: Instant::now(),
             publication_interval: MIN_PUBLICATION_INTERVAL,
-            diverging_round_count: 0,
+            divergence_count: 0,
+            relaxation_seconds: 0.0,
         };
-        Self { job, presolved, state: Mutex::new(state) }
+        let (job, presolved) = (separation.job.clone(), separation.presolved.clone());
+        Self { job, presolved, separation, state: Mutex::new(state) }
     }
 
     fn is_combiner(&self) -> bool {
@@ -79,11 +93,10 @@ impl RelaxSource {
     /// Continues from the published state, if there is one.
     fn load_root(&self, context: &dyn TaskContext) -> FirstOrderRoot {
         let published = self.job.get_state(TaskKind::Relax);
-        let Some(snapshot) = published.and_then(|state| RootSnapshot::from_bytes(&state.payload))
-        else {
-            return FirstOrderRoot::new(&self.presolved);
+        let Some(snapshot) = published.and_then(|state| decode_payload(&state.payload)) else {
+            return FirstOrderRoot::new(&self.presolved.problem);
         };
-        let root = FirstOrderRoot::from_snapshot(&self.presolved, snapshot);
+        let root = FirstOrderRoot::from_snapshot(&self.presolved.problem, snapshot);
         context.raise_bound(root.get_bound());
         self.job.set_relaxation(root.export_relaxation().into());
         root
@@ -94,21 +107,84 @@ impl RelaxSource {
         context.reserve_threads(useful_count.min(MAX_THREAD_COUNT))
     }
 
+    /// Separates on the reserved threads, until they and the tasks of all processes have together spent
+    /// `budget_seconds` on the solution of this round. So the loop advances even if no such task runs.
+    fn collect_results(
+        &self,
+        context: &mut dyn TaskContext,
+        round_count: usize,
+        region_count: usize,
+        budget_seconds: f64,
+    ) -> Vec<SeparationResult> {
+        let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
+        let (results, remaining_seconds) = (RefCell::new(Vec::new()), Cell::new(budget_seconds));
+        let missing_region_count = Cell::new(region_count);
+        let receive_results = || {
+            let messages = self.job.take_messages(TaskKind::Relax).into_iter();
+            let received = messages
+                .filter_map(|message| decode_payload::<Vec<SeparationResult>>(&message.payload));
+            for result in received.flatten() {
+                if result.round_count == round_count {
+                    remaining_seconds.update(|seconds| seconds - result.seconds);
+                    missing_region_count.update(|count| {
+                        count.saturating_sub((result.method + 1 == BASE_METHOD_COUNT).into())
+                    });
+                }
+                results.borrow_mut().push(result);
+            }
+        };
+        let (is_stopped, started_at) = (&AtomicBool::new(false), Instant::now());
+        let polled_at = Cell::new(started_at);
+        let should_stop = || {
+            if polled_at.get().elapsed() > STOP_POLL_INTERVAL {
+                polled_at.set(Instant::now());
+                receive_results();
+                let is_due = remaining_seconds.get() < 0.0 && missing_region_count.get() == 0
+                    || started_at.elapsed() > MAX_SEPARATION_DURATION;
+                is_stopped
+                    .fetch_or(is_due || context.should_stop() || !self.is_combiner(), Relaxed);
+            }
+            is_stopped.load(Relaxed)
+        };
+        let separate_until = |mut random: Xoshiro256PlusPlus, should_stop: &dyn Fn() -> bool| {
+            while self.separation.separate_region(&mut random, should_stop) && !should_stop() {}
+            is_stopped.store(true, Relaxed);
+        };
+        std::thread::scope(|scope| {
+            for _ in 1..self.reserve_threads(context) {
+                let random = Xoshiro256PlusPlus::from_rng(&mut random);
+                let should_stop = move || {
+                    is_stopped.load(Relaxed) || started_at.elapsed() > MAX_SEPARATION_DURATION
+                };
+                scope.spawn(move || separate_until(random, &should_stop));
+            }
+            separate_until(random, &should_stop);
+        });
+        receive_results();
+        results.into_inner()
+    }
+
     /// Runs to the end of a round, unless the task is preempted or the role moves.
     fn run_round(
         &self,
-        context: &dyn TaskContext,
+        context: &mut dyn TaskContext,
         root: &mut FirstOrderRoot,
         state: &mut SourceState,
     ) {
-        let should_stop = || context.should_stop() || !self.is_combiner();
+        let mut started_at = Instant::now();
         if root.is_separation_due() {
-            let (thread_count, started_at) = (self.reserve_threads(context), Instant::now());
-            run_with_stop_flag(
-                || should_stop() || started_at.elapsed() > MAX_PUBLICATION_INTERVAL / 2,
-                |is_stopped| root.update_cuts(thread_count, &|| is_stopped.load(Relaxed)),
-            );
+            let batch = root.create_batch(context.get_random());
+            let region_count = batch.regions.len();
+            self.separation.distribute_batch(batch);
+            let seconds = root.schedule.get_separation_factor()
+                * std::mem::take(&mut state.relaxation_seconds);
+            let results =
+                self.collect_results(context, root.get_round_count(), region_count, seconds);
+            started_at = Instant::now();
+            root.start_round(&self.separation.get_separator(root.objective_limit), &results);
         }
+        let context = &*context;
+        let should_stop = || context.should_stop() || !self.is_combiner();
         let mut status = RunStatus::Interrupted;
         while status == RunStatus::Interrupted && !should_stop() {
             let (thread_count, polled_at) =
@@ -126,27 +202,31 @@ impl RelaxSource {
                 &|| should_stop() || should_pause(),
                 &mut |bound| context.raise_bound(bound),
             );
-            if status != RunStatus::Interrupted {
-                self.finish_round(context, root, state, thread_count);
+            let elapsed = std::mem::replace(&mut started_at, Instant::now()).elapsed();
+            state.relaxation_seconds += thread_count as f64 * elapsed.as_secs_f64();
+            if root.get_solver().is_diverging() {
+                self.handle_divergence(context, root, state);
             }
             self.job.set_relaxation(root.export_relaxation().into());
             self.publish_state_if_due(root, state);
         }
+        let (round, bound, cut_count) =
+            (root.get_round_count(), root.get_bound().get_value(), root.cuts.len());
+        let thread_count = root.get_solver().get_executor().get_thread_count();
+        tracing::debug!(round, thread_count, bound, cut_count, "first-order round");
     }
 
-    fn finish_round(
+    /// The conflict comes before an infinite bound, so that the job ends with the names of its rows.
+    fn handle_divergence(
         &self,
         context: &dyn TaskContext,
         root: &FirstOrderRoot,
         state: &mut SourceState,
-        thread_count: usize,
     ) {
-        let (round, bound) = (root.get_round_count(), root.get_bound().get_value());
-        let cut_count = root.cuts.len();
-        tracing::debug!(round, thread_count, bound, cut_count, "first-order round");
-        if root.get_solver().is_diverging() {
-            state.diverging_round_count += 1;
-            if state.diverging_round_count.is_power_of_two() || root.has_stalled() {
+        // The first iterates of a feasible problem can look diverging too.
+        if root.get_round_count() > 0 {
+            state.divergence_count += 1;
+            if state.divergence_count.is_power_of_two() || root.has_stalled() {
                 context.report_conflict();
             }
             context.raise_bound(root.get_bound());
@@ -154,10 +234,15 @@ impl RelaxSource {
     }
 
     fn publish_state_if_due(&self, root: &FirstOrderRoot, state: &mut SourceState) {
-        let is_due = Instant::now() >= state.next_publication_at || self.is_finished(root);
+        // The early rounds change the solution most, and take milliseconds on a small problem.
+        let has_doubled_rounds =
+            root.is_separation_due() && root.get_round_count().is_power_of_two();
+        let is_due = Instant::now() >= state.next_publication_at
+            || has_doubled_rounds
+            || self.is_finished(root);
         if is_due && self.is_combiner() {
             let (bound, payload) =
-                (root.get_bound().get_value(), root.export_snapshot().to_bytes());
+                (root.get_bound().get_value(), encode_payload(&root.export_snapshot()));
             self.job.publish_state(TaskKind::Relax, bound, payload);
             state.publication_interval =
                 MAX_PUBLICATION_INTERVAL.min(2 * state.publication_interval);
@@ -167,7 +252,7 @@ impl RelaxSource {
 
     fn decode_state(&self, published: &PublishedState, state: &mut SourceState) {
         let started_at = Instant::now();
-        if let Some(snapshot) = RootSnapshot::from_bytes(&published.payload) {
+        if let Some(snapshot) = decode_payload::<RootSnapshot>(&published.payload) {
             self.job.set_relaxation(snapshot.build_relaxation(&self.presolved.problem).into());
         }
         state.next_decoding_at = started_at
@@ -202,23 +287,12 @@ impl TaskSource for RelaxSource {
             if !self.is_finished(&root) {
                 self.run_round(context, &mut root, &mut state);
             }
+            if self.is_finished(&root) {
+                self.separation.set_batch(None);
+            }
             state.root = Some(root);
         } else if let Some(published) = unread.filter(|_| state.root.is_none()) {
             self.decode_state(&published, &mut state);
         }
     }
-}
-
-/// Runs `work` on another thread, because only the calling one may call `should_stop`.
-fn run_with_stop_flag(should_stop: impl Fn() -> bool, work: impl FnOnce(&AtomicBool) + Send) {
-    let (is_stopped, (sender, receiver)) = (AtomicBool::new(false), mpsc::channel::<()>());
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let _sender = sender;
-            work(&is_stopped);
-        });
-        while receiver.recv_timeout(STOP_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            is_stopped.fetch_or(should_stop(), Relaxed);
-        }
-    });
 }

@@ -15,6 +15,9 @@ const LP_TOLERANCE: f64 = 5e-8;
 /// The loop has stalled when this many rounds together have gained less than `STALL_GAIN`.
 const STALL_ROUND_COUNT: usize = 10;
 const STALL_GAIN: f64 = 5e-6;
+/// The separation time per unit of relaxation time doubles, up to this limit, whenever those rounds
+/// have gained less than the relative `SLOW_GAIN`.
+const MAX_SEPARATION_FACTOR: u32 = 8;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
 const OVERTAKING_FACTOR: f64 = 3.0;
 
@@ -23,6 +26,7 @@ pub struct RoundSchedule {
     /// The bound after each completed round.
     history: Vec<f64>,
     iteration_limit: u64,
+    separation_factor: u32,
     /// Of the current round. At 0, separation is due.
     pub remaining_iteration_count: u64,
 }
@@ -32,6 +36,7 @@ impl RoundSchedule {
         Self {
             history: Vec::new(),
             iteration_limit: SHORT_ITERATION_LIMIT,
+            separation_factor: 1,
             remaining_iteration_count: FIRST_ITERATION_LIMIT,
         }
     }
@@ -42,6 +47,10 @@ impl RoundSchedule {
 
     pub fn get_tolerance(&self) -> f64 {
         LP_TOLERANCE * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(4)
+    }
+
+    pub fn get_separation_factor(&self) -> f64 {
+        self.separation_factor.into()
     }
 
     pub fn start_round(&mut self) {
@@ -55,10 +64,16 @@ impl RoundSchedule {
             self.iteration_limit =
                 LONG_ITERATION_LIMIT.min((self.iteration_limit as f64 * GROWTH) as u64);
         }
+        if self.get_round_count().is_multiple_of(STALL_ROUND_COUNT / 2)
+            && self.has_gained_less(SLOW_GAIN * bound.abs(), STALL_ROUND_COUNT)
+        {
+            self.separation_factor = MAX_SEPARATION_FACTOR.min(2 * self.separation_factor);
+        }
     }
 
     pub fn has_stalled(&self) -> bool {
         self.iteration_limit == LONG_ITERATION_LIMIT
+            && self.separation_factor == MAX_SEPARATION_FACTOR
             && self.has_gained_less(STALL_GAIN * self.get_last_bound().abs(), STALL_ROUND_COUNT)
     }
 

@@ -1,23 +1,19 @@
 //! The state of a [`FirstOrderRoot`] in a form that other processes can use or continue from.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_cuts::Cut;
 use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
-use shunter_presolve::Presolved;
 use shunter_relax::CertifiedBound;
 use shunter_task::RootRelaxation;
 
 use crate::{
-    FirstOrderRoot,
-    cut_loop::append_cuts,
+    cut_loop::FirstOrderRoot,
+    cut_rows::append_cuts,
+    method_scores::MethodScores,
     packing::{PackedCut, PackedVector},
     schedule::RoundSchedule,
 };
-
-/// The first byte of an encoded snapshot. It changes with the layout.
-const FORMAT_VERSION: u8 = 1;
 
 /// The cuts are exact. The iterate only guides, so it has single precision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,18 +25,10 @@ pub struct RootSnapshot {
     bound: f64,
     objective_limit: f64,
     schedule: RoundSchedule,
+    scores: MethodScores,
 }
 
 impl RootSnapshot {
-    pub fn to_bytes(&self) -> Bytes {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("postcard supports the type").into()
-    }
-
-    /// Returns `None` for another format version.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
-    }
-
     fn get_bound(&self) -> CertifiedBound {
         if self.bound == f64::INFINITY {
             CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound()
@@ -74,24 +62,23 @@ impl FirstOrderRoot {
             bound: self.bound.get_value(),
             objective_limit: self.objective_limit,
             schedule: self.schedule.clone(),
+            scores: self.scores.clone(),
         }
     }
 
-    /// Continues from a snapshot of the same `presolved` problem.
-    pub fn from_snapshot(presolved: &Presolved, snapshot: RootSnapshot) -> Self {
-        let relaxation = snapshot.build_relaxation(&presolved.problem);
+    /// Continues from a snapshot of the same `model`.
+    pub fn from_snapshot(model: &Problem, snapshot: RootSnapshot) -> Self {
+        let relaxation = snapshot.build_relaxation(model);
         let mut solver = FirstOrderSolver::new(&relaxation.problem);
         solver.set_iterate(&relaxation.values, &relaxation.duals);
         solver.set_primal_weight(snapshot.primal_weight);
-        let mut root = Self {
+        Self {
             cuts: snapshot.unpack_cuts(),
             bound: snapshot.get_bound(),
             objective_limit: snapshot.objective_limit,
             schedule: snapshot.schedule,
-            ..Self::from_solver(presolved, solver)
-        };
-        root.separator.assume_objective_limit(&root.model, root.objective_limit);
-        root.separator.round_count = root.schedule.get_round_count();
-        root
+            scores: snapshot.scores,
+            ..Self::from_solver(model, solver)
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::{
 
 use shunter_model::Problem;
 use shunter_presolve::Presolved;
+use shunter_root::{RelaxSource, SeparateSource};
 use shunter_task::{ByKind, Job, TaskKind, TaskSource};
 
 use crate::pool::{PoolSource, Shared, SourceTable, State, ThreadContext};
@@ -24,16 +25,21 @@ fn create_source(
     kind: TaskKind,
     presolved: &Arc<Presolved>,
     job: &Arc<Job>,
-    _shared: &Arc<Shared>,
+    shared: &Arc<Shared>,
+    separation: &OnceLock<Arc<SeparateSource>>,
 ) -> Option<Arc<dyn TaskSource>> {
+    let get_separation = || {
+        let witness = shared.get_witness().map(crate::Witness::get_values);
+        separation
+            .get_or_init(|| SeparateSource::new(job.clone(), presolved.clone(), witness).into())
+            .clone()
+    };
     match kind {
         TaskKind::Tree => None,
 
-        TaskKind::Relax => {
-            Some(Arc::new(shunter_root::RelaxSource::new(job.clone(), presolved.clone())))
-        }
+        TaskKind::Relax => Some(Arc::new(RelaxSource::new(get_separation()))),
 
-        TaskKind::Separate => None,
+        TaskKind::Separate => Some(get_separation()),
 
         TaskKind::Decompose => None,
 
@@ -63,9 +69,10 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
             && !state.cutoff_rule.is_counting
             && problem.is_integer.contains(&true)
     })?;
+    let separation = Arc::new(OnceLock::new());
     let create_lazy_source = |kind| {
-        let (problem, job) = (problem.clone(), job.clone());
-        Some(Arc::new(LazySource { kind, problem, job, source: OnceLock::new() }) as _)
+        let (problem, job, separation) = (problem.clone(), job.clone(), separation.clone());
+        Some(Arc::new(LazySource { kind, problem, job, separation, source: OnceLock::new() }) as _)
     };
     let sources = ByKind::from_fn(create_lazy_source);
     Some(SourceTable::new(job, sources))
@@ -96,6 +103,8 @@ struct LazySource {
     kind: TaskKind,
     problem: Problem,
     job: Arc<Job>,
+    /// The source of Separate, on which that of Relax builds.
+    separation: Arc<OnceLock<Arc<SeparateSource>>>,
     source: OnceLock<Option<Arc<dyn TaskSource>>>,
 }
 
@@ -117,7 +126,9 @@ impl PoolSource for LazySource {
         match (self.source.get(), shared.prepared.get_presolved()) {
             (Some(Some(source)), _) => source.run_task(context),
             (None, Some(presolved)) => {
-                self.source.get_or_init(|| create_source(self.kind, presolved, &self.job, shared));
+                self.source.get_or_init(|| {
+                    create_source(self.kind, presolved, &self.job, shared, &self.separation)
+                });
             }
             _ => {}
         }

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_cuts::{ApproximateSolution, RootLoopOptions, Separator};
+use shunter_cuts::{ApproximateSolution, RootLoopOptions, SeparationMethod, Separator};
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
 use shunter_presolve::CliqueTable;
 use shunter_relax::{Limits, LpStatus, Simplex};
@@ -60,9 +60,10 @@ fn first_order_cuts_keep_the_planted_point() {
             (value + shift).clamp(problem.column_lower[column], problem.column_upper[column])
         };
         let values: Vec<f64> = values.iter().enumerate().map(perturb).collect();
-        let solution =
-            ApproximateSolution { problem, values: &values, row_duals: &[], tolerance: 1e9 };
-        separator.separate_solution(&solution, 1, &|| false).len()
+        let solution = ApproximateSolution { problem, values: &values, tolerance: 1e9 };
+        let count_cuts =
+            |method| separator.separate_solution(&solution, method, &mut random, &|| false).len();
+        SeparationMethod::ALL.into_iter().map(count_cuts).sum()
     });
     assert!(cut_count > 1000, "only {cut_count} cuts were found");
 }

@@ -70,7 +70,7 @@ fn separate_all_rows(problem: &Problem, values: &[f64]) -> Option<Cut> {
     let magnitudes = vec![f64::INFINITY; values.len()];
     let point = Point::new(problem, column_lower, column_upper, values, is_integer, &magnitudes);
     let rows = Vec::from_iter(0..problem.row_count());
-    LocalSeparator::new(&point, rows.len(), &[]).separate_window(&rows)
+    LocalSeparator::new(&point, rows.len()).separate_window(&rows)
 }
 
 fn compute_violation(cut: &Cut, values: &[f64]) -> f64 {

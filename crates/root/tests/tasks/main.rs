@@ -2,3 +2,4 @@
 
 mod process;
 mod relax;
+mod separate;

@@ -11,9 +11,10 @@ use shunter_generate::Generator;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, Presolved, presolve};
 use shunter_relax::CertifiedBound;
-use shunter_root::RelaxSource;
+use shunter_root::{RelaxSource, SeparateSource};
 use shunter_task::{
-    Job, JobEvent, PublishedState, SubMip, SubMipResult, Submission, TaskContext, TaskSource,
+    Job, JobEvent, Message, PublishedState, SubMip, SubMipResult, Submission, TaskContext,
+    TaskSource,
 };
 
 pub fn presolve_problem(problem: &Problem) -> Option<Arc<Presolved>> {
@@ -69,6 +70,7 @@ impl TaskContext for Context {
 pub struct Process {
     pub job: Arc<Job>,
     pub relax: RelaxSource,
+    pub separate: Arc<SeparateSource>,
     pub context: Context,
     events: mpsc::Receiver<JobEvent>,
 }
@@ -77,14 +79,15 @@ impl Process {
     pub fn new(presolved: &Arc<Presolved>, is_combiner: bool) -> Self {
         let (sender, events) = mpsc::channel();
         let job = Arc::new(Job::new(1, is_combiner, move |event| _ = sender.send(event)));
-        let relax = RelaxSource::new(job.clone(), presolved.clone());
+        let separate = Arc::new(SeparateSource::new(job.clone(), presolved.clone(), None));
+        let relax = RelaxSource::new(separate.clone());
         let context = Context {
             bound: Cell::new(f64::NEG_INFINITY),
             has_conflict: Cell::new(false),
             remaining_poll_count: Cell::new(usize::MAX),
             random: Xoshiro256PlusPlus::seed_from_u64(1),
         };
-        Self { job, relax, context, events }
+        Self { job, relax, separate, context, events }
     }
 
     /// Runs up to `task_limit` tasks while there is a demand.
@@ -96,6 +99,19 @@ impl Process {
 
     pub fn get_round_count(&self) -> usize {
         self.job.get_relaxation().expect("a task has set the relaxation").round_count
+    }
+
+    /// Passes the messages of this process to `recipient`, and returns their count.
+    pub fn deliver_messages(&self, recipient: &Self) -> usize {
+        let sender_index = self.job.get_assignment().process_index;
+        let mut message_count = 0;
+        for event in self.events.try_iter() {
+            if let JobEvent::SendMessage { kind, payload, .. } = event {
+                recipient.job.deliver_message(kind, Message { sender_index, payload });
+                message_count += 1;
+            }
+        }
+        message_count
     }
 
     /// Returns the latest state that this process has published since the last call.

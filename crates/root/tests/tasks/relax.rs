@@ -1,11 +1,12 @@
 //! The rounds of the combiner, and their continuation by another process.
 
+use std::sync::Arc;
+
 use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::random::{RandomOptions, generate_random_model, solve_by_enumeration};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::Presolved;
-use shunter_root::FirstOrderRoot;
 use shunter_task::{Assignment, PublishedState, TaskKind, TaskSource};
 
 use crate::process::{Process, generate_presolved, presolve_problem};
@@ -26,11 +27,12 @@ fn generate_packing_problem(seed: u64) -> Problem {
     builder.build()
 }
 
-fn solve_rounds(presolved: &Presolved, round_count: usize) -> (FirstOrderRoot, PublishedState) {
-    let mut root = FirstOrderRoot::new(presolved);
-    (0..round_count).for_each(|_| _ = root.run_round(1, &|| false, &mut |_| {}));
-    let (bound, payload) = (root.get_bound().get_value(), root.export_snapshot().to_bytes());
-    (root, PublishedState { version: round_count as u64, bound, payload })
+/// `round_count` is a power of two, after which the combiner publishes its state.
+fn solve_rounds(presolved: &Arc<Presolved>, round_count: usize) -> (Problem, PublishedState) {
+    let mut process = Process::new(presolved, true);
+    process.run_tasks(round_count);
+    let problem = process.job.get_relaxation().unwrap().problem.clone();
+    (problem, process.take_state(round_count as u64).unwrap())
 }
 
 #[test]
@@ -61,19 +63,19 @@ fn rounds_raise_the_bound_and_never_pass_the_optimum() {
 #[test]
 fn follower_decodes_a_state_and_continues_it_as_the_combiner() {
     let presolved = generate_presolved(RAIL_ARGUMENTS);
-    let ((root, state), mut process) =
-        (solve_rounds(&presolved, 3), Process::new(&presolved, false));
+    let ((problem, state), mut process) =
+        (solve_rounds(&presolved, 2), Process::new(&presolved, false));
     assert_eq!(process.relax.get_demand(), 0);
     process.job.set_state(TaskKind::Relax, state.clone());
     process.run_tasks(1);
-    assert!(root.get_problem().row_count() > presolved.problem.row_count());
-    assert_eq!(&process.job.get_relaxation().unwrap().problem, root.get_problem());
+    assert!(problem.row_count() > presolved.problem.row_count());
+    assert_eq!(process.job.get_relaxation().unwrap().problem, problem);
     assert_eq!(process.relax.get_demand(), 0);
     assert_eq!(process.take_state(0), None);
 
     process.job.set_assignment(Assignment::for_single_process(1, true));
     process.run_tasks(1);
-    assert_eq!(process.get_round_count(), 4);
+    assert_eq!(process.get_round_count(), 3);
     assert!(process.context.bound.get() > state.bound);
 }
 
@@ -82,7 +84,7 @@ fn combiner_adopts_only_a_state_that_is_ahead() {
     let presolved = generate_presolved(RAIL_ARGUMENTS);
     let mut process = Process::new(&presolved, true);
     process.run_tasks(3);
-    for (state_round_count, expected_round_count) in [(1, 4), (7, 8)] {
+    for (state_round_count, expected_round_count) in [(1, 4), (8, 9)] {
         process.job.set_state(TaskKind::Relax, solve_rounds(&presolved, state_round_count).1);
         process.run_tasks(1);
         assert_eq!(process.get_round_count(), expected_round_count);
@@ -115,7 +117,7 @@ fn state_of_another_format_is_ignored() {
 fn preempted_tasks_complete_rounds() {
     let mut process = Process::new(&generate_presolved(RAIL_ARGUMENTS), true);
     for _ in 0..30 {
-        process.context.remaining_poll_count.set(3);
+        process.context.remaining_poll_count.set(4);
         process.run_tasks(1);
     }
     assert!((2..30).contains(&process.get_round_count()), "{}", process.get_round_count());

@@ -1,0 +1,123 @@
+//! Bonami's membership LP, in the form of a direction.
+//!
+//! If `split * x` has the fractional part `f`, then `x` is in the hull of both sides of the split if and
+//! only if there is a direction `d` with `split * d = 1` for which `x - f d` and `x + (1 - f) d` are
+//! feasible. The LP maximizes `split * d`. A column at a bound cannot move, and is left out.
+
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+use crate::{
+    clusters::Cluster,
+    point::{Point, Variable},
+};
+
+/// Each row gets this share of the sum of its absolute coefficients as further slack. That covers the
+/// inaccuracy of the point, and penalizes the multipliers of long rows.
+const RELATIVE_SLACK: f64 = 5e-4;
+const DIRECTION_LIMIT: f64 = 1e6;
+const MIN_FRACTIONALITY: f64 = 0.02;
+/// Up to this optimum, rounding the other integer columns may still make the cut violated.
+const OPTIMUM_LIMIT: f64 = 1.0;
+
+/// The variables are the columns of the window, followed by the activities of its rows.
+pub struct MembershipLp<'a> {
+    window: &'a Cluster,
+    variables: Vec<Variable>,
+    slacks: Vec<f64>,
+    problem: Problem,
+    simplex: Simplex,
+}
+
+impl<'a> MembershipLp<'a> {
+    pub fn new(point: &Point, window: &'a Cluster) -> Self {
+        let columns = window.columns.iter().map(|&column| point.variables[column]);
+        let variables: Vec<_> =
+            columns.chain(window.rows.iter().map(|&row| *point.get_row_variable(row))).collect();
+        let (mut builder, mut slacks) =
+            (ProblemBuilder::default(), vec![0.0; window.columns.len()]);
+        for _ in &variables {
+            builder.add_column(0.0, -DIRECTION_LIMIT, DIRECTION_LIMIT, false);
+        }
+        for &row in &window.rows {
+            let entries = window.support.get_vector(row).iter();
+            let entries = entries
+                .filter_map(|(column, value)| Some((window.positions[column]? as usize, value)));
+            builder.add_row(0.0, 0.0, entries.chain([(slacks.len(), -1.0)]));
+            let norm: f64 = point.problem.get_row(row).values.iter().map(|value| value.abs()).sum();
+            slacks.push(RELATIVE_SLACK * norm);
+        }
+        let problem = builder.build();
+        Self { window, variables, slacks, simplex: Simplex::new(&problem), problem }
+    }
+
+    /// Returns the coefficients of the sum of `columns` by variable.
+    pub fn create_split(&self, columns: &[usize]) -> Vec<f64> {
+        let mut split = vec![0.0; self.variables.len()];
+        let positions = columns.iter().filter_map(|&column| self.window.positions[column]);
+        positions.for_each(|position| split[position as usize] = 1.0);
+        split
+    }
+
+    /// Returns `(row, multiplier)` pairs if the point may be outside the hull of `split`.
+    pub fn find_multipliers(
+        &mut self,
+        split: &[f64],
+        should_stop: &dyn Fn() -> bool,
+    ) -> Option<Vec<(usize, f64)>> {
+        let value: f64 =
+            split.iter().zip(&self.variables).map(|(weight, state)| weight * state.value).sum();
+        let fraction = value - value.floor();
+        if fraction.min(1.0 - fraction) < MIN_FRACTIONALITY || should_stop() {
+            return None;
+        }
+        let (down_scale, up_scale) = (1.0 / fraction, 1.0 / (1.0 - fraction));
+        for (index, (state, slack)) in self.variables.iter().zip(&self.slacks).enumerate() {
+            let below = (state.value - state.lower).max(0.0) + slack;
+            let above = (state.upper - state.value).max(0.0) + slack;
+            self.simplex.set_column_bounds(
+                index,
+                -DIRECTION_LIMIT.min(below * up_scale).min(above * down_scale),
+                DIRECTION_LIMIT.min(above * up_scale).min(below * down_scale),
+            );
+        }
+        self.simplex.set_objective(&Vec::from_iter(split.iter().map(|weight| -weight)), 0.0);
+        let limits = Limits { should_stop: Some(should_stop), ..Limits::default() };
+        if self.simplex.solve(&limits) != LpStatus::Optimal
+            || -self.simplex.get_objective_value() > OPTIMUM_LIMIT
+        {
+            return None;
+        }
+        let multipliers =
+            self.window.rows.iter().copied().zip(self.simplex.get_row_duals().iter().copied());
+        Some(multipliers.filter(|entry| entry.1.abs() > 1e-9).collect())
+    }
+
+    /// Replaces `split` with the one that the rounding of the last multipliers amounts to. Returns
+    /// whether that changed the coefficient of a column.
+    pub fn strengthen_split(&mut self, split: &mut Vec<f64>) -> bool {
+        let duals = self.simplex.get_row_duals();
+        // Each variable is measured from its closest bound.
+        let measure_term = |(index, state): (usize, &Variable)| {
+            let sign =
+                if state.value - state.lower <= state.upper - state.value { 1.0 } else { -1.0 };
+            let products =
+                self.problem.get_column(index).iter().map(|(row, value)| value * duals[row]);
+            (-sign * products.sum::<f64>(), sign)
+        };
+        let terms: Vec<(f64, f64)> = self.variables.iter().enumerate().map(measure_term).collect();
+        let terms = || terms.iter().zip(&self.variables);
+        let side: f64 = terms()
+            .map(|(term, state)| term.0 * state.get_bound_distance().min(DIRECTION_LIMIT))
+            .sum();
+        let threshold = side - side.floor() + 1e-7;
+        let round_term = |(&(weight, sign), state): (&(f64, f64), &Variable)| {
+            if state.is_integral { sign * (weight - threshold).ceil() } else { 0.0 }
+        };
+        let (old, column_count) = (
+            std::mem::replace(split, terms().map(round_term).collect()),
+            self.window.columns.len(),
+        );
+        old[..column_count] != split[..column_count]
+    }
+}

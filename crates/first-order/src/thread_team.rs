@@ -1,0 +1,208 @@
+//! Threads that run short parallel loops. A loop of a full-size iteration takes 20 microseconds on 32
+//! threads, which is less than a general pool needs to start one (`journal/first-order.md`).
+//!
+//! A loop waits only for the threads that have claimed one of its tasks. So a thread that the system
+//! has descheduled between two tasks delays nothing.
+#![allow(unsafe_code)]
+
+use std::{
+    any::Any,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicPtr, AtomicU64, AtomicUsize, Ordering::*},
+    },
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
+
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+
+/// An idle thread spins for this many polls, then yields its core, and after the timeout sleeps.
+const SPIN_COUNT: usize = 1000;
+const SLEEP_TIMEOUT: Duration = Duration::from_millis(2);
+/// An idle thread looks at one other share after this many polls.
+const STEAL_INTERVAL: usize = 16;
+
+type Body<'a> = &'a (dyn Fn(usize) + Sync);
+
+#[derive(Debug)]
+struct TeamState {
+    /// Points to the [`Body`] of the running loop.
+    body: CachePadded<AtomicPtr<()>>,
+    loop_count: CachePadded<AtomicU64>,
+    /// By thread: its unclaimed tasks, with the first one in the low half and the end in the high half.
+    shares: Vec<CachePadded<AtomicU64>>,
+    unfinished_count: CachePadded<AtomicUsize>,
+    sleeping_count: AtomicUsize,
+    is_closed: AtomicBool,
+    panic_payload: Mutex<Option<Box<dyn Any + Send>>>,
+}
+
+#[derive(Debug)]
+pub struct ThreadTeam {
+    state: Arc<TeamState>,
+    threads: Vec<JoinHandle<()>>,
+    running_loop: Mutex<()>,
+}
+
+impl ThreadTeam {
+    /// The caller of a loop is one of the `thread_count` threads. The others take over the share of a
+    /// thread that the system refuses.
+    pub fn new(thread_count: usize) -> Self {
+        let state = Arc::new(TeamState {
+            body: Default::default(),
+            loop_count: Default::default(),
+            shares: (0..thread_count).map(|_| Default::default()).collect(),
+            unfinished_count: Default::default(),
+            sleeping_count: Default::default(),
+            is_closed: Default::default(),
+            panic_payload: Default::default(),
+        });
+        let spawn_thread = |index: usize| {
+            let (state, builder) = (state.clone(), std::thread::Builder::new());
+            builder
+                .name(format!("first-order-{index}"))
+                .spawn(move || state.serve_loops(index))
+                .ok()
+        };
+        Self {
+            threads: (1..thread_count).filter_map(spawn_thread).collect(),
+            state,
+            running_loop: Mutex::new(()),
+        }
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.state.shares.len()
+    }
+
+    /// Calls `body` once for each index below `task_count`. Each thread starts with the same share in
+    /// every loop, which keeps its data in its cache. A nested loop runs on its calling thread.
+    pub fn run_loop(&self, task_count: usize, body: Body) {
+        let Some(_guard) = self.running_loop.try_lock().filter(|_| task_count > 1) else {
+            return (0..task_count).for_each(body);
+        };
+        let (state, thread_count) = (&*self.state, self.get_thread_count());
+        assert!(u32::try_from(task_count).is_ok(), "task count {task_count} exceeds 32 bits");
+        state.body.store((&raw const body).cast_mut().cast(), Relaxed);
+        state.unfinished_count.store(task_count, Relaxed);
+        let get_start = |thread: usize| (thread * task_count).div_ceil(thread_count) as u64;
+        for (thread, share) in state.shares.iter().enumerate() {
+            share.store(get_start(thread + 1) << 32 | get_start(thread), Release);
+        }
+        state.loop_count.fetch_add(1, SeqCst);
+        if state.sleeping_count.load(SeqCst) > 0 {
+            self.wake_threads();
+        }
+        state.run_until(0, |_| state.unfinished_count.load(Acquire) == 0);
+        if let Some(payload) = state.panic_payload.lock().take() {
+            resume_unwind(payload);
+        }
+    }
+
+    fn wake_threads(&self) {
+        self.threads.iter().for_each(|handle| handle.thread().unpark());
+    }
+}
+
+impl Drop for ThreadTeam {
+    fn drop(&mut self) {
+        self.state.is_closed.store(true, SeqCst);
+        self.state.loop_count.fetch_add(1, SeqCst);
+        self.wake_threads();
+    }
+}
+
+impl TeamState {
+    fn serve_loops(&self, thread: usize) {
+        loop {
+            let (loop_count, mut idle_since) = (self.loop_count.load(SeqCst), None);
+            if self.is_closed.load(SeqCst) {
+                return;
+            }
+            let has_new_loop = || self.loop_count.load(SeqCst) != loop_count;
+            self.run_until(thread, |is_yielding| {
+                if is_yielding
+                    && idle_since.get_or_insert_with(Instant::now).elapsed() > SLEEP_TIMEOUT
+                {
+                    self.sleeping_count.fetch_add(1, SeqCst);
+                    if !has_new_loop() {
+                        std::thread::park();
+                    }
+                    self.sleeping_count.fetch_sub(1, SeqCst);
+                }
+                has_new_loop()
+            });
+        }
+    }
+
+    /// Runs the share of `thread`, and then what is left of the others, until `is_done(is_yielding)`.
+    fn run_until(&self, thread: usize, mut is_done: impl FnMut(bool) -> bool) {
+        self.run_share(thread, true);
+        for poll_count in (1..).take_while(|&poll_count| !is_done(poll_count > SPIN_COUNT)) {
+            let offset = poll_count / STEAL_INTERVAL;
+            if poll_count % STEAL_INTERVAL == 0 && offset < self.shares.len() {
+                self.run_share((thread + offset) % self.shares.len(), false);
+            } else if poll_count > SPIN_COUNT {
+                std::thread::yield_now();
+            } else {
+                std::hint::spin_loop();
+            }
+        }
+    }
+
+    /// The owner takes tasks from the front of a share, and other threads from its end.
+    fn run_share(&self, thread: usize, is_owner: bool) {
+        let remove_task = |range: u64| {
+            (range & u64::from(u32::MAX) < range >> 32)
+                .then(|| if is_owner { range + 1 } else { range - (1 << 32) })
+        };
+        let mut finished_count = 0;
+        while let Ok(range) = self.shares[thread].try_update(Acquire, Relaxed, remove_task) {
+            let task = if is_owner { range as u32 } else { (range >> 32) as u32 - 1 };
+            // SAFETY: `run_loop` stores the pointer before it releases the share that this task came
+            // from. It neither returns nor unwinds before `unfinished_count` is 0, which needs the
+            // subtraction below, and `running_loop` keeps any other loop from replacing the pointer.
+            let body = unsafe { *self.body.load(Relaxed).cast::<Body>() };
+            if let Err(payload) = catch_unwind(AssertUnwindSafe(|| body(task as usize))) {
+                // Dropping an earlier payload could panic.
+                std::mem::forget(self.panic_payload.lock().replace(payload));
+            }
+            finished_count += 1;
+        }
+        if finished_count > 0 {
+            self.unfinished_count.fetch_sub(finished_count, Release);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_task_runs_once_before_its_loop_returns() {
+        let team = ThreadTeam::new(5);
+        for task_count in (0..40).cycle().take(4000) {
+            let counts: Vec<AtomicUsize> = (0..task_count).map(|_| AtomicUsize::new(0)).collect();
+            team.run_loop(task_count, &|task| {
+                team.run_loop(2, &|_| _ = counts[task].fetch_add(1, Relaxed))
+            });
+            assert!(counts.iter().all(|count| count.load(Relaxed) == 2), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn panic_reaches_the_caller_after_all_tasks() {
+        let (team, count) = (ThreadTeam::new(3), AtomicUsize::new(0));
+        let body = |task: usize| {
+            assert_ne!(task, 7);
+            count.fetch_add(1, Relaxed);
+        };
+        assert!(catch_unwind(AssertUnwindSafe(|| team.run_loop(9, &body))).is_err());
+        team.run_loop(5, &body);
+        assert_eq!(count.load(Relaxed), 13);
+    }
+}
