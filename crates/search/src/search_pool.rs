@@ -189,8 +189,7 @@ impl SearchPool {
     /// per original column, `None` for undecided. [`SearchEvent::StartSolutionProcessed`] follows.
     pub fn repair_start_solution(&self, values: Vec<Option<f64>>) {
         let job = move |context: &mut ThreadContext| {
-            let outcome = start_solution::process_start_solution(context, &values);
-            context.shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
+            start_solution::process_start_solution(context, values);
         };
         self.shared.update_state(|state| state.jobs.push_front(Box::new(job)));
     }

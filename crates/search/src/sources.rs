@@ -58,7 +58,7 @@ pub(crate) fn is_large(problem: &Problem) -> bool {
     problem.row_count() >= LARGE_ROW_COUNT && problem.nonzero_count() >= LARGE_NONZERO_COUNT
 }
 
-fn is_unraced(problem: &Problem) -> bool {
+pub(crate) fn is_unraced(problem: &Problem) -> bool {
     is_large(problem) && problem.row_count() >= UNRACED_ROW_COUNT
 }
 

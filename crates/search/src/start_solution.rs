@@ -2,106 +2,156 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use rand::Rng;
 use shunter_engine::Submission;
 
 use crate::{
-    StartOutcome,
+    SearchEvent, StartOutcome,
     domain::Domain,
-    pool::ThreadContext,
-    sub_mip::{SubMip, SubMipEnd},
+    pool::{Heuristic, Shared, ThreadContext},
+    sources,
+    sub_mip::SubMip,
 };
 
-/// The probability that a zero and a nonzero start value are kept, for each attempt.
+/// The probability that a zero and a nonzero start value are kept, for each attempt of a pass.
 const KEEP_PROBABILITIES: [(f64, f64); 5] =
     [(1.0, 1.0), (0.0, 1.0), (0.0, 0.9), (0.0, 0.7), (0.0, 0.4)];
-/// The second limit applies only if the first gives no solution. The heuristics improve on it later.
-const ATTEMPT_WORK_LIMITS: [f64; 2] = [3e5, 3e6];
+const ATTEMPT_COUNT: usize = 5 * KEEP_PROBABILITIES.len();
+/// The work limit of an attempt in the first pass, as a constant and for each matrix entry.
+const FIRST_WORK_LIMIT: (f64, f64) = (2e4, 5.0);
+const WORK_LIMIT_GROWTH: f64 = 3.0;
+/// A pool with fewer threads runs all attempts but the first as a heuristic beside its tree.
+const MIN_SPARING_THREAD_COUNT: usize = 3;
 
-/// Works on the original problem, because presolve may have removed the start solution.
-pub(crate) fn process_start_solution(
-    context: &mut ThreadContext,
-    values: &[Option<f64>],
-) -> StartOutcome {
+/// [`SearchEvent::StartSolutionProcessed`] follows, now or after later attempts.
+pub(crate) fn process_start_solution(context: &mut ThreadContext, values: Vec<Option<f64>>) {
+    let shared = context.shared;
+    if let Some(outcome) = decide_outcome(context, &values) {
+        return shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
+    }
+    let repair = StartRepair { values, attempt_count: 0.into(), is_finished: Arc::default() };
+    let count = if shared.thread_count < MIN_SPARING_THREAD_COUNT { 1 } else { ATTEMPT_COUNT };
+    for _ in 0..count {
+        repair.run_attempt(context, 0);
+    }
+    shared.update_state(|state| state.heuristics.register_heuristic(Arc::new(repair)));
+}
+
+/// Returns `None` if the start needs a [`StartRepair`].
+fn decide_outcome(context: &mut ThreadContext, values: &[Option<f64>]) -> Option<StartOutcome> {
     let shared = context.shared;
     if values.len() != shared.original.column_count() {
-        return StartOutcome::Ignored;
+        return Some(StartOutcome::Ignored);
     }
     if let Some(mut complete) = values.iter().copied().collect::<Option<Vec<_>>>()
         && let Submission::Feasible { objective } =
             shared.submit_original_solution(complete.clone())
     {
         let is_unchanged = shared.original.verify_solution(&mut complete) == Ok(objective);
-        return if is_unchanged { StartOutcome::Accepted } else { StartOutcome::Repaired };
+        return Some(if is_unchanged { StartOutcome::Accepted } else { StartOutcome::Repaired });
     }
     let problem = shared.prepared.get_problem();
-    if let Some(job) = shared.job.as_ref().filter(|_| crate::sources::is_large(problem)) {
-        let get_value =
-            |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
-        let values: Vec<_> = values.iter().map(get_value).collect();
-        let values = shared.prepared.reduce_solution(&values);
-        return match shunter_construct::repair_start(context, job, problem, &values) {
-            true => StartOutcome::Repaired,
-            false => StartOutcome::Ignored,
-        };
-    }
-    let mut domain = Domain::new(&shared.original);
-    if domain.propagate().is_err() {
-        return StartOutcome::Ignored;
-    }
-    let trail_length = domain.get_trail_length();
-    for keep_probabilities in KEEP_PROBABILITIES {
-        domain.backtrack(trail_length);
-        fix_start_values(context, &mut domain, values, keep_probabilities);
-        if complete_solution(context, &domain) {
-            return StartOutcome::Repaired;
-        }
-        if context.should_stop() {
-            break;
-        }
-    }
-    StartOutcome::Ignored
+    let is_for_dive = match shared.thread_count {
+        1 => sources::is_unraced(problem),
+        _ => sources::is_large(problem),
+    };
+    let job = shared.job.as_ref().filter(|_| is_for_dive)?;
+    let get_value = |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
+    let values = shared.prepared.reduce_solution(&Vec::from_iter(values.iter().map(get_value)));
+    Some(match shunter_construct::repair_start(context, job, problem, &values) {
+        true => StartOutcome::Repaired,
+        false => StartOutcome::Ignored,
+    })
 }
 
-/// Fixes the integer columns that do not conflict, the nonzero ones first.
-fn fix_start_values(
-    context: &mut ThreadContext,
-    domain: &mut Domain,
-    values: &[Option<f64>],
-    (zero_probability, nonzero_probability): (f64, f64),
-) {
-    let problem = &context.shared.original;
-    for (is_zero, probability) in [(false, nonzero_probability), (true, zero_probability)] {
-        for (column, value) in values.iter().enumerate() {
-            if let Some(value) = value.filter(|value| value.is_finite()).map(f64::round)
-                && problem.is_integer[column]
-                && (value == 0.0) == is_zero
-                && context.random.random_bool(probability)
-            {
-                domain.try_fix_column(column, value);
+/// Solves sub-MIPs around the start. They are on the original problem, because presolve may have
+/// removed the start.
+struct StartRepair {
+    values: Vec<Option<f64>>,
+    attempt_count: AtomicUsize,
+    is_finished: Arc<AtomicBool>,
+}
+
+impl Heuristic for StartRepair {
+    fn get_name(&self) -> &'static str {
+        "start repair"
+    }
+
+    fn is_applicable(&self, _has_solution: bool) -> bool {
+        !self.is_finished.load(Relaxed)
+    }
+
+    fn get_weight(&self, _has_solution: bool) -> f64 {
+        20.0
+    }
+
+    fn get_share_factor(&self) -> f64 {
+        if self.is_finished.load(Relaxed) { 1.0 } else { 5.0 }
+    }
+
+    fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
+        let (shared, index) = (context.shared, self.attempt_count.fetch_add(1, Relaxed));
+        if self.is_finished.load(Relaxed) {
+            return;
+        }
+        let mut domain = Domain::new(&shared.original);
+        if domain.propagate().is_ok() {
+            let (pass, step) = (index / KEEP_PROBABILITIES.len(), index % KEEP_PROBABILITIES.len());
+            self.fix_values(context, &mut domain, KEEP_PROBABILITIES[step]);
+            let size = shared.original.nonzero_count() as f64;
+            let first_limit = FIRST_WORK_LIMIT.0 + FIRST_WORK_LIMIT.1 * size;
+            self.complete_solution(
+                context,
+                &domain,
+                first_limit * WORK_LIMIT_GROWTH.powi(pass as i32),
+            );
+        }
+        if index + 1 >= ATTEMPT_COUNT {
+            finish_repair(shared, &self.is_finished, StartOutcome::Ignored);
+        }
+    }
+}
+
+impl StartRepair {
+    /// Fixes the integer columns that do not conflict, the nonzero ones first.
+    fn fix_values(
+        &self,
+        context: &mut ThreadContext,
+        domain: &mut Domain,
+        (zero_probability, nonzero_probability): (f64, f64),
+    ) {
+        let problem = &context.shared.original;
+        for (is_zero, probability) in [(false, nonzero_probability), (true, zero_probability)] {
+            for (column, value) in self.values.iter().enumerate() {
+                if let Some(value) = value.filter(|value| value.is_finite()).map(f64::round)
+                    && problem.is_integer[column]
+                    && (value == 0.0) == is_zero
+                    && context.random.random_bool(probability)
+                {
+                    domain.try_fix_column(column, value);
+                }
             }
         }
     }
+
+    /// Any feasible point of `domain` repairs the start, better than the incumbent or not.
+    fn complete_solution(&self, context: &mut ThreadContext, domain: &Domain, work_limit: f64) {
+        let (shared, is_finished) = (context.shared.clone(), self.is_finished.clone());
+        let (lower, upper) = domain.get_integer_bounds();
+        let sub_mip = SubMip::new(context, &context.shared.original, (&lower, &upper), work_limit);
+        SubMip { threshold: f64::MAX, ..sub_mip }.solve(context, move |values| {
+            if shared.submit_original_solution(values.to_vec()) != Submission::BelowBound {
+                finish_repair(&shared, &is_finished, StartOutcome::Repaired);
+            }
+        });
+    }
 }
 
-/// Returns whether the region of `domain` has a feasible point, better than the incumbent or not.
-fn complete_solution(context: &mut ThreadContext, domain: &Domain) -> bool {
-    let shared = context.shared;
-    let (lower, upper) = domain.get_integer_bounds();
-    let has_solution = Arc::new(AtomicBool::new(false));
-    for work_limit in ATTEMPT_WORK_LIMITS {
-        let sub_mip = SubMip::new(context, &shared.original, (&lower, &upper), work_limit);
-        let (parent, flag) = (shared.clone(), has_solution.clone());
-        let end = SubMip { threshold: f64::MAX, ..sub_mip }.solve(context, move |values| {
-            let submission = parent.submit_original_solution(values.to_vec());
-            flag.fetch_or(submission != Submission::BelowBound, Relaxed);
-        });
-        if end == SubMipEnd::Exhausted || has_solution.load(Relaxed) {
-            break;
-        }
+fn finish_repair(shared: &Shared, is_finished: &AtomicBool, outcome: StartOutcome) {
+    if !is_finished.swap(true, Relaxed) {
+        shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
     }
-    has_solution.load(Relaxed)
 }

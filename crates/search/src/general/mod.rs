@@ -29,6 +29,9 @@ use crate::{
     root::{RootModel, schedule_restart},
 };
 
+/// The estimated microseconds for deriving, storing and undoing one bound change.
+const BOUND_CHANGE_WORK: f64 = 0.1;
+
 /// Returns the formulation that searches `root` with this engine.
 pub(crate) fn create_formulation(root: Arc<RootModel>) -> Formulation {
     let (columns, poll_work) = (root.columns.clone(), 10.0 * root.relaxation.get_iteration_work());
@@ -174,7 +177,9 @@ impl TaskEngine for GeneralEngine {
         if std::mem::take(&mut self.has_ended_plunge) {
             context.retract_node();
         }
-        context.add_work(self.relaxation.take_work());
+        // Unbounded integer columns can make a trail far longer than the LP is large.
+        let change_count = self.relaxation.domain.get_trail_length() - self.root_trail_length;
+        context.add_work(self.relaxation.take_work() + BOUND_CHANGE_WORK * change_count as f64);
         exploration
     }
 }
