@@ -38,6 +38,8 @@ pub struct Assignment {
     pub weights: ByKind<f32>,
     /// Whether some process has finished its root, so that the others can expect to finish theirs.
     pub has_tree: bool,
+    /// The bound of the whole job, for decisions that prove nothing.
+    pub job_bound: f64,
 }
 
 impl Assignment {
@@ -51,6 +53,7 @@ impl Assignment {
             is_combiner: ByKind::from_fn(|_| is_combiner),
             weights: crate::gains::get_initial_weights(),
             has_tree: false,
+            job_bound: f64::NEG_INFINITY,
         }
     }
 }

@@ -64,6 +64,11 @@ impl<Id: Copy + Ord> Policy<Id> {
         self.is_update_urgent = true;
     }
 
+    /// Makes the next assignments due soon.
+    pub fn request_update(&mut self) {
+        self.is_update_urgent = true;
+    }
+
     pub fn poll_timeout(&self) -> Option<Duration> {
         let fraction = if self.is_update_urgent { URGENT_INTERVAL_FRACTION } else { 1.0 };
         let interval = get_report_interval(self.members.len()).mul_f64(fraction);
@@ -98,6 +103,7 @@ impl<Id: Copy + Ord> Policy<Id> {
                 is_combiner: self.roles.combiners.map(|_, holder| holder == Some(member.id)),
                 weights,
                 has_tree: self.has_tree,
+                job_bound: bound,
             };
             // One process spends the whole cluster's share for the relaxation.
             if assignment.is_combiner[TaskKind::Relax] {

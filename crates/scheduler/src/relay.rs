@@ -12,7 +12,7 @@ use crate::{ConnectionId, outbox::Outbox};
 
 const BYTES_PER_SECOND: f64 = 20e6;
 const FIRST_HINT_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_HINT_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_HINT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -40,7 +40,7 @@ impl Relay {
     pub fn request_hints(&mut self, connection: ConnectionId, now: Duration, outbox: &mut Outbox) {
         if now >= self.next_hint_request_at {
             self.hint_interval =
-                (2 * self.hint_interval).clamp(FIRST_HINT_INTERVAL, MAX_HINT_INTERVAL);
+                self.hint_interval.mul_f64(1.1).clamp(FIRST_HINT_INTERVAL, MAX_HINT_INTERVAL);
             self.next_hint_request_at = now + self.hint_interval;
             outbox.send_message(connection, ToWorker::RequestHints);
         }

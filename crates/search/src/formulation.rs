@@ -4,6 +4,7 @@
 //! paths translate one to one to the presolved problem, so a pool can replace it between any two
 //! tasks, and different processes can use different ones.
 
+use std::any::Any;
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
@@ -39,6 +40,8 @@ struct TaggedHint {
 pub(crate) struct Formulation {
     /// Whether the engine ends a task by itself when a queued node is much better.
     pub is_best_first: bool,
+    /// The solved root of the general engine.
+    pub root: Option<Arc<dyn Any + Send + Sync>>,
     id: u64,
     columns: Arc<Restriction>,
     /// The estimated work between two polls of the engine.
@@ -51,6 +54,7 @@ impl Formulation {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         Self {
             is_best_first: false,
+            root: None,
             id: NEXT_ID.fetch_add(1, Relaxed),
             columns,
             poll_work,

@@ -29,6 +29,7 @@ pub struct SearchPool {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
     root_start: Once,
+    root_exchange: root::RootExchange,
     reported_cpu_time: Mutex<Duration>,
 }
 
@@ -51,7 +52,13 @@ impl SearchPool {
         };
         let threads = (0..shared.thread_count).map(spawn_thread).collect();
         let reported_cpu_time = read_process_cpu_time().into();
-        let pool = Self { shared, threads, root_start: Once::new(), reported_cpu_time };
+        let pool = Self {
+            shared,
+            threads,
+            root_start: Once::new(),
+            root_exchange: Default::default(),
+            reported_cpu_time,
+        };
         pool.start_root_if_due();
         pool
     }
@@ -91,6 +98,7 @@ impl SearchPool {
     pub fn set_assignment(&self, assignment: Assignment) {
         self.shared.job.iter().for_each(|job| job.set_assignment(assignment));
         self.start_root_if_due();
+        self.root_exchange.schedule_step(&self.shared, assignment.job_bound);
     }
 
     /// Runs `access` under the pool's lock, then wakes threads for added leaves and interrupts the

@@ -264,6 +264,11 @@ impl Simplex {
         simplex
     }
 
+    /// Selects the perturbation, and so one of the optimal bases.
+    pub fn set_seed(&mut self, seed: u64) {
+        self.random_state = seed;
+    }
+
     /// Returns the problem with the added rows, the current objective and the original bounds.
     pub fn get_problem(&self) -> &Problem {
         &self.scaled.problem

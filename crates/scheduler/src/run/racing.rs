@@ -14,7 +14,11 @@ const MAX_RACER_COUNT: u32 = 32;
 const AUTOMATIC_ENTRY_DELAY: Duration = Duration::from_millis(200);
 const FORCED_RACE_DURATION: Duration = Duration::from_secs(1);
 /// After the first branching, the race continues for this fraction of the time until then.
-const OVERTIME_FRACTION: f64 = 0.1;
+const OVERTIME_FRACTION: f64 = 0.25;
+/// After a restart, all racers have their root. They build the top of the tree for this fraction of the
+/// time that the job has run, and the one with the highest bound keeps it.
+const RESTART_RACE_FRACTION: f64 = 0.08;
+const MAX_RESTART_RACE_DURATION: Duration = Duration::from_secs(20);
 /// A worker that switches its settings repeats the root, so it does that only after this multiple
 /// of the race's duration.
 const SWITCH_DELAY_FACTOR: u32 = 10;
@@ -67,6 +71,10 @@ impl Run {
         }
         let (entry_delay, min_duration) = match context.config.ramp_up {
             RampUp::Doubling => return false,
+            RampUp::Automatic if context.job.root.tree_epoch > 0 => {
+                let seconds = RESTART_RACE_FRACTION * context.job.record.running_seconds;
+                (Duration::ZERO, Duration::from_secs_f64(seconds).min(MAX_RESTART_RACE_DURATION))
+            }
             RampUp::Automatic => (AUTOMATIC_ENTRY_DELAY, Duration::ZERO),
             RampUp::Racing => (Duration::ZERO, FORCED_RACE_DURATION),
         };

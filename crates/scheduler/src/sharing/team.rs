@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use shunter_ledger::{Action, Job};
-use shunter_policy::{Policy, TaskKind};
+use shunter_ledger::{Action, Job, RootPart};
+use shunter_policy::{ByKind, Policy, TaskKind};
 use shunter_protocol::{MemberStatus, SharingUpdate, Team, ToWorker};
 
 use crate::{ConnectionId, outbox::Outbox};
@@ -21,6 +21,7 @@ pub(super) struct TeamState {
     propose_at: Option<Duration>,
     proposed_at: Duration,
     is_restart_requested: bool,
+    announced_parts: ByKind<Option<RootPart>>,
 }
 
 impl TeamState {
@@ -32,6 +33,7 @@ impl TeamState {
             propose_at: None,
             proposed_at: now,
             is_restart_requested: false,
+            announced_parts: ByKind::default(),
         }
     }
 
@@ -72,6 +74,9 @@ impl TeamState {
                 job: record.id,
                 tree_epoch: root.tree_epoch,
             });
+        }
+        if std::mem::replace(&mut self.announced_parts, root.parts) != root.parts {
+            self.policy.request_update();
         }
         let root_bound = self.root_bound;
         if self.propose_at.take_if(|time| now >= *time).is_some() && root_bound > record.bound {

@@ -35,11 +35,13 @@ const BOUND_CHANGE_WORK: f64 = 0.1;
 /// Returns the formulation that searches `root` with this engine.
 pub(crate) fn create_formulation(root: Arc<RootModel>) -> Formulation {
     let (columns, poll_work) = (root.columns.clone(), 10.0 * root.relaxation.get_iteration_work());
+    let exported_root = root.clone();
     let create_engine = move |context: &mut ThreadContext| -> Box<dyn TaskEngine> {
         Box::new(GeneralEngine::new(root.clone(), context, context.shared.settings.uses_restarts))
     };
     let mut formulation = Formulation::new(columns, poll_work, Box::new(create_engine));
     formulation.is_best_first = true;
+    formulation.root = Some(exported_root);
     formulation
 }
 

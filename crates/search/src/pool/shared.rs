@@ -469,7 +469,9 @@ impl Shared {
             state.incumbent_objective = Some(lowest);
             if let Some(job) = &self.job {
                 let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
-                job.lower_committed_threshold(rule.get_cutoff(Some(objective)).threshold);
+                job.lower_committed_threshold(
+                    rule.get_engine_threshold(rule.get_cutoff(Some(objective))),
+                );
             }
             if let Some(values) = values
                 && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)

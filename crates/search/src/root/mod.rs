@@ -9,8 +9,10 @@ mod cover;
 mod cuts;
 mod dense;
 mod dense_guard;
+mod exchange;
 mod knapsack;
 mod model;
+mod portable;
 mod race;
 mod special;
 mod unbounded;
@@ -23,7 +25,7 @@ use std::{
 use shunter_engine::SearchContext;
 use shunter_relax::{CertifiedBound, LpStatus};
 
-pub(crate) use self::{conflict::report_conflict, model::RootModel};
+pub(crate) use self::{conflict::report_conflict, exchange::RootExchange, model::RootModel};
 use self::{model::RootInput, race::CutRace};
 use crate::{
     count::CountEngine,
@@ -149,6 +151,7 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     let (shared, problem) = (context.shared, &input.presolved.problem);
     let start_work = context.get_work();
     let mut relaxation = input.create_relaxation();
+    relaxation.lp.set_seed(shared.seed);
     relaxation.domain.propagate()?;
     heuristics::register_lp_free_heuristics(shared, problem, &input.columns);
     let status = solve_root_lp(context, &mut relaxation)?;

@@ -16,7 +16,7 @@ use crate::{general, heuristics, pool::Shared};
 pub(super) const MIN_THREAD_COUNT: usize = 3;
 /// The assumed logarithm of the tree size. Cuts that close a fraction `g` of the gap then shrink
 /// the tree by `exp(g * LOG_TREE_SIZE)`.
-const LOG_TREE_SIZE: f64 = 5.0;
+pub(super) const LOG_TREE_SIZE: f64 = 5.0;
 /// An early incumbent overstates the gap, so it is capped at this fraction of the objective.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
 /// A tree that has closed this fraction of the gap, and more than the cuts, is not given up.

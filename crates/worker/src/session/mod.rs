@@ -341,7 +341,7 @@ impl<S: Search> Session<S> {
 
     fn accept_leaves(
         &mut self,
-        leaves: Vec<Leaf>,
+        mut leaves: Vec<Leaf>,
         variant: Option<u32>,
         is_race: bool,
         now: Instant,
@@ -362,6 +362,8 @@ impl<S: Search> Session<S> {
         self.configure_search();
         self.demand.record_assignment(&leaves, open_count == 0, now);
         if is_race {
+            // Racers are compared by their own bounds, which that of a discarded tree would hide.
+            leaves.iter_mut().for_each(|leaf| leaf.bound = f64::NEG_INFINITY);
             self.is_challenger = variant != Some(0);
             self.raced_leaf = leaves.first().map(|leaf| leaf.id);
         }

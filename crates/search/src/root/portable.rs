@@ -1,0 +1,148 @@
+//! The fixings and cuts of a root in the columns of the job's tree, where all processes can use them.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_relax::LpStatus;
+
+use super::{RootEnd, RootInput, RootModel, solve_root_lp};
+use crate::{
+    domain::{BoundChange, Domain, Infeasible},
+    pool::{Shared, ThreadContext},
+};
+
+const MAX_MERGE_ROUND_COUNT: usize = 40;
+/// A round adds the cuts that are violated most, by at least this distance.
+const MIN_EFFICACY: f64 = 1e-4;
+const MIN_CUTS_PER_ROUND: usize = 100;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct PortableCut {
+    lower: f64,
+    upper: f64,
+    entries: Vec<(usize, f64)>,
+}
+
+/// Holds for every feasible point up to `threshold`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PortableRoot {
+    pub threshold: f64,
+    /// Uncertified, so it only compares roots.
+    pub lp_objective: f64,
+    pub nonzero_count: usize,
+    /// The integer columns whose bounds are tighter than those of the job's problem.
+    bounds: Vec<(usize, f64, f64)>,
+    cuts: Vec<PortableCut>,
+}
+
+impl PortableRoot {
+    pub fn from_model(shared: &Shared, RootModel { relaxation, columns, .. }: &RootModel) -> Self {
+        let (problem, lp) = (shared.prepared.get_problem(), relaxation.lp.get_problem());
+        let (lower, upper) = relaxation.domain.get_integer_bounds();
+        let (lower, upper) = (columns.expand_values(&lower), columns.expand_values(&upper));
+        let is_tightened = |&column: &usize| {
+            problem.is_integer[column]
+                && (lower[column] > problem.column_lower[column]
+                    || upper[column] < problem.column_upper[column])
+        };
+        let get_cut = |row| {
+            let expand = |(column, value)| (columns.get_full_column(column), value);
+            let entries = lp.get_row(row).iter().map(expand).collect();
+            PortableCut { lower: lp.row_lower[row], upper: lp.row_upper[row], entries }
+        };
+        let tightened = (0..problem.column_count()).filter(is_tightened);
+        let cut_rows = relaxation.problem.row_count()..lp.row_count();
+        Self {
+            threshold: shared.signals.threshold.load(),
+            lp_objective: relaxation.lp.get_objective_value(),
+            nonzero_count: lp.nonzero_count(),
+            bounds: tightened.map(|column| (column, lower[column], upper[column])).collect(),
+            cuts: cut_rows.filter(|&row| !relaxation.lp.is_row_basic(row)).map(get_cut).collect(),
+        }
+    }
+
+    /// Returns the root with the cuts of `self`, and with the fixings of `others` too.
+    pub fn create_input(&self, shared: &Shared, others: &[Self]) -> Result<RootInput, Infeasible> {
+        let problem = shared.prepared.get_problem();
+        let mut domain = Domain::new(problem);
+        for &(column, lower, upper) in others.iter().chain([self]).flat_map(|root| &root.bounds) {
+            domain.tighten_bound(BoundChange::lower(column, lower))?;
+            domain.tighten_bound(BoundChange::upper(column, upper))?;
+        }
+        let input = RootInput::from_domain(problem, &domain, &shared.signals.is_finished)?;
+        let cuts = restrict_cuts(problem, &input, &self.cuts);
+        Ok(RootInput { cuts: Some(cuts), ..input })
+    }
+
+    /// Solves this root, and adds the cuts of `others` for as long as any is violated. Roots that differ
+    /// only in their optimal bases have different cuts, so the result is stronger than each of them.
+    pub fn merge_roots(
+        &self,
+        context: &mut ThreadContext,
+        others: &[Self],
+    ) -> Result<Arc<RootModel>, RootEnd> {
+        let input = self.create_input(context.shared, others)?;
+        let problem = context.shared.prepared.get_problem();
+        let pool = restrict_cuts(problem, &input, others.iter().flat_map(|root| &root.cuts));
+        context.columns = Some(input.columns.clone());
+        let mut relaxation = input.create_relaxation();
+        relaxation.domain.propagate()?;
+        relaxation.lp.set_seed(context.shared.seed);
+        for round in 0..=MAX_MERGE_ROUND_COUNT {
+            if solve_root_lp(context, &mut relaxation)? != LpStatus::Optimal {
+                return Err(RootEnd::Abandoned);
+            }
+            let lp = &mut relaxation.lp;
+            let mut rows = list_violated_rows(&pool, lp.get_column_values());
+            let limit = MIN_CUTS_PER_ROUND.max(self.cuts.len());
+            rows.truncate(if round < MAX_MERGE_ROUND_COUNT { limit } else { 0 });
+            let is_slack_cut = |row| row >= relaxation.problem.row_count() && lp.is_row_basic(row);
+            lp.remove_rows(&Vec::from_iter((0..lp.get_problem().row_count()).map(is_slack_cut)));
+            if rows.is_empty() {
+                break;
+            }
+            lp.add_rows(
+                rows.iter()
+                    .map(|&row| (pool.row_lower[row], pool.row_upper[row], pool.get_row(row))),
+            );
+        }
+        match solve_root_lp(context, &mut relaxation)? {
+            LpStatus::Optimal => Ok(Arc::new(RootModel::new(&input, &mut relaxation))),
+            _ => Err(RootEnd::Abandoned),
+        }
+    }
+}
+
+fn restrict_cuts<'a>(
+    problem: &Problem,
+    input: &RootInput,
+    cuts: impl IntoIterator<Item = &'a PortableCut>,
+) -> Problem {
+    let mut builder = ProblemBuilder::default();
+    (0..problem.column_count()).for_each(|_| _ = builder.add_column(0.0, 0.0, 0.0, false));
+    for cut in cuts {
+        builder.add_row(cut.lower, cut.upper, cut.entries.iter().copied());
+    }
+    let rows = builder.build();
+    input.columns.restrict_rows(&rows, 0..rows.row_count())
+}
+
+/// Lists the most violated row first, and one of each group of equal rows.
+fn list_violated_rows(pool: &Problem, values: &[f64]) -> Vec<usize> {
+    let get_efficacy = |row| {
+        let (activity, squared_norm) = (pool.get_row(row).iter())
+            .fold((0.0, 0.0), |(sum, norm), (column, value)| {
+                (sum + value * values[column], norm + value * value)
+            });
+        let violation = f64::max(pool.row_lower[row] - activity, activity - pool.row_upper[row]);
+        (violation / f64::sqrt(squared_norm), row)
+    };
+    let efficacies = (0..pool.row_count()).map(get_efficacy);
+    let mut violated = Vec::from_iter(efficacies.filter(|(efficacy, _)| *efficacy > MIN_EFFICACY));
+    violated.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
+    violated.dedup_by(|next, previous| {
+        next.0 == previous.0 && pool.get_row(next.1).indices == pool.get_row(previous.1).indices
+    });
+    violated.into_iter().map(|(_, row)| row).collect()
+}
