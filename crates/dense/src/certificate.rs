@@ -108,7 +108,7 @@ impl Certificate {
         bounds: &LocalBounds,
     ) -> CertifiedBound {
         let (value, error) = self.evaluate_duals(simd, model, bounds, 0.0);
-        let tolerance = self.sum_tolerances(model, |tolerance| tolerance.for_ray);
+        let tolerance = self.sum_tolerances(model, |tolerance| 0.5 * tolerance.feasibility);
         CertifiedBound::from_value_and_error(value, error + tolerance).into_infeasibility_bound()
     }
 

@@ -69,7 +69,7 @@ impl DenseEngine {
             column_units: compute_column_units(problem),
             rounded_rows: RoundedRows::new(problem),
             implied_bounds: relaxed
-                .map(|relaxed| (ImpliedBounds::compute(&relaxed, f64::INFINITY), relaxed)),
+                .map(|relaxed| (compute_padded_bounds(&relaxed, f64::INFINITY), relaxed)),
             frames: vec![Frame::default()],
             models: vec![LocalModel::default()],
             frame_indices: vec![0],
@@ -118,7 +118,7 @@ impl DenseEngine {
         self.counters.build_count += 1;
         if let Some((implied, relaxed)) = &mut self.implied_bounds {
             if threshold < implied.objective_limit.min(f64::MAX) {
-                *implied = ImpliedBounds::compute(relaxed, threshold);
+                *implied = compute_padded_bounds(relaxed, threshold);
             }
             self.region.intersect(&implied.lower, &implied.upper);
         }
@@ -234,6 +234,17 @@ impl DenseEngine {
             self.request_build();
         }
     }
+}
+
+/// An implied bound includes the tolerance of its row. The padding keeps a continuous column from
+/// resting on it, which single precision could not tell from resting on the row.
+fn compute_padded_bounds(problem: &Problem, objective_limit: f64) -> ImpliedBounds {
+    let mut implied = ImpliedBounds::compute(problem, objective_limit);
+    for column in (0..problem.column_count()).filter(|&column| !problem.is_integer[column]) {
+        implied.lower[column] -= 1e-3 * (1.0 + implied.lower[column].abs());
+        implied.upper[column] += 1e-3 * (1.0 + implied.upper[column].abs());
+    }
+    implied
 }
 
 /// Returns `problem` with its huge column bounds made infinite, so that [`ImpliedBounds`] replaces

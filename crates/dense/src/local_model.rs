@@ -95,8 +95,8 @@ pub struct LocalColumn {
 /// The violations of a row that certificates cover, in local units.
 #[derive(Clone, Copy, Debug)]
 pub struct LocalTolerance {
-    /// For a Farkas ray: the tolerance of the row, and of the bounds of its continuous columns.
-    pub for_ray: f64,
+    /// The tolerance of the row and of its continuous columns' bounds. A Farkas ray covers half.
+    pub feasibility: f64,
     /// For the bound of an open node: see [`RoundedRows`].
     pub for_bound: f64,
 }
@@ -297,7 +297,7 @@ impl LocalModel {
         self.sides.push([lower * factor, upper * factor]);
         self.has_tolerance |= has_tolerance;
         self.tolerances.push(LocalTolerance {
-            for_ray: 0.5 * tolerance * factor,
+            feasibility: tolerance * factor,
             for_bound: rounded_rows.get_tolerance(row) * factor,
         });
         self.nominal_sides.push([row_lower, row_upper].map(|side| (side - shift) * factor));

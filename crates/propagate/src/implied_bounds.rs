@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use shunter_model::{Problem, SparseVector};
 
-use crate::{Slack, derive_bound};
+use crate::{RowTolerance, Slack, derive_bound};
 
 /// Propagation visits each row at most this many times.
 const ROW_VISIT_LIMIT: u8 = 12;
@@ -30,6 +30,7 @@ impl ImpliedBounds {
             (0u32..).zip(problem.objective.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
         let objective_side = (objective_limit - problem.objective_offset).next_up();
 
+        let tolerances = RowTolerance::compute_all(problem);
         let objective_row = problem.row_count();
         let mut queue: VecDeque<usize> = (0..=objective_row).rev().collect();
         let mut is_queued = vec![true; objective_row + 1];
@@ -42,7 +43,12 @@ impl ImpliedBounds {
                 let entries = SparseVector { indices: &indices, values: &values };
                 (entries, f64::NEG_INFINITY, objective_side)
             } else {
-                (problem.get_row(row), problem.row_lower[row], problem.row_upper[row])
+                let tolerance = tolerances[row].value;
+                (
+                    problem.get_row(row),
+                    problem.row_lower[row] - tolerance,
+                    problem.row_upper[row] + tolerance,
+                )
             };
             bounds.propagate_inequality(problem, entries, 1.0, upper, &mut changed_columns);
             bounds.propagate_inequality(problem, entries, -1.0, -lower, &mut changed_columns);
