@@ -1,9 +1,7 @@
 //! A data directory with an unfinished job, which later versions must still be able to finish.
 //!
-//! It holds a snapshot with open leaves, later log entries, the model blobs and an incumbent. After
-//! a change of `STORAGE_FORMAT_VERSION`, write it again:
-//!
-//!     cargo test -p shunter-cli --test end_to_end -- --ignored write_fixture
+//! Version 0.1.0 wrote it. It holds a snapshot with open leaves, later log entries, the model blobs
+//! and an incumbent. Never regenerate it: a new format version adds a migration and a new fixture.
 
 use std::{path::Path, sync::Arc};
 
@@ -79,28 +77,4 @@ fn stored_count_keeps_its_incumbent_and_resumes_to_the_exact_total() {
     assert_eq!((&job["job_id"], &job["status"]), (&stored["job_id"], &"counted".into()));
     assert_eq!(get_count(&job), expected_count);
     assert!(job["objective"].as_f64() >= stored["objective"].as_f64());
-}
-
-/// Counts in runs of growing length, until the count exceeds `previous_count`.
-fn advance_count(sandbox: &Sandbox, previous_count: u64) -> u64 {
-    for time_limit in (0..16).map(|step| 0.05 * 1.4f64.powi(step)) {
-        let job = sandbox.run_json(&format!("{SOLVE_COMMAND} --time-limit {time_limit}"));
-        assert_eq!(job["status"], "time_limit", "the count ended before it could be stored");
-        if get_count(&job) > previous_count && job["open_node_count"].as_u64() > Some(4) {
-            return get_count(&job);
-        }
-    }
-    panic!("no run stopped with more than 4 open leaves and a count above {previous_count}");
-}
-
-#[test]
-#[ignore = "rewrites the fixture; run it only together with a new STORAGE_FORMAT_VERSION"]
-fn write_fixture() {
-    let sandbox = Sandbox::new();
-    write_model(&sandbox);
-    let count = advance_count(&sandbox, 0);
-    run_replica(&sandbox.get_path("state"), 1, |health| health.snapshot_index.is_some());
-    advance_count(&sandbox, count);
-    let _ = std::fs::remove_dir_all(FIXTURE);
-    copy_directory(&sandbox, "state", FIXTURE);
 }
