@@ -45,11 +45,16 @@ impl RunClock {
     pub fn advance_clock(&mut self, record: &JobRecord, thread_count: u64, time: Time) {
         let step_seconds = (time.monotonic - self.updated_at).min(MAX_STEP).as_secs_f64();
         self.updated_at = time.monotonic;
-        self.reading.running_seconds += step_seconds;
+        // A job without a search thread is paused. Only its deadline can expire.
+        let is_running = thread_count > 0;
+        if is_running {
+            self.reading.running_seconds += step_seconds;
+        }
         self.reading.connected_thread_seconds += step_seconds * thread_count as f64;
 
         let options = &record.spec.options;
         let to_limit = options.time_limit_seconds.map(|limit| limit - self.reading.running_seconds);
+        let to_limit = to_limit.filter(|&seconds| is_running || seconds <= 0.0);
         let to_deadline = options
             .deadline_unix_ms
             .map(|deadline| deadline.saturating_sub(time.unix_ms) as f64 / 1e3);
