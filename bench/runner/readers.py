@@ -40,6 +40,8 @@ class MpsReader:
             fields = (line if "$" not in line and "*" not in line else strip_comment(line)).split()
             if fields and not line[0].isspace():
                 section = fields.pop(0).upper()
+                if section in ("LAZYCONS", "DELAYEDROWS"):
+                    section, fields = "ROWS", []
             if not fields or section == "NAME":
                 continue
             self.is_fixed |= section == "ROWS" and len(fields) > 2
@@ -96,11 +98,12 @@ class MpsReader:
         kind = fields[0]
         has_value = kind in ("UP", "LO", "FX", "UI", "LI") or len(fields) == 4
         name, value = (fields[-2], parse_number(fields[-1])) if has_value else (fields[-1], 0.0)
-        column = self.model.columns[name]
+        column = self.model.columns.setdefault(name, Column())
         self.bounded_columns.add(name)
         column.is_integer |= kind in ("UI", "LI", "BV")
-        lower = {"LO": value, "LI": value, "FX": value, "BV": 0.0, "MI": -math.inf, "FR": -math.inf}
-        upper = {"UP": value, "UI": value, "FX": value, "BV": 1.0, "PL": math.inf, "FR": math.inf}
+        lower = {"LO": value, "LI": value, "FX": value, "MI": -math.inf, "FR": -math.inf}
+        upper = {"UP": value, "UI": value, "FX": value, "PL": math.inf, "FR": math.inf}
+        lower["BV"], upper["BV"] = max(column.lower, 0.0), min(column.upper, 1.0)
         column.lower, column.upper = lower.get(kind, column.lower), upper.get(kind, column.upper)
 
 

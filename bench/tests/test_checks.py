@@ -1,9 +1,11 @@
 """The runner must reject every kind of wrong answer."""
 
+from pathlib import Path
+
 import pytest
 
 from runner.instances import Reference, UsageError, resolve_instances
-from runner.readers import MpsReader, parse_lp, parse_numbers
+from runner.readers import MpsReader, parse_lp, parse_numbers, read_model
 from runner.report import format_report
 from runner.results import Checker, Result
 
@@ -87,3 +89,11 @@ def test_list_subset_and_seed_offset(tmp_path):
     assert [instance.name for instance in instances] == ["crew --seed 102"]
     with pytest.raises(UsageError):
         resolve_instances(["missing/*"], tmp_path, None, 0)
+
+
+@pytest.mark.parametrize("program", ["gurobi", "xpress", "cplex", "ortools"])
+def test_fixed_binaries_stay_fixed(program):
+    directory = Path(__file__).parents[2] / "crates/model/tests/data/writers"
+    columns = read_model(directory / f"{program}_plain.mps", "mps").columns
+    bounds = [(columns[name].lower, columns[name].upper) for name in ("frozen", "banned", "open")]
+    assert bounds == [(1, 1), (0, 0), (0, 1)]

@@ -72,7 +72,7 @@ fn inspect_model(file: &ModelFile, output: Output) -> CommandResult {
 fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> CommandResult {
     let solution = read_solution(solution_file).map_err(ApiError::bad_file)?;
     let model = load_model(file)?;
-    let matched = model.match_solution(&solution);
+    let matched = model.match_solution(&solution).map_err(ApiError::bad_file)?;
     let values = matched.to_dense();
     let (objective, violations) = match model.check_solution(&values) {
         Ok(objective) => (objective, Vec::new()),

@@ -15,6 +15,16 @@ pub struct NamedSolution {
     pub omits_zeros: bool,
     /// Distinct names with finite values.
     pub values: Vec<(String, f64)>,
+    pub assumptions: Vec<NameAssumption>,
+}
+
+/// What the reader assumed about the model in order to interpret an ambiguous line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NameAssumption {
+    pub name: String,
+    pub is_column: bool,
+    /// The error if the assumption is false, as `FILE:LINE: CAUSE`.
+    pub message: String,
 }
 
 /// A [`NamedSolution`] in the column order of a model.
@@ -48,12 +58,19 @@ impl Model {
             objective: Some(self.sense.convert_objective(self.problem.compute_objective(values))),
             omits_zeros: true,
             values: entries.map(|(name, &value)| (name.clone(), value)).collect(),
+            assumptions: Vec::new(),
         }
     }
 
-    pub fn match_solution(&self, solution: &NamedSolution) -> MatchedSolution {
+    /// Fails with `FILE:LINE: CAUSE` if the column names show that a line is malformed.
+    pub fn match_solution(&self, solution: &NamedSolution) -> Result<MatchedSolution, String> {
         let columns: HashMap<&str, usize> =
             self.column_names.iter().map(String::as_str).zip(0..).collect();
+        for assumption in &solution.assumptions {
+            if columns.contains_key(assumption.name.as_str()) != assumption.is_column {
+                return Err(assumption.message.clone());
+            }
+        }
         let mut values = vec![solution.omits_zeros.then_some(0.0); self.column_names.len()];
         let (mut listed_values, mut unknown_names) = (Vec::new(), Vec::new());
         for (name, value) in &solution.values {
@@ -65,13 +82,13 @@ impl Model {
                 None => unknown_names.push(name.clone()),
             }
         }
-        MatchedSolution {
+        Ok(MatchedSolution {
             missing_columns: (0..values.len()).filter(|&column| values[column].is_none()).collect(),
             values,
             listed_values,
             unknown_names,
             has_positional_names: are_names_positional(solution),
-        }
+        })
     }
 }
 

@@ -110,7 +110,7 @@ fn solution_files_of_other_solvers_are_read() {
         assert_eq!((solution.omits_zeros, solution.values.len()), (omits_zeros, 4), "{name}");
         assert_eq!(solution.objective, Some(if name == "cbc" { 10.0 } else { 17.0 }), "{name}");
         assert_eq!(
-            model.check_solution(&model.match_solution(&solution).to_dense()),
+            model.check_solution(&model.match_solution(&solution).unwrap().to_dense()),
             Ok(17.0),
             "{name}"
         );
@@ -120,8 +120,9 @@ fn solution_files_of_other_solvers_are_read() {
 #[test]
 fn omitted_columns_are_zero_only_with_an_objective_line() {
     let model = parse_lp("min x1 + x2\nend");
-    let match_text =
-        |text: &str| model.match_solution(&parse_solution(text.as_bytes(), "start").unwrap());
+    let match_text = |text: &str| {
+        model.match_solution(&parse_solution(text.as_bytes(), "start").unwrap()).unwrap()
+    };
     let partial = match_text("# start\r\nx2\t3\r\nx9 1");
     assert_eq!((partial.values, partial.missing_columns), (vec![None, Some(3.0)], vec![0]));
     assert_eq!((partial.unknown_names, partial.has_positional_names), (vec!["x9".into()], true));

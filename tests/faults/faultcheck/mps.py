@@ -46,6 +46,8 @@ def read_mps(path: Path) -> LinearModel:
                 continue
             if not line[0].isspace():
                 section, words = words[0], words[1:]
+                if section in ("LAZYCONS", "DELAYEDROWS"):
+                    section, words = "ROWS", []
             if not words or section == "NAME":
                 continue
             if section == "OBJSENSE":
@@ -63,7 +65,8 @@ def read_mps(path: Path) -> LinearModel:
                 for row, value in zip(words[1::2], words[2::2], strict=True):
                     set_entry(model, column, None if row == objective_row else row, float(value))
             elif section == "BOUNDS":
-                set_bound(model.columns[words[2]], words[0], float((words[3:] or ["0"])[0]))
+                column = model.columns.setdefault(words[2], Column(False))
+                set_bound(column, words[0], float((words[3:] or ["0"])[0]))
             else:
                 raise ValueError(f"{path}: the section {section} is not supported")
     return model
@@ -89,7 +92,7 @@ def set_bound(column: Column, kind: str, value: float) -> None:
         "PL": (column.lower, math.inf),
         "MI": (-math.inf, column.upper),
         "FR": (-math.inf, math.inf),
-        "BV": (0.0, 1.0),
+        "BV": (max(column.lower, 0.0), min(column.upper, 1.0)),
     }
     if kind not in bounds:
         raise ValueError(f"the bound type {kind} is not supported")

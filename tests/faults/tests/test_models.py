@@ -2,6 +2,7 @@
 
 import itertools
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +15,7 @@ from faultcheck.models import (
     get_answer,
     maximize_profit,
 )
+from faultcheck.mps import read_mps
 
 
 def list_feasible_profits(model):
@@ -66,3 +68,11 @@ def test_mixed_optimum_matches_the_best_fixed_overtime(seed):
         profit = maximize_profit(replace(model, rows=rows, has_overtime=False))
         profits.append(profit - excess * OVERTIME_COST / OVERTIME_CAPACITY)
     assert get_answer(spec) == pytest.approx(max(profits))
+
+
+@pytest.mark.parametrize("program", ["gurobi", "pulp"])
+def test_fixed_binaries_stay_fixed(program):
+    directory = Path(__file__).parents[3] / "crates/model/tests/data/writers"
+    columns = read_mps(directory / f"{program}_plain.mps").columns
+    bounds = [(columns[name].lower, columns[name].upper) for name in ("frozen", "banned", "open")]
+    assert bounds == [(1, 1), (0, 0), (0, 1)]

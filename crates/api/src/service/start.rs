@@ -26,9 +26,9 @@ pub fn parse_upload(upload: &Upload) -> Result<NamedSolution, ApiError> {
         .map_err(ApiError::bad_file)
 }
 
-pub fn prepare_start(model: &Model, solution: &NamedSolution) -> PreparedStart {
+pub fn prepare_start(model: &Model, solution: &NamedSolution) -> Result<PreparedStart, ApiError> {
     let problem = &model.problem;
-    let mut matched = model.match_solution(solution);
+    let mut matched = model.match_solution(solution).map_err(ApiError::bad_file)?;
     // A fixed column, such as the constant that Pyomo writes, leaves nothing to decide.
     matched.missing_columns.retain(|&column| {
         let lower = problem.column_lower[column];
@@ -65,12 +65,12 @@ pub fn prepare_start(model: &Model, solution: &NamedSolution) -> PreparedStart {
     for (subject, count, examples) in findings.into_iter().filter(|&(_, count, _)| count > 0) {
         warnings.push(format!("start: {subject}: {count}{examples}"));
     }
-    PreparedStart { blob, feasible_values: is_feasible.then_some(values), name_match, warnings }
+    Ok(PreparedStart { blob, feasible_values: is_feasible.then_some(values), name_match, warnings })
 }
 
 /// Sets both bounds of each variable that `fix` lists. Returns their count, and warnings.
 pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<String>), ApiError> {
-    let matched = model.match_solution(&parse_upload(fix)?);
+    let matched = model.match_solution(&parse_upload(fix)?).map_err(ApiError::bad_file)?;
     let (file_name, problem) = (&fix.file_name, &mut model.problem);
     if let ([], [name, ..]) = (&matched.listed_values[..], &matched.unknown_names[..]) {
         let message =

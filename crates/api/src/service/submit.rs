@@ -131,7 +131,8 @@ impl Service {
         if let Some(text) = update.start {
             let model = self.load_model(&self.read_record(id).await?).await?;
             let upload = Upload { file_name: "start".to_owned(), content: text.into() };
-            let prepare = move || parse_upload(&upload).map(|named| prepare_start(&model, &named));
+            let prepare =
+                move || parse_upload(&upload).and_then(|named| prepare_start(&model, &named));
             start = Some(run_blocking(prepare).await?);
         }
         change.start = self.put_start(start.as_ref()).await?;
@@ -201,7 +202,7 @@ fn prepare_job(
         None => (0, Vec::new()),
     };
     let start = start.or(submission.start.as_ref().map(parse_upload).transpose()?);
-    let start = start.map(|solution| prepare_start(&model, &solution));
+    let start = start.map(|solution| prepare_start(&model, &solution)).transpose()?;
     warnings.extend(fix_warnings);
     warnings.extend(start.iter().flat_map(|start| start.warnings.clone()));
     // The name may come from the file name, which is no part of the model's identity.

@@ -6,11 +6,18 @@ use super::{
     ParsedModel,
     error::{ParseResult, bail},
     names::NameTable,
-    text::quote_text,
+    text::{check_visible, quote_text},
 };
 use crate::{Model, Problem, Sense, SparseMatrix};
 
 const MAX_NONZERO_COUNT: usize = 2_000_000_000;
+/// Pairs of an unrestricted count and a further count per stored byte. Compressed real models have
+/// less than one row or nonzero per byte.
+const ROW_DENSITY_LIMIT: (u64, u64) = (250_000, 1);
+const NONZERO_DENSITY_LIMIT: (u64, u64) = (2_000_000, 30);
+
+pub(super) const UNUSED_COLUMN_WARNING: &str =
+    "this column is in no row and not in the objective; check its spelling and letter case";
 
 /// Which vectors of the matrix a format lists one after another.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -50,6 +57,7 @@ pub(super) struct ModelDraft {
 }
 
 fn insert_name(names: &mut NameTable, kind: &str, name: &[u8]) -> ParseResult<usize> {
+    check_visible(name)?;
     match names.insert_name(name)? {
         Some(index) => Ok(index),
         None => bail!("{kind} {} is defined twice", quote_text(name)),
@@ -86,6 +94,23 @@ impl ModelDraft {
         if value != 0.0 {
             self.indices.push(index as u32);
             self.values.push(value);
+        }
+        Ok(())
+    }
+
+    /// Refuses a small compressed file that expands to a model that needs much memory.
+    pub fn check_density(&self, stored_byte_count: u64) -> ParseResult {
+        for (kind, count, (base, per_byte)) in [
+            ("rows", self.row_lower.len(), ROW_DENSITY_LIMIT),
+            ("nonzeros", self.indices.len(), NONZERO_DENSITY_LIMIT),
+        ] {
+            if count as u64 > base + per_byte * stored_byte_count {
+                bail!(
+                    "{stored_byte_count} compressed bytes expand to {count} {kind}, which exceeds \
+                     the limit of {base} plus {per_byte} per byte; remove repeated rows, or \
+                     decompress the file"
+                );
+            }
         }
         Ok(())
     }

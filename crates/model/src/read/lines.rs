@@ -147,6 +147,11 @@ impl<'a> LineReader<'a> {
             .map(move |end| &unread[std::mem::replace(&mut start, end + 1)..end])
     }
 
+    /// Returns the number of bytes read so far, before decompression.
+    pub fn get_stored_byte_count(&self) -> u64 {
+        self.raw_byte_count.get()
+    }
+
     /// Makes `read_line` return its last line again.
     pub fn unread_line(&mut self) {
         self.position = self.line_start;

@@ -4,7 +4,6 @@ mod draft;
 mod error;
 mod lines;
 mod lp;
-mod lp_lexer;
 mod mps;
 mod names;
 mod or_library;
@@ -93,9 +92,8 @@ fn detect_format(lines: &mut LineReader) -> Result<Format, ParseError> {
             .trim_ascii_start()
             .get(..3)
             .is_some_and(|prefix| text::is_keyword(prefix, &["min", "max"]));
-        let is_lp = matches!(first_byte, b'\\' | b'/')
-            || starts_objective
-            || lp_lexer::find_keyword(line).is_some();
+        let is_lp =
+            matches!(first_byte, b'\\' | b'/') || starts_objective || lp::starts_with_keyword(line);
         lines.unread_line();
         return Ok(if is_lp { Format::Lp } else { Format::Mps });
     }

@@ -83,3 +83,42 @@ pub(crate) fn quote_text(bytes: &[u8]) -> String {
     let text = String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_QUOTED_BYTES)]);
     format!("{text:?}{}", if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" })
 }
+
+/// Whether `character` is a space, a control character or has no width.
+pub(crate) fn is_invisible(character: char) -> bool {
+    character.is_whitespace()
+        || character.is_ascii_control()
+        || matches!(
+            character,
+            '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{180e}' | '\u{2800}' | '\u{3164}'
+        )
+        || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
+        || matches!(character, '\u{2060}'..='\u{206f}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}')
+}
+
+pub(crate) fn reject_character<T>(text: &[u8], character: char) -> ParseResult<T> {
+    bail!(
+        "{} contains the invisible or non-breaking character U+{:04X}; remove it or use an \
+         ordinary space",
+        quote_text(text),
+        u32::from(character)
+    )
+}
+
+/// Refuses a name that looks like another name. A space between its visible characters is allowed.
+#[inline]
+pub(crate) fn check_visible(name: &[u8]) -> ParseResult {
+    if name.is_ascii() {
+        return Ok(());
+    }
+    let text = decode_text(name);
+    let edges = text.chars().take(1).chain(text.chars().next_back());
+    let mut characters = edges.chain(text.chars().filter(|character| !character.is_whitespace()));
+    characters.find(|&c| is_invisible(c)).map_or(Ok(()), |c| reject_character(name, c))
+}
+
+/// Fails if `line` has an invisible character outside ASCII, which explains a syntax error in it.
+pub(crate) fn check_line_spacing(line: &[u8]) -> ParseResult {
+    let character = decode_text(line).chars().find(|&c| !c.is_ascii() && is_invisible(c));
+    character.map_or(Ok(()), |character| reject_character(line.trim_ascii(), character))
+}

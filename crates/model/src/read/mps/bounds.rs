@@ -2,6 +2,7 @@
 
 use super::{INFINITY, MpsParser, is_comment};
 use crate::read::{
+    draft::UNUSED_COLUMN_WARNING,
     error::{ParseError, ParseResult, SEMICONTINUOUS, bail},
     text::{check_bounds, normalize_bound, parse_number, quote_text},
 };
@@ -15,6 +16,15 @@ impl MpsParser {
             b"SC" | b"SI" => return Err(ParseError::refuse_feature(SEMICONTINUOUS)),
             _ => bail!("unknown bound type {}", quote_text(kind_field)),
         };
+        if let (true, [_, name, rest @ ..]) = (self.omits_unused_columns, fields)
+            && rest.len() == usize::from(needs_value)
+            && self.draft.column_names.find_index(name).is_none()
+        {
+            self.draft.add_column(name)?;
+            self.draft.start_vector();
+            self.draft.add_warning(UNUSED_COLUMN_WARNING, self.line_number, name);
+            self.columns.push(Default::default());
+        }
         let (set_name, (column, value)) = match self.resolve_bound(&fields[1..], needs_value) {
             Ok(bound) => (Some(fields[0]), bound),
             Err(error) => match self.resolve_bound(fields, needs_value) {
@@ -23,7 +33,7 @@ impl MpsParser {
                 Err(_) => return Err(error),
             },
         };
-        if !self.select_set(set_name) {
+        if !self.select_set(set_name)? {
             return Ok(());
         }
         let (lower, upper) = match &kind {
@@ -33,7 +43,11 @@ impl MpsParser {
             b"FR" => (Some(-INFINITY), Some(INFINITY)),
             b"MI" => (Some(-INFINITY), None),
             b"PL" => (None, Some(INFINITY)),
-            _ => (Some(0.0), Some(1.0)),
+            // Gurobi and Xpress write a fixed binary as FX and then BV.
+            _ => (
+                Some(self.draft.column_lower[column].max(0.0)),
+                Some(self.draft.column_upper[column].min(1.0)),
+            ),
         };
         let (draft, state) = (&mut self.draft, &mut self.columns[column]);
         state.line_number = self.line_number;

@@ -86,7 +86,11 @@ impl Section {
             b"CSECTION" => return Some(Self::Unsupported(NONLINEAR)),
             b"OBJSENSE" | b"OBJSENCE" => Self::ObjectiveSense,
             b"OBJNAME" if current != Self::ObjectiveName => Self::ObjectiveName,
-            b"ROWS" | b"LAZYCONS" | b"USERCUTS" => Self::Rows,
+            // Gurobi appends the laziness level.
+            b"LAZYCONS" if matches!(fields, [_, [b'1'..=b'3']]) && current == Self::Rows => {
+                return Some(Self::Rows);
+            }
+            b"ROWS" | b"LAZYCONS" | b"USERCUTS" | b"DELAYEDROWS" | b"MODELCUTS" => Self::Rows,
             b"COLUMNS" => Self::Columns,
             b"RHS" => Self::RightHandSide,
             b"RANGES" => Self::Ranges,

@@ -14,8 +14,8 @@ use super::{
     lines::LineReader,
     names::{NameTable, PREFETCH_BATCH_SIZE},
     text::{
-        check_bounds, check_coefficient, decode_text, is_keyword, normalize_bound, parse_number,
-        quote_text, split_words,
+        check_bounds, check_coefficient, check_line_spacing, check_visible, decode_text,
+        is_keyword, normalize_bound, parse_number, quote_text, split_words,
     },
 };
 
@@ -64,6 +64,8 @@ struct MpsParser {
     is_fixed: bool,
     is_in_integer_block: bool,
     has_objective_sense: bool,
+    /// OR-Tools lists a column without entries only in BOUNDS. In other files that is a typing error.
+    omits_unused_columns: bool,
     pulp_maximize_line_number: Option<u64>,
     objective_name: Option<Box<[u8]>>,
     /// All N rows, the objective included.
@@ -80,8 +82,10 @@ pub(super) fn parse_mps(lines: &mut LineReader) -> ParseResult<ModelDraft> {
     let mut parser = MpsParser::default();
     while lines.read_line()?.is_some() {
         parser.line_number = lines.line_number;
-        parser.handle_line(lines.get_line())?;
+        let line = lines.get_line();
+        parser.handle_line(line).or_else(|error| check_line_spacing(line).and(Err(error)))?;
         if lines.line_number.is_multiple_of(PREFETCH_BATCH_SIZE as u64) {
+            parser.draft.check_density(lines.get_stored_byte_count())?;
             parser.prefetch_names(lines);
         }
     }
@@ -109,6 +113,7 @@ impl MpsParser {
             if line.trim_ascii_end().eq_ignore_ascii_case(b"*SENSE:Maximize") {
                 self.pulp_maximize_line_number = Some(self.line_number);
             }
+            self.omits_unused_columns |= line.trim_ascii_end().ends_with(b"MPModelProtoExporter");
             return Ok(());
         }
         let fields = Fields::split_free(line);
@@ -303,7 +308,7 @@ impl MpsParser {
             }
             Err(_) => (None, self.resolve_row_values(fields)?),
         };
-        if !self.select_set(set_name) {
+        if !self.select_set(set_name)? {
             return Ok(());
         }
         for (row, value) in row_values.into_iter().flatten() {
@@ -338,13 +343,14 @@ impl MpsParser {
     }
 
     /// Returns whether a line with `set_name` belongs to the first set of its section.
-    fn select_set(&mut self, set_name: Option<&[u8]>) -> bool {
-        let Some(set_name) = set_name else { return true };
+    fn select_set(&mut self, set_name: Option<&[u8]>) -> ParseResult<bool> {
+        let Some(set_name) = set_name else { return Ok(true) };
+        check_visible(set_name)?;
         let is_first = **self.set_name.get_or_insert_with(|| set_name.into()) == *set_name;
         if !is_first {
             self.draft.add_warning(OTHER_SET_WARNING, self.line_number, set_name);
         }
-        is_first
+        Ok(is_first)
     }
 
     fn finish_draft(mut self) -> ParseResult<ModelDraft> {

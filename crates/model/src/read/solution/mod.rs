@@ -1,4 +1,7 @@
-//! Solution files of MIPLIB, Gurobi, HiGHS, CPLEX, SCIP and CBC. The content decides the format.
+//! Solution files of MIPLIB, Gurobi, HiGHS, CPLEX, Xpress, SCIP, CBC and python-mip, and CSV. The
+//! content decides the format.
+
+mod table;
 
 use std::{io::Read, path::Path};
 
@@ -8,9 +11,9 @@ use quick_xml::events::{BytesStart, Event};
 use super::{
     error::{ParseError, ParseResult, ReadError, bail},
     lines::{LineReader, open_file, parse_stream},
-    text::{decode_text, parse_number, quote_text},
+    text::{check_line_spacing, decode_text, is_invisible, parse_number, quote_text},
 };
-use crate::NamedSolution;
+use crate::{NamedSolution, named_solution::NameAssumption};
 
 pub fn read_solution(path: impl AsRef<Path>) -> Result<NamedSolution, ReadError> {
     parse_solution(open_file(path.as_ref())?, &path.as_ref().to_string_lossy())
@@ -21,30 +24,66 @@ pub fn parse_solution(input: impl Read, file_name: &str) -> Result<NamedSolution
     parse_stream(input, file_name, |lines| {
         let mut parser = SolutionParser {
             lines,
+            file_name,
+            line_number: 0,
+            assumptions: Vec::new(),
             objective: None,
             omits_zeros: false,
             values: Default::default(),
         };
-        parser.parse_file()?;
-        let SolutionParser { objective, omits_zeros, values, .. } = parser;
-        if objective.is_none() && values.is_empty() {
+        parser.parse_file().map_err(|error| error.with_line_number(parser.line_number))?;
+        let SolutionParser { objective, omits_zeros, values, assumptions, .. } = parser;
+        if objective.is_none() && !omits_zeros && values.is_empty() {
             bail!("the file contains no solution");
         }
-        Ok(NamedSolution { objective, omits_zeros, values: values.into_iter().collect() })
+        Ok(NamedSolution {
+            objective,
+            omits_zeros,
+            values: values.into_iter().collect(),
+            assumptions,
+        })
     })
 }
 
 struct SolutionParser<'a, 'b> {
     lines: &'a mut LineReader<'b>,
+    file_name: &'a str,
+    /// The line being interpreted. `lines` may have read further.
+    line_number: u64,
+    assumptions: Vec<NameAssumption>,
     objective: Option<f64>,
     omits_zeros: bool,
     values: IndexMap<String, f64, foldhash::fast::RandomState>,
 }
 
+struct Line {
+    number: u64,
+    text: String,
+}
+
+/// Splits `NAME VALUE`, `NAME = VALUE` or SCIP's `NAME VALUE (obj:COST)`.
+fn split_entry(line: &str) -> ParseResult<(&str, &str)> {
+    let entry = line.rsplit_once("(obj:").map_or(line, |(entry, _)| entry).trim_end();
+    let (name, value) = split_last_word(entry)?;
+    let assigned_name = name.strip_suffix('=').filter(|name| name.ends_with(char::is_whitespace));
+    Ok((assigned_name.map_or(name, str::trim_end), value))
+}
+
+/// Removes a comment that follows the first word and starts with `#` or `//`.
+fn strip_comment(line: &str) -> &str {
+    let start = line.len() - line.trim_start().len();
+    let end = line.match_indices(char::is_whitespace).find(|&(index, space)| {
+        let rest = &line[index + space.len()..];
+        index > start && (rest.starts_with('#') || rest.starts_with("//"))
+    });
+    let is_outside_quotes = |text: &&str| text.matches('"').count().is_multiple_of(2);
+    end.map(|(index, _)| &line[..index]).filter(is_outside_quotes).unwrap_or(line)
+}
+
 /// Splits off the last word. The rest may be a name with spaces.
 fn split_last_word(line: &str) -> ParseResult<(&str, &str)> {
-    match line.rsplit_once([' ', '\t']) {
-        Some((rest, word)) => Ok((rest.trim_ascii_end(), word)),
+    match line.rsplit_once(char::is_whitespace) {
+        Some((rest, word)) => Ok((rest.trim_end(), word)),
         None => bail!("expected NAME VALUE, found {}", quote_text(line.as_bytes())),
     }
 }
@@ -65,9 +104,15 @@ fn is_comment(line: &str) -> bool {
 impl SolutionParser<'_, '_> {
     /// Returns the next line that is not blank, trimmed.
     fn read_line(&mut self) -> ParseResult<Option<String>> {
+        Ok(self.read_untrimmed_line()?.map(|line| line.trim().to_owned()))
+    }
+
+    fn read_untrimmed_line(&mut self) -> ParseResult<Option<String>> {
         while let Some(line) = self.lines.read_line()? {
-            if !line.trim_ascii().is_empty() {
-                return Ok(Some(decode_text(line.trim_ascii())));
+            let line = decode_text(line);
+            self.line_number = self.lines.line_number;
+            if !line.trim().is_empty() {
+                return Ok(Some(line));
             }
         }
         Ok(None)
@@ -79,7 +124,24 @@ impl SolutionParser<'_, '_> {
     }
 
     fn add_value(&mut self, name: &str, text: &str) -> ParseResult {
-        let value = parse_number(text.as_bytes())?;
+        self.add_number(name, parse_number(text.as_bytes())?)
+    }
+
+    fn add_assumption(&mut self, name: &str, is_column: bool, cause: &str) {
+        let message = format!("{}:{}: {cause}", self.file_name, self.line_number);
+        self.assumptions.push(NameAssumption { name: name.into(), is_column, message });
+    }
+
+    fn add_number(&mut self, name: &str, value: f64) -> ParseResult {
+        // Only the model tells a name with a space from a line with a remark or a third field.
+        if name.contains(is_invisible) || name.ends_with([',', ';', ':', '=', '"', '\'']) {
+            let cause = match check_line_spacing(name.as_bytes()) {
+                Ok(()) => "the line must have only a name, a value and an optional # comment",
+                Err(_) => "it contains an invisible or non-breaking character",
+            };
+            let quoted_name = quote_text(name.as_bytes());
+            self.add_assumption(name, true, &format!("{quoted_name} is not a column; {cause}"));
+        }
         if !value.is_finite() {
             bail!("{} has the value {value}", quote_text(name.as_bytes()));
         }
@@ -99,32 +161,67 @@ impl SolutionParser<'_, '_> {
         } else if let Some((_, objective)) = line.split_once(" - objective value") {
             self.set_objective(objective.trim_ascii())?;
             self.parse_cbc()
+        } else if strip_keyword(&line, "Feasible solution - objective").is_some() {
+            // python-mip may state an objective of 0 for any solution.
+            self.parse_cbc()
         } else {
             self.lines.unread_line();
             self.parse_pairs()
         }
     }
 
-    /// MIPLIB, SCIP and Gurobi: `NAME VALUE` lines after a header.
+    /// MIPLIB, SCIP and Gurobi: `NAME VALUE` lines after a header. Also the formats that only their
+    /// later lines distinguish from those.
     fn parse_pairs(&mut self) -> ParseResult {
-        while let Some(line) = self.read_line()? {
+        let mut lines = Vec::new();
+        while let Some(text) = self.read_untrimmed_line()? {
+            let line = text.trim();
             let find_header = |keywords: [&str; 2]| {
-                keywords.iter().find_map(|keyword| strip_keyword(&line, keyword))
+                keywords.iter().find_map(|keyword| strip_keyword(line, keyword))
             };
             if let Some(objective) = find_header(["=obj=", "objective value:"]) {
                 self.omits_zeros = true;
-                self.set_objective(objective)?;
-            } else if let Some(objective) = strip_keyword(&line, "# Objective value =") {
+                self.set_objective(strip_comment(objective).trim_end())?;
+            } else if let Some(objective) = strip_keyword(line, "# Objective value =") {
                 self.set_objective(objective)?;
             } else if find_header(["=infeas=", "no solution available"]).is_some() {
                 bail!("the file states that there is no solution");
-            } else if !is_comment(&line) && strip_keyword(&line, "solution status:").is_none() {
-                let entry = line.rsplit_once("(obj:").map_or(&*line, |(entry, _)| entry);
-                let (name, value) = split_last_word(entry.trim_ascii_end())?;
-                self.add_value(name, value)?;
+            } else if !is_comment(line) && find_header(["solution status:", "sep="]).is_none() {
+                lines.push(Line { number: self.line_number, text: strip_comment(&text).into() });
             }
         }
-        Ok(())
+        let is_slx = matches!(&lines[..], [first, second, ..]
+            if first.text.split_whitespace().next().is_some_and(|word| word.eq_ignore_ascii_case("NAME"))
+                && matches!(Vec::from_iter(second.text.split_whitespace())[..], ["C" | "c", _, _, ..]));
+        if is_slx {
+            return self.parse_slx(&lines[1..]);
+        }
+        if let Some(delimiter) = table::detect_delimiter(&lines) {
+            return self.parse_table(&lines, delimiter);
+        }
+        lines.iter().try_for_each(|line| {
+            self.line_number = line.number;
+            let (name, value) = split_entry(line.text.trim())?;
+            self.add_value(name, value)
+        })
+    }
+
+    /// Xpress: `C NAME VALUE` for a column. Slacks, duals and reduced costs have other letters.
+    fn parse_slx(&mut self, lines: &[Line]) -> ParseResult {
+        for line in lines {
+            self.line_number = line.number;
+            let text = line.text.trim();
+            match text.split_once(char::is_whitespace) {
+                Some(("C" | "c", entry)) => {
+                    let (name, value) = split_last_word(entry.trim_start())?;
+                    self.add_value(name, value)?;
+                }
+                Some(("S" | "s" | "D" | "d" | "R" | "r" | "*", _)) => {}
+                None if text.eq_ignore_ascii_case("ENDATA") => return Ok(()),
+                _ => bail!("expected C NAME VALUE, found {}", quote_text(text.as_bytes())),
+            }
+        }
+        bail!("the file ends without ENDATA, so it is probably truncated")
     }
 
     /// The raw and the sparse style. The sparse one has a negative count and an index per line.

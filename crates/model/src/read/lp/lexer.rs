@@ -1,9 +1,10 @@
 //! Tokens of the CPLEX LP format.
 
-use super::{
+use super::ambiguity::{check_new_name, describe_hyphenated, is_hyphenated};
+use crate::read::{
     error::{INDICATOR, NONLINEAR, ParseError, ParseResult, QUADRATIC, SEMICONTINUOUS, SOS, bail},
     lines::LineReader,
-    text::{is_keyword, quote_text},
+    text::{check_line_spacing, is_keyword, quote_text},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,6 +22,7 @@ pub(super) enum Token {
     Number(f64),
     /// 1 or -1.
     Sign(f64),
+    Times,
     Relation(Relation),
     EndOfFile,
 }
@@ -38,11 +40,12 @@ pub(super) enum Section {
 }
 
 /// Longer keywords precede their prefixes.
-const KEYWORDS: [(&[&str], Section); 11] = [
+const KEYWORDS: [(&[&str], Section); 12] = [
     (&["minimize", "minimise", "minimum", "min"], Section::Minimize),
     (&["maximize", "maximise", "maximum", "max"], Section::Maximize),
     (&["subject to", "such that", "s.t.", "st.", "st"], Section::Constraints),
-    (&["lazy constraints", "user cuts"], Section::Constraints),
+    (&["lazy constraints 1", "lazy constraints 2", "lazy constraints 3"], Section::Constraints),
+    (&["lazy constraints", "user cuts", "delayed rows", "model cuts"], Section::Constraints),
     (&["bounds", "bound"], Section::Bounds),
     (&["general constraints", "genconstrs", "pwlobj", "pwl"], Section::Unsupported(NONLINEAR)),
     (&["generals", "general", "gen", "integers", "integer", "int"], Section::Integers),
@@ -51,6 +54,14 @@ const KEYWORDS: [(&[&str], Section); 11] = [
     (&["sos"], Section::Unsupported(SOS)),
     (&["end"], Section::End),
 ];
+
+/// Comments by which Gurobi, SCIP and Xpress mark their files. They put spaces around every name,
+/// and operators in names, such as `ICE-1` or `km/h`.
+const WRITER_COMMENTS: [&str; 3] =
+    ["LP format - for model browsing.", "SCIP STATISTICS", "FICO Xpress"];
+
+pub(super) const KEYWORD_WITH_COLON: &str =
+    "a section keyword takes no colon; remove the colon or, if this is a row, rename it";
 
 /// A section keyword at the start of a line. It may still be a column with that name.
 #[derive(Clone, Copy)]
@@ -80,6 +91,17 @@ pub(super) fn find_keyword(line: &[u8]) -> Option<Keyword> {
     }
 }
 
+/// Returns the section whose keyword, followed by a colon, starts `line`, and the text after the colon.
+pub(super) fn find_keyword_with_colon(line: &[u8]) -> Option<(Section, &[u8])> {
+    let colon = memchr::memchr(b':', line)?;
+    let keyword = find_keyword(&line[..colon]).filter(|keyword| keyword.end == colon)?;
+    Some((keyword.section, strip_comment(&line[colon + 1..]).trim_ascii()))
+}
+
+fn strip_comment(line: &[u8]) -> &[u8] {
+    &line[..memchr::memchr(b'\\', line).unwrap_or(line.len())]
+}
+
 fn strip_words<'a>(text: &'a [u8], keyword: &str) -> Option<&'a [u8]> {
     if !text.first()?.eq_ignore_ascii_case(&keyword.as_bytes()[0]) {
         return None;
@@ -101,6 +123,12 @@ pub(super) struct Lexer<'a, 'b> {
     pub keyword: Option<Keyword>,
     /// The line of the last consumed token.
     pub previous_line_number: u64,
+    /// Whether a comment in `WRITER_COMMENTS` was read. Then only whitespace ends a name.
+    pub is_generated: bool,
+    /// The byte that Xpress puts before the hexadecimal code of a character in a name.
+    pub escape_byte: Option<u8>,
+    /// Whether a `+` directly follows a name, which shows that operators need no spaces in this file.
+    pub has_compact_sum: bool,
     text_start: usize,
     text_end: usize,
     position: usize,
@@ -114,6 +142,9 @@ impl<'a, 'b> Lexer<'a, 'b> {
             starts_line: true,
             keyword: None,
             previous_line_number: 0,
+            is_generated: false,
+            escape_byte: None,
+            has_compact_sum: false,
             text_start: 0,
             text_end: 0,
             position: usize::MAX,
@@ -126,17 +157,64 @@ impl<'a, 'b> Lexer<'a, 'b> {
         self.lines.get_line().get(self.text_start..self.text_end).unwrap_or_default()
     }
 
+    pub fn get_line(&self) -> &[u8] {
+        self.lines.get_line()
+    }
+
+    pub fn get_stored_byte_count(&self) -> u64 {
+        self.lines.get_stored_byte_count()
+    }
+
+    pub fn is_alone_and_unindented(&self) -> bool {
+        self.text_start == 0 && strip_comment(self.get_line()).trim_ascii() == self.get_text()
+    }
+
+    /// Returns the word around the token if the token touches a hyphen and the word may be a name.
+    pub fn find_hyphenated_word(&self) -> Option<&[u8]> {
+        /// The longest name of the LP format. It keeps the search linear on a line without spaces.
+        const MAX_NAME_BYTES: usize = 255;
+        let (before, after) = self.get_line().split_at_checked(self.text_start)?;
+        let length = self.text_end - self.text_start;
+        if ![before.last(), after.first(), after.get(length)].contains(&Some(&b'-')) {
+            return None;
+        }
+        let is_in_word = |byte: &&u8| !byte.is_ascii_whitespace();
+        let head = before.iter().rev().take(MAX_NAME_BYTES).take_while(is_in_word).count();
+        let tail = after.iter().take(MAX_NAME_BYTES).take_while(is_in_word).count();
+        Some(&self.get_line()[self.text_start - head..self.text_start + tail])
+            .filter(|word| is_hyphenated(word))
+    }
+
     pub fn get_line_number(&self) -> u64 {
         self.lines.line_number
     }
 
     /// Returns an error that names the current token.
     pub fn reject_token<T>(&self, expected: &str) -> ParseResult<T> {
+        if self.token != Token::EndOfFile {
+            self.diagnose_line().map_err(|error| self.locate_error(error))?;
+        }
         let message = match self.token {
             Token::EndOfFile => "the file ends without End, so it is probably truncated".into(),
             _ => format!("expected {expected}, found {}", quote_text(self.get_text())),
         };
         Err(self.locate_error(ParseError::new(message)))
+    }
+
+    /// Fails with the cause of a syntax error at the current token, if it is a known one.
+    fn diagnose_line(&self) -> ParseResult {
+        check_line_spacing(strip_comment(self.get_line()))?;
+        match find_keyword_with_colon(self.get_line()).filter(|_| self.starts_line) {
+            None | Some((Section::Minimize | Section::Maximize, [_, ..])) => {}
+            Some(_) => bail!("{KEYWORD_WITH_COLON}"),
+        }
+        if let Some(word) = self.find_hyphenated_word() {
+            bail!("{}", describe_hyphenated(word));
+        }
+        if self.token == Token::Name {
+            check_new_name(self.get_text(), self.is_generated)?;
+        }
+        Ok(())
     }
 
     /// Attributes `error` to the current token.
@@ -161,13 +239,23 @@ impl<'a, 'b> Lexer<'a, 'b> {
             let line = self.lines.get_line();
             let rest = line.get(self.position..).unwrap_or_default().trim_ascii_start();
             if rest.first().is_some_and(|&byte| byte != b'\\') {
-                let (token, text_length, length) = scan_token(rest, self.starts_line)?;
+                let (token, text_length, length) =
+                    scan_token(rest, self.starts_line, self.is_generated)?;
+                self.has_compact_sum |= token == Token::Name && rest.get(length) == Some(&b'+');
                 self.token = token;
                 self.text_start = line.len() - rest.len();
                 self.text_end = self.text_start + text_length;
                 self.position = self.text_start + length;
                 self.keyword = if self.starts_line { find_keyword(line) } else { None };
                 return Ok(());
+            }
+            if let (0, [_, comment @ ..]) = (self.text_end, rest) {
+                let comment = comment.trim_ascii();
+                self.is_generated |=
+                    WRITER_COMMENTS.iter().any(|words| strip_words(comment, words).is_some());
+                if let Some(&[byte]) = strip_words(comment, "Names escaped using:") {
+                    self.escape_byte = Some(byte);
+                }
             }
             (self.position, self.starts_line) = (0, true);
             if self.lines.read_line()?.is_none() {
@@ -179,7 +267,11 @@ impl<'a, 'b> Lexer<'a, 'b> {
 }
 
 /// Returns the token at the start of `text`, the length of its text, and the length to consume.
-fn scan_token(text: &[u8], starts_line: bool) -> ParseResult<(Token, usize, usize)> {
+fn scan_token(
+    text: &[u8],
+    starts_line: bool,
+    is_generated: bool,
+) -> ParseResult<(Token, usize, usize)> {
     // A label may start with a digit or contain an operator, as in `2024-01:`.
     if starts_line
         && let Some([label @ .., b':']) = text.split(u8::is_ascii_whitespace).next()
@@ -189,11 +281,15 @@ fn scan_token(text: &[u8], starts_line: bool) -> ParseResult<(Token, usize, usiz
     {
         return Ok((Token::Label, label.len(), label.len() + 1));
     }
+    if is_generated && let Some(length) = measure_generated_name(text) {
+        return Ok((Token::Name, length, length));
+    }
     let (token, length) = match text {
         [b'-', b'>', ..] | [b'<', b'-', b'>', ..] => {
             return Err(ParseError::refuse_feature(INDICATOR));
         }
-        [b'[' | b'^' | b'*', ..] => return Err(ParseError::refuse_feature(QUADRATIC)),
+        [b'[' | b'^', ..] | [b'*', b'*', ..] => return Err(ParseError::refuse_feature(QUADRATIC)),
+        [b'*', ..] => (Token::Times, 1),
         [b'+', ..] => (Token::Sign(1.0), 1),
         [b'-', ..] => (Token::Sign(-1.0), 1),
         [b'<', b'=', ..] | [b'=', b'<', ..] => (Token::Relation(Relation::AtMost), 2),
@@ -204,6 +300,9 @@ fn scan_token(text: &[u8], starts_line: bool) -> ParseResult<(Token, usize, usiz
         [b'=', ..] => (Token::Relation(Relation::Equal), 1),
         [b':', ..] => bail!("a colon must follow a row name"),
         [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => match fast_float2::parse_partial(text) {
+            Ok((_, length)) if text[length..].trim_ascii() == b";" => {
+                bail!("a statement ends without a semicolon (CPLEX LP, not lp_solve LP)")
+            }
             // `1,5 x` and `1.2.3 x` are typing errors, not a number and a name.
             Ok((value, length)) if !matches!(text.get(length), Some(b'.' | b',' | b';')) => {
                 (Token::Number(value), length)
@@ -220,6 +319,17 @@ fn scan_token(text: &[u8], starts_line: bool) -> ParseResult<(Token, usize, usiz
         }
     };
     Ok((token, length, length))
+}
+
+/// Returns the length of the first word of `text`, unless it is a number, an operator or a label.
+fn measure_generated_name(text: &[u8]) -> Option<usize> {
+    let word = text.split(|&byte| byte.is_ascii_whitespace() || byte == b'\\').next()?;
+    let is_name = !b"+-<>=[*^:".contains(&word[0])
+        && !word[measure_name(word)..].contains(&b':')
+        && !text[word.len()..].trim_ascii_start().starts_with(b":")
+        && !word.iter().all(|byte| b"0123456789.,;".contains(byte))
+        && fast_float2::parse::<f64, _>(word).is_err();
+    is_name.then_some(word.len())
 }
 
 /// Returns the length of the name at the start of `text`. Operators inside brackets belong to the

@@ -1,26 +1,23 @@
 //! The CPLEX LP reader.
 
+mod ambiguity;
+mod columns;
+mod lexer;
+
+use self::{
+    columns::ColumnState,
+    lexer::{
+        KEYWORD_WITH_COLON, Keyword, Lexer, Relation, Section, Token, find_keyword_with_colon,
+    },
+};
 use super::{
     draft::{Layout, ModelDraft},
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, bail},
+    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, QUADRATIC, bail},
     lines::LineReader,
-    lp_lexer::{Keyword, Lexer, Relation, Section, Token},
     text::{check_bounds, check_coefficient, is_keyword, normalize_bound},
 };
 
 const INFINITY: f64 = f64::INFINITY;
-
-const NEGATIVE_UPPER_WARNING: &str = "a negative upper bound keeps the default lower bound 0, which \
-    is infeasible; some solvers remove the lower bound, so state it";
-
-#[derive(Clone, Copy, Default)]
-struct ColumnState {
-    /// The index in `terms`, if that term is this column's.
-    term_index: usize,
-    upper_bound_line_number: u64,
-    has_lower_bound: bool,
-    is_binary: bool,
-}
 
 struct LpParser<'a, 'b> {
     lexer: Lexer<'a, 'b>,
@@ -28,6 +25,8 @@ struct LpParser<'a, 'b> {
     columns: Vec<ColumnState>,
     /// The current expression, with one term per column.
     terms: Vec<(usize, f64)>,
+    /// The text and line of each keyword that would have been a column, had that column been known.
+    indented_keywords: Vec<(Box<[u8]>, u64)>,
 }
 
 /// A lower and an upper bound, where stated.
@@ -57,9 +56,19 @@ fn reverse_relation(relation: Relation) -> Relation {
     }
 }
 
+pub(super) fn starts_with_keyword(line: &[u8]) -> bool {
+    lexer::find_keyword(line).is_some()
+}
+
 pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
     let (lexer, draft) = (Lexer::new(lines)?, ModelDraft::default());
-    let mut parser = LpParser { lexer, draft, columns: Vec::new(), terms: Vec::new() };
+    let mut parser = LpParser {
+        lexer,
+        draft,
+        columns: Vec::new(),
+        terms: Vec::new(),
+        indented_keywords: Vec::new(),
+    };
     parser.draft.layout = Layout::ByRow;
     // The lookahead may already be on a later line when a statement turns out to be invalid.
     parser
@@ -75,7 +84,15 @@ impl LpParser<'_, '_> {
             let Some(keyword) = self.get_keyword() else {
                 return self.lexer.reject_token("+, - or a section keyword");
             };
+            if !keyword.is_alone_and_unindented {
+                let line_number = self.lexer.get_line_number();
+                self.indented_keywords.push((self.lexer.get_text().into(), line_number));
+            }
+            let opens_pulp_list = matches!(self.lexer.get_text(), b"Generals" | b"Binaries");
             self.lexer.skip_keyword(keyword)?;
+            if opens_pulp_list {
+                self.reject_keyword_column()?;
+            }
             if keyword.section == Section::End {
                 return self.finish_columns();
             }
@@ -109,21 +126,6 @@ impl LpParser<'_, '_> {
 
     fn is_at_column(&self) -> bool {
         self.lexer.token == Token::Name && self.get_keyword().is_none() && !self.is_at_infinity()
-    }
-
-    fn parse_column(&mut self) -> ParseResult<usize> {
-        if !self.is_at_column() {
-            return self.lexer.reject_token("a column name");
-        }
-        let column = match self.draft.column_names.find_index(self.lexer.get_text()) {
-            Some(column) => column,
-            None => {
-                self.columns.push(ColumnState::default());
-                self.draft.add_column(self.lexer.get_text())?
-            }
-        };
-        self.lexer.advance_token()?;
-        Ok(column)
     }
 
     fn parse_signs(&mut self) -> ParseResult<f64> {
@@ -170,12 +172,23 @@ impl LpParser<'_, '_> {
             if has_number && may_be_limit && self.terms.is_empty() && self.lexer.starts_line {
                 return Ok(constant + coefficient);
             }
-            if has_number && !self.is_at_column() {
+            let is_product = has_number && self.lexer.token == Token::Times;
+            if is_product {
+                self.lexer.advance_token()?;
+            }
+            if has_number && !is_product && !self.is_at_column() {
                 constant += coefficient;
             } else {
                 let coefficient = check_coefficient(coefficient)?;
                 let column = self.parse_column()?;
                 self.add_term(column, coefficient);
+            }
+            if self.lexer.token == Token::Times {
+                self.lexer.advance_token()?;
+                if self.is_at_column() {
+                    return Err(ParseError::refuse_feature(QUADRATIC));
+                }
+                bail!("\"*\" follows a column; write the coefficient before the column");
             }
             has_term = matches!(self.lexer.token, Token::Sign(_));
         }
@@ -215,6 +228,17 @@ impl LpParser<'_, '_> {
 
     /// Parses `[NAME:] [LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
     fn parse_constraint(&mut self) -> ParseResult {
+        let line_number = self.lexer.get_line_number();
+        let reject_colon =
+            || Err(ParseError::new(KEYWORD_WITH_COLON).with_line_number(line_number));
+        let line = if self.lexer.starts_line { self.lexer.get_line() } else { &[] };
+        let is_named_bounds = match find_keyword_with_colon(line) {
+            Some((Section::Minimize | Section::Maximize, _)) | None => false,
+            Some((_, rest)) if !rest.iter().any(|byte| b"+-<>=".contains(byte)) => {
+                return reject_colon();
+            }
+            Some((section, _)) => section == Section::Bounds && !self.lexer.is_generated,
+        };
         let row = if self.lexer.token == Token::Label {
             let row = self.draft.add_row(self.lexer.get_text(), -INFINITY, INFINITY);
             let row = row.map_err(|error| self.lexer.locate_error(error))?;
@@ -227,6 +251,12 @@ impl LpParser<'_, '_> {
         };
         let mut interval = Interval::default();
         let mut constant = self.parse_expression(false)?;
+        if self.lexer.is_generated && constant != 0.0 && !self.terms.is_empty() {
+            bail!(
+                "{constant} is either a constant or a column whose name is a number; move the \
+                 constant to the right-hand side, or use MPS"
+            );
+        }
         let relation = self.parse_relation()?;
         if self.terms.is_empty() {
             let left = constant;
@@ -250,6 +280,12 @@ impl LpParser<'_, '_> {
         let upper = interval.upper.unwrap_or(INFINITY) - constant;
         check_bounds(lower, upper, self.draft.row_names.get_name(row))?;
         (self.draft.row_lower[row], self.draft.row_upper[row]) = (lower, upper);
+        let precedes_unnamed_row = self.lexer.token != Token::Label && self.get_keyword().is_none();
+        let differs_from_bound = self.terms.len() == 1 && interval.lower.is_some() && lower < 0.0;
+        if is_named_bounds && (precedes_unnamed_row || differs_from_bound) {
+            return reject_colon();
+        }
+        self.draft.check_density(self.lexer.get_stored_byte_count())?;
         self.draft.start_vector();
         self.terms.iter().try_for_each(|&(column, value)| self.draft.add_entry(column, value))
     }
@@ -284,38 +320,5 @@ impl LpParser<'_, '_> {
             draft.column_upper[column],
             draft.column_names.get_name(column),
         )
-    }
-
-    fn parse_integer(&mut self, is_binary: bool) -> ParseResult {
-        let column = self.parse_column()?;
-        self.draft.is_integer[column] = true;
-        self.columns[column].is_binary |= is_binary;
-        // PuLP lists names without indentation, so a column named `bin` would open a section.
-        let opens_list = self.get_keyword().is_some_and(|keyword| {
-            matches!(keyword.section, Section::Integers | Section::Binaries)
-        });
-        if opens_list && self.draft.column_names.find_index(self.lexer.get_text()).is_some() {
-            return self
-                .lexer
-                .reject_token("a word that is not both a column and a section keyword");
-        }
-        Ok(())
-    }
-
-    fn finish_columns(&mut self) -> ParseResult {
-        if self.lexer.token != Token::EndOfFile {
-            return self.lexer.reject_token("nothing after End");
-        }
-        for (column, state) in self.columns.iter().enumerate() {
-            let draft = &mut self.draft;
-            if state.is_binary {
-                draft.column_lower[column] = draft.column_lower[column].max(0.0);
-                draft.column_upper[column] = draft.column_upper[column].min(1.0);
-            } else if draft.column_upper[column] < 0.0 && !state.has_lower_bound {
-                let name = draft.column_names.get_name(column).to_vec();
-                draft.add_warning(NEGATIVE_UPPER_WARNING, state.upper_bound_line_number, &name);
-            }
-        }
-        Ok(())
     }
 }

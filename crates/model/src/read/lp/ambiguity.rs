@@ -1,0 +1,121 @@
+//! Tells column names from expressions and lists that the LP format cannot state.
+//!
+//! The format has no declarations, so any word is a valid new column: without these checks, `a/2`
+//! or `(a` would silently change the model.
+
+use crate::read::{
+    error::{ParseResult, bail},
+    names::NameTable,
+    text::{decode_text, is_invisible, parse_number, quote_text, reject_character},
+};
+
+const TYPOGRAPHIC_OPERATORS: &str = "−≤≥≦≧≠×·⋅∙∗÷⁄²³½¼¾＋－＝＜＞，；：（）";
+/// U+0096 is the en dash of Windows-1252.
+const DASHES: &str = "‐‑‒–—\u{96}";
+
+pub(super) fn is_plain_name(name: &[u8]) -> bool {
+    !name[0].is_ascii_digit()
+        && name.iter().all(|&byte| byte.is_ascii_alphanumeric() || byte == b'_')
+}
+
+/// Whether `word` could be one name with hyphens, such as `ICE-1`.
+pub(super) fn is_hyphenated(word: &[u8]) -> bool {
+    let pieces = word.split(|&byte| byte == b'-');
+    word.contains(&b'-')
+        && !word[0].is_ascii_digit()
+        && pieces.into_iter().all(|piece| !piece.is_empty())
+        && !word.iter().any(|byte| b"+<>=:".contains(byte))
+}
+
+pub(super) fn describe_hyphenated(word: &[u8]) -> String {
+    format!(
+        "{} is either a name with a hyphen or a subtraction; put spaces around the minus sign, \
+         rename the column, or use MPS",
+        quote_text(word)
+    )
+}
+
+/// Splits `text` at the `separators` that are outside brackets.
+fn split_outside_brackets(text: &str, is_separator: impl Fn(char) -> bool) -> Vec<&str> {
+    let mut depth = 0;
+    text.split(|character| {
+        depth += i32::from("([{".contains(character)) - i32::from(")]}".contains(character));
+        depth == 0 && is_separator(character)
+    })
+    .collect()
+}
+
+fn is_number(text: &str) -> bool {
+    parse_number(text.as_bytes()).is_ok()
+}
+
+/// Checks a name at its first occurrence. `is_generated` says that a solver wrote the file.
+pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
+    let text = decode_text(name);
+    if let Some(character) = text.chars().find(|&character| is_invisible(character)) {
+        return reject_character(name, character);
+    }
+    let is_operator = |&(index, character): &(usize, char)| {
+        let is_at_edge = index == 0 || index + character.len_utf8() == text.len();
+        !character.is_ascii()
+            && (TYPOGRAPHIC_OPERATORS.contains(character) && (index == 0 || !is_generated)
+                || DASHES.contains(character) && is_at_edge)
+    };
+    if let Some((_, character)) = text.char_indices().find(is_operator) {
+        bail!(
+            "{} contains {character:?} (U+{:04X}); write numbers and operators in ASCII",
+            quote_text(name),
+            u32::from(character)
+        );
+    }
+    let is_balanced =
+        text.matches(['(', '[', '{']).count() == text.matches([')', ']', '}']).count();
+    let is_division =
+        || split_outside_brackets(&text, |c| c == '/')[1..].iter().any(|p| is_number(p));
+    let cause = if text.starts_with([',', ';']) || text.ends_with([',', ';']) {
+        "the LP format separates names by spaces, without commas or semicolons"
+    } else if text.starts_with("//") || text.starts_with("/*") || text == "#" {
+        "a comment starts with a backslash"
+    } else if !is_balanced || !is_generated && text.starts_with(['(', '{']) {
+        "the LP format has no parentheses in expressions, so multiply them out"
+    } else if text.starts_with('/') || text.ends_with('/') || !is_generated && is_division() {
+        "the LP format has no division, so write a decimal coefficient before the column"
+    } else if text.bytes().all(|byte| byte.is_ascii_punctuation() && byte != b'_') {
+        "it has no letter or digit"
+    } else {
+        return Ok(());
+    };
+    bail!("{} is not a column name; {cause}", quote_text(name))
+}
+
+/// Refuses a name that is also an expression or a list of other `columns`.
+pub(super) fn check_compound_name(name: &[u8], columns: &NameTable) -> ParseResult {
+    let text = decode_text(name);
+    let is_column = |piece: &str| piece != text && columns.find_index(piece.as_bytes()).is_some();
+    let is_term =
+        |piece: &str| is_column(piece.trim_start_matches(|c: char| c.is_ascii_digit() || c == '.'));
+    let is_operator = |c: char| "+-*/^<>=".contains(c) || !c.is_ascii() && DASHES.contains(c);
+    let is_expression = |pieces: &[&str]| {
+        pieces.iter().any(|piece| is_term(piece))
+            && pieces.iter().all(|piece| piece.is_empty() || is_number(piece) || is_term(piece))
+    };
+    let is_product = text.strip_suffix(')').and_then(|text| text.split_once('(')).is_some_and(
+        |(factor, sum)| {
+            let is_coefficient = !factor.starts_with(char::is_alphabetic)
+                && (factor.is_empty() || is_number(factor));
+            (is_coefficient || sum.contains(is_operator) && is_term(factor))
+                && is_expression(&split_outside_brackets(sum, is_operator))
+        },
+    );
+    if is_product || is_expression(&split_outside_brackets(&text, is_operator)) {
+        bail!(
+            "{} is either a column name or an expression of other columns; write each term as \
+             SIGN COEFFICIENT COLUMN with spaces, rename the column, or use MPS",
+            quote_text(name)
+        );
+    }
+    if split_outside_brackets(&text, |c| c == ',' || c == ';').into_iter().all(is_column) {
+        bail!("{} is a list of columns; separate them by spaces", quote_text(name));
+    }
+    Ok(())
+}

@@ -1,0 +1,9 @@
+objective value:                                  -22
+on                                                  1 	(obj:4)
+crew                                                2 	(obj:3)
+q                                                   2 	(obj:-1)
+r                                                   2 	(obj:-6)
+load                                               10 	(obj:-1)
+indslack_closed                                     9 	(obj:0)
+indslack_linked                      6.54545454545454 	(obj:0)
+c                                                   2 	(obj:-4)
