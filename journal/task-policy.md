@@ -1,0 +1,27 @@
+# One policy for the work outside the tree
+
+## Problem
+
+One thread directed the search of a large model by the clock, with four mechanisms that allocated threads: a loan of
+parked threads, a balance between bound and point, a throttle on the simplex root, and the heuristics' credit. The
+bound waited for dives on that thread, the root's state lived in the leader's memory, roles followed thread counts, and
+the simulator covered none of it.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What the leader hands out | Weights and roles, twice a second | Single tasks: a neighbourhood takes 5 ms, so the leader's load would follow the threads |
+| Threads of one process | Weighted fair queueing with a credit for missed time | Whole-thread quotas: a one-thread worker needs fractions, and tasks differ 10,000 times in length |
+| Preemption | The youngest task, after the shortage has lasted as long as that task had run | Pausing a task: it needs spare threads, and the paused one may be the merger. No preemption: one dive on each thread starves the relaxation |
+| A multithreaded task | Pool threads sleep as its reservation, and stay for 50 ms between two of its tasks | Releasing them with the task: each round would start on one thread |
+| A long simplex root on few threads | It runs other tasks from inside its stop poll | The earlier 2 s trial, which discarded its basis |
+| The measure of gain | Fraction of the gap, decaying with 12% of the job's age | Objective units: the first improvements of a trivial schedule would outweigh all later ones |
+| The tree's weight | Also by its node rate | By gain alone: a tree on a plateau of the bound would lose its threads shortly before its end |
+| Roles | Processor time that a process gets, and a probation after a loss | Thread counts, see above. Progress of the role itself: only the holder has any, so nothing compares |
+| Messages | Relayed by the leader, 20 MB/s for each kind | Direct connections: workers without `--listen` could not be combiners. This caps the cut traffic of a large cluster |
+| Root state | One part for each kind, each with its own version | One value: the combiners of different kinds would refuse each other's commits |
+| Its bound | A separate action that raises the open leaves | Inside the root commit: a state's own bound is a bare number, and the audit export would need a new format |
+
+The snapshot of the ledger gained the root states as a trailer, so a snapshot of format 2 is a prefix of one of format 3,
+and needs no second copy of the job's types.
