@@ -214,8 +214,8 @@ impl Certifier {
         CertifiedBound::TRIVIAL
     }
 
-    /// Returns the loss of the ray in `multipliers` per unit of tolerance on rows and column bounds.
-    fn compute_tolerance_weight(&mut self) -> f64 {
+    /// Returns the loss of the last multipliers per unit of tolerance on rows and column bounds.
+    pub(crate) fn compute_tolerance_weight(&mut self) -> f64 {
         let (problem, ray_row) = (&self.problem, &mut self.ray_row);
         ray_row.resize(problem.column_count(), 0.0);
         let (mut weight, mut continuous_columns) = (0.0, Vec::new());

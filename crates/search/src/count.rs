@@ -156,10 +156,13 @@ impl NodeEngine for CountEngine {
 /// Returns a branch that leaves both children of an integer column non-empty, and one of them
 /// finite. Returns `None` if the branching value would not be exact.
 pub(crate) fn bisect_range(column: usize, lower: f64, upper: f64) -> Option<Branch> {
-    let value = match (lower.is_finite(), upper.is_finite()) {
-        (true, true) => (0.5 * lower + 0.5 * upper).floor(),
-        (true, false) => lower + lower.abs(),
-        (false, true) => upper - upper.abs() - 1.0,
+    // Some modelling tools write such bounds for infinity, so the search starts near the other one.
+    const HUGE_BOUND: f64 = 1e9;
+    let middle = (0.5 * lower + 0.5 * upper).floor();
+    let value = match (lower > -HUGE_BOUND, upper < HUGE_BOUND) {
+        (true, true) => middle,
+        (true, false) => (lower + lower.abs()).min(middle),
+        (false, true) => (upper - upper.abs() - 1.0).max(middle),
         (false, false) => 0.0,
     };
     (value.abs() < EXACT_INTEGER_LIMIT / 2.0)

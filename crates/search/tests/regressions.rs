@@ -76,3 +76,14 @@ fn rounded_sides_that_contradict_each_other_are_feasible() {
     builder.add_row(-INFINITY, 1.0, (0..3).map(|column| (column, 1.0)));
     assert_optimum(&builder.build(), 2.0, 1e-5);
 }
+
+#[test]
+fn contradicting_residues_of_free_integers_are_infeasible() {
+    let result = solve(&read_problem("free_integers.lp"), &SolveOptions::default());
+    assert_eq!(result.status, SolveStatus::Infeasible);
+}
+
+#[test]
+fn integer_bounds_of_2e9_are_not_enumerated() {
+    assert_optimum(&read_problem("large_integer_bounds.lp"), 0.0, 1e-9);
+}

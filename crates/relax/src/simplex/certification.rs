@@ -1,5 +1,7 @@
 //! Turns the result of a solve into a certified bound, with no more effort than the caller needs.
 
+use shunter_model::FEASIBILITY_TOLERANCE;
+
 use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
 use crate::{
     CertifiedBound, ExactResult, FARKAS_TOLERANCE, Precision, ReducedCosts, solve_exactly,
@@ -52,8 +54,19 @@ impl Simplex {
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
         let certificate = self.certify_exact_points(threshold);
-        let gain = self.rounded_rows.compute_objective_gain(self.certifier.get_multipliers());
+        let gain = self.compute_objective_gain();
         Certificate { bound: certificate.bound.cover_tolerance(gain, threshold), ..certificate }
+    }
+
+    /// Returns how far the points of interest that use the tolerance can lie below the last bound.
+    fn compute_objective_gain(&mut self) -> f64 {
+        if self.widened_tolerances.is_empty() {
+            return self.rounded_rows.compute_objective_gain(self.certifier.get_multipliers());
+        }
+        // Every point of this region needs the tolerance.
+        let costs = self.scaled.problem.objective.iter().zip(&*self.scaled.problem.is_integer);
+        let cost_weight: f64 = costs.filter(|entry| !entry.1).map(|entry| entry.0.abs()).sum();
+        FEASIBILITY_TOLERANCE * (cost_weight + self.certifier.compute_tolerance_weight())
     }
 
     fn certify_exact_points(&mut self, threshold: f64) -> Certificate {

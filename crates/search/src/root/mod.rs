@@ -9,6 +9,7 @@ mod cover;
 mod cuts;
 mod dense;
 mod dense_guard;
+mod diophantine;
 mod exchange;
 mod knapsack;
 mod model;
@@ -67,6 +68,9 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         return publish_result(shared, Err(RootEnd::Closed));
     };
     let problem = &presolved.problem;
+    if diophantine::are_equalities_infeasible(problem) {
+        return publish_result(shared, Err(RootEnd::Closed));
+    }
     let columns = Arc::new(Restriction::identity(problem.column_count()));
     let is_counting = shared.lock_state().cutoff_rule.is_counting;
     let result = if is_counting {
