@@ -39,6 +39,14 @@ violated in binary, and with 2.66666667 for 8/3 the intended point is feasible o
 | The same solver checks unbounded rays, and Farkas rays that need the dual tolerance: the first 8 of an LP, then a sample, and all after one is refuted. | A false `unbounded` at a slope of 1e-9; 4 false `infeasible` in 10,000 seeds with nearly parallel rows |
 | A point below the bound is solved again with its integers fixed, and refused if it stays there. | A bound 0.7% past the objective |
 
+Together they cost 2% of CPU time: the shifted geometric mean of 57 one-thread runs of MIPLIB models, on three seeds.
+
+A second fuzzer moved sides by 1e-10 to 3e-4, added nearly parallel rows, or replaced bounds with up to 9.2e18. It found
+that dense enumeration and implied bounds ignored the tolerance, and that a range of 9.2e18 could not be bisected. Among
+30,000 seeds with moved sides, 155 models that are feasible only within the tolerance are still called infeasible, 152
+of them by presolve. Another 7 end as `failed`, because presolve fixes all columns at a point that the verifier refuses.
+Closing that leaf would be unsafe: presolve's dual reductions may have discarded real solutions in its favour.
+
 Options that we rejected without building them:
 
 - **Covering the tolerance in every bound.** The loss, 1e-6 times the sum of the duals, exceeds the optimality

@@ -29,6 +29,8 @@ pub(super) fn select_without_lp(
     let problem = &input.presolved.problem;
     if let Some(formulation) = super::knapsack::select_engine(context, input) {
         return Some(formulation);
+    } else if has_huge_bound(problem) {
+        return None;
     } else if is_suitable_without_cuts(problem) {
         // The sparse root decides whether a problem without a finite bound is unbounded.
         attempt_proof(context, problem, 0.0)?;
@@ -50,6 +52,15 @@ pub(super) fn select_without_lp(
     let work_limit = if is_sub_mip { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
     (attempt_proof(context, problem, work_limit)? == CertifiedBound::INFEASIBLE)
         .then(|| create_dense_formulation(problem, input, None))
+}
+
+/// The rounding error of a dense certificate grows with the bounds, until no tie can be closed.
+fn has_huge_bound(problem: &Problem) -> bool {
+    const HUGE_BOUND: f64 = 1e8;
+    let bounds = problem.column_lower.iter().chain(problem.column_upper.iter());
+    bounds
+        .zip(problem.is_integer.iter().cycle())
+        .any(|(bound, &is_integer)| is_integer && bound.is_finite() && bound.abs() > HUGE_BOUND)
 }
 
 /// Searches all of `problem` for at most `work_limit`, and closes the root if that suffices. Many
@@ -78,7 +89,8 @@ pub(super) fn select_after_lp(
     root: &Arc<RootModel>,
 ) -> Option<Formulation> {
     let problem = root.relaxation.lp.get_problem();
-    is_suitable(problem).then(|| start_dense_search(context, problem, input, Some(root)))
+    (is_suitable(problem) && !has_huge_bound(problem))
+        .then(|| start_dense_search(context, problem, input, Some(root)))
 }
 
 fn create_dense_formulation(
