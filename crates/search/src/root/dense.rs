@@ -54,13 +54,16 @@ pub(super) fn select_without_lp(
         .then(|| create_dense_formulation(problem, input, None))
 }
 
-/// The rounding error of a dense certificate grows with the bounds, until no tie can be closed.
+/// The rounding error of a dense certificate grows with the bounds, until no tie can be closed. The
+/// engine then enumerates, which a wide integer column rules out.
 fn has_huge_bound(problem: &Problem) -> bool {
-    const HUGE_BOUND: f64 = 1e8;
-    let bounds = problem.column_lower.iter().chain(problem.column_upper.iter());
-    bounds
-        .zip(problem.is_integer.iter().cycle())
-        .any(|(bound, &is_integer)| is_integer && bound.is_finite() && bound.abs() > HUGE_BOUND)
+    let exceeds_limit = |column: usize, limit: f64| {
+        let bounds = [problem.column_lower[column], problem.column_upper[column]];
+        bounds.iter().any(|bound| bound.is_finite() && bound.abs() > limit)
+    };
+    let mut columns = 0..problem.column_count();
+    columns.clone().any(|column| exceeds_limit(column, 1e8))
+        && columns.any(|column| problem.is_integer[column] && exceeds_limit(column, 1e4))
 }
 
 /// Searches all of `problem` for at most `work_limit`, and closes the root if that suffices. Many
