@@ -7,6 +7,9 @@ use shunter_task::{Job, Solution, Submission, TaskContext};
 
 use crate::{chain::ChainStructure, completion::Completion};
 
+/// A dive gains nothing from more threads (`journal/first-order.md`).
+pub const MAX_THREAD_COUNT: usize = 10;
+
 pub struct Attempt<'a> {
     pub context: &'a mut dyn TaskContext,
     pub job: &'a Job,
@@ -16,12 +19,37 @@ pub struct Attempt<'a> {
     pub effort: f64,
     /// Whether any incumbent makes the attempt obsolete.
     pub ends_at_incumbent: bool,
+    pub thread_limit: usize,
     pub started_at: Instant,
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
+    pub fn new(
+        context: &'a mut dyn TaskContext,
+        job: &'a Job,
+        problem: &'a Problem,
+        structure: &'a ChainStructure,
+    ) -> Self {
+        Self {
+            context,
+            job,
+            problem,
+            structure,
+            effort: 1.0,
+            ends_at_incumbent: false,
+            thread_limit: MAX_THREAD_COUNT,
+            started_at: Instant::now(),
+        }
+    }
+
     pub fn should_stop(&self) -> bool {
         self.context.should_stop() || (self.ends_at_incumbent && self.job.get_incumbent().is_some())
+    }
+
+    /// Returns how many threads the attempt may run now, or `None` if it has to stop.
+    pub fn request_threads(&self, useful_count: usize) -> Option<usize> {
+        let count = useful_count.min(self.thread_limit).max(1);
+        (!self.should_stop()).then(|| self.context.reserve_threads(count))
     }
 
     /// Submits `values`, optimizes their continuous columns, and offers the result to the population.

@@ -11,9 +11,11 @@ mod dive;
 mod portfolio;
 mod propagation;
 mod repair;
+mod repaired_dive;
 mod source;
 mod start;
 
 pub use dive::{DiveStart, run_dive};
+pub use repaired_dive::dive_and_repair;
 pub use source::ConstructionSource;
 pub use start::repair_start;

@@ -15,6 +15,8 @@ use crate::{attempt::Attempt, chain::ChainRepair};
 /// The chains stall after this many passes over the matrix without progress, plus `MIN_STALL_WORK`.
 const STALL_PASS_COUNT: f64 = 8.0;
 const MIN_STALL_WORK: f64 = 4e6;
+/// With fewer matrix entries for each thread, independent attempts gain more.
+const NONZEROS_PER_THREAD: usize = 150_000;
 /// Progress means that at most this share of the violated rows remains.
 const PROGRESS_SHARE: f64 = 0.9;
 /// A point with more violated rows gets no sub-MIPs.
@@ -60,13 +62,14 @@ impl Attempt<'_> {
             ChainRepair::new(problem, self.structure, values.clone(), reduced_costs, seed);
         let stall_work =
             self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * problem.nonzero_count() as f64);
+        let useful_count = problem.nonzero_count() / NONZEROS_PER_THREAD;
         let mut best_count = repair.get_violated_rows().len();
         let (mut progress_count, mut progress_work) = (best_count, 0);
         while best_count > 0
             && repair.get_work() < progress_work + (stall_work as usize).max(progress_work / 2)
-            && !self.should_stop()
+            && let Some(thread_count) = self.request_threads(useful_count)
         {
-            repair.run_round();
+            repair.run_round(thread_count);
             let count = repair.get_violated_rows().len();
             if count < best_count {
                 best_count = count;
@@ -76,6 +79,7 @@ impl Attempt<'_> {
                 (progress_count, progress_work) = (count, repair.get_work());
             }
         }
+        self.context.reserve_threads(1);
         values
     }
 

@@ -5,33 +5,18 @@ use std::{sync::Arc, time::Instant};
 use parking_lot::Mutex;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_first_order::RoundingSchedule;
 use shunter_model::Problem;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    attempt::Attempt,
+    attempt::{Attempt, MAX_THREAD_COUNT},
     chain::ChainStructure,
-    dive::{DiveStart, reserve_dive_threads, run_dive},
-    portfolio::{JobStatus, Method, Portfolio},
+    dive::DiveStart,
+    portfolio::{JobStatus, Method, Outcome, Portfolio},
     propagation::{FixingRule, fix_and_propagate},
+    repaired_dive::{CAREFUL_DIVE, QUICK_DIVE, RepairedDive},
 };
 
-const QUICK_DIVE: RoundingSchedule = RoundingSchedule {
-    warm_up_epoch_count: 2,
-    warm_up_pull: 0.0,
-    first_level: 0.1,
-    level_growth: 1.1,
-    epoch_length: 22,
-    epoch_limit: 600,
-};
-const CAREFUL_DIVE: RoundingSchedule = RoundingSchedule {
-    first_level: 0.02,
-    level_growth: 1.03,
-    epoch_length: 35,
-    epoch_limit: 900,
-    ..QUICK_DIVE
-};
 /// Once there is an incumbent, this many processes dive, and the combiner.
 const DIVER_COUNT: usize = 4;
 
@@ -40,7 +25,7 @@ pub struct ConstructionSource {
     problem: Problem,
     job: Arc<Job>,
     structure: ChainStructure,
-    portfolio: Mutex<Portfolio>,
+    portfolio: Mutex<Portfolio<RepairedDive>>,
     created_at: Instant,
 }
 
@@ -75,30 +60,49 @@ impl TaskSource for ConstructionSource {
 
     fn run_task(&self, context: &mut dyn TaskContext) {
         let (Self { problem, job, structure, .. }, status) = (self, self.get_status());
-        let Some((method, effort)) = self.portfolio.lock().start_attempt(status) else { return };
+        let Some((method, effort, mut dive)) = self.portfolio.lock().start_attempt(status) else {
+            return;
+        };
+        let _span = tracing::debug_span!("construction", ?method).entered();
+        let thread_limit = match method {
+            Method::QuickDive | Method::CarefulDive => MAX_THREAD_COUNT,
+            Method::Propagation => 1,
+            _ => (job.thread_count / 6).min(MAX_THREAD_COUNT),
+        };
         let (ends_at_incumbent, started_at) = (!method.needs_relaxation(), Instant::now());
-        let mut attempt =
-            Attempt { context, job, problem, structure, effort, ends_at_incumbent, started_at };
-        let objective = run_method(&mut attempt, method);
-        tracing::debug!(?method, effort, objective, time = ?started_at.elapsed(), "construction");
-        self.portfolio.lock().finish_attempt(method, started_at.elapsed(), objective.is_some());
+        let mut attempt = Attempt {
+            context,
+            job,
+            problem,
+            structure,
+            effort,
+            ends_at_incumbent,
+            thread_limit,
+            started_at,
+        };
+        let objective = run_method(&mut attempt, method, &mut dive);
+        tracing::debug!(effort, objective, time = ?started_at.elapsed(), "end");
+        let outcome = match objective {
+            None if attempt.should_stop() => Outcome::Interrupted(dive),
+            _ => Outcome::Finished,
+        };
+        self.portfolio.lock().finish_attempt(method, started_at.elapsed(), outcome);
     }
 }
 
-/// Returns the objective of the solution that `method` finds.
-fn run_method(attempt: &mut Attempt, method: Method) -> Option<f64> {
-    let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
-    let get_start = || {
-        let root = root.as_ref()?;
-        Some(DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals })
-    };
+/// Returns the objective of the solution that `method` finds. A dive continues `dive` or creates it.
+fn run_method(
+    attempt: &mut Attempt,
+    method: Method,
+    dive: &mut Option<RepairedDive>,
+) -> Option<f64> {
+    let problem = attempt.problem;
     let values = match method {
-        Method::QuickDive => return attempt.dive_with_repairs(get_start()?, QUICK_DIVE),
-        Method::CarefulDive => {
-            let thread_count = reserve_dive_threads(attempt.context, problem);
-            run_dive(attempt.context, problem, get_start()?, CAREFUL_DIVE, thread_count)?
+        Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => {
+            *dive = dive.take().or_else(|| create_dive(attempt, method));
+            return dive.as_mut()?.find_solution(attempt);
         }
-        Method::Rounding => get_start()?.values.to_vec(),
+        Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
         Method::Origin => vec![0.0; problem.column_count()],
         Method::Propagation => {
             let random = &mut Xoshiro256PlusPlus::from_rng(attempt.context.get_random());
@@ -106,6 +110,23 @@ fn run_method(attempt: &mut Attempt, method: Method) -> Option<f64> {
             fix_and_propagate(problem, rule, random, &|| attempt.should_stop())?
         }
     };
-    attempt.context.reserve_threads(1);
     attempt.repair_point(&values)
+}
+
+fn create_dive(attempt: &mut Attempt, method: Method) -> Option<RepairedDive> {
+    let problem = attempt.problem;
+    if method == Method::FeasibilityDive {
+        let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
+        let relaxation = &Problem { objective: values.clone().into(), ..problem.clone() };
+        return Some(RepairedDive::new(
+            attempt,
+            relaxation,
+            DiveStart { relaxation, values, duals },
+            QUICK_DIVE,
+        ));
+    }
+    let root = attempt.job.get_relaxation()?;
+    let start = DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals };
+    let settings = if method == Method::QuickDive { QUICK_DIVE } else { CAREFUL_DIVE };
+    Some(RepairedDive::new(attempt, problem, start, settings))
 }

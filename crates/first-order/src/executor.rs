@@ -30,10 +30,6 @@ impl Executor {
         self.team.as_ref().map_or(1, ThreadTeam::get_thread_count)
     }
 
-    pub fn enter(&self, work: impl FnOnce()) {
-        work()
-    }
-
     /// Within `first` and `second`, [`Self::map`] runs on one thread.
     pub fn join<First: Send, Second: Send>(
         &self,

@@ -21,10 +21,9 @@ fn round_from(
 ) -> (Vec<f64>, usize) {
     let duals = &vec![0.0; problem.row_count()];
     let (model, relaxation) = (problem, problem);
-    let request =
-        RoundingRequest { model, relaxation, values, duals, schedule, thread_count, seed: 1 };
+    let request = RoundingRequest { model, relaxation, values, duals, schedule, seed: 1 };
     let mut rounding = Rounding::new(request);
-    let point = rounding.run_phases(0, &|| false).unwrap();
+    let point = rounding.run_phases(0, &|_| Some(thread_count)).unwrap();
     (point.values.clone(), point.get_unsettled_count())
 }
 

@@ -17,7 +17,8 @@ const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
     ByKind::from_fn(|kind| match kind {
-        TaskKind::Construct | TaskKind::Relax | TaskKind::Improve => 1.0,
+        TaskKind::Construct => 3.0,
+        TaskKind::Relax | TaskKind::Improve => 1.0,
         TaskKind::Tree => 0.7,
         TaskKind::Separate | TaskKind::Decompose => 0.2,
     })

@@ -32,6 +32,7 @@ impl Row {
     }
 }
 
+#[derive(Clone)]
 pub struct WeightedPoint {
     pub values: Vec<f64>,
     pub rows: Vec<Row>,

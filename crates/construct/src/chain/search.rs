@@ -6,7 +6,6 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, hash::BuildHasher};
 
-use ordered_float::OrderedFloat;
 use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
@@ -20,6 +19,8 @@ use super::{
 /// A row is expanded again, beyond the limit, by a node whose violation is lower by this much.
 const MIN_LEVEL_DECREASE: f32 = 0.25;
 const MIN_GAIN: f32 = 1e-3;
+/// Limits the memory of a search to about 40 MB.
+const MAX_NODE_COUNT: usize = 1_000_000;
 const MAX_OPEN_ROW_COUNT: usize = 64;
 
 /// The settings of one search.
@@ -34,6 +35,15 @@ pub struct ChainOptions<'a> {
     /// A move against its reduced cost is longer by that cost times `cost_weight`.
     pub reduced_costs: &'a [f32],
     pub cost_weight: f32,
+    /// Nodes this close in priority are searched depth first, which saves most of the undoing.
+    pub bucket_width: f32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ColumnMove {
+    pub column: u32,
+    previous_value: f64,
+    pub value: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,7 +73,7 @@ pub struct ChainSearch<'a> {
     /// The visits of matrix entries in all searches.
     pub work: usize,
     nodes: Vec<Node>,
-    queue: BinaryHeap<Reverse<(OrderedFloat<f32>, u32)>>,
+    queue: BinaryHeap<(Reverse<i32>, u32)>,
     /// The node with the lowest sum of level and cost.
     best_node: u32,
     path: Vec<PathEntry>,
@@ -107,15 +117,9 @@ impl<'a> ChainSearch<'a> {
         }
     }
 
-    /// Applies a chain that lowers the violation of `row` and raises no other, or else the one that
-    /// lowers the weighted violation most. Adds the rows that it leaves open to `violated_rows`, and
-    /// returns whether it moved the point.
-    pub fn repair_row(
-        &mut self,
-        row: u32,
-        options: &ChainOptions,
-        violated_rows: &mut Vec<u32>,
-    ) -> bool {
+    /// Returns a chain that lowers the violation of `row` and raises no other, or else the one that
+    /// lowers the weighted violation most, which can be empty.
+    pub fn find_chain(&mut self, row: u32, options: &ChainOptions) -> Vec<ColumnMove> {
         let end_work = self.work + options.work_limit;
         self.nodes.clear();
         self.queue.clear();
@@ -128,7 +132,8 @@ impl<'a> ChainSearch<'a> {
         self.best_node = 0;
         self.expand_row(0, row, options);
         while self.work < end_work
-            && let Some(Reverse((_, index))) = self.queue.pop()
+            && self.nodes.len() < MAX_NODE_COUNT
+            && let Some((_, index)) = self.queue.pop()
         {
             self.move_to_node(index);
             let Node { level, cost, .. } = self.nodes[index as usize];
@@ -136,37 +141,70 @@ impl<'a> ChainSearch<'a> {
                 self.best_node = index;
                 break;
             }
-            if let Some(row) = self.select_open_row(level, options) {
-                self.expand_row(index, row, options);
-            }
+            self.expand_node(index, options);
         }
         self.move_to_node(self.best_node);
-        violated_rows.append(&mut self.open_rows);
-        self.commit_path();
-        self.best_node != 0
+        let describe_move = |entry: &PathEntry| {
+            let Node { column, value, .. } = self.nodes[entry.node as usize];
+            ColumnMove { column, previous_value: entry.previous_value, value }
+        };
+        let chain = self.path.iter().map(describe_move).collect();
+        self.move_to_node(0);
+        chain
     }
 
-    /// Returns `None` if earlier nodes make the current one redundant.
-    fn select_open_row(&mut self, level: f32, options: &ChainOptions) -> Option<u32> {
-        if self.open_rows.len() > MAX_OPEN_ROW_COUNT {
-            return None;
+    /// Adapts `chain` to the moves since it was found, and applies it if it still lowers the weighted
+    /// violation. Returns whether it did.
+    pub fn try_chain(&mut self, chain: &mut [ColumnMove]) -> bool {
+        let (mut level, mut is_within_bounds) = (0.0, true);
+        for step in chain.iter_mut() {
+            let column = step.column as usize;
+            let (current, change) = (self.point.values[column], step.value - step.previous_value);
+            if current != step.previous_value {
+                (step.previous_value, step.value) = (current, current + change);
+            }
+            let bounds = self.problem.column_lower[column]..=self.problem.column_upper[column];
+            is_within_bounds &= bounds.contains(&step.value);
+            level += self.point.evaluate_move(self.problem, column, change);
+            self.set_value(step.column, step.value);
         }
-        let rows = &self.point.rows;
-        let get_rank = |row: &u32| self.structure.ranks[*row as usize];
-        let row = self.open_rows.iter().copied().rev().min_by_key(get_rank)?;
-        let is_above = rows[row as usize].activity > rows[row as usize].upper;
-        let (count, lowest_level) = self.expansions.entry((row, is_above)).or_insert((0, level));
-        let is_lower = level < *lowest_level - MIN_LEVEL_DECREASE;
+        let is_gain = is_within_bounds && level < -0.5 * MIN_GAIN;
+        if !is_gain {
+            chain.iter().rev().for_each(|step| self.set_value(step.column, step.previous_value));
+        }
+        is_gain
+    }
+
+    /// Moves the point between two searches.
+    pub fn set_value(&mut self, column: u32, value: f64) {
+        let change = value - std::mem::replace(&mut self.point.values[column as usize], value);
+        for (row, coefficient) in self.problem.get_column(column as usize).iter() {
+            let state = &mut self.point.rows[row];
+            state.activity += coefficient * change;
+            self.base_violations[row] = state.measure_violation(state.activity);
+        }
+    }
+
+    /// Expands the current node, unless earlier ones make it redundant.
+    fn expand_node(&mut self, index: u32, options: &ChainOptions) {
+        let (rows, ranks) = (&self.point.rows, &self.structure.ranks);
         let hash_row = |&row: &u32| {
             let hash = FxBuildHasher.hash_one((row, rows[row as usize].activity.to_bits()));
             hash.wrapping_mul(hash | 1)
         };
         let signature = self.open_rows.iter().map(hash_row).fold(0, u64::wrapping_add);
-        if !is_lower && (*count >= options.expansion_limit || !self.signatures.insert(signature)) {
-            return None;
+        if self.open_rows.len() > MAX_OPEN_ROW_COUNT || !self.signatures.insert(signature) {
+            return;
         }
-        (*count, *lowest_level) = (*count + 1, lowest_level.min(level));
-        Some(row)
+        let newest_first = self.open_rows.iter().copied().rev();
+        let Some(row) = newest_first.min_by_key(|&row| ranks[row as usize]) else { return };
+        let (level, state) = (self.nodes[index as usize].level, &rows[row as usize]);
+        let key = (row, state.activity > state.upper);
+        let (count, lowest_level) = self.expansions.entry(key).or_insert((0, level));
+        if *count < options.expansion_limit || level < *lowest_level - MIN_LEVEL_DECREASE {
+            (*count, *lowest_level) = (*count + 1, lowest_level.min(level));
+            self.expand_row(index, row, options);
+        }
     }
 
     fn expand_row(&mut self, parent: u32, row: u32, options: &ChainOptions) {
@@ -214,11 +252,12 @@ impl<'a> ChainSearch<'a> {
     fn add_node(&mut self, parent: u32, column: usize, value: f64, options: &ChainOptions) {
         let (previous, change) = (self.nodes[parent as usize], value - self.point.values[column]);
         let cost = options.cost_weight * (options.reduced_costs[column] * change as f32).max(0.0);
+        let increase = self.point.evaluate_move(self.problem, column, change);
         let node = Node {
             parent,
             depth: previous.depth + 1,
             column: column as u32,
-            level: previous.level + self.point.evaluate_move(self.problem, column, change),
+            level: previous.level + increase,
             length: previous.length + options.move_length * self.random.random_range(0.5..1.5),
             cost: previous.cost + cost,
             value,
@@ -228,7 +267,8 @@ impl<'a> ChainSearch<'a> {
         if node.level + node.cost < best.level + best.cost - MIN_GAIN {
             self.best_node = index;
         }
-        self.queue.push(Reverse(((node.level + node.cost + node.length).into(), index)));
+        let bucket = (node.level + node.cost + node.length) / options.bucket_width;
+        self.queue.push((Reverse(bucket.floor() as i32), index));
         self.nodes.push(node);
     }
 
@@ -289,17 +329,5 @@ impl<'a> ChainSearch<'a> {
             }
             _ => {}
         }
-    }
-
-    fn commit_path(&mut self) {
-        for entry in self.path.drain(..) {
-            let column = self.nodes[entry.node as usize].column as usize;
-            self.directions[column] = 0;
-            for (row, _) in self.problem.get_column(column).iter() {
-                let state = &self.point.rows[row];
-                self.base_violations[row] = state.measure_violation(state.activity);
-            }
-        }
-        self.previous_activities.clear();
     }
 }

@@ -48,7 +48,7 @@ pub struct Side {
     parts: Vec<SlicedMatrix>,
     /// The same matrix with the absolute values of its entries.
     absolute_parts: Vec<SlicedMatrix>,
-    values: Vec<Lanes>,
+    pub values: Vec<Lanes>,
     initial_magnitudes: Vec<Lanes>,
     magnitudes: Vec<Lanes>,
 }
@@ -220,10 +220,9 @@ impl Engine {
                 SlicedMatrix::build_parts(executor, matrix, packing, ordering, source_ordering)
             })
         };
-        let (column_matrices, row_matrices) = executor.join(
-            || build_parts(&problem.columns, column_packing, &column_ordering, &row_ordering),
-            || build_parts(&problem.rows, row_packing, &row_ordering, &column_ordering),
-        );
+        let column_matrices =
+            build_parts(&problem.columns, column_packing, &column_ordering, &row_ordering);
+        let row_matrices = build_parts(&problem.rows, row_packing, &row_ordering, &column_ordering);
         Self {
             reflected_columns: vec![Lanes::default(); column_ordering.blocks.len()],
             columns: Side::new(column_ordering, column_matrices, columns, |j| {
@@ -245,19 +244,17 @@ impl Engine {
 
     /// `weight_damping` is the exponent of the correction of the primal weight.
     pub fn run_epoch(&mut self, executor: &Executor, iteration_count: usize, weight_damping: f64) {
-        executor.enter(|| {
-            let primal_weight = self.primal_weight as f32;
-            self.columns.compute_steps(executor, &self.rows, 0.999 / primal_weight);
-            self.rows.compute_steps(executor, &self.columns, 0.999 * primal_weight);
-            for iteration in 1..iteration_count {
-                self.iterate(executor, Some(iteration as f32 / (iteration + 1) as f32));
-            }
-            self.iterate(executor, None);
-            let imbalance = self.rows.finish_epoch(executor) / self.columns.finish_epoch(executor);
-            if imbalance.is_normal() {
-                self.primal_weight *= imbalance.clamp(0.1, 10.0).powf(weight_damping);
-            }
-        });
+        let primal_weight = self.primal_weight as f32;
+        self.columns.compute_steps(executor, &self.rows, 0.999 / primal_weight);
+        self.rows.compute_steps(executor, &self.columns, 0.999 * primal_weight);
+        for iteration in 1..iteration_count {
+            self.iterate(executor, Some(iteration as f32 / (iteration + 1) as f32));
+        }
+        self.iterate(executor, None);
+        let imbalance = self.rows.finish_epoch(executor) / self.columns.finish_epoch(executor);
+        if imbalance.is_normal() {
+            self.primal_weight *= imbalance.clamp(0.1, 10.0).powf(weight_damping);
+        }
     }
 
     fn iterate(&mut self, executor: &Executor, weight: Option<f32>) {

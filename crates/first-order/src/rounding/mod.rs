@@ -9,6 +9,7 @@ mod engine;
 mod penalty;
 mod phase;
 mod region;
+mod switches;
 
 use shunter_model::Problem;
 
@@ -16,9 +17,9 @@ pub use self::region::RoundedPoint;
 use self::{phase::PhaseState, region::Restriction};
 
 /// A region has this many columns for each unsettled one, at first.
-const FIRST_REGION_FACTOR: f64 = 30.0;
+const FIRST_REGION_FACTOR: f64 = 60.0;
 /// The factor grows by this much after each phase without progress.
-const REGION_GROWTH: f64 = 1.5;
+const REGION_GROWTH: f64 = 3.0;
 /// Added to the unsettled columns, so that the last few still get a region with room to move.
 const UNSETTLED_MARGIN: usize = 100;
 /// Progress means that at most this share of the unsettled columns remains.
@@ -63,30 +64,34 @@ pub struct RoundingRequest<'a> {
     /// One for each row of `relaxation`.
     pub duals: &'a [f64],
     pub schedule: RoundingSchedule,
-    pub thread_count: usize,
     pub seed: u64,
 }
 
+/// Gets the number of threads that the next epoch can use. Returns how many it has, or `None` to stop.
+pub type ThreadRequest<'a> = &'a dyn Fn(usize) -> Option<usize>;
+
 /// A resumable rounding. Its results do not depend on the thread count.
-pub struct Rounding<'a> {
-    request: RoundingRequest<'a>,
-    state: PhaseState<'a>,
+pub struct Rounding {
+    state: PhaseState,
     /// The end of the last phase.
-    point: Option<RoundedPoint<'a>>,
+    point: Option<RoundedPoint>,
     /// The point with the fewest unsettled columns.
-    best_point: Option<RoundedPoint<'a>>,
+    best_point: Option<RoundedPoint>,
     /// The columns of the last phase.
     is_free: Vec<bool>,
+    dependent_count: usize,
     region_factor: f64,
     /// The unsettled count and the epoch of the last progress.
     milestone: (usize, usize),
 }
 
-impl<'a> Rounding<'a> {
-    pub fn new(request: RoundingRequest<'a>) -> Self {
+impl Rounding {
+    pub fn new(request: RoundingRequest) -> Self {
         Self {
-            request,
             state: PhaseState::new(request),
+            dependent_count: (0..request.values.len())
+                .filter(|&column| is_dependent(request.model, column))
+                .count(),
             point: None,
             best_point: None,
             is_free: vec![true; request.values.len()],
@@ -96,16 +101,17 @@ impl<'a> Rounding<'a> {
     }
 
     /// Runs phases until at most `unsettled_limit` columns are unsettled, or until the rounding
-    /// stalls or reaches its epoch limit. Returns the best point, or `None` once `should_stop` holds.
+    /// stalls or reaches its epoch limit. Returns the best point, or `None` on a stop request, after
+    /// which another call continues.
     pub fn run_phases(
         &mut self,
         unsettled_limit: usize,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Option<&RoundedPoint<'a>> {
+        request_threads: ThreadRequest,
+    ) -> Option<&RoundedPoint> {
         while self.best_point.as_ref().is_none_or(|point| {
-            point.get_unsettled_count() > unsettled_limit && !self.has_given_up()
+            point.get_unsettled_count() > unsettled_limit && !self.has_stalled()
         }) {
-            self.run_phase(should_stop)?;
+            self.run_phase(request_threads)?;
         }
         self.best_point.as_ref()
     }
@@ -114,39 +120,42 @@ impl<'a> Rounding<'a> {
     /// false at the epoch limit.
     pub fn resume_phases(&mut self) -> bool {
         self.milestone.1 = self.state.get_epoch();
-        let can_resume = self.state.get_epoch() < self.request.schedule.epoch_limit;
+        let can_resume = self.state.get_epoch() < self.state.schedule.epoch_limit;
         if can_resume {
             self.best_point = None;
         }
         can_resume
     }
 
-    fn has_given_up(&self) -> bool {
+    fn has_stalled(&self) -> bool {
         let (epoch, (count, progress_epoch)) = (self.state.get_epoch(), self.milestone);
         let is_nearly_settled = count <= self.is_free.len() / STALL_COLUMN_COUNT;
-        epoch >= self.request.schedule.epoch_limit
+        epoch >= self.state.schedule.epoch_limit
             || (is_nearly_settled && epoch >= progress_epoch + STALL_EPOCH_COUNT)
     }
 
-    fn run_phase(&mut self, should_stop: &dyn Fn() -> bool) -> Option<()> {
+    fn run_phase(&mut self, request_threads: ThreadRequest) -> Option<()> {
         let factor = self.region_factor;
         let get_region_size = |count: usize| (factor * (count + UNSETTLED_MARGIN) as f64) as usize;
-        let (mut values, mut previous_count) = (self.request.values, usize::MAX);
+        let (mut values, mut previous_count) = (&[][..], usize::MAX);
         if let Some(point) = &self.point {
             (values, previous_count) = (&point.values, point.get_unsettled_count());
             let mut is_free = point.select_region(get_region_size(previous_count));
             // Fixed flows can make a region infeasible, however large it is.
-            if factor > FIRST_REGION_FACTOR {
-                for (column, is_free) in is_free.iter_mut().enumerate() {
-                    *is_free |= is_dependent(self.request.model, column);
-                }
+            for (column, is_free) in is_free.iter_mut().enumerate() {
+                *is_free |= is_dependent(&self.state.model, column);
             }
             self.state.release_columns(values, &self.is_free, &mut is_free);
             self.is_free = is_free;
         }
-        let restriction = Restriction::new(self.request.relaxation, &self.is_free, values);
-        let can_shrink = |count| 2 * get_region_size(count) < restriction.columns.len();
-        self.state.run_phase(&restriction, &can_shrink, should_stop)?;
+        let restriction = Restriction::new(&self.state.relaxation, &self.is_free, values);
+        let row_count =
+            self.point.as_ref().map_or(0, |point| previous_count - point.fractional_columns.len());
+        let can_shrink = |count| {
+            2 * get_region_size(count + row_count) + self.dependent_count
+                < restriction.columns.len()
+        };
+        self.state.run_phase(&restriction, &can_shrink, request_threads)?;
         let point = self.state.round_iterate();
         let count = point.get_unsettled_count();
         let is_progress = |earlier: usize| (count as f64) < PROGRESS_SHARE * earlier as f64;
@@ -162,7 +171,7 @@ impl<'a> Rounding<'a> {
             columns = restriction.columns.len(),
             fractional = point.fractional_columns.len(),
             violated = point.violated_rows.len(),
-            objective = self.request.model.compute_objective(&point.values),
+            objective = self.state.model.compute_objective(&point.values),
             "rounding phase"
         );
         if self.best_point.as_ref().is_none_or(|best| count < best.get_unsettled_count()) {

@@ -5,7 +5,11 @@ use shunter_model::Problem;
 
 /// A column with a large range usually follows from the others, so its penalty shrinks with this
 /// power of the range, up to `MAX_RANGE`.
-const RANGE_EXPONENT: f64 = -1.6;
+const RANGE_EXPONENT: f64 = -3.0;
+/// The same for a column that an inequality asks for, such as the locomotives of a train.
+const DEMANDED_RANGE_EXPONENT: f64 = -2.0;
+/// The penalty of a switch grows with this power of the excess capacity of its row.
+const LEVERAGE_EXPONENT: f32 = 0.6;
 const MAX_RANGE: f64 = 30.0;
 const INTEGRALITY_TOLERANCE: f64 = 0.05;
 /// The tolerance of a column shrinks if its coefficient exceeds a continuous one's by this factor.
@@ -14,21 +18,21 @@ const BIG_M_RATIO: f64 = 10.0;
 const LEVEL_SHARE: f32 = 0.47;
 /// In each epoch, a column halfway between two integers gains this share of the level and of its own
 /// weight. Nearer to an integer, it gains less by the exponent.
-const LEVEL_GAIN: f32 = 0.18;
+const LEVEL_GAIN: f32 = 0.2;
 const WEIGHT_GAIN: f32 = 0.02;
 const GAIN_EXPONENT: f32 = 0.43;
 const WEIGHT_DECAY: f32 = 0.9985;
 /// The fraction above which a column is pulled up is random within this distance of one half.
 const THRESHOLD_SPREAD: f32 = 0.19;
 /// At this weight, the spread has grown halfway to its maximum.
-const SPREAD_WEIGHT: f32 = 1.6;
+const SPREAD_WEIGHT: f32 = 4.0;
 /// The pull fades near the threshold, by this exponent, to at least `MIN_FORCE` of the weight.
 const FORCE_EXPONENT: f32 = 0.2;
 const MIN_FORCE: f32 = 0.25;
 /// A column that stays this close to an integer, above this weight, for about this many epochs, is
 /// pulled away from it for as long. No random threshold would reach it.
 const REVERSAL_DISTANCE: f32 = 0.1;
-const REVERSAL_WEIGHT: f32 = 2.5;
+const REVERSAL_WEIGHT: f32 = 4.0;
 const REVERSAL_EPOCH_COUNT: f32 = 12.0;
 
 /// All weights are multiples of the column's `unit`.
@@ -46,6 +50,8 @@ pub struct Penalty {
     resistance: f32,
     /// The direction that replaces the nearest integer during a reversal.
     is_forced_up: Option<bool>,
+    /// For a switch, the value that its flow suggests.
+    pub flow_share: Option<f32>,
 }
 
 impl Penalty {
@@ -54,7 +60,15 @@ impl Penalty {
         if !model.is_integer[column] {
             return Self::default();
         }
-        let unit = cost_scale * get_range(model, column).powf(RANGE_EXPONENT);
+        let is_demand = |(row, value): (usize, f64)| match value > 0.0 {
+            true => model.row_upper[row].is_infinite(),
+            false => model.row_lower[row].is_infinite(),
+        };
+        let exponent = match model.get_column(column).iter().any(is_demand) {
+            true => DEMANDED_RANGE_EXPONENT,
+            false => RANGE_EXPONENT,
+        };
+        let unit = cost_scale * get_range(model, column).powf(exponent);
         let get_free_step_cost = |sign: f64| match is_locked(model, column, sign) {
             true => f32::INFINITY,
             false => ((sign * model.objective[column]).max(0.0) / unit) as f32,
@@ -80,8 +94,16 @@ impl Penalty {
         match self.free_step_costs.map(f32::is_finite) {
             [true, false] => value.ceil(),
             [false, true] => value.floor(),
-            _ => value.round(),
+            _ => self.flow_share.map_or(value, f64::from).round(),
         }
+    }
+
+    /// `leverage` is the capacity of the row of a switch, in typical flows.
+    pub fn apply_leverage(&mut self, leverage: f32) {
+        let factor = leverage.powf(LEVERAGE_EXPONENT);
+        self.unit *= factor;
+        self.free_step_costs = self.free_step_costs.map(|cost| cost / factor);
+        self.tolerance /= leverage;
     }
 
     /// Makes the pull on an integral value at least `pull`.
@@ -102,6 +124,8 @@ impl Penalty {
             (self.resistance, self.is_forced_up) = (0.0, None);
             return (value, self.unit * (LEVEL_SHARE * level + self.weight));
         }
+        let fraction = self.flow_share.map_or(fraction, |share| share.clamp(0.01, 0.99));
+        let distance = fraction.min(1.0 - fraction);
         let gain = LEVEL_GAIN * level + WEIGHT_GAIN * self.weight;
         self.weight += gain * (2.0 * distance).powf(GAIN_EXPONENT);
         let threshold = self.choose_threshold(fraction, random);

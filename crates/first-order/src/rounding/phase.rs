@@ -2,12 +2,14 @@
 
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::Problem;
 
 use super::{
-    RoundingRequest, RoundingSchedule,
+    RoundingRequest, RoundingSchedule, ThreadRequest,
     engine::{Engine, Variable},
     penalty::{Penalty, estimate_cost_scale, list_continuous_scales},
     region::{Restriction, RoundedPoint},
+    switches::Switches,
 };
 use crate::{
     evaluation::compute_dot,
@@ -22,16 +24,18 @@ const WARM_UP_EPOCH_LENGTH: usize = 80;
 /// The epochs of a phase. The first one also lasts while the level rises, and is twice as long after.
 const MIN_EPOCH_COUNT: usize = 8;
 const MAX_EPOCH_COUNT: usize = 25;
-const MAX_LEVEL: f32 = 0.6;
-const STIFFNESS_GROWTH: f64 = 1.5;
-const MAX_STIFFNESS: f64 = 8.0;
+const MAX_LEVEL: f32 = 1.5;
+const STIFFNESS_GROWTH: f64 = 2.0;
+const MAX_STIFFNESS: f64 = 256.0;
 /// The exponent of the correction of the primal weight after an epoch.
 const WEIGHT_DAMPING: f64 = 0.2;
 /// The range of the primal weight, relative to that after the warm-up. At a vertex that resists the
 /// pulls only the duals move, and an unlimited correction would freeze the columns.
 const WEIGHT_RANGE: (f64, f64) = (0.3, 10.0);
+/// The duals have to outgrow the pulls along a whole path, so their steps rise with the level.
+const MIN_WEIGHT_PER_PULL: f64 = 5.0;
 /// A region can be infeasible, so its duals may move only by this many typical costs.
-const DUAL_RADIUS: f64 = 5.0;
+const DUAL_RADIUS: f64 = 30.0;
 /// A fixed column joins the next region if its reduced cost asks for that by this many typical costs.
 const RELEASE_PRESSURE: f64 = 3.0;
 /// The share of its reduced cost that the weight of a released column offsets.
@@ -40,12 +44,18 @@ const HELD_PRESSURE_SHARE: f64 = 0.5;
 type PenaltyBlock = [Penalty; LANE_COUNT];
 
 /// By the indices of the relaxation.
-pub struct PhaseState<'a> {
-    request: RoundingRequest<'a>,
+pub struct PhaseState {
+    pub model: Problem,
+    pub relaxation: Problem,
+    pub schedule: RoundingSchedule,
+    warm_up_epoch: usize,
     executor: Executor,
     columns: Vec<Variable>,
     rows: Vec<Variable>,
     penalties: Vec<Penalty>,
+    switches: Switches,
+    /// By column, its position in the engine of the current phase, or `NO_VECTOR`.
+    positions: Vec<u32>,
     cost_scale: f64,
     primal_weight: f64,
     /// The primal weight after the warm-up.
@@ -56,8 +66,8 @@ pub struct PhaseState<'a> {
     random: Xoshiro256PlusPlus,
 }
 
-impl<'a> PhaseState<'a> {
-    pub fn new(request: RoundingRequest<'a>) -> Self {
+impl PhaseState {
+    pub fn new(request: RoundingRequest) -> Self {
         let RoundingRequest { model, relaxation, values, duals, .. } = request;
         let preconditioner = Preconditioner::new(relaxation);
         let create_variables = |values: &[f64], side: &preconditioner::Side| {
@@ -71,12 +81,22 @@ impl<'a> PhaseState<'a> {
         let (cost_scale, row_scales) =
             (estimate_cost_scale(model, values), list_continuous_scales(model));
         let create_penalty = |column| Penalty::new(model, column, cost_scale, &row_scales);
+        let mut penalties: Vec<_> = (0..values.len()).map(create_penalty).collect();
+        let switches = Switches::new(model, values);
+        for switch in &switches.switches {
+            penalties[switch.column].apply_leverage(switch.leverage);
+        }
         Self {
-            request,
+            model: model.clone(),
+            relaxation: relaxation.clone(),
+            schedule: request.schedule,
+            warm_up_epoch: 0,
             executor: Executor::default(),
             columns: create_variables(values, &preconditioner.columns),
             rows: create_variables(duals, &preconditioner.rows),
-            penalties: (0..values.len()).map(create_penalty).collect(),
+            penalties,
+            switches,
+            positions: vec![NO_VECTOR; values.len()],
             cost_scale,
             primal_weight: preconditioner.estimate_primal_weight(relaxation),
             reference_weight: None,
@@ -95,15 +115,15 @@ impl<'a> PhaseState<'a> {
         self.stiffness = (self.stiffness * STIFFNESS_GROWTH).min(MAX_STIFFNESS);
     }
 
-    pub fn round_iterate(&self) -> RoundedPoint<'a> {
+    pub fn round_iterate(&self) -> RoundedPoint {
         let values = self.columns.iter().map(|variable| variable.value);
-        RoundedPoint::new(self.request.model, values, &self.penalties)
+        RoundedPoint::new(&self.model, values, &self.penalties)
     }
 
     /// Adds the columns under pressure to `is_free`. The duals have moved without regard to the fixed
     /// columns, so a released one gets a weight that holds it back: all would jump at once otherwise.
     pub fn release_columns(&mut self, values: &[f64], was_free: &[bool], is_free: &mut [bool]) {
-        let problem = self.request.relaxation;
+        let problem = &self.relaxation;
         let duals: Vec<f64> = self.rows.iter().map(|row| row.value.into()).collect();
         for column in (0..values.len()).filter(|&column| !was_free[column]) {
             let reduced_cost =
@@ -126,33 +146,15 @@ impl<'a> PhaseState<'a> {
         &mut self,
         restriction: &Restriction,
         can_shrink: &dyn Fn(usize) -> bool,
-        should_stop: &dyn Fn() -> bool,
+        request_threads: ThreadRequest,
     ) -> Option<()> {
-        let RoundingSchedule { epoch_length, epoch_limit, first_level, level_growth, .. } =
-            self.request.schedule;
+        let useful_count = 1 + restriction.problem.nonzero_count() / NONZEROS_PER_THREAD;
+        let request_threads = &|| request_threads(useful_count);
+        self.executor.set_thread_count(request_threads()?);
         let (mut engine, mut penalties) = self.load_engine(restriction);
-        let (first_epoch, mut epoch_count) = (self.epoch, MAX_EPOCH_COUNT);
-        if self.reference_weight.is_none() {
-            self.warm_up(&mut engine, &mut penalties, should_stop)?;
-            let rising_count = (MAX_LEVEL / first_level).log(level_growth) as usize;
-            epoch_count = rising_count.saturating_add(2 * MAX_EPOCH_COUNT);
-        }
-        let last_epoch = epoch_limit.min(first_epoch + epoch_count);
-        let reference_weight = *self.reference_weight.get_or_insert(engine.primal_weight);
-        while self.epoch < last_epoch {
-            let count = self.update_penalties(&mut engine, &mut penalties);
-            if self.epoch >= first_epoch + MIN_EPOCH_COUNT && (count == 0 || can_shrink(count)) {
-                break;
-            }
-            if should_stop() {
-                return None;
-            }
-            engine.run_epoch(&self.executor, epoch_length, WEIGHT_DAMPING);
-            let ratio = engine.primal_weight / reference_weight;
-            engine.primal_weight =
-                reference_weight * ratio.clamp(WEIGHT_RANGE.0, WEIGHT_RANGE.1 * self.stiffness);
-            self.epoch += 1;
-        }
+        let result = (self.warm_up(&mut engine, &mut penalties, request_threads)).and_then(|()| {
+            self.run_epochs(&mut engine, &mut penalties, can_shrink, request_threads)
+        });
         for (index, &column) in restriction.columns.iter().enumerate() {
             let position = engine.columns.ordering.positions[index] as usize;
             self.columns[column] = engine.columns.get_variable(index);
@@ -162,13 +164,45 @@ impl<'a> PhaseState<'a> {
             self.rows[row] = engine.rows.get_variable(index);
         }
         self.primal_weight = engine.primal_weight;
+        result
+    }
+
+    fn run_epochs(
+        &mut self,
+        engine: &mut Engine,
+        penalties: &mut [PenaltyBlock],
+        can_shrink: &dyn Fn(usize) -> bool,
+        request_threads: &dyn Fn() -> Option<usize>,
+    ) -> Option<()> {
+        let RoundingSchedule { epoch_length, epoch_limit, first_level, level_growth, .. } =
+            self.schedule;
+        let rising_count = (MAX_LEVEL / first_level).log(level_growth) as usize;
+        let first_epoch = self.epoch;
+        let last_epoch = rising_count
+            .saturating_add(MAX_EPOCH_COUNT)
+            .max(first_epoch)
+            .saturating_add(MAX_EPOCH_COUNT);
+        let reference_weight = *self.reference_weight.get_or_insert(engine.primal_weight);
+        while self.epoch < last_epoch.min(epoch_limit) {
+            self.executor.set_thread_count(request_threads()?);
+            let count = self.update_penalties(engine, penalties);
+            if self.epoch >= first_epoch + MIN_EPOCH_COUNT && (count == 0 || can_shrink(count)) {
+                break;
+            }
+            engine.run_epoch(&self.executor, epoch_length, WEIGHT_DAMPING);
+            let ratio = engine.primal_weight / reference_weight;
+            engine.primal_weight =
+                reference_weight * ratio.clamp(WEIGHT_RANGE.0, WEIGHT_RANGE.1 * self.stiffness);
+            engine.primal_weight = engine
+                .primal_weight
+                .max(MIN_WEIGHT_PER_PULL * f64::from(self.get_level()) * self.cost_scale);
+            self.epoch += 1;
+        }
         Some(())
     }
 
     fn load_engine(&mut self, restriction: &Restriction) -> (Engine, Vec<PenaltyBlock>) {
         let Restriction { problem, columns, rows } = restriction;
-        let useful_thread_count = 1 + problem.nonzero_count() / NONZEROS_PER_THREAD;
-        self.executor.set_thread_count(self.request.thread_count.min(useful_thread_count));
         let gather = |source: &[Variable], indices: &[usize]| -> Vec<_> {
             indices.iter().map(|&index| source[index]).collect()
         };
@@ -178,6 +212,10 @@ impl<'a> PhaseState<'a> {
             .map_or(f64::INFINITY, |_| DUAL_RADIUS * self.stiffness * self.cost_scale);
         let engine =
             Engine::new(&self.executor, problem, variables, self.primal_weight, dual_radius);
+        self.positions.fill(NO_VECTOR);
+        for (&column, &position) in columns.iter().zip(&engine.columns.ordering.positions) {
+            self.positions[column] = position;
+        }
         let get_penalty = |index: u32| match index {
             NO_VECTOR => Penalty::default(),
             _ => self.penalties[columns[index as usize]],
@@ -188,12 +226,15 @@ impl<'a> PhaseState<'a> {
     }
 
     fn warm_up(
-        &self,
+        &mut self,
         engine: &mut Engine,
         penalties: &mut [PenaltyBlock],
-        should_stop: &dyn Fn() -> bool,
+        request_threads: &dyn Fn() -> Option<usize>,
     ) -> Option<()> {
-        let RoundingSchedule { warm_up_epoch_count, warm_up_pull, .. } = self.request.schedule;
+        if self.reference_weight.is_some() {
+            return Some(());
+        }
+        let RoundingSchedule { warm_up_epoch_count, warm_up_pull, .. } = self.schedule;
         for (block, penalties) in engine.columns.blocks.iter_mut().zip(penalties) {
             block.target = block.anchor.map(f32::round);
             for (lane, penalty) in penalties.iter_mut().enumerate() {
@@ -203,20 +244,37 @@ impl<'a> PhaseState<'a> {
                 }
             }
         }
-        for _ in 0..warm_up_epoch_count {
-            if should_stop() {
-                return None;
-            }
+        while self.warm_up_epoch < warm_up_epoch_count {
+            self.executor.set_thread_count(request_threads()?);
+            self.warm_up_epoch += 1;
             engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, 1.0);
         }
         Some(())
     }
 
+    fn get_level(&self) -> f32 {
+        let RoundingSchedule { first_level, level_growth, .. } = self.schedule;
+        (first_level * level_growth.powi(self.epoch as i32)).min(MAX_LEVEL) * self.stiffness as f32
+    }
+
+    fn update_switches(&self, engine: &Engine, penalties: &mut [Penalty]) {
+        let values = engine.columns.values.as_flattened();
+        let get_value = |column: usize| match self.positions[column] {
+            NO_VECTOR => self.columns[column].value,
+            position => values[position as usize],
+        };
+        let shares = self.switches.compute_shares(&self.model, get_value);
+        for (switch, share) in self.switches.switches.iter().zip(shares) {
+            if let Some(penalty) = penalties.get_mut(self.positions[switch.column] as usize) {
+                penalty.flow_share = Some(share);
+            }
+        }
+    }
+
     /// Returns the number of fractional integer columns.
     fn update_penalties(&mut self, engine: &mut Engine, penalties: &mut [PenaltyBlock]) -> usize {
-        let RoundingSchedule { first_level, level_growth, .. } = self.request.schedule;
-        let level = (first_level * level_growth.powi(self.epoch as i32)).min(MAX_LEVEL)
-            * self.stiffness as f32;
+        let level = self.get_level();
+        self.update_switches(engine, penalties.as_flattened_mut());
         let seed = self.random.next_u64();
         let tasks =
             engine.columns.blocks.chunks_mut(PART_SIZE).zip(penalties.chunks_mut(PART_SIZE));

@@ -15,8 +15,8 @@ const MAX_ROW_LENGTH: usize = 400;
 
 /// An iterate of a rounding, within the column bounds and with its settled columns rounded.
 #[derive(Clone, Debug)]
-pub struct RoundedPoint<'a> {
-    model: &'a Problem,
+pub struct RoundedPoint {
+    model: Problem,
     pub values: Vec<f64>,
     pub fractional_columns: Vec<usize>,
     /// The rows with an integer column that are violated by more than the noise of the iterate.
@@ -25,9 +25,9 @@ pub struct RoundedPoint<'a> {
     integers: Vec<f64>,
 }
 
-impl<'a> RoundedPoint<'a> {
+impl RoundedPoint {
     pub(super) fn new(
-        model: &'a Problem,
+        model: &Problem,
         iterate: impl Iterator<Item = f32>,
         penalties: &[Penalty],
     ) -> Self {
@@ -45,7 +45,7 @@ impl<'a> RoundedPoint<'a> {
             values.push(value);
         }
         let violated_rows = list_violated_rows(model, &values);
-        Self { model, values, fractional_columns, violated_rows, integers }
+        Self { model: model.clone(), values, fractional_columns, violated_rows, integers }
     }
 
     /// Counts the fractional columns, and a share of the violated rows, which mostly have one.
@@ -59,7 +59,7 @@ impl<'a> RoundedPoint<'a> {
         for (&column, &integer) in self.fractional_columns.iter().zip(&self.integers) {
             values[column] = integer;
         }
-        let (model, violated_rows) = (self.model, list_violated_rows(self.model, &values));
+        let (model, violated_rows) = (self.model.clone(), list_violated_rows(&self.model, &values));
         Self { model, values, violated_rows, fractional_columns: vec![], integers: vec![] }
     }
 
@@ -67,7 +67,7 @@ impl<'a> RoundedPoint<'a> {
     /// `column_count`. The distance through a row is its length, so a region extends far along the
     /// chains of a network.
     pub fn select_region(&self, column_count: usize) -> Vec<bool> {
-        let (problem, seed_rows) = (self.model, &self.violated_rows);
+        let (problem, seed_rows) = (&self.model, &self.violated_rows);
         let mut is_selected = vec![false; problem.column_count()];
         let mut is_queued = vec![false; problem.row_count()];
         let mut queue: BinaryHeap<_> = seed_rows.iter().map(|&row| Reverse((0, row))).collect();
