@@ -2,9 +2,9 @@
 //!
 //! Invariant: a heuristic only proposes points. The caller verifies each of them.
 
+mod choice;
 mod feasibility_jump;
 mod index_set;
-mod wedelin;
 
+pub use choice::{ChoiceMethod, ChoiceSearch};
 pub use feasibility_jump::FeasibilityJump;
-pub use wedelin::WedelinSearch;

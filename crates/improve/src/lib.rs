@@ -13,7 +13,11 @@ mod message;
 mod methods;
 mod neighbourhood;
 mod population;
+mod region_context;
+mod restart;
 mod source;
 mod strategy;
+#[cfg(test)]
+mod testing;
 
 pub use source::ImproveSource;

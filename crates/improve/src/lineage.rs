@@ -35,7 +35,7 @@ pub(crate) struct Lineage {
 impl Lineage {
     pub fn new(point: WorkingPoint, strategies: StrategyTable) -> Self {
         Self {
-            point: ArcSwap::from_pointee(point.create_snapshot()),
+            point: ArcSwap::from_pointee(point.clone()),
             weights: ArcSwap::from_pointee(strategies.compute_weights()),
             proposals: SegQueue::new(),
             state: Mutex::new(LineageState {
@@ -73,7 +73,7 @@ impl Lineage {
         self.merge_proposals(&mut state);
         let point = state.merger.get_point();
         if point.get_version() != self.point.load().get_version() {
-            self.point.store(point.create_snapshot().into());
+            self.point.store(point.clone().into());
         }
         self.weights.store(state.strategies.compute_weights().into());
         Some(result)

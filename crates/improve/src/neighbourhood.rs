@@ -1,6 +1,6 @@
 //! Selects and searches one neighbourhood of a lineage.
 
-use std::{sync::Arc, time::Instant};
+use std::time::Instant;
 
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{
@@ -11,7 +11,9 @@ use shunter_task::{Solution, TaskContext};
 
 use crate::{
     lineage::{Lineage, Proposal},
-    methods::{Method, dive_near_start, run_wedelin, solve_sub_mip},
+    methods::{Method, dive_near_start, search_choices, solve_sub_mip},
+    population::Population,
+    restart::restart_region,
     strategy::{Selection, Strategy},
 };
 
@@ -23,8 +25,10 @@ const MIN_REBASED_SIZE: usize = 16_000;
 pub(crate) struct NeighbourhoodSearch<'a> {
     pub structure: &'a RowStructure,
     pub guide: &'a Guide,
-    /// The other solutions of the population.
+    /// Other solutions, for recombination.
     pub donors: &'a [Solution],
+    /// Receives the solutions of restarts. Without it there are none.
+    pub population: Option<&'a Population>,
 }
 
 impl NeighbourhoodSearch<'_> {
@@ -38,6 +42,7 @@ impl NeighbourhoodSearch<'_> {
         let is_allowed = |strategy: &Strategy| {
             let is_smallest = strategy.method == Method::SubMip && strategy.index.1 == 0;
             (is_smallest || strategy.expected_seconds <= max_seconds)
+                && (strategy.method != Method::Restart || self.population.is_some())
                 && (strategy.selection != Selection::PopulationDifference
                     || !self.donors.is_empty())
         };
@@ -58,21 +63,35 @@ impl NeighbourhoodSearch<'_> {
     fn find_move(
         &self,
         context: &mut dyn TaskContext,
-        point: &Arc<WorkingPoint>,
+        point: &WorkingPoint,
         strategy: Strategy,
     ) -> Option<Move> {
         let columns = self.select_free_columns(point, strategy, context.get_random());
         columns.first()?;
-        let subproblem = Subproblem::new(point, columns, 0.0);
+        let subproblem = &match strategy.method {
+            Method::Choice(_) => Subproblem::with_priced_slacks(point, columns),
+            _ => Subproblem::new(point, columns, 0.0),
+        };
+        let effort = strategy.method.get_effort(strategy.size, subproblem.problem.nonzero_count());
+        let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.guide);
         let values = match strategy.method {
-            Method::SubMip => solve_sub_mip(context, &subproblem, strategy.size),
-            Method::Wedelin => run_wedelin(context, &subproblem),
-            Method::Dive => {
-                let relaxation = GuidedRelaxation::new(&subproblem, point, self.guide);
-                dive_near_start(context, &subproblem, relaxation)
+            Method::SubMip => solve_sub_mip(context, subproblem, strategy)?,
+            Method::Choice(method) => search_choices(context, subproblem, method, effort)?,
+            Method::Dive => dive_near_start(context, subproblem, &create_relaxation(), effort)?,
+            Method::Restart => {
+                let population = self.population?;
+                let [fused, other] =
+                    restart_region(context, subproblem, create_relaxation(), effort, population)?;
+                let mut donor = point.get_values().to_vec();
+                if subproblem.problem.compute_objective(&other) > 0.0 {
+                    subproblem.scatter_values(&other, &mut donor);
+                }
+                population
+                    .add_donor(Solution { objective: point.get_objective(), values: donor.into() });
+                fused
             }
         };
-        Some(subproblem.convert_to_move(&values?))
+        Some(subproblem.convert_to_move(&values))
     }
 
     fn select_free_columns(

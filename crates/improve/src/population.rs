@@ -47,21 +47,23 @@ struct Schedule {
 }
 
 pub(crate) struct Population {
-    /// By ascending objective.
+    /// The newest first.
     donors: ArcSwap<Vec<Solution>>,
     challenger: ArcSwapOption<Challenger>,
     /// The improved solutions that other processes sent.
     immigrants: ArrayQueue<Solution>,
     schedule: Mutex<Schedule>,
+    strategies: ArcSwap<StrategyTable>,
 }
 
 impl Population {
-    pub fn new() -> Self {
+    pub fn new(structure: &RowStructure) -> Self {
         Self {
             donors: ArcSwap::default(),
             challenger: ArcSwapOption::empty(),
             immigrants: ArrayQueue::new(MAX_DONOR_COUNT),
             schedule: Mutex::default(),
+            strategies: ArcSwap::from_pointee(StrategyTable::new(structure)),
         }
     }
 
@@ -83,7 +85,6 @@ impl Population {
     pub fn update_members(
         &self,
         (problem, job): (&Problem, &Job),
-        structure: &RowStructure,
         main: &Lineage,
         random: &mut impl Rng,
     ) {
@@ -129,7 +130,7 @@ impl Population {
             schedule.evaluated_objective = point.get_objective();
             schedule.next_evaluation_seconds =
                 FIRST_EFFORT_PER_NONZERO * problem.nonzero_count() as f64;
-            let lineage = Lineage::new(point, StrategyTable::new(structure)).into();
+            let lineage = Lineage::new(point, self.create_strategy_table()).into();
             self.challenger.store(Some(Challenger { lineage, time_share }.into()));
         }
     }
@@ -149,7 +150,7 @@ impl Population {
             return;
         }
         fuse_solution(main, point.get_values(), random);
-        let projection = objective - PROJECTION_FACTOR * (schedule.evaluated_objective - objective);
+        let projection = project_objective(schedule.evaluated_objective, objective);
         tracing::debug!(objective, projection, main_objective, seconds, "challenger");
         (schedule.evaluated_objective, schedule.next_evaluation_seconds) =
             (objective, 2.0 * seconds);
@@ -157,6 +158,7 @@ impl Population {
             return;
         }
         self.challenger.store(None);
+        self.record_strategies(challenger);
         self.add_donor(convert_to_solution(&point));
         let assignment = job.get_assignment();
         let message = ImproveMessage::from_solution(point.get_values());
@@ -170,14 +172,34 @@ impl Population {
         }
     }
 
-    fn add_donor(&self, donor: Solution) {
-        let mut donors = Vec::clone(&self.donors.load());
-        donors.retain(|other| other.values != donor.values);
-        donors.push(donor);
-        donors.sort_by(|first, second| first.objective.total_cmp(&second.objective));
-        donors.truncate(MAX_DONOR_COUNT);
-        self.donors.store(donors.into());
+    /// Replaces the oldest donor.
+    pub fn add_donor(&self, donor: Solution) {
+        self.donors.rcu(|donors| {
+            let others = donors.iter().filter(|other| other.values != donor.values);
+            std::iter::once(&donor).chain(others).take(MAX_DONOR_COUNT).cloned().collect::<Vec<_>>()
+        });
     }
+
+    /// Returns a table that knows what has paid on earlier new solutions.
+    pub fn create_strategy_table(&self) -> StrategyTable {
+        StrategyTable::clone(&self.strategies.load())
+    }
+
+    /// Adds the attempts of `lineage` to what [`Self::create_strategy_table`] knows.
+    pub fn record_strategies(&self, lineage: &Lineage) {
+        let usages = lineage.try_update(|state| state.strategies.take_usage()).unwrap_or_default();
+        self.strategies.rcu(|table| {
+            let mut table = StrategyTable::clone(table);
+            usages.iter().for_each(|&(index, usage)| table.record_usage(index, usage));
+            table.take_usage();
+            table
+        });
+    }
+}
+
+/// Estimates the final objective of a search from its objectives before and after a doubling of effort.
+pub(crate) fn project_objective(previous: f64, current: f64) -> f64 {
+    current - PROJECTION_FACTOR * (previous - current)
 }
 
 fn convert_to_solution(point: &WorkingPoint) -> Solution {
@@ -189,4 +211,29 @@ fn fuse_solution(lineage: &Lineage, values: &[f64], random: &mut impl Rng) {
     let start = lineage.get_point();
     let step = find_fusion_move(&start, values, random);
     lineage.submit_proposal(Proposal { step, attempt: None });
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+    use crate::testing::*;
+
+    #[test]
+    fn costlier_candidate_gives_up_its_better_parts_and_becomes_a_donor() {
+        let (problem, job) = (build_assignment_problem(10), Job::new(1, true, |_| {}));
+        let (structure, random) =
+            (RowStructure::new(&problem), &mut Xoshiro256PlusPlus::seed_from_u64(0));
+        let point =
+            WorkingPoint::new(&problem, create_solution(&problem, |task| task < 6).values.to_vec());
+        let (main, population) =
+            (Lineage::new(point, StrategyTable::new(&structure)), Population::new(&structure));
+        job.offer_candidate(create_solution(&problem, |task| task > 7));
+        population.update_members((&problem, &job), &main, random);
+        let expected = create_solution(&problem, |task| !(6..=7).contains(&task));
+        assert_eq!(main.get_point().get_values(), &expected.values[..]);
+        assert_eq!(population.get_donors().len(), 1);
+    }
 }

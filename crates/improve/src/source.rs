@@ -12,7 +12,7 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use shunter_lns::{Guide, RowStructure, WorkingPoint};
 use shunter_model::Problem;
-use shunter_task::{Job, RootRelaxation, TaskContext, TaskKind, TaskSource};
+use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     exchange::{Exchange, is_better},
@@ -45,12 +45,13 @@ pub struct ImproveSource {
 impl ImproveSource {
     /// `problem` is the presolved problem.
     pub fn new(problem: &Problem, job: Arc<Job>) -> Self {
+        let structure = RowStructure::new(problem);
         Self {
             problem: problem.clone(),
             job,
-            structure: RowStructure::new(problem),
             main: ArcSwapOption::empty(),
-            population: Population::new(),
+            population: Population::new(&structure),
+            structure,
             exchange: Mutex::new(Exchange::new(Instant::now())),
             guide: ArcSwapOption::empty(),
             relaxation: Mutex::default(),
@@ -59,16 +60,20 @@ impl ImproveSource {
         }
     }
 
-    /// Creates the main lineage from the incumbent on the first call.
+    /// Creates the main lineage on the first call: from the incumbent, or from a candidate if presolve
+    /// has removed the incumbent.
     fn get_main_lineage(&self) -> Option<Arc<Lineage>> {
         if self.main.load().is_none() {
             let incumbent = self.job.get_incumbent()?;
-            let point = WorkingPoint::new(&self.problem, incumbent.values.to_vec());
-            if !point.is_feasible() {
+            let candidates = std::iter::once_with(|| self.job.take_candidates()).flatten();
+            let mut points = std::iter::once(incumbent.clone())
+                .chain(candidates)
+                .map(|solution| WorkingPoint::new(&self.problem, solution.values.to_vec()));
+            let Some(point) = points.find(WorkingPoint::is_feasible) else {
                 self.unusable_objective.store(incumbent.objective.to_bits(), Relaxed);
                 return None;
-            }
-            let guide = Guide::from_point(&self.problem, incumbent.values.to_vec());
+            };
+            let guide = Guide::from_point(&self.problem, point.get_values().to_vec());
             self.guide.compare_and_swap(&None::<Arc<_>>, Some(guide.into()));
             let lineage = Lineage::new(point, StrategyTable::new(&self.structure));
             self.main.compare_and_swap(&None::<Arc<_>>, Some(lineage.into()));
@@ -90,8 +95,12 @@ impl ImproveSource {
 
     fn synchronize_lineage(&self, context: &mut dyn TaskContext, main: &Lineage) {
         if let Some(mut exchange) = self.exchange.try_lock() {
-            let immigrants =
-                exchange.synchronize_lineage(context, (&self.problem, &self.job), main);
+            let immigrants = exchange.synchronize_lineage(
+                context,
+                (&self.problem, &self.job),
+                main,
+                Instant::now(),
+            );
             immigrants.iter().for_each(|point| self.population.add_immigrant(point));
         }
     }
@@ -99,8 +108,7 @@ impl ImproveSource {
     /// Returns whether moves of other processes may arrive, or `main` is ahead of the incumbent.
     fn is_exchange_expected(&self, main: &Lineage) -> bool {
         let assignment = self.job.get_assignment();
-        let is_ahead =
-            |best: shunter_task::Solution| is_better(main.get_objective(), best.objective);
+        let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
         (assignment.is_combiner[TaskKind::Improve] && assignment.process_count > 1)
             || self.job.get_incumbent().is_some_and(is_ahead)
     }
@@ -110,6 +118,7 @@ impl TaskSource for ImproveSource {
     fn get_demand(&self) -> usize {
         let is_usable = |objective: f64| {
             self.main.load().is_some()
+                || self.job.has_candidates()
                 || objective.to_bits() != self.unusable_objective.load(Relaxed)
         };
         let has_point = self.job.get_incumbent().is_some_and(|best| is_usable(best.objective));
@@ -120,16 +129,55 @@ impl TaskSource for ImproveSource {
         let Some(main) = self.get_main_lineage() else { return };
         self.synchronize_lineage(context, &main);
         let inputs = (&self.problem, &*self.job);
-        self.population.update_members(inputs, &self.structure, &main, context.get_random());
+        self.population.update_members(inputs, &main, context.get_random());
         let challenger = self.population.choose_challenger(context.get_random());
         let (guide, donors) = (self.get_guide(), self.population.get_donors());
-        let search =
-            NeighbourhoodSearch { structure: &self.structure, guide: &guide, donors: &donors };
+        let search = NeighbourhoodSearch {
+            structure: &self.structure,
+            guide: &guide,
+            donors: &donors,
+            population: challenger.is_none().then_some(&self.population),
+        };
         let is_short = self.is_exchange_expected(&main)
             && self.short_attempt_count.compare_exchange(0, 1, Relaxed, Relaxed).is_ok();
         let max_seconds = if is_short { SHORT_ATTEMPT_SECONDS } else { f64::INFINITY };
         search.improve_lineage(context, challenger.as_ref().unwrap_or(&main), max_seconds);
         self.short_attempt_count.fetch_sub(usize::from(is_short), Relaxed);
         self.synchronize_lineage(context, &main);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::*;
+
+    #[test]
+    fn threads_reach_the_optimum_without_a_relaxation() {
+        let (problem, job) = (build_assignment_problem(300), Arc::new(Job::new(3, true, |_| {})));
+        let source = ImproveSource::new(&problem, job.clone());
+        assert_eq!(source.get_demand(), 0);
+        job.set_incumbent(create_solution(&problem, |_| false));
+        assert_eq!(source.get_demand(), 3);
+        let is_optimal = || job.get_incumbent().unwrap().objective == 2700.0;
+        let run_tasks = |seed| {
+            let context = &mut TestContext::new(&problem, &job, seed);
+            (0..100_000).take_while(|_| !is_optimal()).for_each(|_| source.run_task(context));
+        };
+        std::thread::scope(|scope| {
+            (0..3).for_each(|seed| _ = scope.spawn(move || run_tasks(seed)))
+        });
+        assert!(is_optimal());
+    }
+
+    #[test]
+    fn incumbent_that_presolve_removed_causes_no_demand() {
+        let (problem, job) = (build_assignment_problem(3), Arc::new(Job::new(1, true, |_| {})));
+        let source = ImproveSource::new(&problem, job.clone());
+        job.set_incumbent(Solution { objective: 40.0, values: [0.0; 6].into() });
+        source.run_task(&mut TestContext::new(&problem, &job, 0));
+        assert_eq!(source.get_demand(), 0);
+        job.set_incumbent(create_solution(&problem, |_| false));
+        assert_eq!(source.get_demand(), 1);
     }
 }

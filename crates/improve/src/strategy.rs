@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
+use shunter_heuristics::ChoiceMethod;
 use shunter_lns::{ClassSet, RowStructure};
 
 use crate::methods::Method;
@@ -15,17 +16,22 @@ use crate::methods::Method;
 /// The records remember about this share of all the time that was recorded.
 const MEMORY_SHARE: f64 = 0.15;
 const MIN_MEMORY_SECONDS: f64 = 5.0;
-/// Each record starts with at least this much time at the mean rate of gain.
-const MIN_PRIOR_SECONDS: f64 = 0.2;
-/// A level is open once the level below has had this many attempts.
-const OPENING_ATTEMPT_COUNT: u64 = 2;
-/// It closes while the level below gains less than this share of the rate of the level below that.
-const CLOSING_RATE_SHARE: f64 = 0.6;
+/// The prior of a record weighs as much as one attempt, and at least this share of the memory.
+const PRIOR_SHARE: f64 = 0.002;
 /// An attempt may be expected to take this share of the age of its table,
 const MAX_AGE_SHARE: f64 = 0.4;
 /// within these limits.
 const ATTEMPT_SECONDS_LIMITS: (f64, f64) = (1.0, 600.0);
+/// Raises the prior of a level before its first attempt. Gains on flows start abruptly at some size.
+const UNTRIED_FACTOR: f64 = 1.7;
+/// Further entries do not excuse a longer duration in the prior.
+const MAX_EASY_SIZE: usize = 64_000;
 const LEVEL_COUNT: usize = 12;
+const CHOICE_METHODS: [ChoiceMethod; 3] = [
+    ChoiceMethod::Wedelin,
+    ChoiceMethod::BeliefPropagation { temperature: 0.045 },
+    ChoiceMethod::BeliefPropagation { temperature: 0.015 },
+];
 
 /// How the free columns of a neighbourhood are selected.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,6 +88,7 @@ pub(crate) struct StrategyStatistics {
     total_seconds: f64,
 }
 
+#[derive(Clone)]
 pub(crate) struct StrategyTable {
     series: Vec<(Method, Selection)>,
     statistics: StrategyStatistics,
@@ -115,13 +122,19 @@ impl StrategyTable {
         let mut series = vec![
             (Method::SubMip, Selection::RelaxationDifference),
             (Method::SubMip, Selection::PopulationDifference),
+            (Method::Dive, Selection::RelaxationDifference),
+            (Method::Dive, Selection::PopulationDifference),
+            (Method::Restart, Selection::RelaxationDifference),
         ];
         let mut add_series = |method, sets: Vec<ClassSet>| {
             series.extend(sets.into_iter().map(|set| (method, Selection::Region(set))));
         };
         add_series(Method::SubMip, structure.list_class_sets());
         add_series(Method::Dive, structure.list_dive_class_sets());
-        add_series(Method::Wedelin, Vec::from_iter(structure.get_choice_classes()));
+        add_series(Method::Restart, vec![ClassSet::ALL]);
+        for method in CHOICE_METHODS {
+            add_series(Method::Choice(method), Vec::from_iter(structure.get_choice_classes()));
+        }
         Self {
             statistics: StrategyStatistics {
                 records: vec![Vec::new(); series.len()],
@@ -144,7 +157,7 @@ impl StrategyTable {
         let mut shares = Vec::new();
         for (series_index, &(method, selection)) in self.series.iter().enumerate() {
             let records = &self.statistics.records[series_index];
-            let (mut smaller_rate, mut expected_seconds) = (0.0, 0.0);
+            let mut expected_seconds = 0.0;
             for (level, size) in method.list_sizes(self.entry_count).take(LEVEL_COUNT).enumerate() {
                 let Record { usage, mean_seconds } =
                     records.get(level).copied().unwrap_or_default();
@@ -155,18 +168,22 @@ impl StrategyTable {
                 if level > 0 && expected_seconds > max_seconds {
                     break;
                 }
-                let prior_seconds = expected_seconds.max(MIN_PRIOR_SECONDS);
-                let rate =
-                    (usage.gain / gain_rate + prior_seconds) / (usage.seconds + prior_seconds);
+                let prior_seconds =
+                    expected_seconds.max(PRIOR_SHARE * (total.seconds + MIN_MEMORY_SECONDS));
+                let prior_gain = prior_seconds
+                    * method.get_prior_rate(
+                        expected_seconds
+                            / size.min(self.entry_count / 4).clamp(1, MAX_EASY_SIZE) as f64,
+                    );
+                let prior_gain =
+                    prior_gain * if usage.attempt_count == 0 { UNTRIED_FACTOR } else { 1.0 };
+                let rate = (usage.gain / gain_rate + prior_gain) / (usage.seconds + prior_seconds);
                 let index = (series_index, level);
                 let strategy = Strategy { method, selection, size, index, expected_seconds };
                 shares.push((strategy, rate.powi(3)));
-                if usage.attempt_count < OPENING_ATTEMPT_COUNT
-                    || rate < CLOSING_RATE_SHARE * smaller_rate
-                {
+                if usage.attempt_count == 0 {
                     break;
                 }
-                smaller_rate = rate;
             }
         }
         StrategyWeights { shares, total_seconds: self.statistics.total_seconds }

@@ -35,7 +35,7 @@ struct RowChange {
 pub fn find_fusion_move(point: &WorkingPoint, target: &[f64], random: &mut impl Rng) -> Move {
     let is_changed = |&column: &u32| target[column as usize] != point.values[column as usize];
     let columns = (0..target.len() as u32).filter(is_changed).collect();
-    let subproblem = Subproblem::new(point, columns, 0.0);
+    let subproblem = Subproblem::with_priced_slacks(point, columns);
     let mut fusion = Fusion::new(&subproblem.problem, subproblem.start_values.clone());
     let values = subproblem.columns.iter().map(|&column| target[column as usize]);
     fusion.absorb_point((0..).zip(values), random);
@@ -53,7 +53,7 @@ pub fn rebase_move(
     if start.get_version() == current.get_version() {
         return step;
     }
-    let (mut result, mut target) = (current.create_snapshot(), start.values.clone());
+    let (mut result, mut target) = (current.clone(), start.values.clone());
     step.0.iter().for_each(|&(column, change)| target[column as usize] += change);
     result.apply_move(&step);
     result.apply_move(&find_fusion_move(&result, &target, random));

@@ -18,7 +18,7 @@ mod parts;
 mod point;
 mod relaxation;
 mod selection;
-mod strategy;
+
 mod structure;
 mod subproblem;
 
@@ -26,9 +26,9 @@ pub use difference::select_difference;
 pub use fusion::{Fusion, find_fusion_move, rebase_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;
-pub use point::{Move, WorkingPoint, decode_moves, encode_moves};
+pub use point::{Move, WorkingPoint};
 pub use relaxation::GuidedRelaxation;
 pub use selection::{Region, Shape, select_columns};
-pub use strategy::{Method, Strategy, StrategyTable, get_work_limit};
+
 pub use structure::{ClassSet, RowStructure};
-pub use subproblem::Subproblem;
+pub use subproblem::{Subproblem, get_work_limit};

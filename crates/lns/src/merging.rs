@@ -9,14 +9,15 @@ use rustc_hash::FxHashMap;
 
 use crate::{Move, WorkingPoint, point::TOLERANCE};
 
-/// Covers the duration of a large neighbourhood at the rate of a large cluster.
-const HISTORY_LIMIT: usize = 50_000;
+/// In entries of moves. Covers the duration of a large neighbourhood at the rate of a large cluster.
+const HISTORY_LIMIT: usize = 500_000;
 const MAX_REVERTED_COUNT: usize = 32;
 
 pub struct MoveMerger {
     point: WorkingPoint,
     /// The applied parts that may be reverted, by serial number.
     history: BTreeMap<u64, Move>,
+    history_entry_count: usize,
     next_serial: u64,
     /// The serial number of the latest part that changed each column, and each row's activity.
     column_serials: FxHashMap<u32, u64>,
@@ -28,6 +29,7 @@ impl MoveMerger {
         Self {
             point,
             history: BTreeMap::new(),
+            history_entry_count: 0,
             next_serial: 0,
             column_serials: FxHashMap::default(),
             row_serials: FxHashMap::default(),
@@ -41,18 +43,22 @@ impl MoveMerger {
     pub fn set_values(&mut self, values: &[f64]) {
         self.point.set_values(values);
         self.history.clear();
+        self.history_entry_count = 0;
     }
 
     /// Returns the decrease of the objective, unless nothing of `step` applied.
     pub fn merge_move(&mut self, step: &Move) -> Option<f64> {
-        let gain = self.point.apply_move(step).or_else(|| self.replace_conflicts(step))?;
-        self.point.take_moves().into_iter().for_each(|part| self.record_part(part));
+        let parts = self.point.apply_parts(step);
+        if parts.is_empty() {
+            return self.replace_conflicts(step);
+        }
+        let gain = parts.iter().map(|(_, gain)| gain).sum();
+        parts.into_iter().for_each(|(part, _)| self.record_part(part));
         Some(gain)
     }
 
     fn replace_conflicts(&mut self, step: &Move) -> Option<f64> {
-        let column_count = self.point.values.len();
-        if step.0.iter().any(|&(column, _)| column as usize >= column_count) {
+        if !self.point.is_well_formed(step) {
             return None;
         }
         let (mut combined, mut reverted) = (step.clone(), BTreeSet::new());
@@ -63,13 +69,14 @@ impl MoveMerger {
                 return None;
             }
         }
-        let gain = self.point.apply_move(&combined)?;
+        reverted.first()?;
+        let parts = self.point.apply_parts(&combined);
         // Later conflicts then revert `step` alone, which is what distinguishes the point now.
-        if self.point.take_moves().len() == 1 {
+        if parts.len() == 1 {
             reverted.iter().for_each(|serial| _ = self.history.remove(serial));
             self.record_part(step.clone());
         }
-        Some(gain)
+        parts.into_iter().map(|(_, gain)| gain).reduce(|sum, gain| sum + gain)
     }
 
     /// Returns the latest part that changed a column or row which `step` would violate.
@@ -111,9 +118,12 @@ impl MoveMerger {
         self.column_serials.extend(part.0.iter().map(|&(column, _)| (column, serial)));
         let changed_rows = self.sum_row_changes(&part).into_iter().filter(|entry| entry.1 != 0.0);
         self.row_serials.extend(changed_rows.map(|(row, _)| (row, serial)));
+        self.history_entry_count += part.0.len();
         self.history.insert(serial, part);
-        if self.history.len() > HISTORY_LIMIT {
-            self.history.pop_first();
+        while self.history_entry_count > HISTORY_LIMIT
+            && let Some((_, oldest)) = self.history.pop_first()
+        {
+            self.history_entry_count -= oldest.0.len();
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The point that all threads improve, and the moves that they apply to it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{collections::BTreeSet, sync::Arc};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use shunter_model::Problem;
 
@@ -10,8 +10,6 @@ use crate::parts::split_move;
 
 /// Stricter than the verifier, so that a point survives postsolve.
 pub(crate) const TOLERANCE: f64 = 1e-7;
-/// The number of moves that are kept for replay on another worker's solution.
-const HISTORY_LIMIT: usize = 4096;
 /// A longer row, such as the capacity of a fleet, rarely needs the changes in it to apply together.
 const MAX_LOCAL_ROW_LENGTH: usize = 300;
 
@@ -26,15 +24,6 @@ impl Move {
     }
 }
 
-pub fn encode_moves(moves: &[Move]) -> Vec<u8> {
-    postcard::to_stdvec(moves).expect("postcard supports Move")
-}
-
-/// Returns `None` for malformed `bytes`.
-pub fn decode_moves(bytes: &[u8]) -> Option<Vec<Move>> {
-    postcard::from_bytes(bytes).ok()
-}
-
 /// The state of a row after a change of its activity.
 pub(crate) struct RowFit {
     pub violation: f64,
@@ -42,6 +31,7 @@ pub(crate) struct RowFit {
     slack: Option<(usize, f64)>,
 }
 
+#[derive(Clone)]
 pub struct WorkingPoint {
     pub(crate) problem: Problem,
     pub(crate) values: Vec<f64>,
@@ -50,9 +40,8 @@ pub struct WorkingPoint {
     objective: f64,
     /// By row: a column that has no other entry, such as overtime. Its value follows from the others,
     /// so moves that share its row do not conflict in it.
-    slack_columns: FxHashMap<usize, usize>,
-    recent_moves: VecDeque<Move>,
-    is_rebased: bool,
+    slack_columns: Arc<[Option<u32>]>,
+
     /// Rises with each change of the values.
     version: u64,
 }
@@ -70,25 +59,11 @@ impl WorkingPoint {
             activities: vec![0.0; problem.row_count()],
             violated_rows: BTreeSet::new(),
             slack_columns: find_slack_columns(problem),
-            recent_moves: VecDeque::new(),
-            is_rebased: false,
+
             version: 0,
         };
         (0..problem.row_count()).for_each(|row| point.refresh_row(row));
         point
-    }
-
-    /// Returns a copy without the history of moves.
-    pub fn create_snapshot(&self) -> Self {
-        Self {
-            problem: self.problem.clone(),
-            values: self.values.clone(),
-            activities: self.activities.clone(),
-            violated_rows: self.violated_rows.clone(),
-            slack_columns: self.slack_columns.clone(),
-            recent_moves: VecDeque::new(),
-            ..*self
-        }
     }
 
     pub fn get_values(&self) -> &[f64] {
@@ -115,34 +90,45 @@ impl WorkingPoint {
     /// decreases a violation or the objective. Returns the decrease of the objective, unless no part
     /// applied. `step` may come from anywhere.
     pub fn apply_move(&mut self, step: &Move) -> Option<f64> {
-        let is_sorted = step.0.is_sorted_by(|first, second| first.0 < second.0);
-        if !is_sorted || step.0.last()?.0 as usize >= self.values.len() {
-            return None;
+        self.apply_parts(step).into_iter().map(|(_, gain)| gain).reduce(|sum, gain| sum + gain)
+    }
+
+    /// As [`Self::apply_move`], but returns the applied parts in order, with their gains.
+    pub(crate) fn apply_parts(&mut self, step: &Move) -> Vec<(Move, f64)> {
+        let mut applied = Vec::new();
+        if !self.is_well_formed(step) {
+            return applied;
         }
-        let mut gains = Vec::new();
         for part in split_move(self, step, usize::MAX) {
             if let Some(gain) = self.apply_part(&part) {
-                gains.push(gain);
+                applied.push((part, gain));
                 continue;
             }
             let local_parts = split_move(self, &part, MAX_LOCAL_ROW_LENGTH);
             if local_parts.len() > 1 {
-                gains.extend(local_parts.iter().filter_map(|part| self.apply_part(part)));
+                let apply_part = |part| self.apply_part(&part).map(|gain| (part, gain));
+                applied.extend(local_parts.into_iter().filter_map(apply_part));
             }
         }
         // Parts can depend on each other through the cost of a slack, which may also move alone.
-        gains.into_iter().reduce(|sum, gain| sum + gain).or_else(|| self.apply_part(step))
+        let applied_columns: FxHashSet<_> =
+            applied.iter().flat_map(|(part, _)| &part.0).map(|entry| entry.0).collect();
+        let rest = Move(
+            step.0.iter().copied().filter(|entry| !applied_columns.contains(&entry.0)).collect(),
+        );
+        applied.extend(self.apply_part(&rest).map(|gain| (rest, gain)));
+        applied
+    }
+
+    pub(crate) fn is_well_formed(&self, step: &Move) -> bool {
+        step.0.is_sorted_by(|first, second| first.0 < second.0)
+            && step.0.last().is_some_and(|last| (last.0 as usize) < self.values.len())
     }
 
     /// Returns the gain of `step` if no slack column follows it.
     pub fn estimate_gain(&self, step: &Move) -> f64 {
         let get_cost = |column: u32| self.problem.objective.get(column as usize).unwrap_or(&0.0);
         -step.0.iter().map(|&(column, change)| get_cost(column) * change).sum::<f64>()
-    }
-
-    /// Returns the parts that were applied since the previous call, in order.
-    pub fn take_moves(&mut self) -> Vec<Move> {
-        self.recent_moves.drain(..).collect()
     }
 
     /// Continues from `values`, as [`Self::new`] would. Only the rows of changed columns are visited.
@@ -158,14 +144,8 @@ impl WorkingPoint {
         rows.dedup();
         rows.into_iter().for_each(|row| self.refresh_row(row));
         self.objective = self.problem.compute_objective(&self.values);
-        self.recent_moves.clear();
-        self.version += 1;
-        self.is_rebased = self.violated_rows.is_empty();
-    }
 
-    /// Returns whether only moves separate the point from the feasible values of [`Self::set_values`].
-    pub fn follows_incumbent(&self) -> bool {
-        self.is_rebased
+        self.version += 1;
     }
 
     fn apply_part(&mut self, part: &Move) -> Option<f64> {
@@ -208,26 +188,22 @@ impl WorkingPoint {
         row_changes.into_keys().for_each(|row| self.refresh_row(row));
         self.objective -= gain;
         self.version += 1;
-        if self.recent_moves.len() == HISTORY_LIMIT {
-            self.recent_moves.pop_front();
-        }
-        self.recent_moves.push_back(part.clone());
         Some(gain)
     }
 
     pub(crate) fn get_slack_column(&self, row: usize) -> Option<usize> {
-        self.slack_columns.get(&row).copied()
+        self.slack_columns[row].map(|column| column as usize)
     }
 
     pub(crate) fn is_slack(&self, column: usize) -> bool {
         get_only_entry(&self.problem, column)
-            .is_some_and(|(row, _)| self.slack_columns.get(&row) == Some(&column))
+            .is_some_and(|(row, _)| self.get_slack_column(row) == Some(column))
     }
 
     /// Returns the state of `row` if its other columns than the slack change its activity by `change`.
     pub(crate) fn fit_row(&self, row: usize, change: f64) -> RowFit {
         let (problem, activity) = (&self.problem, self.activities[row] + change);
-        let Some(&column) = self.slack_columns.get(&row) else {
+        let Some(column) = self.get_slack_column(row) else {
             return RowFit { violation: self.measure_violation(row, activity), slack: None };
         };
         let (_, coefficient) = get_only_entry(problem, column).expect("a slack has one entry");
@@ -246,16 +222,6 @@ impl WorkingPoint {
         let value = if value.is_finite() { value } else { self.values[column] };
         let violation = self.measure_violation(row, rest + coefficient * value);
         RowFit { violation, slack: Some((column, value)) }
-    }
-
-    /// Replays the recent moves on `other`, and continues from the result if that is cheaper.
-    pub fn merge_point(&mut self, mut other: Self) -> bool {
-        self.recent_moves.iter().for_each(|step| _ = other.apply_move(step));
-        let is_cheaper = other.objective < self.objective;
-        if is_cheaper {
-            *self = other;
-        }
-        is_cheaper
     }
 
     pub(crate) fn measure_violation(&self, row: usize, activity: f64) -> f64 {
@@ -286,16 +252,20 @@ fn get_only_entry(problem: &Problem, column: usize) -> Option<(usize, f64)> {
     entries.iter().next().filter(|_| entries.len() == 1)
 }
 
+/// Returns whether `column` has one entry and is not binary.
+pub(crate) fn is_slack_candidate(problem: &Problem, column: usize) -> bool {
+    let range = problem.column_upper[column] - problem.column_lower[column];
+    problem.get_column(column).len() == 1 && (range > 1.0 || !problem.is_integer[column])
+}
+
 /// A row with several candidates has none, because the cheapest split among them is a search.
-fn find_slack_columns(problem: &Problem) -> FxHashMap<usize, usize> {
-    let mut candidates = FxHashMap::<usize, Option<usize>>::default();
-    for column in 0..problem.column_count() {
-        let range = problem.column_upper[column] - problem.column_lower[column];
-        if let Some((row, _)) = get_only_entry(problem, column)
-            && (range > 1.0 || !problem.is_integer[column])
-        {
-            candidates.entry(row).and_modify(|slot| *slot = None).or_insert(Some(column));
+fn find_slack_columns(problem: &Problem) -> Arc<[Option<u32>]> {
+    let mut candidates = FxHashMap::<usize, Option<u32>>::default();
+    for column in (0..problem.column_count()).filter(|&column| is_slack_candidate(problem, column))
+    {
+        if let Some((row, _)) = get_only_entry(problem, column) {
+            candidates.entry(row).and_modify(|slot| *slot = None).or_insert(Some(column as u32));
         }
     }
-    candidates.into_iter().filter_map(|(row, column)| Some((row, column?))).collect()
+    (0..problem.row_count()).map(|row| *candidates.get(&row)?).collect()
 }

@@ -6,13 +6,14 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
+use fixedbitset::FixedBitSet;
 use ordered_float::OrderedFloat;
 use rand::Rng;
-use rustc_hash::FxHashSet;
 
 use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 
 const SEED_SAMPLE_COUNT: usize = 12;
+const MIN_COMPONENT_SIZE: usize = 2000;
 
 /// The lengths of the columns in the shortest-path search.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,9 +45,9 @@ struct Growth<'a, R> {
     region: Region,
     random: &'a mut R,
     price_limit: f64,
-    open_rows: FxHashSet<u32>,
-    free_columns: FxHashSet<u32>,
-    crossed_columns: FxHashSet<u32>,
+    open_rows: FixedBitSet,
+    free_columns: FixedBitSet,
+    crossed_columns: FixedBitSet,
     queue: BinaryHeap<Reverse<(OrderedFloat<f64>, u32)>>,
     /// The number of entries of the free columns.
     size: usize,
@@ -74,25 +75,33 @@ pub fn select_columns(
             guide.price_scale * random.random_range(1.0..4.0)
         },
         random,
-        open_rows: FxHashSet::default(),
-        free_columns: FxHashSet::default(),
-        crossed_columns: FxHashSet::default(),
+        open_rows: FixedBitSet::with_capacity(point.problem.row_count()),
+        free_columns: FixedBitSet::with_capacity(point.values.len()),
+        crossed_columns: FixedBitSet::with_capacity(point.values.len()),
         queue: BinaryHeap::new(),
         size: 0,
     };
     // A search that runs out of columns, as in a model with small blocks, gets further seeds.
-    for _ in 0..target_size / 16 + 1 {
+    for _ in 0..(target_size / 16).min(point.values.len() / 2) + 1 {
+        let previous_size = growth.size;
         growth.add_seed();
         while growth.size < target_size
             && let Some(Reverse((distance, column))) = growth.queue.pop()
         {
             growth.cross_column(column as usize, distance.0);
         }
-        if growth.size >= target_size {
+        // Independent components of a useful size are easier one at a time.
+        if growth.size >= target_size
+            || (!is_repairing
+                && growth.size - previous_size >= MIN_COMPONENT_SIZE.max(target_size / 64))
+        {
             break;
         }
     }
-    structure.add_singleton_columns(&point.problem, growth.free_columns.into_iter().collect())
+    structure.add_singleton_columns(
+        &point.problem,
+        growth.free_columns.ones().map(|column| column as u32).collect(),
+    )
 }
 
 impl<R: Rng> Growth<'_, R> {
@@ -104,7 +113,7 @@ impl<R: Rng> Growth<'_, R> {
             let row = violated_rows.range(start..).next().or(violated_rows.first());
             let row = *row.expect("a row is violated") as usize;
             // Of a long row, a random part is enough to start from.
-            self.open_rows.insert(row as u32);
+            self.open_rows.insert(row);
             let columns = problem.get_row(row).indices;
             let share =
                 (self.structure.max_row_length as f64 / columns.len().max(1) as f64).min(1.0);
@@ -116,7 +125,7 @@ impl<R: Rng> Growth<'_, R> {
             return;
         }
         // The best of a sample leans toward the parts that lose most against the relaxation.
-        let sample_count = self.random.random_range(3..=SEED_SAMPLE_COUNT);
+        let sample_count = self.random.random_range(1..=SEED_SAMPLE_COUNT);
         let mut best = (f64::NEG_INFINITY, 0);
         for _ in 0..sample_count {
             let column = self.random.random_range(0..problem.column_count());
@@ -136,13 +145,13 @@ impl<R: Rng> Growth<'_, R> {
     }
 
     fn cross_column(&mut self, column: usize, distance: f64) {
-        if !self.crossed_columns.insert(column as u32) {
+        if self.crossed_columns.put(column) {
             return;
         }
         self.free_column(column);
         let problem = &self.point.problem;
         let rows = problem.get_column(column).indices.iter();
-        let new_rows: Vec<_> = rows.filter(|&&row| self.open_rows.insert(row)).collect();
+        let new_rows: Vec<_> = rows.filter(|&&row| !self.open_rows.put(row as usize)).collect();
         for &row in new_rows {
             let columns = problem.get_row(row as usize).indices;
             if self.structure.is_in_classes(row as usize, self.region.classes) {
@@ -152,7 +161,7 @@ impl<R: Rng> Growth<'_, R> {
     }
 
     fn visit_column(&mut self, column: usize, distance: f64) {
-        if self.crossed_columns.contains(&(column as u32)) {
+        if self.crossed_columns.contains(column) {
             return;
         }
         let (problem, guide) = (&self.point.problem, self.guide);
@@ -161,7 +170,7 @@ impl<R: Rng> Growth<'_, R> {
         if price > self.price_limit {
             return;
         }
-        if !is_used && !self.free_columns.contains(&(column as u32)) && self.is_unblocked(column) {
+        if !is_used && !self.free_columns.contains(column) && self.is_unblocked(column) {
             self.free_column(column);
         }
         let row_count = problem.get_column(column).len() as f64;
@@ -182,13 +191,13 @@ impl<R: Rng> Growth<'_, R> {
         let (point, problem) = (self.point, &self.point.problem);
         problem.get_column(column).iter().all(|(row, value)| {
             point.measure_violation(row, point.activities[row] + value) <= TOLERANCE
-                || self.open_rows.contains(&(row as u32))
+                || self.open_rows.contains(row)
                 || !self.structure.is_in_classes(row, self.region.classes)
         })
     }
 
     fn free_column(&mut self, column: usize) {
-        if self.free_columns.insert(column as u32) {
+        if !self.free_columns.put(column) {
             self.size += self.point.problem.get_column(column).len();
         }
     }

@@ -7,6 +7,8 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::Problem;
 
+use crate::point::is_slack_candidate;
+
 const CLASS_COUNT: u8 = 4;
 const CHOICE_ROWS: u8 = 1;
 const CAPACITY_ROWS: u8 = 2;
@@ -35,17 +37,20 @@ impl RowStructure {
         let max_row_length = 20 + 10 * problem.nonzero_count() / problem.row_count().max(1);
         let classify_row = |row: usize| {
             let entries = problem.get_row(row);
-            let Some(first) = entries.values.first().filter(|_| entries.len() <= max_row_length)
+            // A slack column does not change what the row is about.
+            let iter_entries =
+                || entries.iter().filter(|entry| !is_slack_candidate(problem, entry.0));
+            let Some((_, first)) =
+                iter_entries().next().filter(|_| entries.len() <= max_row_length)
             else {
                 return 0;
             };
-            let is_one_sign = entries.values.iter().all(|value| value * first > 0.0);
+            let is_one_sign = iter_entries().all(|(_, value)| value * first > 0.0);
             let is_choice = |(column, value): (usize, f64)| {
-                value == *first
-                    && problem.column_upper[column] - problem.column_lower[column] == 1.0
+                value == first && problem.column_upper[column] - problem.column_lower[column] == 1.0
             };
             match is_one_sign {
-                true if entries.iter().all(is_choice) => CHOICE_ROWS,
+                true if iter_entries().all(is_choice) => CHOICE_ROWS,
                 true => CAPACITY_ROWS,
                 false if problem.row_lower[row] == problem.row_upper[row] => FLOW_ROWS,
                 false => LINK_ROWS,

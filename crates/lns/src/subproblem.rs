@@ -5,16 +5,20 @@ use shunter_model::{Problem, ProblemBuilder};
 
 use crate::{Move, WorkingPoint, point::TOLERANCE};
 
+/// The work of a sub-MIP for each matrix entry, at 1,000 entries.
+const WORK_PER_ENTRY: f64 = 40.0;
 /// A single move changes the marginal cost of a shorter row.
 const MIN_PRICED_ROW_LENGTH: usize = 50;
 /// The price of a row rises over twice this many unit changes of a large coefficient.
 const SMOOTHED_CHANGE_COUNT: f64 = 2.0;
 
+/// Returns the work limit of a sub-MIP with `size` matrix entries, in estimated microseconds.
+pub fn get_work_limit(size: usize) -> f64 {
+    WORK_PER_ENTRY * size as f64 * (size as f64 / 1000.0).powf(0.25)
+}
+
 /// The free columns of a neighbourhood come first, and then one elastic column for each violated
 /// row. The objective is the change from the working point, so an improvement is negative.
-///
-/// A long row with a slack column, such as working hours with overtime, becomes a cost.
-/// [`WorkingPoint::apply_move`] fits that column to the move, and computes the exact gain.
 pub struct Subproblem {
     pub problem: Problem,
     pub(crate) columns: Vec<u32>,
@@ -24,11 +28,26 @@ pub struct Subproblem {
 
 impl Subproblem {
     /// `penalty` is the cost of a violation that equals the row's largest free coefficient.
-    pub fn new(point: &WorkingPoint, mut columns: Vec<u32>, penalty: f64) -> Self {
+    pub fn new(point: &WorkingPoint, columns: Vec<u32>, penalty: f64) -> Self {
+        Self::build_problem(point, columns, penalty, false)
+    }
+
+    /// As [`Self::new`] for a feasible `point`, but a long row with a slack column, such as working hours
+    /// with overtime, becomes a cost. [`WorkingPoint::apply_move`] fits that column to the move.
+    pub fn with_priced_slacks(point: &WorkingPoint, columns: Vec<u32>) -> Self {
+        Self::build_problem(point, columns, 0.0, true)
+    }
+
+    fn build_problem(
+        point: &WorkingPoint,
+        mut columns: Vec<u32>,
+        penalty: f64,
+        prices_slacks: bool,
+    ) -> Self {
         let (model, mut builder) = (&point.problem, ProblemBuilder::default());
         let mut prices = FxHashMap::default();
         let mut get_price = |row: usize| {
-            let slack = point.get_slack_column(row)?;
+            let slack = point.get_slack_column(row).filter(|_| prices_slacks)?;
             *prices.entry(row).or_insert_with(|| find_row_price(point, row, slack))
         };
         columns.retain(|&column| {
@@ -37,7 +56,7 @@ impl Subproblem {
         });
         let start_values: Vec<_> =
             columns.iter().map(|&column| point.values[column as usize]).collect();
-        let mut rows = FxHashMap::<usize, Vec<(usize, f64)>>::default();
+        let mut matrix_entries = Vec::new();
         for (index, (&column, &start_value)) in columns.iter().zip(&start_values).enumerate() {
             let column = column as usize;
             let (lower, upper) = (model.column_lower[column], model.column_upper[column]);
@@ -45,16 +64,19 @@ impl Subproblem {
             for (row, value) in model.get_column(column).iter() {
                 match get_price(row) {
                     Some(price) => cost -= price * value,
-                    None => rows.entry(row).or_default().push((index, value)),
+                    None => matrix_entries.push((row as u32, index as u32, value)),
                 }
             }
             builder.add_column(cost, lower, upper, model.is_integer[column]);
             builder.objective_offset -= cost * start_value;
         }
-        let mut rows: Vec<_> = rows.into_iter().collect();
-        rows.sort_unstable_by_key(|(row, _)| *row);
-        let row_indices = rows.iter().map(|(row, _)| *row).collect();
-        for (row, mut entries) in rows {
+        matrix_entries.sort_by_key(|entry| entry.0);
+        let (mut row_indices, mut entries) = (Vec::new(), Vec::new());
+        for row_entries in matrix_entries.chunk_by(|first, second| first.0 == second.0) {
+            let row = row_entries[0].0 as usize;
+            row_indices.push(row);
+            entries.clear();
+            entries.extend(row_entries.iter().map(|&(_, index, value)| (index as usize, value)));
             let activity = point.activities[row];
             let free_activity: f64 =
                 entries.iter().map(|&(index, value)| value * start_values[index]).sum();
@@ -75,7 +97,7 @@ impl Subproblem {
                     shortfall.signum(),
                 ));
             }
-            builder.add_row(lower, upper, entries);
+            builder.add_row(lower, upper, entries.iter().copied());
         }
         Self { problem: builder.build(), columns, rows: row_indices, start_values }
     }

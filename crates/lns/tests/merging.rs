@@ -42,9 +42,9 @@ fn slack_follows_moves_that_each_assumed_it_to_be_zero() {
 fn conflict_costs_only_its_part_of_a_move() {
     let mut point = create_point();
     point.apply_move(&switch_tasks(&[(0, 2)]));
-    point.take_moves();
+
     assert_eq!(point.apply_move(&switch_tasks(&[(0, 1), (1, 1)])), Some(9.0));
-    assert_eq!(point.take_moves(), [switch_tasks(&[(1, 1)])]);
+    assert_eq!(point.get_values()[..6], [0.0, 0.0, 1.0, 0.0, 1.0, 0.0]);
 }
 
 #[test]
@@ -66,9 +66,9 @@ fn arbitrary_moves_keep_the_point_feasible_and_its_objective_exact() {
             let first_column = random.random_range(0..=OVERTIME);
             let entries = (first_column..first_column + random.random_range(0..5))
                 .map(|column| (column, changes[random.random_range(0..changes.len())]));
-            let bytes = encode_moves(&[Move(entries.collect())]);
+            let step = Move(entries.collect());
             let before = merger.get_point().get_objective();
-            let gain = merger.merge_move(&decode_moves(&bytes).unwrap()[0]);
+            let gain = merger.merge_move(&step);
             merged_count += usize::from(gain.is_some());
             let objective = problem.verify_solution(&mut merger.get_point().get_values().to_vec());
             assert_eq!(objective, Ok(before - gain.unwrap_or(0.0)));
@@ -76,5 +76,4 @@ fn arbitrary_moves_keep_the_point_feasible_and_its_objective_exact() {
         }
     }
     assert!(merged_count > 100, "only {merged_count} moves applied");
-    assert_eq!(decode_moves(&[200]), None);
 }

@@ -39,14 +39,6 @@ fn compatible_moves_combine_and_others_are_refused() {
 }
 
 #[test]
-fn own_moves_are_replayed_on_another_solution() {
-    let mut point = create_point([1.0, 0.0, 1.0, 0.0, 1.0, 0.0]);
-    point.apply_move(&switch_task(0));
-    assert!(point.merge_point(create_point([1.0, 0.0, 1.0, 0.0, 0.0, 1.0])));
-    assert_eq!(point.get_values(), [0.0, 1.0, 1.0, 0.0, 0.0, 1.0]);
-}
-
-#[test]
 fn a_violated_row_is_selected_and_its_repair_lowers_the_subproblem_objective() {
     let (problem, mut point) = (build_problem(), create_point([1.0, 0.0, 0.0, 0.0, 1.0, 0.0]));
     let guide = Guide::from_point(&problem, point.get_values().to_vec());

@@ -165,6 +165,16 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn convert_from_integer(self, a: Self::Single) -> Self::Single {
+        call_intrinsics!([_mm256_cvtepi32_ps(cast(a[0])), _mm256_cvtepi32_ps(cast(a[1]))])
+    }
+
+    #[inline(always)]
+    fn convert_to_integer(self, a: Self::Single) -> Self::Single {
+        cast(call_intrinsics!([_mm256_cvttps_epi32(a[0]), _mm256_cvttps_epi32(a[1])]))
+    }
+
+    #[inline(always)]
     fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single {
         let counts = call_intrinsics!(_mm256_set1_epi64x(bit_count.into()));
         cast(call_intrinsics!([

@@ -156,6 +156,16 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn convert_from_integer(self, a: Self::Single) -> Self::Single {
+        call_intrinsics!(_mm512_cvtepi32_ps(cast(a)))
+    }
+
+    #[inline(always)]
+    fn convert_to_integer(self, a: Self::Single) -> Self::Single {
+        cast(call_intrinsics!(_mm512_cvttps_epi32(a)))
+    }
+
+    #[inline(always)]
     fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single {
         cast(call_intrinsics!(_mm512_sllv_epi64(cast(a), _mm512_set1_epi64(bit_count.into()))))
     }

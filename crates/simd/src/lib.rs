@@ -18,6 +18,7 @@ use bytemuck::{Pod, Zeroable};
 
 pub const LANE_COUNT: usize = 16;
 pub const DOUBLE_LANE_COUNT: usize = 8;
+const MANTISSA_RANGE: f32 = (1 << 23) as f32;
 
 #[cfg(target_arch = "x86_64")]
 const LANE_INDICES: [u32; LANE_COUNT] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
@@ -72,6 +73,10 @@ pub trait Simd: Copy {
     /// Shifts each pair of lanes left as one 64-bit word.
     fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single;
     fn has_set_bit(self, a: Self::Single) -> bool;
+    /// Converts lanes that hold the bits of an `i32`.
+    fn convert_from_integer(self, a: Self::Single) -> Self::Single;
+    /// Truncates lanes within the range of `i32`, and returns the bits of those integers.
+    fn convert_to_integer(self, a: Self::Single) -> Self::Single;
 
     fn splat_double(self, value: f64) -> Self::Double;
     fn load_double(self, block: &DoubleBlock) -> Self::Double;
@@ -87,6 +92,35 @@ pub trait Simd: Copy {
         otherwise: Self::Double,
     ) -> Self::Double;
     fn sum_double(self, a: Self::Double) -> f64;
+
+    /// Returns `2^max(a, -60)` for `a < 128`, with a relative error below 2^-11.
+    #[inline(always)]
+    fn estimate_exp2(self, a: Self::Single) -> Self::Single {
+        let a = self.max(a, self.splat(-60.0));
+        let fraction = self.sub(a, self.floor(a));
+        let parabola = self.sub(self.mul(fraction, fraction), fraction);
+        let factor = self.mul_add(fraction, self.splat(0.0782), self.splat(0.304));
+        let exponent = self.mul_add(parabola, factor, a);
+        self.convert_to_integer(self.mul_add(
+            exponent,
+            self.splat(MANTISSA_RANGE),
+            self.splat(127.0 * MANTISSA_RANGE),
+        ))
+    }
+
+    /// Returns `log2(a)` for a normal `a > 0`, with an absolute error below 2^-9.
+    #[inline(always)]
+    fn estimate_log2(self, a: Self::Single) -> Self::Single {
+        let bits = self.convert_from_integer(a);
+        let linear = self.mul_add(bits, self.splat(MANTISSA_RANGE.recip()), self.splat(-127.0));
+        let fraction = self.sub(linear, self.floor(linear));
+        let parabola = self.sub(self.mul(fraction, fraction), fraction);
+        self.mul_add(
+            parabola,
+            self.mul_add(fraction, self.splat(0.15922), self.splat(-0.42286)),
+            linear,
+        )
+    }
 
     /// Writes the lanes in `mask` with a full-width store, which a later load can forward from.
     #[inline(always)]
@@ -228,6 +262,16 @@ mod tests {
                     simd.store(simd.estimate_reciprocal(simd.splat(divisor))).0[lane]
                 });
                 assert!((reciprocal * divisor - 1.0).abs() < 1.0 / 2048.0, "{instruction_set:?}");
+                let exponent: f32 = divisor * 6e-5;
+                let (power, logarithm) = dispatch!(instruction_set, simd => (
+                    simd.store(simd.estimate_exp2(simd.splat(exponent))).0[lane],
+                    simd.store(simd.estimate_log2(simd.splat(exponent.exp2()))).0[lane],
+                ));
+                assert!(
+                    (power / exponent.exp2() - 1.0).abs() < 1.0 / 2048.0,
+                    "{instruction_set:?}"
+                );
+                assert!((logarithm - exponent).abs() < 1.0 / 512.0, "{instruction_set:?}");
             }
         }
     }

@@ -116,6 +116,16 @@ impl Simd for Scalar {
     }
 
     #[inline(always)]
+    fn convert_from_integer(self, a: Self::Single) -> Self::Single {
+        a.map(|lane| lane.to_bits() as i32 as f32)
+    }
+
+    #[inline(always)]
+    fn convert_to_integer(self, a: Self::Single) -> Self::Single {
+        a.map(|lane| f32::from_bits(lane as i32 as u32))
+    }
+
+    #[inline(always)]
     fn shift_words(self, a: Self::Single, bit_count: u32) -> Self::Single {
         cast(cast::<_, [u64; 8]>(a).map(|word| word << bit_count))
     }

@@ -114,6 +114,10 @@ impl Job {
         candidates.drain(..candidates.len().saturating_sub(MAX_CANDIDATE_COUNT));
     }
 
+    pub fn has_candidates(&self) -> bool {
+        !self.state.lock().candidates.is_empty()
+    }
+
     pub fn take_candidates(&self) -> Vec<Solution> {
         self.state.lock().candidates.drain(..).collect()
     }

@@ -1,12 +1,15 @@
 //! Searches a neighbourhood by rounding its relaxation.
 
+use std::time::Instant;
+
 use rand::seq::IndexedRandom;
-use shunter_construct::{DiveStart, run_dive};
+use shunter_construct::{DiveStart, repair_start, run_dive};
 use shunter_first_order::RoundingSchedule;
 use shunter_lns::{Fusion, GuidedRelaxation, Subproblem};
-use shunter_task::TaskContext;
+use shunter_task::{Job, RootRelaxation, TaskContext};
 
 use super::add_bias;
+use crate::region_context::RegionContext;
 
 const SCHEDULE: RoundingSchedule = RoundingSchedule {
     warm_up_epoch_count: 5,
@@ -16,24 +19,52 @@ const SCHEDULE: RoundingSchedule = RoundingSchedule {
     epoch_length: 30,
     epoch_limit: 400,
 };
-/// The cost of leaving a bound at which the point has a column, in typical costs.
+/// See [`find_dive_point`].
 const BIASES: [f64; 3] = [0.03, 0.1, 0.3];
 
 /// Rounds the relaxation with a bias toward the start, and fuses the result into the start.
 pub(crate) fn dive_near_start(
     context: &mut dyn TaskContext,
     subproblem: &Subproblem,
-    GuidedRelaxation { problem: relaxation, values, duals }: GuidedRelaxation,
+    relaxation: &GuidedRelaxation,
+    effort: f64,
 ) -> Option<Vec<f64>> {
-    let Subproblem { problem, start_values, .. } = subproblem;
-    let bias = BIASES.choose(context.get_random())? * subproblem.compute_typical_cost();
-    let start = DiveStart {
-        relaxation: &add_bias(&relaxation, start_values, bias),
-        values: &values,
-        duals: &duals,
-    };
-    let target = run_dive(context, problem, start, SCHEDULE, 1)?;
-    let mut fusion = Fusion::new(problem, start_values.clone());
+    let bias = *BIASES.choose(context.get_random())?;
+    let target = find_dive_point(context, subproblem, relaxation, bias, effort)?;
+    let mut fusion = Fusion::new(&subproblem.problem, subproblem.start_values.clone());
     fusion.absorb_point((0..).zip(target), context.get_random());
     Some(fusion.get_values().to_vec())
+}
+
+/// Returns a point that is feasible or violates few rows. `bias` is the cost of leaving a bound at which
+/// the start has a column, in typical costs. `effort` multiplies the iterations.
+pub(crate) fn find_dive_point(
+    context: &mut dyn TaskContext,
+    subproblem: &Subproblem,
+    GuidedRelaxation { problem: relaxation, values, duals }: &GuidedRelaxation,
+    bias: f64,
+    effort: f64,
+) -> Option<Vec<f64>> {
+    let (Subproblem { problem, start_values, .. }, started_at) = (subproblem, Instant::now());
+    let relaxation = &add_bias(relaxation, start_values, bias * subproblem.compute_typical_cost());
+    let epoch_length = (effort * SCHEDULE.epoch_length as f64) as usize;
+    let schedule = RoundingSchedule { epoch_length, ..SCHEDULE };
+    let mut target =
+        run_dive(context, problem, DiveStart { relaxation, values, duals }, schedule, 1)?;
+    if problem.verify_solution(&mut target).is_ok() {
+        return Some(target);
+    }
+    let job = Job::new(1, true, |_| {});
+    job.set_relaxation(
+        RootRelaxation {
+            problem: relaxation.clone(),
+            values: values.clone(),
+            duals: duals.clone(),
+            round_count: 0,
+        }
+        .into(),
+    );
+    let deadline = Instant::now() + started_at.elapsed();
+    repair_start(&mut RegionContext { parent: context, problem, deadline }, &job, problem, &target);
+    Some(job.take_candidates().pop().map_or(target, |solution| solution.values.to_vec()))
 }

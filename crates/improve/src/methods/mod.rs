@@ -1,31 +1,64 @@
 //! The methods that search a neighbourhood. Each returns a feasible point of the subproblem.
 
+mod choice;
 mod dive;
 mod sub_mip;
-mod wedelin;
 
+use shunter_heuristics::ChoiceMethod;
 use shunter_model::Problem;
 
-pub(crate) use self::{dive::dive_near_start, sub_mip::solve_sub_mip, wedelin::run_wedelin};
+pub(crate) use self::{
+    choice::search_choices,
+    dive::{dive_near_start, find_dive_point},
+    sub_mip::solve_sub_mip,
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+const FIRST_CHOICE_SIZE: usize = 40_000;
+/// A sub-MIP that takes longer for each matrix entry is no longer solved near its root.
+const EASY_SECONDS_PER_ENTRY: f64 = 5e-6;
+/// The largest size is about this multiple of the whole problem.
+const MAX_SIZE_RATIO: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Method {
     SubMip,
-    /// Wedelin's heuristic, for choice rows.
-    Wedelin,
-    /// The rounding of a first-order solution.
+    /// Message passing on choice rows.
+    Choice(ChoiceMethod),
+    /// The rounding of a first-order solution, with a bias toward the current point.
     Dive,
+    /// A dive without that bias, and a nested search from its result.
+    Restart,
 }
 
 impl Method {
+    /// Returns the rate of gain to expect without evidence, relative to the mean of all strategies.
+    pub fn get_prior_rate(self, seconds_per_entry: f64) -> f64 {
+        match self {
+            Self::SubMip => (EASY_SECONDS_PER_ENTRY / seconds_per_entry).min(1.0).sqrt(),
+            Self::Restart => 2.0,
+            _ => 1.2,
+        }
+    }
+
     /// Returns the ascending sizes, in matrix entries, for a problem that has `entry_count`.
     pub fn list_sizes(self, entry_count: usize) -> impl Iterator<Item = usize> {
-        let (first_size, growth, limit) = match self {
-            Self::SubMip => (2000, 2, usize::MAX / 2),
-            Self::Wedelin => (80_000, 2, entry_count),
-            Self::Dive => (12_000, 4, entry_count),
+        let (first_size, growth) = match self {
+            Self::SubMip => (1000, 2),
+            Self::Choice(_) => (FIRST_CHOICE_SIZE, 2),
+            Self::Dive => (12_000, 4),
+            Self::Restart => (48_000, 4),
         };
-        std::iter::successors(Some(first_size), move |&size| (size < limit).then(|| growth * size))
+        let get_next =
+            move |&size: &usize| (size < MAX_SIZE_RATIO * entry_count).then(|| growth * size);
+        std::iter::successors(Some(first_size), get_next)
+    }
+
+    /// Returns the factor on the iterations, for a neighbourhood of `size` that has `entry_count`.
+    pub fn get_effort(self, size: usize, entry_count: usize) -> f64 {
+        match self {
+            Self::Choice(_) => (size as f64 / FIRST_CHOICE_SIZE as f64).powf(0.7),
+            _ => (size as f64 / entry_count.max(1) as f64).clamp(1.0, 64.0).sqrt(),
+        }
     }
 }
 

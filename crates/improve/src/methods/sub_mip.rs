@@ -5,13 +5,21 @@ use std::time::{Duration, Instant};
 use shunter_lns::{Subproblem, get_work_limit};
 use shunter_task::{SubMip, TaskContext};
 
-/// Looks for any gain, within the work limit of `size`.
+use crate::strategy::Strategy;
+
+/// Durations have a heavy tail, so an attempt ends at this multiple of the mean of its strategy.
+const MAX_DURATION_RATIO: f64 = 5.0;
+const MIN_EXPECTED_SECONDS: f64 = 0.004;
+
+/// Looks for any gain.
 pub(crate) fn solve_sub_mip(
     context: &mut dyn TaskContext,
     subproblem: &Subproblem,
-    size: usize,
+    strategy: Strategy,
 ) -> Option<Vec<f64>> {
-    let (problem, work_limit) = (&subproblem.problem, get_work_limit(size));
+    let problem = &subproblem.problem;
+    let tail_limit = 1e6 * MAX_DURATION_RATIO * strategy.expected_seconds.max(MIN_EXPECTED_SECONDS);
+    let work_limit = (0.5 * get_work_limit(strategy.size)).min(tail_limit);
     let largest_cost = problem.objective.iter().fold(1.0, |largest, cost| cost.abs().max(largest));
     let result = context.solve_sub_mip(&SubMip {
         threshold: -1e-5 * largest_cost.min(100.0),

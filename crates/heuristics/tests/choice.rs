@@ -1,6 +1,6 @@
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_heuristics::WedelinSearch;
+use shunter_heuristics::{ChoiceMethod, ChoiceSearch};
 use shunter_model::{Problem, ProblemBuilder};
 
 const ROW_COUNT: usize = 120;
@@ -30,15 +30,22 @@ fn build_planted_problem(add_rows: impl FnOnce(&mut ProblemBuilder)) -> (Problem
     (problem, start)
 }
 
+/// Returns the best objective of the method that does worst.
 fn find_best_objective((problem, start): (Problem, Vec<f64>)) -> f64 {
-    let mut search = WedelinSearch::new(&problem, &start, 0).unwrap();
+    let mut search = ChoiceSearch::new(&problem, &start, 0).unwrap();
     let verify_point = |point: Vec<(u32, f64)>| {
         let mut values = start.clone();
         point.into_iter().for_each(|(column, value)| values[column as usize] = value);
         problem.verify_solution(&mut values).ok()
     };
-    let points = search.find_points(&start, 0.0, 500, &|| false);
-    points.into_iter().filter_map(verify_point).fold(f64::INFINITY, f64::min)
+    let run_method = |method| {
+        let points = search.find_points(method, &start, 0.0, 500, &|| false);
+        points.into_iter().filter_map(verify_point).fold(f64::INFINITY, f64::min)
+    };
+    [ChoiceMethod::Wedelin, ChoiceMethod::BeliefPropagation { temperature: 0.045 }]
+        .map(run_method)
+        .into_iter()
+        .fold(0.0, f64::max)
 }
 
 #[test]
@@ -74,5 +81,5 @@ fn leaves_columns_in_balance_rows_alone() {
     let [first, second] = [1.0, 2.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
     builder.add_row(1.0, 2.0, [(first, 1.0), (second, 1.0)]);
     builder.add_row(0.0, 0.0, [(first, 1.0), (second, -1.0)]);
-    assert!(WedelinSearch::new(&builder.build(), &[1.0, 1.0], 0).is_none());
+    assert!(ChoiceSearch::new(&builder.build(), &[1.0, 1.0], 0).is_none());
 }

@@ -17,12 +17,16 @@ use crate::{
     message::{ImproveMessage, decode_solution, take_messages},
 };
 
+#[cfg(test)]
+mod tests;
+
 /// The least time between two submissions, as a multiple of the duration of one.
 const SUBMISSION_INTERVAL_FACTOR: u32 = 5;
 /// A move that an incumbent lacks after this time was lost or refused.
 const RESEND_DELAY: Duration = Duration::from_millis(1500);
 /// If no incumbent at all follows a move for this long, there is no working combiner.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_PENDING_COUNT: usize = 4096;
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(2);
 /// One exchange merges the moves with the highest gain, up to this many entries. Early in a large
 /// cluster all processes find the same gains, and the senders repeat the moves that still apply.
@@ -59,8 +63,9 @@ impl Exchange {
         context: &mut dyn TaskContext,
         (problem, job): (&Problem, &Job),
         lineage: &Lineage,
+        now: Instant,
     ) -> Vec<WorkingPoint> {
-        let (assignment, now) = (job.get_assignment(), Instant::now());
+        let assignment = job.get_assignment();
         let is_combiner = assignment.is_combiner[TaskKind::Improve] || assignment.process_count < 2;
         let solutions = lineage.try_update(|state| {
             let unsent_moves =
@@ -70,6 +75,7 @@ impl Exchange {
                 self.pending_moves.clear();
             }
             self.absorb_incumbent(job, &mut state.merger, is_combiner, context.get_random());
+            self.resend_lost_moves(job, now);
             if now >= self.next_statistics_at && assignment.process_count > 1 {
                 self.next_statistics_at = now + STATISTICS_INTERVAL;
                 send_statistics(job, state, is_combiner);
@@ -82,12 +88,12 @@ impl Exchange {
         } else if now >= self.next_submission_at
             && (is_combiner || now >= *self.waiting_since.get_or_insert(now) + MERGE_TIMEOUT)
         {
-            self.submit_point(context, &point);
+            self.submit_point(context, &point, now);
         }
         solutions.iter().flatten().filter_map(|entries| decode_solution(problem, entries)).collect()
     }
 
-    fn submit_point(&mut self, context: &mut dyn TaskContext, point: &WorkingPoint) {
+    fn submit_point(&mut self, context: &mut dyn TaskContext, point: &WorkingPoint, now: Instant) {
         let started_at = Instant::now();
         match context.submit_solution(point.get_values()) {
             Submission::Feasible { objective } => {
@@ -95,13 +101,13 @@ impl Exchange {
             }
             Submission::Rejected | Submission::BelowBound => self.is_rejected = true,
         }
-        self.pending_moves.clear();
-        self.next_submission_at = started_at + SUBMISSION_INTERVAL_FACTOR * started_at.elapsed();
+        self.next_submission_at = now + SUBMISSION_INTERVAL_FACTOR * started_at.elapsed();
     }
 
     fn send_moves(&mut self, job: &Job, moves: Vec<Move>, now: Instant) {
         if !moves.is_empty() {
             self.pending_moves.extend(moves.iter().map(|step| (now, step.clone())));
+            self.pending_moves.drain(..self.pending_moves.len().saturating_sub(MAX_PENDING_COUNT));
             ImproveMessage::Moves(moves).send_to(job, Recipient::Combiner);
         }
     }
@@ -118,13 +124,14 @@ impl Exchange {
         if std::mem::take(&mut self.is_rejected) {
             tracing::debug!("the verifier rejected the improved point");
             self.known_objective = incumbent.objective;
+            self.pending_moves.clear();
             return merger.set_values(&incumbent.values);
         }
         if incumbent.objective >= self.known_objective {
             return;
         }
         (self.known_objective, self.waiting_since) = (incumbent.objective, None);
-        let previous = merger.get_point().create_snapshot();
+        let previous = merger.get_point().clone();
         merger.set_values(&incumbent.values);
         if !merger.get_point().is_feasible() {
             merger.set_values(previous.get_values());
@@ -135,13 +142,11 @@ impl Exchange {
                 merger.set_values(previous.get_values());
             }
         } else {
-            self.replay_pending_moves(job, merger);
+            self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
         }
     }
 
-    fn replay_pending_moves(&mut self, job: &Job, merger: &mut MoveMerger) {
-        let now = Instant::now();
-        self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
+    fn resend_lost_moves(&mut self, job: &Job, now: Instant) {
         let is_lost = |(sent_at, _): &mut (Instant, Move)| now >= *sent_at + RESEND_DELAY;
         let lost_moves = self.pending_moves.extract_if(.., is_lost).map(|entry| entry.1).collect();
         self.send_moves(job, lost_moves, now);

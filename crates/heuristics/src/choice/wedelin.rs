@@ -1,4 +1,7 @@
-//! The state of 16 independent runs, one in each SIMD lane, and the sweep that advances them.
+//! Wedelin's heuristic in 16 SIMD lanes.
+//!
+//! A sweep sets the dual of each row between the reduced costs of its two best columns, and then
+//! pushes the two apart. As the push grows, the signs of the reduced costs settle on an integer point.
 
 use shunter_simd::{Block, LANE_COUNT, Mask, Simd};
 
@@ -88,8 +91,7 @@ impl Lanes {
             second = simd.min(second, simd.max(best, cost));
             best = simd.min(best, cost);
         }
-        let violated = if row.is_covering { !chosen_once } else { 0 }
-            | if row.is_packing { chosen_twice } else { 0 };
+        let violated = row.find_violated_lanes(chosen_once, chosen_twice);
         let growth = simd.select(violated, simd.splat(pressure.growth), zero);
         let extra_pressure = simd.add(simd.load(&message.extra_pressure), growth);
         let floor = simd.splat(if row.is_packing { f32::MIN } else { 0.0 });

@@ -1,6 +1,7 @@
 //! Restates a problem on its binary columns, and sorts its rows by how the search treats them.
 
 use shunter_model::Problem;
+use shunter_simd::Mask;
 
 const TOLERANCE: f64 = 1e-7;
 
@@ -9,6 +10,14 @@ pub(super) struct ChoiceRow {
     pub columns: Vec<u32>,
     pub is_covering: bool,
     pub is_packing: bool,
+}
+
+impl ChoiceRow {
+    #[inline(always)]
+    pub fn find_violated_lanes(&self, chosen_once: Mask, chosen_twice: Mask) -> Mask {
+        let uncovered = if self.is_covering { !chosen_once } else { 0 };
+        uncovered | if self.is_packing { chosen_twice } else { 0 }
+    }
 }
 
 /// Any other row, scaled to a largest coefficient of 1.
@@ -44,7 +53,60 @@ impl BinaryRows {
         for row in 0..problem.row_count() {
             rows.add_row(ResidualRow::new(problem, row, values, |column| indices[column]));
         }
+        rows.remove_dominated_rows();
         rows
+    }
+
+    pub fn retain_columns(&mut self, is_kept: &[bool]) {
+        let mut new_indices = 0..;
+        let indices: Vec<_> = is_kept
+            .iter()
+            .map(|&is_kept| if is_kept { new_indices.next() } else { None })
+            .collect();
+        let renumber =
+            |column: &mut u32| indices[*column as usize].map(|index| *column = index).is_some();
+        self.choice_rows.iter_mut().for_each(|row| row.columns.retain_mut(renumber));
+        self.side_rows
+            .iter_mut()
+            .for_each(|row| row.entries.retain_mut(|entry| renumber(&mut entry.0)));
+        let mut is_kept = is_kept.iter();
+        self.columns.retain(|_| is_kept.next() == Some(&true));
+    }
+
+    /// Removes each row that contains a covering row, because both would send the same message. If it
+    /// is a packing row, its other columns cannot be chosen.
+    fn remove_dominated_rows(&mut self) {
+        let rows = &mut self.choice_rows;
+        let mut rows_by_first_column = vec![Vec::new(); self.columns.len()];
+        for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.is_covering) {
+            rows_by_first_column[row.columns[0] as usize].push(index);
+        }
+        let (mut is_dominated, mut is_kept) =
+            (vec![false; rows.len()], vec![true; self.columns.len()]);
+        for index in 0..rows.len() {
+            let columns = &rows[index].columns;
+            let is_subset = |&&other: &&usize| {
+                other != index
+                    && !is_dominated[other]
+                    && rows[other]
+                        .columns
+                        .iter()
+                        .all(|column| columns.binary_search(column).is_ok())
+            };
+            let mut candidates =
+                columns.iter().flat_map(|&column| &rows_by_first_column[column as usize]);
+            let Some(&subset) = candidates.find(is_subset) else { continue };
+            is_dominated[index] = true;
+            if rows[index].is_packing {
+                for column in columns {
+                    is_kept[*column as usize] &= rows[subset].columns.binary_search(column).is_ok();
+                }
+                rows[subset].is_packing = true;
+            }
+        }
+        let mut is_dominated = is_dominated.into_iter();
+        rows.retain(|_| is_dominated.next() == Some(false));
+        self.retain_columns(&is_kept);
     }
 
     fn add_row(&mut self, row: ResidualRow) {
@@ -105,16 +167,32 @@ impl ResidualRow {
     }
 }
 
-/// Returns, by column, whether it is binary, fits into its rows, and is in no balance row, whose
+/// Returns, by column, whether it is binary or a slack that acts as one, fits into its rows, and is in no balance row, whose
 /// two sides no single reversal can hold.
 fn find_movable_columns(problem: &Problem, values: &[f64]) -> Vec<bool> {
     let is_binary = |column: usize| {
         problem.is_integer[column]
             && problem.column_upper[column] - problem.column_lower[column] == 1.0
     };
-    let mut is_movable: Vec<_> = (0..values.len()).map(is_binary).collect();
+    let is_unit_slack = |column: usize| {
+        let (entries, lower) = (problem.get_column(column), problem.column_lower[column]);
+        let is_like_binary = |(row, value): (usize, f64)| {
+            problem
+                .get_row(row)
+                .iter()
+                .find(|entry| is_binary(entry.0))
+                .is_some_and(|entry| entry.1 == value)
+        };
+        entries.len() == 1
+            && lower + 1.0 <= problem.column_upper[column]
+            && [lower, lower + 1.0].contains(&values[column])
+            && entries.iter().all(is_like_binary)
+    };
+    let is_candidate: Vec<_> =
+        (0..values.len()).map(|column| is_binary(column) || is_unit_slack(column)).collect();
+    let mut is_movable = is_candidate.clone();
     for row in 0..problem.row_count() {
-        let get_index = |column| is_binary(column).then_some(column as u32);
+        let get_index = |column: usize| is_candidate[column].then_some(column as u32);
         let residual = ResidualRow::new(problem, row, values, get_index);
         let is_positive = residual.is_positive();
         let is_balance = !is_positive && problem.row_lower[row] == problem.row_upper[row];

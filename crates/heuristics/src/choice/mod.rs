@@ -1,12 +1,11 @@
-//! Wedelin's heuristic for covering, partitioning and packing rows, 16 runs at a time.
+//! Message passing on covering, partitioning and packing rows, 16 runs at a time.
 //!
-//! A sweep sets the dual of each row between the reduced costs of its two best columns, and then
-//! pushes the two apart. As the push grows, the signs of the reduced costs settle on an integer
-//! point. A sweep takes time in the size of the matrix, and the number of sweeps does not grow with
-//! it. The points may violate a few rows. The constants come from `journal/covering-search.md`.
+//! A sweep takes time in the size of the matrix, and the number of sweeps does not grow with it. The
+//! points may violate a few rows. The constants come from `journal/covering-search.md`.
 
-mod lanes;
+mod belief;
 mod rows;
+mod wedelin;
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -14,28 +13,41 @@ use shunter_model::Problem;
 use shunter_simd::{Block, InstructionSet, LANE_COUNT, dispatch};
 
 use self::{
-    lanes::{Lanes, Pressure},
+    belief::BeliefPropagation,
     rows::BinaryRows,
+    wedelin::{Lanes, Pressure},
 };
 
 /// The sweeps that find the duals from which each run starts.
 const DUAL_SWEEP_COUNT: usize = 50;
-const FIRST_PRESSURE: f32 = 0.3;
-const LAST_PRESSURE: f32 = 0.5;
+const DUAL_PRESSURE: f32 = 0.3;
+const FIRST_PRESSURE: f32 = 0.55;
+const LAST_PRESSURE: f32 = 0.65;
 /// What a row that stays violated adds to its pressure in a run, without the rise at the end.
-const PRESSURE_GROWTH: f32 = 3.0;
+const PRESSURE_GROWTH: f32 = 2.0;
 /// The range of the random costs that make the lanes differ, in typical costs.
-const NOISE: f32 = 0.005;
+const NOISE: f32 = 0.015;
 /// A column with a higher reduced cost, in typical costs, takes no part.
-const CORE_LIMIT: f32 = 0.5;
+const CORE_LIMIT: f32 = 0.7;
+/// Nor does one that is not among this many best of a covering row.
+const CORE_ROW_LENGTH: usize = 30;
 const SWEEPS_PER_SHUFFLE: usize = 10;
 const SWEEPS_PER_SIDE_UPDATE: usize = 4;
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ChoiceMethod {
+    Wedelin,
+    /// A sweep takes about twice as long, and gives better points. `temperature` is in typical costs.
+    BeliefPropagation {
+        temperature: f32,
+    },
+}
+
 /// A search on the binary columns of a problem.
-pub struct WedelinSearch {
+pub struct ChoiceSearch {
     problem: Problem,
     rows: BinaryRows,
-    /// Under `duals`. The unit is the mean cost of the columns that the start uses.
+    /// Under `duals`. The unit is the median cost of the columns that the start uses.
     reduced_costs: Vec<f32>,
     duals: Vec<f32>,
     lanes: Lanes,
@@ -43,7 +55,7 @@ pub struct WedelinSearch {
     random: Xoshiro256PlusPlus,
 }
 
-impl WedelinSearch {
+impl ChoiceSearch {
     /// Returns `None` if the binary columns are in no choice row. The other columns keep their
     /// `start_values`.
     pub fn new(problem: &Problem, start_values: &[f64], seed: u64) -> Option<Self> {
@@ -51,8 +63,8 @@ impl WedelinSearch {
         rows.choice_rows.first()?;
         let is_used = |column: usize| start_values[column] > problem.column_lower[column];
         let used_columns = rows.columns.iter().filter(|&&column| is_used(column));
-        let unit = compute_mean_cost(problem, used_columns)
-            .or_else(|| compute_mean_cost(problem, rows.columns.iter()))
+        let unit = compute_median_cost(problem, used_columns)
+            .or_else(|| compute_median_cost(problem, rows.columns.iter()))
             .unwrap_or(1.0);
         let scale_cost = |&column: &usize| (problem.objective[column] / unit) as f32;
         let mut search = Self {
@@ -65,7 +77,7 @@ impl WedelinSearch {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         };
         search.start_lanes(start_values, 0.0);
-        let pressure = Pressure { base: FIRST_PRESSURE, growth: 0.0 };
+        let pressure = Pressure { base: DUAL_PRESSURE, growth: 0.0 };
         search.run_sweeps(DUAL_SWEEP_COUNT, &|| false, |_| pressure);
         search.duals = search.lanes.get_duals();
         for (row, dual) in search.rows.choice_rows.iter().zip(&search.duals) {
@@ -80,16 +92,25 @@ impl WedelinSearch {
     /// those in which any of them differs from `values`.
     pub fn find_points(
         &mut self,
+        method: ChoiceMethod,
         values: &[f64],
         bonus: f32,
         sweep_count: usize,
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Vec<(u32, f64)>> {
         self.start_lanes(values, bonus);
-        self.run_sweeps(sweep_count, should_stop, |progress| Pressure {
-            base: FIRST_PRESSURE + (LAST_PRESSURE - FIRST_PRESSURE) * progress,
-            growth: PRESSURE_GROWTH / sweep_count as f32 * (1.0 + 5.0 * progress.powi(8)),
-        });
+        let (p0, p1, g) = (FIRST_PRESSURE, LAST_PRESSURE, PRESSURE_GROWTH);
+        match method {
+            ChoiceMethod::BeliefPropagation { temperature } => {
+                self.propagate_beliefs(temperature, sweep_count, should_stop)
+            }
+            ChoiceMethod::Wedelin => {
+                self.run_sweeps(sweep_count, should_stop, |progress| Pressure {
+                    base: p0 + (p1 - p0) * progress,
+                    growth: g / sweep_count as f32 * (1.0 + 5.0 * progress.powi(8)),
+                })
+            }
+        }
         let mut points = vec![Vec::new(); LANE_COUNT];
         for (&column, block) in self.rows.columns.iter().zip(&self.lanes.reduced_costs) {
             let lower = self.problem.column_lower[column];
@@ -102,33 +123,57 @@ impl WedelinSearch {
         points
     }
 
-    /// Removes the expensive columns, unless they are in use.
+    /// Keeps the columns in use, and the cheap ones among the best of each covering row.
     fn restrict_to_core(&mut self, is_used: impl Fn(usize) -> bool) {
-        let BinaryRows { columns, choice_rows, side_rows } = &mut self.rows;
-        let (mut indices, mut kept_count) = (vec![None; columns.len()], 0);
-        for old in 0..columns.len() {
-            if self.reduced_costs[old] <= CORE_LIMIT || is_used(columns[old]) {
-                (columns[kept_count], self.reduced_costs[kept_count]) =
-                    (columns[old], self.reduced_costs[old]);
-                indices[old] = Some(kept_count as u32);
-                kept_count += 1;
-            }
+        let get_cost = |column: &u32| self.reduced_costs[*column as usize];
+        let covering_rows = || self.rows.choice_rows.iter().filter(|row| row.is_covering);
+        let mut is_kept = vec![true; self.reduced_costs.len()];
+        covering_rows()
+            .flat_map(|row| &row.columns)
+            .for_each(|&column| is_kept[column as usize] = false);
+        let (length, limit) = (CORE_ROW_LENGTH, CORE_LIMIT);
+        for row in covering_rows() {
+            let mut columns = row.columns.clone();
+            columns.sort_unstable_by(|first, second| get_cost(first).total_cmp(&get_cost(second)));
+            columns.iter().take(length).for_each(|&column| is_kept[column as usize] = true);
         }
-        columns.truncate(kept_count);
-        self.reduced_costs.truncate(kept_count);
-        let renumber =
-            |column: &mut u32| indices[*column as usize].map(|index| *column = index).is_some();
-        choice_rows.iter_mut().for_each(|row| row.columns.retain_mut(renumber));
-        side_rows.iter_mut().for_each(|row| row.entries.retain_mut(|entry| renumber(&mut entry.0)));
+        for ((is_kept, &cost), &column) in
+            is_kept.iter_mut().zip(&self.reduced_costs).zip(&self.rows.columns)
+        {
+            *is_kept = (*is_kept && cost <= limit) || is_used(column);
+        }
+        self.rows.retain_columns(&is_kept);
+        let mut is_kept = is_kept.into_iter();
+        self.reduced_costs.retain(|_| is_kept.next() == Some(true));
+    }
+
+    /// Leaves the negated beliefs as the reduced costs of the lanes.
+    fn propagate_beliefs(
+        &mut self,
+        temperature: f32,
+        sweep_count: usize,
+        should_stop: &dyn Fn() -> bool,
+    ) {
+        let scale_blocks = |blocks: Vec<Block>, factor: f32| {
+            blocks.into_iter().map(|block| Block(block.0.map(|value| factor * value))).collect()
+        };
+        let beliefs =
+            scale_blocks(std::mem::take(&mut self.lanes.reduced_costs), -1.0 / temperature);
+        let duals = self.duals.iter().map(|dual| dual / temperature);
+        let mut propagation = BeliefPropagation::new(&self.rows, beliefs, duals);
+        propagation.run_sweeps(self.instruction_set, sweep_count, &mut self.random, should_stop);
+        self.lanes.reduced_costs = scale_blocks(propagation.beliefs, -temperature);
     }
 
     fn start_lanes(&mut self, values: &[f64], bonus: f32) {
+        let noise_range = NOISE;
         self.lanes.reduced_costs.clear();
         for (&column, &cost) in self.rows.columns.iter().zip(&self.reduced_costs) {
             let is_used = values[column] > self.problem.column_lower[column];
             let cost = cost - if is_used { bonus } else { 0.0 };
             let noise = self.random.random::<u128>().to_le_bytes();
-            let block = Block(noise.map(|byte| cost + NOISE * (f32::from(byte) / 255.0 - 0.5)));
+            let block =
+                Block(noise.map(|byte| cost + noise_range * (f32::from(byte) / 255.0 - 0.5)));
             self.lanes.reduced_costs.push(block);
         }
         self.lanes.reset_messages(&self.rows, &self.duals);
@@ -167,11 +212,12 @@ impl WedelinSearch {
 }
 
 /// Returns `None` if all of `columns` are free of cost.
-fn compute_mean_cost<'a>(
+fn compute_median_cost<'a>(
     problem: &Problem,
     columns: impl Iterator<Item = &'a usize>,
 ) -> Option<f64> {
-    let costs = columns.map(|&column| problem.objective[column].abs()).filter(|&cost| cost > 0.0);
-    let (sum, count) = costs.fold((0.0, 0.0), |(sum, count), cost| (sum + cost, count + 1.0));
-    (count > 0.0).then_some(sum / count)
+    let mut costs: Vec<_> =
+        columns.map(|&column| problem.objective[column].abs()).filter(|&cost| cost > 0.0).collect();
+    costs.sort_unstable_by(f64::total_cmp);
+    costs.get(costs.len() / 2).copied()
 }

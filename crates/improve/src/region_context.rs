@@ -1,0 +1,43 @@
+//! Lets code that is written for a whole job run on a subproblem, within a deadline.
+
+use std::time::Instant;
+
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::Problem;
+use shunter_relax::CertifiedBound;
+use shunter_task::{SubMip, SubMipResult, Submission, TaskContext};
+
+/// One thread of `parent`. No solution, bound or gain of `problem` reaches the job.
+pub(crate) struct RegionContext<'a> {
+    pub parent: &'a mut dyn TaskContext,
+    pub problem: &'a Problem,
+    pub deadline: Instant,
+}
+
+impl TaskContext for RegionContext<'_> {
+    fn should_stop(&self) -> bool {
+        self.parent.should_stop() || Instant::now() > self.deadline
+    }
+
+    fn get_random(&mut self) -> &mut Xoshiro256PlusPlus {
+        self.parent.get_random()
+    }
+
+    fn submit_solution(&mut self, values: &[f64]) -> Submission {
+        let verdict = self.problem.verify_solution(&mut values.to_vec());
+        verdict.map_or(Submission::Rejected, |objective| Submission::Feasible { objective })
+    }
+
+    fn raise_bound(&self, _bound: CertifiedBound) {}
+
+    fn record_gain(&self, _gain: f64) {}
+
+    fn solve_sub_mip(&mut self, sub_mip: &SubMip) -> SubMipResult {
+        let deadline = Some(sub_mip.deadline.map_or(self.deadline, |time| time.min(self.deadline)));
+        self.parent.solve_sub_mip(&SubMip { deadline, ..*sub_mip })
+    }
+
+    fn reserve_threads(&self, _thread_count: usize) -> usize {
+        1
+    }
+}

@@ -1,0 +1,88 @@
+//! Solves a region again from its relaxation, and improves that solution by a nested search before it
+//! is compared with the current one. A raw dive rarely beats a polished solution, but it often has the
+//! better global structure, such as fewer vehicles, which no local move can reach.
+
+use std::time::{Duration, Instant};
+
+use rand::seq::IndexedRandom;
+use shunter_lns::{Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, WorkingPoint};
+use shunter_task::{Solution, TaskContext};
+
+use crate::{
+    lineage::Lineage,
+    methods::find_dive_point,
+    neighbourhood::NeighbourhoodSearch,
+    population::{Population, project_objective},
+    region_context::RegionContext,
+};
+
+/// See [`find_dive_point`].
+const BIASES: [f64; 2] = [0.0, 0.01];
+/// The first period of the nested search, as a share of the time of the dive. Each later one doubles.
+const FIRST_PERIOD_SHARE: f64 = 0.5;
+const MAX_PERIOD_COUNT: u32 = 3;
+
+/// Returns the fusion of the new solution with the start, and the new solution itself.
+pub(crate) fn restart_region(
+    context: &mut dyn TaskContext,
+    subproblem: &Subproblem,
+    relaxation: GuidedRelaxation,
+    effort: f64,
+    population: &Population,
+) -> Option<[Vec<f64>; 2]> {
+    let (Subproblem { problem, start_values, .. }, started_at) = (subproblem, Instant::now());
+    let bias = *BIASES.choose(context.get_random())?;
+    let values = find_dive_point(context, subproblem, &relaxation, bias, effort)?;
+    let (point, dive_time) = (WorkingPoint::new(problem, values), started_at.elapsed());
+    let (dive_objective, is_feasible) = (point.get_objective(), point.is_feasible());
+    let values = match is_feasible {
+        true => {
+            let guide = Guide::new(&relaxation.problem, relaxation.values, &relaxation.duals);
+            improve_point(context, subproblem, (point, &guide), dive_time, population)
+        }
+        false => point.get_values().to_vec(),
+    };
+    let mut fusion = Fusion::new(problem, start_values.clone());
+    let gain = fusion.absorb_point((0..).zip(values.iter().copied()), context.get_random());
+    let (objective, size) = (problem.compute_objective(&values), problem.nonzero_count());
+    tracing::trace!(
+        size,
+        bias,
+        ?dive_time,
+        is_feasible,
+        dive_objective,
+        objective,
+        gain,
+        "restart"
+    );
+    Some([fusion.get_values().to_vec(), values])
+}
+
+/// Searches around `point` until it has passed the start, whose objective is 0, or is not projected to.
+fn improve_point(
+    context: &mut dyn TaskContext,
+    Subproblem { problem, start_values, .. }: &Subproblem,
+    (point, guide): (WorkingPoint, &Guide),
+    dive_time: Duration,
+    population: &Population,
+) -> Vec<f64> {
+    let structure = &RowStructure::new(problem);
+    let donors = &[Solution { objective: 0.0, values: start_values[..].into() }];
+    let search = NeighbourhoodSearch { structure, guide, donors, population: None };
+    let lineage = Lineage::new(point, population.create_strategy_table());
+    for index in 0..MAX_PERIOD_COUNT {
+        let period = dive_time.mul_f64(FIRST_PERIOD_SHARE) * (1 << index);
+        let (previous_objective, deadline) = (lineage.get_objective(), Instant::now() + period);
+        // The last attempt of a period may take as long again.
+        let context = &mut RegionContext { parent: context, problem, deadline: deadline + period };
+        while lineage.get_objective() >= 0.0 && Instant::now() < deadline && !context.should_stop()
+        {
+            search.improve_lineage(context, &lineage, 0.5 * period.as_secs_f64());
+        }
+        if project_objective(previous_objective, lineage.get_objective()) >= 0.0 {
+            break;
+        }
+    }
+    population.record_strategies(&lineage);
+    lineage.get_point().get_values().to_vec()
+}
