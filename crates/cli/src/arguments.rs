@@ -247,6 +247,13 @@ pub struct JobArguments {
     /// A label
     #[arg(long, value_name = "TEXT")]
     pub name: Option<String>,
+    /// Let the rows that match PATTERN (wildcards * and ?) be violated, at PENALTY per unit
+    /// [default: at least 1,000 times the largest cost]. Repeatable; the last match applies
+    #[arg(long, value_name = "PATTERN[=PENALTY]")]
+    pub relax_rows: Vec<String>,
+    /// Charge P for each unit by which an integer variable differs from the start
+    #[arg(long, value_name = "P", value_parser = parse_nonnegative, allow_negative_numbers = true)]
+    pub change_penalty: Option<f64>,
     /// Only solutions with objective V or better are of interest
     #[arg(long, value_name = "V", value_parser = parse_finite, allow_hyphen_values = true)]
     pub cutoff: Option<f64>,
@@ -269,9 +276,24 @@ pub struct ResultArguments {
     /// Rewrite this file at each committed improvement
     #[arg(long, value_name = "FILE")]
     pub solution: Option<PathBuf>,
+    /// At the end, write the names of all conflicting rows of an infeasible model
+    #[arg(long, value_name = "FILE")]
+    pub conflict: Option<PathBuf>,
+    /// At the end, write all rows of --relax-rows that the solution violates, with their amounts
+    #[arg(long, value_name = "FILE")]
+    pub violations: Option<PathBuf>,
     /// Exit with 1 if there is no solution
     #[arg(long)]
     pub require_solution: bool,
+}
+
+impl ResultArguments {
+    /// Yields the name and the value of each option that gives an output file.
+    pub fn iter_paths(&self) -> impl Iterator<Item = (&'static str, &PathBuf)> {
+        let paths = [&self.solution, &self.conflict, &self.violations];
+        let options = ["--solution", "--conflict", "--violations"].into_iter().zip(paths);
+        options.filter_map(|(option, path)| Some((option, path.as_ref()?)))
+    }
 }
 
 #[derive(Args)]

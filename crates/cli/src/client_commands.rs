@@ -10,7 +10,7 @@ use shunter_transport::ClusterConfig;
 use crate::{
     CommandResult,
     arguments::{ClusterCommand, JobArguments, ResultArguments, SolveArguments, UpdateArguments},
-    file_commands::{check_output_path, read_upload, write_file},
+    file_commands::{check_result_paths, read_upload, write_file},
     output::{Output, describe_cluster, describe_jobs, print_notice, print_warnings, quote_path},
     watch::JobWatcher,
 };
@@ -33,7 +33,7 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             output.print_result(&status, &describe_cluster(&status))
         }
         ClusterCommand::Wait { target, result } => {
-            result.solution.as_deref().map(check_output_path).transpose()?;
+            check_result_paths(&result, None)?;
             let client = create_client(&target.cluster.path)?;
             wait_for_job(&client, &target.cluster.path, &target.job, &result, output).await
         }
@@ -97,7 +97,7 @@ async fn wait_for_job(
     output: Output,
 ) -> CommandResult {
     let stop = crate::watch_stop_signals()?;
-    let mut watcher = JobWatcher::new(job_id, result.solution.as_deref(), output);
+    let mut watcher = JobWatcher::new(job_id, result, output);
     if let Some(job) = stop.run_until_cancelled(watcher.wait_for_end(client)).await {
         return output.print_outcome(&job?, result.require_solution);
     }
@@ -134,6 +134,8 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
         count: job.count,
         audit: job.audit,
         seed: job.seed,
+        relax_rows: job.relax_rows.clone(),
+        change_penalty: job.change_penalty,
     }
 }
 

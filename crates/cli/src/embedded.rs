@@ -172,7 +172,8 @@ async fn submit_or_resume(
     let job = service.submit_job(submission.clone()).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
-             --cutoff or --count; pass another --data-dir",
+             --cutoff, --count, --relax-rows or --change-penalty; \
+             pass another --data-dir",
             directory.display(),
             previous.model.name,
         )),
@@ -202,7 +203,8 @@ async fn submit_or_resume(
         .print_progress("The earlier run pruned with a larger gap. Restarting from its solution.");
     let options = &mut submission.options;
     (options.request_id, options.start_job, options.replace) = (None, Some(job.job_id), true);
-    submission.start = None;
+    // The start of a change penalty stays its reference.
+    submission.start.take_if(|_| options.change_penalty.is_none());
     service.submit_job(submission).await
 }
 
@@ -225,7 +227,7 @@ async fn run_job(
         service.cancel_job(job_id).await?;
         std::future::pending().await
     };
-    let mut watcher = JobWatcher::new(job_id, arguments.result.solution.as_deref(), output);
+    let mut watcher = JobWatcher::new(job_id, &arguments.result, output);
     tokio::select! {
         // The worker is part of this process, also when it has just stopped.
         result = watcher.wait_for_end(service) => Ok(JobStatus { worker_count: 1, thread_count, ..result? }),

@@ -1,17 +1,18 @@
 //! The commands that work on files alone, and the file access of the others.
 
-use std::{path::Path, process::ExitCode};
+use std::{collections::HashMap, path::Path, process::ExitCode};
 
 use serde_json::json;
 use shunter_client::{ApiError, MAX_UPLOAD_BYTES, Upload, format_objective};
 use shunter_model::{
-    Model, ParsedModel, Violation, read_model_with_warnings, read_solution, write_file_atomically,
-    write_mps_file,
+    Logic, Model, ParsedModel, Violation, read_model_with_warnings, read_solution,
+    write_file_atomically, write_mps_with_logic,
 };
+use shunter_reformulate::reformulate_model;
 
 use crate::{
     CommandResult,
-    arguments::{FileCommand, ModelFile},
+    arguments::{FileCommand, ModelFile, ResultArguments},
     output::{Output, print_warnings},
 };
 
@@ -24,12 +25,14 @@ pub fn run_command(command: FileCommand, output: Output) -> CommandResult {
         FileCommand::Check { model, solution } => check_solution(&model, &solution, output),
         FileCommand::Convert { model, output: path } => {
             check_output_path(&path)?;
-            save_model(&load_model(&model)?, &path, output)
+            let ParsedModel { model, logic, .. } = load_model(&model)?;
+            save_model(&model, &logic, &path, output)
         }
         FileCommand::Generate { generator, output: path } => {
             let path = path.ok_or_else(|| ApiError::bad_input("generate needs --output FILE"))?;
             check_output_path(&path)?;
-            save_model(&generator.generate_model().map_err(ApiError::bad_input)?, &path, output)
+            let model = generator.generate_model().map_err(ApiError::bad_input)?;
+            save_model(&model, &Logic::default(), &path, output)
         }
     }
 }
@@ -38,14 +41,15 @@ pub fn parse_model_file(file: &ModelFile) -> Result<ParsedModel, ApiError> {
     read_model_with_warnings(&file.model, file.format).map_err(ApiError::bad_file)
 }
 
-fn load_model(file: &ModelFile) -> Result<Model, ApiError> {
+fn load_model(file: &ModelFile) -> Result<ParsedModel, ApiError> {
     let parsed = parse_model_file(file)?;
     print_warnings(&parsed.warnings);
-    Ok(parsed.model)
+    Ok(parsed)
 }
 
-fn save_model(model: &Model, path: &Path, output: Output) -> CommandResult {
-    write_mps_file(model, path).map_err(ApiError::failed)?;
+fn save_model(model: &Model, logic: &Logic, path: &Path, output: Output) -> CommandResult {
+    write_file_atomically(path, |file| write_mps_with_logic(model, logic, file))
+        .map_err(ApiError::failed)?;
     let summary = model.compute_summary();
     let text = format!(
         "Wrote {}: {} rows, {} columns, {} nonzeros",
@@ -61,17 +65,27 @@ fn save_model(model: &Model, path: &Path, output: Output) -> CommandResult {
 
 /// An unsupported feature is an error here too, so that a script can test a model before a run.
 fn inspect_model(file: &ModelFile, output: Output) -> CommandResult {
-    let ParsedModel { model, warnings } = parse_model_file(file)?;
+    let ParsedModel { model, logic, warnings } = parse_model_file(file)?;
     print_warnings(&warnings);
     let summary = model.compute_summary();
     let mut result = json!(summary);
     result["warnings"] = json!(warnings);
-    output.print_result(&result, &summary.to_string())
+    let mut text = summary.to_string();
+    for (field, label, count) in [
+        ("indicator_count", "Indicators", logic.indicators.len()),
+        ("sos_count", "SOS", logic.sets.len()),
+        ("semicontinuous_count", "Semicont.", logic.semicontinuous.len()),
+    ] {
+        result[field] = json!(count);
+        text.extend((count > 0).then(|| format!("\n{label:<10} {count}")));
+    }
+    reformulate_model(model, &logic, &Default::default()).map_err(ApiError::bad_input)?;
+    output.print_result(&result, &text)
 }
 
 fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> CommandResult {
     let solution = read_solution(solution_file).map_err(ApiError::bad_file)?;
-    let model = load_model(file)?;
+    let ParsedModel { model, logic, .. } = load_model(file)?;
     let matched = model.match_solution(&solution).map_err(ApiError::bad_file)?;
     let values = matched.to_dense();
     let (objective, violations) = match model.check_solution(&values) {
@@ -93,22 +107,27 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
     }
     print_warnings(&warnings);
     let unknown_names = &matched.unknown_names;
-    let problem_count = violations.len() + unknown_names.len();
+    let logic_violations = logic.find_violations(&model, &values);
+    let violation_count = violations.len() + logic_violations.len();
+    let problem_count = violation_count + unknown_names.len();
     let describe_violation = |violation: &Violation| {
         let name = model.get_violation_name(violation);
         json!({ "kind": violation.kind, "name": name, "value": violation.value, "limit": violation.limit })
     };
+    let entries = (violations.iter().map(describe_violation))
+        .chain(logic_violations.iter().map(|violation| json!(violation)));
     let result = json!({
         "feasible": problem_count == 0,
         "objective": objective,
-        "violation_count": violations.len(),
-        "violations": Vec::from_iter(violations.iter().take(MAX_LISTED_COUNT).map(describe_violation)),
+        "violation_count": violation_count,
+        "violations": Vec::from_iter(entries.take(MAX_LISTED_COUNT)),
         "unknown_name_count": unknown_names.len(),
         "unknown_names": unknown_names[..unknown_names.len().min(MAX_LISTED_COUNT)],
         "warnings": warnings,
     });
     let lines = (unknown_names.iter().map(|name| format!("column {name} is not in the model")))
-        .chain(violations.iter().map(|violation| model.describe_violation(violation)));
+        .chain(violations.iter().map(|violation| model.describe_violation(violation)))
+        .chain(logic_violations.iter().map(|violation| violation.description.clone()));
     let lines: String = lines.take(MAX_LISTED_COUNT).map(|line| format!("\n  {line}")).collect();
     let text = match problem_count {
         0 => format!("Feasible. Objective {}", format_objective(Some(objective))),
@@ -139,16 +158,20 @@ pub fn check_output_path(path: &Path) -> Result<(), ApiError> {
     Err(ApiError::bad_input(format!("cannot write {}: {cause}", path.display())))
 }
 
-/// As [`check_output_path`], and refuses to replace the model with its solution.
-pub fn check_solution_path(path: &Path, model_path: &Path) -> Result<(), ApiError> {
-    if path
-        .canonicalize()
-        .is_ok_and(|path| model_path.canonicalize().is_ok_and(|model| path == model))
-    {
-        let message = format!("--solution {} is the model file; give another path", path.display());
-        return Err(ApiError::bad_input(message));
+/// As [`check_output_path`], and refuses to replace the model or one result with another.
+pub fn check_result_paths(result: &ResultArguments, model: Option<&Path>) -> Result<(), ApiError> {
+    let resolve_path =
+        |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path)).ok();
+    let mut owners = HashMap::from([(model.and_then(resolve_path), "model")]);
+    for (option, path) in result.iter_paths() {
+        check_output_path(path)?;
+        if let Some(owner) = owners.insert(resolve_path(path), option) {
+            let message =
+                format!("{option} {} is the {owner} file; give another path", path.display());
+            return Err(ApiError::bad_input(message));
+        }
     }
-    check_output_path(path)
+    Ok(())
 }
 
 pub fn write_file(path: &Path, content: &[u8]) -> Result<(), ApiError> {

@@ -15,6 +15,7 @@ mod node;
 mod output;
 mod progress;
 mod recover;
+mod row_files;
 mod up;
 mod watch;
 
@@ -74,9 +75,7 @@ fn run_process(cli: Cli, output: Output) -> CommandResult {
 async fn run_command(command: Command, output: Output) -> CommandResult {
     match command {
         Command::Solve(solve) => {
-            if let Some(path) = &solve.result.solution {
-                file_commands::check_solution_path(path, &solve.job.model.model)?;
-            }
+            file_commands::check_result_paths(&solve.result, Some(&solve.job.model.model))?;
             let is_local = solve.threads.is_some() || solve.data_dir.is_some();
             let default_cluster = std::env::var_os(CLUSTER_VARIABLE)
                 .filter(|path| !is_local && !path.is_empty())

@@ -4,12 +4,13 @@ use std::{io::Write, path::Path, process::ExitCode};
 
 use serde::Serialize;
 use shunter_client::{
-    ApiError, ClusterStatus, ErrorCode, JobState, JobStatus, format_count, format_duration,
-    format_gap, format_objective,
+    ApiError, ClusterStatus, ErrorCode, JobState, JobStatus, PlanSummary, format_count,
+    format_duration, format_gap, format_objective,
 };
 
 /// `shunter status` shows this many machines without `--json`.
 const MAX_MACHINE_ROWS: usize = 20;
+const MAX_VIOLATED_ROWS: usize = 20;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -146,7 +147,34 @@ fn describe_job(job: &JobStatus) -> String {
         ("Uncertified bounds", format_positive(job.uncertified_bound_count)),
         ("Quarantined leaves", format_positive(job.quarantined_leaf_count)),
     ];
-    format_table(rows.into_iter().filter_map(|(label, value)| Some([label.to_owned(), value?])))
+    let rows = rows.into_iter().chain(job.plan.iter().flat_map(describe_plan));
+    format_table(rows.filter_map(|(label, value)| Some([label.to_owned(), value?])))
+}
+
+fn describe_plan(plan: &PlanSummary) -> Vec<(&'static str, Option<String>)> {
+    let format_value = |value| format_objective(Some(value));
+    let changes = plan.change_count.zip(plan.changed_variable_count).map(|(units, variables)| {
+        format!("{} in {} variables", format_count(units), format_count(variables))
+    });
+    let count = plan.violated_row_count;
+    let total =
+        format!("{}, by {} in all", format_count(count), format_value(plan.total_violation));
+    let mut lines = vec![
+        ("True cost", Some(format_value(plan.true_cost))),
+        ("Violated rows", (count > 0 || changes.is_none()).then_some(total)),
+    ];
+    lines.extend(plan.violated_rows.iter().take(MAX_VIOLATED_ROWS).map(|row| {
+        let relation = if row.activity < row.limit { "least" } else { "most" };
+        let [activity, limit, penalty] = [row.activity, row.limit, row.penalty].map(format_value);
+        let name = &row.name;
+        (
+            "",
+            Some(format!("{name}: {activity} instead of at {relation} {limit}, at {penalty} each")),
+        )
+    }));
+    let hint = "... (--violations FILE writes all of them)".to_owned();
+    lines.extend([("", (count > MAX_VIOLATED_ROWS).then_some(hint)), ("Changes", changes)]);
+    lines
 }
 
 pub fn describe_jobs(jobs: &[JobStatus]) -> String {

@@ -7,8 +7,9 @@ use shunter_api::{describe_job, format_solution};
 use shunter_client::{ApiError, ErrorCode, JobStatus, format_objective};
 use shunter_coordinator::LedgerMachine;
 use shunter_ledger::{BlobHash, JobRecord};
-use shunter_model::{Array, Model};
+use shunter_model::Array;
 use shunter_protocol::decode_incumbent;
+use shunter_reformulate::JobModel;
 use shunter_replication::{FileDisk, OfflineState, force_recovery, read_offline_state};
 
 use crate::{
@@ -92,7 +93,7 @@ async fn extract_solution(
         })?;
     let load_blob = async |hash: BlobHash| offline.get_blob(hash.0).await.map_err(ApiError::failed);
     let model_blob = Array::from_owner(load_blob(record.spec.model).await?);
-    let model = Model::decode_blob(model_blob).map_err(ApiError::failed)?;
+    let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
     let base = match incumbent.base_blob {
         Some(hash) => Some(load_blob(hash).await?),
         None => None,

@@ -1,11 +1,14 @@
 //! Follows a job to its end, and keeps the solution file current.
 
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
 use shunter_api::Service;
-use shunter_client::{ApiError, Client, JobSolution, JobStatus};
+use shunter_client::{ApiError, Client, JobConflict, JobSolution, JobStatus, JobViolations};
 
-use crate::{file_commands::write_file, output::Output, progress::SolverLog};
+use crate::{
+    arguments::ResultArguments, file_commands::write_file, output::Output, progress::SolverLog,
+    row_files::write_row_files,
+};
 
 /// The refresh interval of the live line. An improvement or the end of the job ends a poll at once.
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -14,6 +17,8 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 pub trait JobSource {
     async fn poll_status(&self, job_id: &str, revision: &str) -> Result<JobStatus, ApiError>;
     async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError>;
+    async fn fetch_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError>;
+    async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError>;
 }
 
 impl JobSource for Client {
@@ -23,6 +28,14 @@ impl JobSource for Client {
 
     async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
         self.get_solution(job_id).await
+    }
+
+    async fn fetch_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
+        self.get_conflict(job_id).await
+    }
+
+    async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
+        self.get_violations(job_id).await
     }
 }
 
@@ -34,11 +47,19 @@ impl JobSource for Service {
     async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
         self.get_solution(job_id).await
     }
+
+    async fn fetch_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
+        self.get_conflict(job_id).await
+    }
+
+    async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
+        self.get_violations(job_id).await
+    }
 }
 
 pub struct JobWatcher<'a> {
     job_id: String,
-    solution_file: Option<&'a Path>,
+    result: &'a ResultArguments,
     output: Output,
     log: Option<SolverLog>,
     /// The latest status. The solution file holds the solution with its objective.
@@ -47,16 +68,9 @@ pub struct JobWatcher<'a> {
 }
 
 impl<'a> JobWatcher<'a> {
-    pub fn new(job_id: &str, solution_file: Option<&'a Path>, output: Output) -> Self {
+    pub fn new(job_id: &str, result: &'a ResultArguments, output: Output) -> Self {
         let job_id = job_id.to_owned();
-        Self {
-            job_id,
-            solution_file,
-            output,
-            log: None,
-            last_status: None,
-            has_reported_outage: false,
-        }
+        Self { job_id, result, output, log: None, last_status: None, has_reported_outage: false }
     }
 
     /// Returns the final status. Cancel safe.
@@ -86,7 +100,7 @@ impl<'a> JobWatcher<'a> {
         let last_status = self.last_status.as_ref();
         let revision = last_status.map_or("", |job| &job.revision);
         let mut job = source.poll_status(&self.job_id, revision).await?;
-        if let Some(path) = self.solution_file
+        if let Some(path) = &self.result.solution
             && job.objective != last_status.and_then(|job| job.objective)
         {
             let solution = source.fetch_solution(&self.job_id).await?;
@@ -98,6 +112,9 @@ impl<'a> JobWatcher<'a> {
         }
         self.log.get_or_insert_with(|| SolverLog::start(&job, self.output)).record_status(&job);
         self.last_status = Some(job.clone());
+        if job.status.is_finished() {
+            write_row_files(source, &job, self.result).await?;
+        }
         Ok(job)
     }
 }

@@ -12,8 +12,8 @@ use shunter_transport::{ClusterConfig, Member};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobHistory, JobList, JobOptions,
-    JobSolution, JobStatus, JobUpdate, MAX_UPLOAD_BYTES, NewReplica,
+    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobConflict, JobHistory, JobList,
+    JobOptions, JobSolution, JobStatus, JobUpdate, JobViolations, MAX_UPLOAD_BYTES, NewReplica,
     failover::{LeaderRouter, build_base_url, send_request},
 };
 
@@ -108,6 +108,14 @@ impl Client {
 
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
         self.get_json(&build_job_path(job_id, "/solution")?).await
+    }
+
+    pub async fn get_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
+        self.get_json(&build_job_path(job_id, "/conflict")?).await
+    }
+
+    pub async fn get_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
+        self.get_json(&build_job_path(job_id, "/violations")?).await
     }
 
     pub async fn get_history(&self, job_id: &str) -> Result<JobHistory, ApiError> {

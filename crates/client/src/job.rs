@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use shunter_tree::ThreadSeconds;
 use utoipa::ToSchema;
 
+use crate::PlanSummary;
+
 /// The options of a new job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -31,6 +33,13 @@ pub struct JobOptions {
     /// Retain the refinements for the audit export.
     pub audit: bool,
     pub seed: u64,
+    // A client of version 0.1.0 refuses a status with unknown options, so unused ones are omitted.
+    /// `PATTERN[=PENALTY]`: the matching rows may be violated, at this penalty per unit.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub relax_rows: Vec<String>,
+    /// The charge for each unit by which an integer variable differs from the start.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub change_penalty: Option<f64>,
 }
 
 /// A change to a job. An omitted field keeps its value.
@@ -156,7 +165,7 @@ pub struct JobStatus {
     pub job_id: String,
     pub name: Option<String>,
     pub status: JobState,
-    /// The objective of the best solution, constant included.
+    /// The objective of the best solution, constant and penalties included.
     pub objective: Option<f64>,
     /// No solution is better than this value.
     pub bound: Option<f64>,
@@ -194,6 +203,7 @@ pub struct JobStatus {
     pub options: JobOptions,
     pub model: ModelSummary,
     pub start: Option<StartReport>,
+    pub plan: Option<PlanSummary>,
     pub warnings: Vec<String>,
     /// Changes when `status` or `objective` changes. A long poll passes it back.
     pub revision: String,

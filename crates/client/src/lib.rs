@@ -12,6 +12,7 @@ mod error;
 mod failover;
 mod format;
 mod job;
+mod plan;
 mod timeouts;
 
 pub use client::{Client, Upload};
@@ -23,6 +24,7 @@ pub use job::{
     JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate, ModelSummary,
     Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
+pub use plan::{JobConflict, JobViolations, PlanSummary, ViolatedRow};
 pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, send_with_timeout};
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.

@@ -12,6 +12,9 @@ const _: () = assert!(cfg!(target_endian = "little"), "blobs store arrays in lit
 
 const ALIGNMENT: usize = 8;
 const MODEL_TAG: [u8; 8] = *b"SHMODEL1";
+/// Version 2 has an attachment before the problem. A model without one is still written as version 1,
+/// so that its hash identifies a stored job.
+const ATTACHMENT_TAG: [u8; 8] = *b"SHMODEL2";
 const PROBLEM_TAG: [u8; 8] = *b"SHPROBL1";
 
 /// The bytes are not a valid encoding.
@@ -142,6 +145,30 @@ impl AsRef<[u8]> for AlignedBytes {
     }
 }
 
+/// Returns a reader at the problem of a model blob of any version.
+fn open_model(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
+    if !bytes.starts_with(&ATTACHMENT_TAG) {
+        return BlobReader::new(bytes, MODEL_TAG);
+    }
+    let mut reader = BlobReader::new(bytes, ATTACHMENT_TAG)?;
+    reader.read_array::<u8>()?;
+    Ok(reader)
+}
+
+/// Converts `model_blob` from version 1 to version 2.
+pub fn add_attachment(mut model_blob: Vec<u8>, attachment: &impl Serialize) -> Vec<u8> {
+    assert!(model_blob.starts_with(&MODEL_TAG), "model_blob must have version 1");
+    let mut writer = BlobWriter::new(ATTACHMENT_TAG);
+    writer.write_value(attachment);
+    model_blob.splice(..MODEL_TAG.len(), writer.into_bytes());
+    model_blob
+}
+
+pub fn decode_attachment<T: DeserializeOwned>(bytes: Array<u8>) -> Result<Option<T>, DecodeError> {
+    let has_attachment = bytes.starts_with(&ATTACHMENT_TAG);
+    has_attachment.then(|| BlobReader::new(bytes, ATTACHMENT_TAG)?.read_value()).transpose()
+}
+
 impl Problem {
     pub fn encode_blob(&self) -> Vec<u8> {
         let mut writer = BlobWriter::new(PROBLEM_TAG);
@@ -151,8 +178,10 @@ impl Problem {
 
     /// Decodes a problem blob, or the problem of a model blob without touching its names.
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        let tag = if bytes.starts_with(&PROBLEM_TAG) { PROBLEM_TAG } else { MODEL_TAG };
-        BlobReader::new(bytes, tag)?.read_problem()
+        match bytes.starts_with(&PROBLEM_TAG) {
+            true => BlobReader::new(bytes, PROBLEM_TAG)?.read_problem(),
+            false => open_model(bytes)?.read_problem(),
+        }
     }
 }
 
@@ -165,7 +194,7 @@ impl Model {
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        let mut reader = BlobReader::new(bytes, MODEL_TAG)?;
+        let mut reader = open_model(bytes)?;
         let problem = reader.read_problem()?;
         let (name, sense, column_names, row_names): (String, Sense, Vec<String>, Vec<String>) =
             reader.read_value()?;

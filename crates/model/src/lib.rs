@@ -5,7 +5,9 @@
 
 mod array;
 mod blob;
+mod conflict;
 mod locality;
+mod logic;
 mod matrix;
 mod named_solution;
 mod problem;
@@ -18,8 +20,12 @@ mod verify;
 mod write;
 
 pub use array::Array;
-pub use blob::{BlobReader, BlobWriter, DecodeError};
+pub use blob::{BlobReader, BlobWriter, DecodeError, add_attachment, decode_attachment};
+pub use conflict::{describe_conflict, split_conflict};
 pub use locality::order_by_clusters;
+pub use logic::{
+    Condition, Indicator, Logic, LogicViolation, OrderedSet, Semicontinuous, is_nonzero,
+};
 pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
 pub use problem::{Model, Problem, ProblemBuilder, Sense};
@@ -36,6 +42,6 @@ pub use verify::{
 };
 pub use write::{
     file::write_file_atomically,
-    mps::{write_mps, write_mps_file},
-    solution::write_solution,
+    mps::{write_mps, write_mps_file, write_mps_with_logic},
+    solution::{write_named_values, write_solution},
 };

@@ -3,7 +3,10 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Model;
+use crate::{Model, read::text::is_invisible};
+
+/// What people type around a name in a solution file.
+pub(crate) const NAME_DELIMITERS: [char; 7] = [',', ';', ':', '=', '"', '\'', '{'];
 
 /// The content of a solution file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,13 +21,24 @@ pub struct NamedSolution {
     pub assumptions: Vec<NameAssumption>,
 }
 
-/// What the reader assumed about the model in order to interpret an ambiguous line.
+/// What the reader assumed in order to interpret an ambiguous line: `text` names no column, except
+/// as a whole if `is_name`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NameAssumption {
-    pub name: String,
-    pub is_column: bool,
+    pub text: String,
+    pub is_name: bool,
     /// The error if the assumption is false, as `FILE:LINE: CAUSE`.
     pub message: String,
+}
+
+impl NameAssumption {
+    fn is_true(&self, is_column: impl Fn(&str) -> bool) -> bool {
+        let names_column = |word: &str| {
+            is_column(word)
+                || is_column(word.replace(is_invisible, "").trim_matches(NAME_DELIMITERS))
+        };
+        self.is_name && is_column(&self.text) || !self.text.split_whitespace().any(names_column)
+    }
 }
 
 /// A [`NamedSolution`] in the column order of a model.
@@ -67,7 +81,7 @@ impl Model {
         let columns: HashMap<&str, usize> =
             self.column_names.iter().map(String::as_str).zip(0..).collect();
         for assumption in &solution.assumptions {
-            if columns.contains_key(assumption.name.as_str()) != assumption.is_column {
+            if !assumption.is_true(|name| columns.contains_key(name)) {
                 return Err(assumption.message.clone());
             }
         }

@@ -35,6 +35,14 @@ fn mps_errors_name_the_line_and_the_value() {
         ("BOUNDS\n UP B x", "8: the bound of column \"x\" has no value"),
         ("BOUNDS\n XX B x 1", "8: unknown bound type \"XX\""),
         ("BOUNDS\n LO B x inf", "8: \"x\" has the bounds [inf, inf]"),
+        ("BOUNDS\n UP B x 9\n SC B x 2", "9: semicontinuous column \"x\" has the upper bounds"),
+        ("INDICATORS\n IF c x 1", "8: the indicator column \"x\" is not binary"),
+        ("INDICATORS\n IF c x 2", "8: the indicator value is 2"),
+        ("INDICATORS\n IF c x 1\n IF c x 0", "9: the row already has an indicator on line 8"),
+        ("SOS\n x 1", "8: expected S1 SET"),
+        ("SOS\n S1 s\n z 1", "9: column \"z\" is not defined"),
+        ("SOS\n S1 SOS s 5\n x:1\n s x 2", "8: set \"s\" lists column \"x\" twice"),
+        (" y c 1\nSOS\n S2 s\n x 1\n y 1", "9: set \"s\" has the weight 1 twice"),
         ("OBJSENSE\n UP", "8: objective sense \"UP\""),
         ("ENDATA\nBOUNDS", "8: section \"BOUNDS\" follows ENDATA"),
     ] {
@@ -49,6 +57,8 @@ fn lp_errors_name_the_line_and_the_value() {
         ("x >= y", "expected a number, found \"y\""),
         ("x >= 1 + y", "expected the end of the line"),
         ("1,5 x >= 1", "\"1,5\" is not a number"),
+        ("x >= 1 -> y = 0", "expected COLUMN = 0 or COLUMN = 1"),
+        ("x + y = S1", "expected a number, found \"S1\""),
         ("1 <= x >= 0", "the two relations"),
         ("1e30 x >= 1", "coefficient inf is too large"),
         ("c: x >= 1 c: x >= 2", "row \"c\" is defined twice"),
@@ -75,17 +85,14 @@ fn unsupported_features_are_refused_by_name() {
         (mps("QUADOBJ\n x x 1"), "quadratic"),
         (mps("QCMATRIX c\n x x 1"), "quadratic"),
         (mps("ENDATA\nQMATRIX\n x x 1"), "quadratic"),
-        (mps("SOS\n S1 SOS s 1"), "SOS"),
         (mps(" S1 s 'MARKER' 'SOSORG'"), "SOS"),
-        (mps("INDICATORS\n IF c x 1"), "indicator"),
-        (mps("BOUNDS\n SC B x 3"), "semicontinuous"),
+        (mps("INDICATORS\n IFF c x 1"), "reverse"),
         (mps("GENCONS\n MAX g"), "general"),
         ("ROWS\n N first 2 1 0 0\nENDATA".to_owned(), "prioritized"),
         (lp("+ [ x^2 ] / 2"), "quadratic"),
         (lp("\nst\n x * y <= 1"), "quadratic"),
-        (lp("\nst\n c: b = 1 -> x <= 1"), "indicator"),
-        (lp("\nsos\n s: S1:: x:1"), "SOS"),
-        (lp("\nsemi-continuous\n x"), "semicontinuous"),
+        (lp("\nst\n c: b = 1 <-> x <= 1"), "reverse"),
+        (lp("\nPartial Integers\n x >= 2"), "partial"),
         (lp("\nGeneral Constraints\n g: y = MAX ( x )"), "general"),
         ("Minimize multi-objectives\n a: Priority=1\n x\nend".to_owned(), "prioritized"),
     ] {
@@ -135,7 +142,10 @@ fn limits_refuse_small_files_that_would_need_much_memory() {
     assert!(endless_line.message.contains("limit of 256 MiB"), "{endless_line}");
 }
 
-const SAMPLES: [(&str, Option<Format>); 10] = [
+const SAMPLES: [(&str, Option<Format>); 13] = [
+    (include_str!("data/writers/gurobi_logic.lp"), None),
+    (include_str!("data/writers/xpress_logic.lp"), None),
+    (include_str!("data/writers/xpress_logic.mps"), None),
     (include_str!("data/highs.mps"), None),
     (include_str!("data/pulp.mps"), None),
     (include_str!("data/ortools.lp"), None),

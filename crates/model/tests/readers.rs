@@ -191,7 +191,7 @@ fn lp_constraint_forms() {
 #[test]
 fn lp_bound_forms() {
     let text = "max\nst\nbounds\n a free\n -Infinity <= b <= 2\n 3 >= c\n d = 1\n -1 <= e\n f <= -1\nbinary\n d\nend";
-    let ParsedModel { model: Model { problem, .. }, warnings } = parse_text(text);
+    let ParsedModel { model: Model { problem, .. }, warnings, .. } = parse_text(text);
     let expected = [
         (-INFINITY, INFINITY),
         (-INFINITY, 2.0),
@@ -264,4 +264,13 @@ fn summary_counts_column_and_row_types() {
         (1, 1, 2)
     );
     assert_eq!((summary.objective_constant, summary.matrix_range.unwrap().maximum), (1.0, 300.0));
+}
+
+#[test]
+fn default_threshold_of_a_semicontinuous_column_depends_on_the_writer() {
+    for (header, expected) in [("* FICO Xpress v9.9.1", (1.0, 0)), ("", (0.0, 1))] {
+        let parsed =
+            parse_text(format!("{header}\nROWS\n N c\nCOLUMNS\n x c 1\nBOUNDS\n SC B x 8\nENDATA"));
+        assert_eq!((parsed.logic.semicontinuous[0].lower, parsed.warnings.len()), expected);
+    }
 }

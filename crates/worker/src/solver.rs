@@ -23,8 +23,6 @@ use crate::{
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-const MAX_NAMED_ROWS: usize = 20;
-
 #[derive(Clone, Copy, Debug, Default)]
 #[non_exhaustive]
 pub struct SolverBackend;
@@ -219,15 +217,7 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
 
 fn describe_conflict(method: &str, model: Array<u8>, rows: &[usize]) -> String {
     let row_names = Model::decode_blob(model).map(|model| model.row_names).unwrap_or_default();
-    let names: Vec<_> =
-        rows.iter().filter_map(|&row| row_names.get(row).cloned()).take(MAX_NAMED_ROWS).collect();
-    match (names.join(", "), rows.len() - names.len()) {
-        (names, _) if names.is_empty() => format!("{method} proved infeasibility"),
-        (names, 0) => format!("{method} proved infeasibility from the rows {names}"),
-        (names, rest) => {
-            format!("{method} proved infeasibility from the rows {names} and {rest} more")
-        }
-    }
+    shunter_model::describe_conflict(method, &row_names, rows)
 }
 
 /// A defect in the solver fails one job, and must not take the worker with it.

@@ -7,7 +7,7 @@ jobs. The modules `shunter.pulp` and `shunter.pyomo` hold the plugins for those 
 from .client import Client
 from .errors import NoQuorumError, NoSolutionError, OutcomeUnknownError, ShunterError
 from .solver import solve
-from .types import JobOptions, JobState, JobStatus, JobUpdate, Result
+from .types import JobOptions, JobState, JobStatus, JobUpdate, PlanSummary, Result, ViolatedRow
 
 __all__ = [
     "Client",
@@ -18,7 +18,9 @@ __all__ = [
     "NoQuorumError",
     "NoSolutionError",
     "OutcomeUnknownError",
+    "PlanSummary",
     "Result",
     "ShunterError",
+    "ViolatedRow",
     "solve",
 ]

@@ -16,6 +16,7 @@ from .types import (
     JobUpdate,
     Result,
     StrPath,
+    ViolatedRow,
     encode_assignment,
     format_deadline,
     parse_solution,
@@ -53,6 +54,8 @@ class Client:
                 parts[key] = (file_name, encode_assignment(assignment))
         if "deadline" in fields:
             fields["deadline"] = format_deadline(fields["deadline"])
+        if isinstance(fields.get("relax_rows"), str):
+            fields["relax_rows"] = [fields["relax_rows"]]
         # With the options first, the coordinator parses the model while it arrives.
         parts = {"options": ("options.json", json.dumps(fields).encode()), **parts}
         try:
@@ -73,6 +76,29 @@ class Client:
         """Return the best solution so far, or raise `NoSolutionError`."""
         body = self._request_json(Request("GET", build_job_path(job_id) + "/solution"))
         return Result(JobStatus.parse_json(body["job"]), parse_solution(body["text"]))
+
+    def get_conflict(self, job_id: str) -> list[str]:
+        """Return the names of rows of an infeasible job that have no common solution."""
+        return list(
+            self._request_json(Request("GET", build_job_path(job_id) + "/conflict"))["rows"]
+        )
+
+    def get_violations(self, job_id: str) -> list[ViolatedRow]:
+        """Return all relaxed rows that the best solution violates, or raise `NoSolutionError`."""
+        request = Request("GET", build_job_path(job_id) + "/violations")
+        return list(self._request_json(request)["rows"])
+
+    def write_row_files(
+        self, job: JobStatus, conflict: StrPath | None, violations: StrPath | None
+    ) -> None:
+        """Write the files of `--conflict` and `--violations` for the finished `job`."""
+        if conflict is not None:
+            names = self.get_conflict(job.job_id) if job.status == "infeasible" else []
+            Path(conflict).write_text("".join(f"{name}\n" for name in names), encoding="utf-8")
+        if violations is not None:
+            rows = [] if job.objective is None else self.get_violations(job.job_id)
+            lines = (f"{row['name']} {row['activity'] - row['limit']:.15g}\n" for row in rows)
+            Path(violations).write_text("".join(lines), encoding="utf-8")
 
     def cancel_job(self, job_id: str) -> JobStatus:
         return self._request_status(Request("POST", build_job_path(job_id) + "/cancel"))

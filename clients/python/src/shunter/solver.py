@@ -33,6 +33,8 @@ def solve(
     threads: int | None = None,
     data_dir: StrPath | None = None,
     verbose: bool = False,
+    conflict: StrPath | None = None,
+    violations: StrPath | None = None,
     **options: Unpack[JobOptions],
 ) -> Result:
     """Solve the model file `model`, and return the final status and the best solution.
@@ -40,11 +42,12 @@ def solve(
     With `cluster`, the path of a `cluster.toml`, the job runs there, and KeyboardInterrupt leaves
     it running. Otherwise it runs on this machine in the `shunter` binary (`SHUNTER_BINARY`, or
     `PATH`), with `threads` threads, and is resumable if `data_dir` is given. `verbose` prints the
-    progress to stderr.
+    progress to stderr. `conflict` and `violations` are output files, as on the command line.
     """
     validate_option_names(options, JobOptions)
     if cluster is None:
-        return solve_locally(model, verbose, {**options, "threads": threads, "data_dir": data_dir})
+        paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
+        return solve_locally(model, verbose, {**options, **paths, "threads": threads})
     if threads is not None or data_dir is not None:
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
     client = Client(cluster)
@@ -53,7 +56,9 @@ def solve(
         for job in client.watch_job(job_id):
             progress = f"objective {job.objective}, bound {job.bound}, {job.node_count} nodes"
             print(f"job {job_id} {job.waiting_reason or job.status}: {progress}", file=sys.stderr)
-    return client.wait_for_job(job_id)
+    result = client.wait_for_job(job_id)
+    client.write_row_files(result.job, conflict, violations)
+    return result
 
 
 def find_binary() -> str | None:
@@ -86,6 +91,8 @@ def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[
         if isinstance(value, Mapping):
             (scratch_directory / key).write_bytes(encode_assignment(value))
             arguments.append(f"{flag}={scratch_directory / key}")
+        elif isinstance(value, list | tuple):
+            arguments += [f"{flag}={element}" for element in value]
         elif isinstance(value, datetime):
             arguments.append(f"{flag}={format_deadline(value)}")
         elif value is True:

@@ -2,7 +2,7 @@
 
 import dataclasses
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict
@@ -50,6 +50,31 @@ class JobOptions(JobUpdate, total=False):
     audit: bool
     seed: int
     request_id: str
+    # One or several of "PATTERN" and "PATTERN=PENALTY".
+    relax_rows: str | Sequence[str]
+    change_penalty: float
+
+
+class ViolatedRow(TypedDict):
+    """A relaxed row whose `activity` is `violation` beyond `limit`."""
+
+    name: str
+    violation: float
+    activity: float
+    limit: float
+    penalty: float
+
+
+class PlanSummary(TypedDict):
+    """The best solution of a job with `relax_rows` or `change_penalty`."""
+
+    true_cost: float
+    change_count: int | None
+    changed_variable_count: int | None
+    violated_row_count: int
+    total_violation: float
+    # The 100 largest violations.
+    violated_rows: list[ViolatedRow]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -77,6 +102,10 @@ class JobStatus:
     def parse_json(cls, body: Mapping[str, Any]) -> Self:
         names = [field.name for field in dataclasses.fields(cls) if field.name != "fields"]
         return cls(**{name: body[name] for name in names}, fields=body)
+
+    @property
+    def plan(self) -> PlanSummary | None:
+        return self.fields.get("plan")
 
     @property
     def is_finished(self) -> bool:

@@ -10,7 +10,8 @@ use axum::{
 };
 use serde::Deserialize;
 use shunter_client::{
-    ApiError, JobHistory, JobList, JobSolution, JobStatus, JobUpdate, MAX_POLL_TIMEOUT,
+    ApiError, JobConflict, JobHistory, JobList, JobSolution, JobStatus, JobUpdate, JobViolations,
+    MAX_POLL_TIMEOUT,
 };
 use utoipa::IntoParams;
 
@@ -119,6 +120,24 @@ pub async fn get_solution_file(
     Path(job_id): Path<String>,
 ) -> Result<String, ErrorResponse> {
     Ok(service.get_solution(&job_id).await?.text)
+}
+
+/// Get all rows of the conflict of an infeasible job.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/conflict", responses((status = OK, body = JobConflict)))]
+pub async fn get_conflict(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobConflict> {
+    Ok(Json(service.get_conflict(&job_id).await?))
+}
+
+/// Get all relaxed rows that the best solution so far violates.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/violations", responses((status = OK, body = JobViolations)))]
+pub async fn get_violations(
+    State(service): State<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobViolations> {
+    Ok(Json(service.get_violations(&job_id).await?))
 }
 
 /// Get the objective, the bound and the utilization over time.

@@ -56,6 +56,8 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .routes(routes!(jobs::resume_job))
         .routes(routes!(jobs::get_solution))
         .routes(routes!(jobs::get_solution_file))
+        .routes(routes!(jobs::get_conflict))
+        .routes(routes!(jobs::get_violations))
         .routes(routes!(jobs::get_history))
         .routes(routes!(jobs::get_report))
         .routes(routes!(jobs::get_audit))

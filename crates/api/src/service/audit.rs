@@ -4,12 +4,12 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
 use shunter_ledger::{AuditLog, Job, JobRecord};
-use shunter_model::{Array, Model, Problem, Sense, write_mps};
+use shunter_model::{Array, Model, Problem, Sense, write_mps, write_solution};
 use shunter_search::Prepared;
 use shunter_transport::run_blocking;
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
 
-use super::{Service, format_solution, parse_job_id};
+use super::{Service, parse_job_id, solution::format_text};
 
 const AUDIT_FORMAT_VERSION: u32 = 1;
 
@@ -85,11 +85,13 @@ impl Service {
                 objective_limit: snapshot.record.spec.options.objective_limit,
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
-                original_mps: format_mps(&model)?,
+                original_mps: format_mps(&model.linear)?,
                 presolved_mps: presolved
                     .map(|problem| format_mps(&name_problem(problem)))
                     .transpose()?,
-                solution: values.map(|values| format_solution(&model, &values)).transpose()?,
+                solution: values
+                    .map(|values| format_text(|text| write_solution(&model.linear, &values, text)))
+                    .transpose()?,
             };
             encode_lines(header, &snapshot).map_err(ApiError::failed)
         })
@@ -160,7 +162,5 @@ fn name_problem(problem: Problem) -> Model {
 }
 
 fn format_mps(model: &Model) -> Result<String, ApiError> {
-    let mut bytes = Vec::new();
-    write_mps(model, &mut bytes).map_err(ApiError::failed)?;
-    String::from_utf8(bytes).map_err(ApiError::failed)
+    format_text(|text| write_mps(model, text))
 }

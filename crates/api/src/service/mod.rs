@@ -5,6 +5,7 @@ mod cluster;
 mod error;
 mod events;
 mod metrics;
+mod plan;
 mod solution;
 mod start;
 mod status;
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
 use shunter_coordinator::Coordinator;
 use shunter_ledger::{Action, BlobHash, Job, JobId, JobRecord, Ledger, Reply};
-use shunter_model::Model;
+use shunter_reformulate::JobModel;
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::describe_job;
@@ -25,7 +26,7 @@ pub use submit::Submission;
 
 use self::error::convert_error;
 
-type CachedModel = (BlobHash, Arc<Model>);
+type CachedModel = (BlobHash, Arc<JobModel>);
 
 /// The user-facing operations of one coordinator. Clones are cheap.
 #[derive(Clone)]
@@ -35,6 +36,7 @@ pub struct Service {
     initial_members: Arc<[Member]>,
     /// The model that was used last. Waiting clients need its names at each improvement.
     cached_model: Arc<Mutex<Option<CachedModel>>>,
+    cached_plans: Arc<Mutex<plan::PlanCache>>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -49,6 +51,7 @@ impl Service {
             coordinator,
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
+            cached_plans: Arc::default(),
             change_lock: Arc::default(),
         }
     }
@@ -99,7 +102,7 @@ impl Service {
     pub async fn get_history(&self, job_id: &str) -> Result<(JobStatus, JobHistory), ApiError> {
         let select = |job: &Job| (job.record.clone(), job.history.clone());
         let (record, history) = self.read_job(parse_job_id(job_id)?, select).await?;
-        let job = self.complete_status(&record)?;
+        let job = self.build_status(&record).await?;
         let history = status::describe_history(&job, &history);
         Ok((job, history))
     }
@@ -116,7 +119,7 @@ impl Service {
     }
 
     async fn read_status(&self, id: JobId) -> Result<JobStatus, ApiError> {
-        self.complete_status(&self.read_record(id).await?)
+        self.build_status(&self.read_record(id).await?).await
     }
 
     async fn read_record(&self, id: JobId) -> Result<JobRecord, ApiError> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use shunter_client::{ApiError, ErrorCode, JobSolution};
 use shunter_coordinator::SolutionOutcome;
 use shunter_ledger::{Action, BlobHash, JobId, JobRecord, StartOutcome};
-use shunter_model::{Array, FEASIBILITY_TOLERANCE, Model, decode_solution, write_solution};
+use shunter_model::{Array, FEASIBILITY_TOLERANCE, decode_solution};
+use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 
 use super::{Service, error::convert_error, parse_job_id, status::convert_state};
@@ -23,16 +24,22 @@ pub struct PlanChanges {
 }
 
 /// Returns the text of a solution file.
-pub fn format_solution(model: &Model, values: &[f64]) -> Result<String, ApiError> {
+pub fn format_solution(model: &JobModel, values: &[f64]) -> Result<String, ApiError> {
+    format_text(|text| model.write_solution(values, text))
+}
+
+pub(super) fn format_text(
+    write_text: impl FnOnce(&mut Vec<u8>) -> std::io::Result<()>,
+) -> Result<String, ApiError> {
     let mut bytes = Vec::new();
-    write_solution(model, values, &mut bytes).map_err(ApiError::failed)?;
+    write_text(&mut bytes).map_err(ApiError::failed)?;
     String::from_utf8(bytes).map_err(ApiError::failed)
 }
 
 impl Service {
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
         let (record, model, values) = self.load_solution(parse_job_id(job_id)?).await?;
-        let job = self.complete_status(&record)?;
+        let job = self.build_status(&record).await?;
         Ok(JobSolution { job, text: run_blocking(move || format_solution(&model, &values)).await? })
     }
 
@@ -44,12 +51,13 @@ impl Service {
         let model = self.load_model(record).await?;
         let start_blob = self.get_blob(start.blob).await?;
         let start_values = decode_solution(&start_blob, values.len()).map_err(ApiError::failed)?;
-        let decided = (0..values.len()).filter(|&column| !start_values[column].is_nan());
+        let decided =
+            (0..model.get_user_column_count()).filter(|&column| !start_values[column].is_nan());
         let changed = (decided.clone()).filter(|&column| {
             (start_values[column] - values[column]).abs() > FEASIBILITY_TOLERANCE
         });
         let describe_change = |column: usize| {
-            (model.column_names[column].clone(), start_values[column], values[column])
+            (model.linear.column_names[column].clone(), start_values[column], values[column])
         };
         Ok(Some(PlanChanges {
             compared_count: decided.count(),
@@ -81,7 +89,7 @@ impl Service {
     pub(super) async fn load_solution(
         &self,
         id: JobId,
-    ) -> Result<(JobRecord, Arc<Model>, Vec<f64>), ApiError> {
+    ) -> Result<(JobRecord, Arc<JobModel>, Vec<f64>), ApiError> {
         let record = self.read_record(id).await?;
         let values = self.load_values(&record).await?.ok_or_else(|| {
             let state = convert_state(record.status);
@@ -103,7 +111,7 @@ impl Service {
         self.coordinator.get_solution_values(incumbent).await.map(Some).map_err(convert_error)
     }
 
-    pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<Model>, ApiError> {
+    pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
         let hash = record.spec.model;
         let cached = self.cached_model.lock().clone();
         if let Some((_, model)) = cached.filter(|(cached_hash, _)| *cached_hash == hash) {
@@ -111,7 +119,7 @@ impl Service {
         }
         let blob = Array::from_owner(self.get_blob(hash).await?);
         let model =
-            Arc::new(run_blocking(|| Model::decode_blob(blob)).await.map_err(ApiError::failed)?);
+            Arc::new(run_blocking(|| JobModel::decode_blob(blob)).await.map_err(ApiError::failed)?);
         *self.cached_model.lock() = Some((hash, model.clone()));
         Ok(model)
     }

@@ -5,6 +5,7 @@ use shunter_client::{ApiError, StartMatch, Upload};
 use shunter_model::{
     FEASIBILITY_TOLERANCE, MatchedSolution, Model, NamedSolution, Problem, encode_solution,
 };
+use shunter_reformulate::JobModel;
 
 /// A report lists this many names of each kind.
 const MAX_EXAMPLE_COUNT: usize = 10;
@@ -26,9 +27,11 @@ pub fn parse_upload(upload: &Upload) -> Result<NamedSolution, ApiError> {
         .map_err(ApiError::bad_file)
 }
 
-pub fn prepare_start(model: &Model, solution: &NamedSolution) -> Result<PreparedStart, ApiError> {
-    let problem = &model.problem;
+pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> Result<PreparedStart, ApiError> {
+    let (model, problem) = (&job.linear, &job.linear.problem);
     let mut matched = model.match_solution(solution).map_err(ApiError::bad_file)?;
+    let column_count = job.get_user_column_count();
+    matched.missing_columns.retain(|&column| column < column_count);
     // A fixed column, such as the constant that Pyomo writes, leaves nothing to decide.
     matched.missing_columns.retain(|&column| {
         let lower = problem.column_lower[column];
@@ -36,8 +39,9 @@ pub fn prepare_start(model: &Model, solution: &NamedSolution) -> Result<Prepared
         matched.values[column].is_none()
     });
     let mut values: Vec<_> = matched.values.iter().map(|value| value.unwrap_or(f64::NAN)).collect();
+    job.extend_values(&mut values);
     let blob = encode_solution(&values).into();
-    let violated_rows = find_violated_rows(problem, &matched.values);
+    let violated_rows = find_violated_rows(problem, &values);
     let is_violated = |&(column, &value): &(usize, &f64)| {
         !value.is_nan() && fit_value(problem, column, value).is_none()
     };
@@ -50,7 +54,11 @@ pub fn prepare_start(model: &Model, solution: &NamedSolution) -> Result<Prepared
         violated_rows: (violated_rows.iter().take(MAX_EXAMPLE_COUNT))
             .map(|&row| model.row_names[row].clone())
             .collect(),
-        violated_column_count: values.iter().enumerate().filter(is_violated).count(),
+        violated_column_count: values[..column_count]
+            .iter()
+            .enumerate()
+            .filter(is_violated)
+            .count(),
     };
     let is_feasible = matched.missing_columns.is_empty()
         && name_match.violated_column_count == 0
@@ -106,13 +114,14 @@ fn fit_value(problem: &Problem, column: usize, value: f64) -> Option<f64> {
     }
 }
 
-/// Returns the rows that no values of the undecided columns, within their bounds, satisfy.
-fn find_violated_rows(problem: &Problem, values: &[Option<f64>]) -> Vec<usize> {
+/// Returns the rows that no values of the undecided (NaN) columns, within their bounds, satisfy.
+fn find_violated_rows(problem: &Problem, values: &[f64]) -> Vec<usize> {
     let is_violated = |&row: &usize| {
         let (mut minimum, mut maximum) = (0.0, 0.0);
         for (column, coefficient) in problem.get_row(row).iter() {
-            let at_lower = coefficient * values[column].unwrap_or(problem.column_lower[column]);
-            let at_upper = coefficient * values[column].unwrap_or(problem.column_upper[column]);
+            let value = Some(values[column]).filter(|value| !value.is_nan());
+            let at_lower = coefficient * value.unwrap_or(problem.column_lower[column]);
+            let at_upper = coefficient * value.unwrap_or(problem.column_upper[column]);
             minimum += at_lower.min(at_upper);
             maximum += at_lower.max(at_upper);
         }

@@ -7,7 +7,7 @@ use shunter_client::{
     StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
 use shunter_ledger::{self as ledger, History, JobRecord};
-use shunter_model::Sense;
+use shunter_model::{Sense, split_conflict};
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
@@ -80,7 +80,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         solution_count: options.count.then_some(record.solution_count),
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: record.message.clone(),
+        detail: record.message.as_deref().map(|message| split_conflict(message).0.to_owned()),
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
@@ -99,6 +99,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         options,
         model: metadata.model,
         start: describe_start(record, metadata.start_match),
+        plan: None,
         warnings: metadata.warnings,
         revision: get_revision(record),
     })

@@ -5,6 +5,7 @@ use jiff::Timestamp;
 use shunter_client::{ApiError, ErrorCode, JobOptions, JobStatus, JobUpdate, ModelSummary, Upload};
 use shunter_ledger::{self as ledger, Action, BlobHash, JobChange, JobId, JobSpec, Reply};
 use shunter_model::{Model, NamedSolution, ParsedModel};
+use shunter_reformulate::{ChangePenalty, Options, reformulate_model};
 use shunter_transport::run_blocking;
 
 use super::{
@@ -41,10 +42,10 @@ impl Service {
         let start_job = submission.options.start_job.as_deref().map(parse_job_id).transpose()?;
         let replaced_job = start_job.filter(|_| submission.options.replace);
         let start_solution = match (start_job, &submission.start) {
-            (Some(_), Some(_)) => {
+            (Some(_), Some(_)) if submission.options.change_penalty.is_none() => {
                 return Err(ApiError::bad_input("give start or start_job, not both"));
             }
-            (Some(id), None) => self.load_start_from_job(id, &mut submission).await?,
+            (Some(id), _) => self.load_start_from_job(id, &mut submission).await?,
             (None, _) => None,
         };
         let PreparedJob { model_blob, mut metadata, start } =
@@ -194,17 +195,17 @@ impl Service {
 
 fn prepare_job(
     submission: Submission,
-    start: Option<NamedSolution>,
+    job_solution: Option<NamedSolution>,
 ) -> Result<PreparedJob, ApiError> {
-    let ParsedModel { mut model, mut warnings } = submission.model;
+    let ParsedModel { mut model, logic, mut warnings } = submission.model;
     let (fixed_count, fix_warnings) = match &submission.fix {
         Some(fix) => apply_fixings(&mut model, fix)?,
         None => (0, Vec::new()),
     };
-    let start = start.or(submission.start.as_ref().map(parse_upload).transpose()?);
-    let start = start.map(|solution| prepare_start(&model, &solution)).transpose()?;
     warnings.extend(fix_warnings);
-    warnings.extend(start.iter().flat_map(|start| start.warnings.clone()));
+    let file_solution = submission.start.as_ref().map(parse_upload).transpose()?;
+    let reference = file_solution.as_ref().or(job_solution.as_ref());
+    let options = build_reformulation_options(&submission.options, &model, reference)?;
     // The name may come from the file name, which is no part of the model's identity.
     let name = std::mem::take(&mut model.name);
     let summary = ModelSummary {
@@ -217,10 +218,33 @@ fn prepare_job(
         nonzero_count: model.problem.nonzero_count(),
         fixed_count,
     };
+    let model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
+    let start = job_solution.or(file_solution);
+    let start = start.map(|solution| prepare_start(&model, &solution)).transpose()?;
+    warnings.extend(start.iter().flat_map(|start| start.warnings.clone()));
     let start_match = start.as_ref().map(|start| start.name_match.clone());
     let metadata =
         JobMetadata { model: summary, options: submission.options, start_match, warnings };
     Ok(PreparedJob { model_blob: model.encode_blob().into(), metadata, start })
+}
+
+fn build_reformulation_options(
+    options: &JobOptions,
+    model: &Model,
+    reference: Option<&NamedSolution>,
+) -> Result<Options, ApiError> {
+    let create_penalty = |penalty| {
+        let message = "change_penalty needs start, or a start_job that has a solution";
+        let reference = reference.ok_or_else(|| ApiError::bad_input(message))?;
+        let matched = model.match_solution(reference).map_err(ApiError::bad_file);
+        matched.map(|matched| ChangePenalty { penalty, reference: matched.values })
+    };
+    let patterns = options.relax_rows.iter().map(|text| text.parse());
+    Ok(Options {
+        relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?,
+        change_penalty: options.change_penalty.map(create_penalty).transpose()?,
+        is_counting: options.count,
+    })
 }
 
 fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobSpec, ApiError> {

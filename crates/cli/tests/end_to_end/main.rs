@@ -13,4 +13,5 @@ mod maintenance;
 mod models;
 mod plans;
 mod process;
+mod replanning;
 mod stored_job;

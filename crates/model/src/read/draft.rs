@@ -5,10 +5,11 @@ use std::path::Path;
 use super::{
     ParsedModel,
     error::{ParseResult, bail},
+    logic_draft::LogicDraft,
     names::NameTable,
     text::{check_visible, quote_text},
 };
-use crate::{Model, Problem, Sense, SparseMatrix};
+use crate::{Logic, Model, Problem, Sense, SparseMatrix};
 
 const MAX_NONZERO_COUNT: usize = 2_000_000_000;
 /// Pairs of an unrestricted count and a further count per stored byte. Compressed real models have
@@ -49,6 +50,7 @@ pub(super) struct ModelDraft {
     pub row_lower: Vec<f64>,
     pub row_upper: Vec<f64>,
     pub row_names: NameTable,
+    pub logic: LogicDraft,
     pub layout: Layout,
     starts: Vec<u32>,
     indices: Vec<u32>,
@@ -126,7 +128,7 @@ impl ModelDraft {
         }
     }
 
-    pub fn build(mut self, file_name: &str) -> ParsedModel {
+    pub fn build(mut self, file_name: &str, logic: Logic) -> ParsedModel {
         self.start_vector();
         let (column_count, row_count) = (self.objective.len(), self.row_lower.len());
         let (dimension, vector_count) = match self.layout {
@@ -166,7 +168,7 @@ impl ModelDraft {
             row_names: self.row_names.into_strings(),
         };
         let warnings = self.warnings.iter().map(|warning| warning.describe(file_name)).collect();
-        ParsedModel { model, warnings }
+        ParsedModel { model, logic, warnings }
     }
 }
 

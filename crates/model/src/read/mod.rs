@@ -3,19 +3,20 @@
 mod draft;
 mod error;
 mod lines;
+mod logic_draft;
 mod lp;
 mod mps;
 mod names;
 mod or_library;
 pub(crate) mod solution;
-mod text;
+pub(crate) mod text;
 
 use std::{io::Read, path::Path};
 
 pub use error::ReadError;
 
 use self::{error::ParseError, lines::LineReader};
-use crate::Model;
+use crate::{Logic, Model};
 
 /// A model file format. Any of them may be gzip-compressed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -43,17 +44,21 @@ pub enum Format {
 /// A model, and a warning for each construct in its file that other solvers read differently.
 #[derive(Clone, Debug)]
 pub struct ParsedModel {
+    /// The linear part of the file.
     pub model: Model,
+    pub logic: Logic,
     /// Each has the form `FILE:LINE: TEXT`.
     pub warnings: Vec<String>,
 }
 
-/// Reads the model at `path`. Without `format`, the content decides between MPS and LP.
+/// Reads the linear model at `path`. Without `format`, the content decides between MPS and LP.
 pub fn read_model(path: impl AsRef<Path>, format: Option<Format>) -> Result<Model, ReadError> {
-    read_model_with_warnings(path, format).map(|parsed| parsed.model)
+    let ParsedModel { model, logic, .. } = read_model_with_warnings(&path, format)?;
+    let error = ParseError::refuse_feature("logical constraints");
+    logic.is_empty().then_some(model).ok_or(error.add_location(&path.as_ref().to_string_lossy(), 0))
 }
 
-/// As [`read_model`], for callers that can show warnings to the user.
+/// As [`read_model`], for callers that handle logical constraints and show warnings.
 pub fn read_model_with_warnings(
     path: impl AsRef<Path>,
     format: Option<Format>,
@@ -68,14 +73,16 @@ pub fn parse_model(
     file_name: &str,
     format: Option<Format>,
 ) -> Result<ParsedModel, ReadError> {
-    let draft = lines::parse_stream(input, file_name, |lines| {
-        match format.map_or_else(|| detect_format(lines), Ok)? {
+    let (draft, logic) = lines::parse_stream(input, file_name, |lines| {
+        let mut draft = match format.map_or_else(|| detect_format(lines), Ok)? {
             Format::Mps => mps::parse_mps(lines),
             Format::Lp => lp::parse_lp(lines),
             format => or_library::parse_or_library(lines, format),
-        }
+        }?;
+        let logic = draft.extract_logic()?;
+        Ok((draft, logic))
     })?;
-    Ok(draft.build(file_name))
+    Ok(draft.build(file_name, logic))
 }
 
 /// Chooses the format from the first line that is not blank.

@@ -9,22 +9,27 @@ use std::{
     path::Path,
 };
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use super::{Number, file::write_file_atomically};
-use crate::{Model, Sense};
+use crate::{Indicator, Logic, Model, Semicontinuous, Sense};
 
 const INFINITY: f64 = f64::INFINITY;
 
 /// Writes `model`. Whitespace in a name becomes `_`, because free MPS cannot express it.
 pub fn write_mps(model: &Model, output: impl Write) -> io::Result<()> {
+    write_mps_with_logic(model, &Logic::default(), output)
+}
+
+/// As [`write_mps`], with `logic` in the sections that Gurobi and CPLEX use.
+pub fn write_mps_with_logic(model: &Model, logic: &Logic, output: impl Write) -> io::Result<()> {
     let row_names = replace_whitespace(&model.row_names);
     let mut objective_name = "obj".to_owned();
     while row_names.iter().any(|name| *name == objective_name) {
         objective_name.push('_');
     }
     let column_names = replace_whitespace(&model.column_names);
-    MpsWriter { model, output, objective_name, row_names, column_names }.write_sections()
+    MpsWriter { model, logic, output, objective_name, row_names, column_names }.write_sections()
 }
 
 /// As [`write_mps`], replacing `path` atomically; compressed if `path` ends in `.gz`.
@@ -72,6 +77,7 @@ impl RowForm {
 
 struct MpsWriter<'a, W> {
     model: &'a Model,
+    logic: &'a Logic,
     output: W,
     objective_name: String,
     row_names: Vec<Cow<'a, str>>,
@@ -84,7 +90,7 @@ fn write_entry(output: &mut impl Write, owner: &str, row: &str, value: f64) -> i
 
 impl<W: Write> MpsWriter<'_, W> {
     fn write_sections(mut self) -> io::Result<()> {
-        let problem = &self.model.problem;
+        let problem = &self.logic.enforce_indicators(&self.model.problem, |_| true);
         let rows: Vec<RowForm> = (problem.row_lower.iter().zip(problem.row_upper.iter()))
             .map(|(&lower, &upper)| RowForm::from_bounds(lower, upper))
             .collect();
@@ -103,7 +109,12 @@ impl<W: Write> MpsWriter<'_, W> {
         self.write_columns()?;
         self.write_row_values(&rows)?;
         writeln!(self.output, "BOUNDS")?;
-        (0..problem.column_count()).try_for_each(|column| self.write_bounds(column))?;
+        let domains: HashMap<_, _> =
+            self.logic.semicontinuous.iter().map(|domain| (domain.column, *domain)).collect();
+        for column in 0..problem.column_count() {
+            self.write_bounds(column, domains.get(&column))?;
+        }
+        self.write_logic()?;
         writeln!(self.output, "ENDATA")
     }
 
@@ -154,13 +165,38 @@ impl<W: Write> MpsWriter<'_, W> {
         Ok(())
     }
 
-    fn write_bounds(&mut self, column: usize) -> io::Result<()> {
+    fn write_logic(&mut self) -> io::Result<()> {
+        let (Logic { sets, indicators, .. }, output) = (self.logic, &mut self.output);
+        if !sets.is_empty() {
+            writeln!(output, "SOS")?;
+        }
+        for set in sets {
+            writeln!(output, " S{} {}", set.order, set.name.replace(' ', "_"))?;
+            for (weight, &column) in (1..).zip(&set.columns) {
+                writeln!(output, "    {:<8}  {weight}", self.column_names[column])?;
+            }
+        }
+        if !indicators.is_empty() {
+            writeln!(output, "INDICATORS")?;
+        }
+        for Indicator { condition, row, .. } in indicators {
+            let (row, column) = (&self.row_names[*row], &self.column_names[condition.column]);
+            writeln!(output, " IF {row:<8}  {column:<8}  {}", u8::from(condition.value))?;
+        }
+        Ok(())
+    }
+
+    fn write_bounds(&mut self, column: usize, domain: Option<&Semicontinuous>) -> io::Result<()> {
         let (problem, name) = (&self.model.problem, &self.column_names[column]);
         let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
         let mut write_bound = |kind: &str, value: Option<f64>| match value {
             Some(value) => writeln!(self.output, " {kind} BND       {name:<8}  {}", Number(value)),
             None => writeln!(self.output, " {kind} BND       {name}"),
         };
+        if let Some(domain) = domain {
+            write_bound("LO", Some(domain.lower.max(-1e30)))?;
+            return write_bound("SC", Some(domain.upper.min(1e30)));
+        }
         if lower == upper {
             return write_bound("FX", Some(lower));
         }

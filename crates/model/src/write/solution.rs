@@ -6,11 +6,19 @@ use super::Number;
 use crate::Model;
 
 /// Writes `=obj= VALUE` in the model's own sense, then `NAME VALUE` for each nonzero of `values`.
-pub fn write_solution(model: &Model, values: &[f64], mut output: impl Write) -> io::Result<()> {
+pub fn write_solution(model: &Model, values: &[f64], output: impl Write) -> io::Result<()> {
     assert_eq!(values.len(), model.column_names.len(), "values must have one element per column");
     let objective = model.sense.convert_objective(model.problem.compute_objective(values));
+    write_named_values(objective, model.column_names.iter().zip(values), output)
+}
+
+pub fn write_named_values<'a>(
+    objective: f64,
+    entries: impl Iterator<Item = (&'a String, &'a f64)>,
+    mut output: impl Write,
+) -> io::Result<()> {
     writeln!(output, "=obj= {}", Number(objective))?;
-    for (name, &value) in model.column_names.iter().zip(values) {
+    for (name, &value) in entries {
         if value != 0.0 {
             writeln!(output, "{name} {}", Number(value))?;
         }

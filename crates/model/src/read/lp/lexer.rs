@@ -2,8 +2,9 @@
 
 use super::ambiguity::{check_new_name, describe_hyphenated, is_hyphenated};
 use crate::read::{
-    error::{INDICATOR, NONLINEAR, ParseError, ParseResult, QUADRATIC, SEMICONTINUOUS, SOS, bail},
+    error::{EQUIVALENCE, NONLINEAR, PARTIAL_INTEGERS, ParseError, ParseResult, QUADRATIC, bail},
     lines::LineReader,
+    logic_draft::parse_set_order,
     text::{check_line_spacing, is_keyword, quote_text},
 };
 
@@ -23,6 +24,9 @@ pub(super) enum Token {
     /// 1 or -1.
     Sign(f64),
     Times,
+    Implies,
+    /// `S1::` or `S2::`.
+    SetOrder(usize),
     Relation(Relation),
     EndOfFile,
 }
@@ -35,12 +39,15 @@ pub(super) enum Section {
     Bounds,
     Integers,
     Binaries,
+    Semicontinuous,
+    SemiIntegers,
+    Sets,
     Unsupported(&'static str),
     End,
 }
 
 /// Longer keywords precede their prefixes.
-const KEYWORDS: [(&[&str], Section); 12] = [
+const KEYWORDS: [(&[&str], Section); 14] = [
     (&["minimize", "minimise", "minimum", "min"], Section::Minimize),
     (&["maximize", "maximise", "maximum", "max"], Section::Maximize),
     (&["subject to", "such that", "s.t.", "st.", "st"], Section::Constraints),
@@ -50,8 +57,13 @@ const KEYWORDS: [(&[&str], Section); 12] = [
     (&["general constraints", "genconstrs", "pwlobj", "pwl"], Section::Unsupported(NONLINEAR)),
     (&["generals", "general", "gen", "integers", "integer", "int"], Section::Integers),
     (&["binaries", "binary", "bin"], Section::Binaries),
-    (&["semi-continuous", "semis", "semi"], Section::Unsupported(SEMICONTINUOUS)),
-    (&["sos"], Section::Unsupported(SOS)),
+    (&["semi integers", "semi integer", "semi-integers", "semi-integer"], Section::SemiIntegers),
+    (
+        &["semi-continuous", "semi continuous", "semicontinuous", "semis", "semi"],
+        Section::Semicontinuous,
+    ),
+    (&["partial integers", "partial integer"], Section::Unsupported(PARTIAL_INTEGERS)),
+    (&["sos"], Section::Sets),
     (&["end"], Section::End),
 ];
 
@@ -281,13 +293,12 @@ fn scan_token(
     {
         return Ok((Token::Label, label.len(), label.len() + 1));
     }
-    if is_generated && let Some(length) = measure_generated_name(text) {
-        return Ok((Token::Name, length, length));
+    if is_generated && let Some(name) = scan_generated_name(text) {
+        return Ok(name);
     }
     let (token, length) = match text {
-        [b'-', b'>', ..] | [b'<', b'-', b'>', ..] => {
-            return Err(ParseError::refuse_feature(INDICATOR));
-        }
+        [b'-', b'>', ..] => (Token::Implies, 2),
+        [b'<', b'-', b'>', ..] => return Err(ParseError::refuse_feature(EQUIVALENCE)),
         [b'[' | b'^', ..] | [b'*', b'*', ..] => return Err(ParseError::refuse_feature(QUADRATIC)),
         [b'*', ..] => (Token::Times, 1),
         [b'+', ..] => (Token::Sign(1.0), 1),
@@ -312,7 +323,10 @@ fn scan_token(
         _ => {
             let length = measure_name(text);
             return match text[length..].trim_ascii_start() {
-                [b':', b':', ..] => Err(ParseError::refuse_feature(SOS)),
+                [b':', b':', rest @ ..] => match parse_set_order(&text[..length]) {
+                    Some(order) => Ok((Token::SetOrder(order), length, text.len() - rest.len())),
+                    None => bail!("set type {} is neither S1 nor S2", quote_text(&text[..length])),
+                },
                 [b':', rest @ ..] => Ok((Token::Label, length, text.len() - rest.len())),
                 _ => Ok((Token::Name, length, length)),
             };
@@ -321,15 +335,22 @@ fn scan_token(
     Ok((token, length, length))
 }
 
-/// Returns the length of the first word of `text`, unless it is a number, an operator or a label.
-fn measure_generated_name(text: &[u8]) -> Option<usize> {
+/// Scans the first word of `text` if it is a name, or a set member of the form `NAME:WEIGHT`.
+fn scan_generated_name(text: &[u8]) -> Option<(Token, usize, usize)> {
     let word = text.split(|&byte| byte.is_ascii_whitespace() || byte == b'\\').next()?;
+    if let Some(colon) = memchr::memrchr(b':', word)
+        && word[..colon].last().is_some_and(|&byte| byte != b':')
+        && fast_float2::parse::<f64, _>(&word[colon + 1..]).is_ok()
+    {
+        return Some((Token::Label, colon, colon + 1));
+    }
+    // Xpress writes the condition before `->` without spaces.
     let is_name = !b"+-<>=[*^:".contains(&word[0])
         && !word[measure_name(word)..].contains(&b':')
-        && !text[word.len()..].trim_ascii_start().starts_with(b":")
+        && !matches!(text[word.len()..].trim_ascii_start(), [b':', ..] | [b'-', b'>', ..])
         && !word.iter().all(|byte| b"0123456789.,;".contains(byte))
         && fast_float2::parse::<f64, _>(word).is_err();
-    is_name.then_some(word.len())
+    is_name.then_some((Token::Name, word.len(), word.len()))
 }
 
 /// Returns the length of the name at the start of `text`. Operators inside brackets belong to the

@@ -3,6 +3,7 @@
 mod ambiguity;
 mod columns;
 mod lexer;
+mod logic;
 
 use self::{
     columns::ColumnState,
@@ -14,6 +15,7 @@ use super::{
     draft::{Layout, ModelDraft},
     error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, QUADRATIC, bail},
     lines::LineReader,
+    logic_draft::parse_set_order,
     text::{check_bounds, check_coefficient, is_keyword, normalize_bound},
 };
 
@@ -46,6 +48,19 @@ impl Interval {
         }
         Ok(())
     }
+}
+
+/// What a constraint says about the parser's `terms`.
+#[derive(Clone, Copy)]
+enum Statement {
+    Row {
+        interval: Interval,
+        constant: f64,
+    },
+    /// Xpress's `a + 2 b = S1`, whose coefficients are the weights.
+    Set {
+        order: usize,
+    },
 }
 
 fn reverse_relation(relation: Relation) -> Relation {
@@ -103,6 +118,9 @@ impl LpParser<'_, '_> {
                 match keyword.section {
                     Section::Constraints => self.parse_constraint()?,
                     Section::Bounds => self.parse_bound()?,
+                    Section::Sets => self.parse_set_entry()?,
+                    Section::Semicontinuous => self.parse_semicontinuous(false)?,
+                    Section::SemiIntegers => self.parse_semicontinuous(true)?,
                     Section::Unsupported(feature) => {
                         return Err(ParseError::refuse_feature(feature));
                     }
@@ -226,29 +244,8 @@ impl LpParser<'_, '_> {
         Ok(())
     }
 
-    /// Parses `[NAME:] [LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
-    fn parse_constraint(&mut self) -> ParseResult {
-        let line_number = self.lexer.get_line_number();
-        let reject_colon =
-            || Err(ParseError::new(KEYWORD_WITH_COLON).with_line_number(line_number));
-        let line = if self.lexer.starts_line { self.lexer.get_line() } else { &[] };
-        let is_named_bounds = match find_keyword_with_colon(line) {
-            Some((Section::Minimize | Section::Maximize, _)) | None => false,
-            Some((_, rest)) if !rest.iter().any(|byte| b"+-<>=".contains(byte)) => {
-                return reject_colon();
-            }
-            Some((section, _)) => section == Section::Bounds && !self.lexer.is_generated,
-        };
-        let row = if self.lexer.token == Token::Label {
-            let row = self.draft.add_row(self.lexer.get_text(), -INFINITY, INFINITY);
-            let row = row.map_err(|error| self.lexer.locate_error(error))?;
-            self.lexer.advance_token()?;
-            row
-        } else {
-            // The space keeps the name distinct from every label.
-            let name = format!("unnamed {}", self.draft.row_lower.len() + 1);
-            self.draft.add_row(name.as_bytes(), -INFINITY, INFINITY)?
-        };
+    /// Parses `[LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
+    fn parse_statement(&mut self) -> ParseResult<Statement> {
         let mut interval = Interval::default();
         let mut constant = self.parse_expression(false)?;
         if self.lexer.is_generated && constant != 0.0 && !self.terms.is_empty() {
@@ -269,9 +266,66 @@ impl LpParser<'_, '_> {
             } else {
                 interval.add_bound(reverse_relation(relation), left)?;
             }
+        } else if let Some(order) = parse_set_order(self.lexer.get_text())
+            && relation == Relation::Equal
+            && self.lexer.is_generated
+        {
+            self.lexer.advance_token()?;
+            return Ok(Statement::Set { order });
         } else {
             interval.add_bound(relation, self.parse_limit()?)?;
         }
+        Ok(Statement::Row { interval, constant })
+    }
+
+    /// Parses `[NAME:] [COLUMN = VALUE ->] STATEMENT`.
+    fn parse_constraint(&mut self) -> ParseResult {
+        let line_number = self.lexer.get_line_number();
+        let reject_colon =
+            || Err(ParseError::new(KEYWORD_WITH_COLON).with_line_number(line_number));
+        let line = if self.lexer.starts_line { self.lexer.get_line() } else { &[] };
+        let is_named_bounds = match find_keyword_with_colon(line) {
+            Some((Section::Minimize | Section::Maximize, _)) | None => false,
+            Some((_, rest)) if !rest.iter().any(|byte| b"+-<>=".contains(byte)) => {
+                return reject_colon();
+            }
+            Some((section, _)) => section == Section::Bounds && !self.lexer.is_generated,
+        };
+        let label = (self.lexer.token == Token::Label).then(|| self.lexer.get_text().to_vec());
+        if label.is_some() {
+            self.lexer.advance_token()?;
+        }
+        let row = self.draft.row_lower.len();
+        let mut statement = self.parse_statement()?;
+        if self.lexer.token == Token::Implies {
+            let condition = match (&self.terms[..], statement) {
+                (&[(column, 1.0)], Statement::Row { interval, constant: 0.0 }) => {
+                    Some(column).zip(interval.lower.filter(|_| interval.lower == interval.upper))
+                }
+                _ => None,
+            };
+            let Some(condition) = condition else {
+                bail!("expected COLUMN = 0 or COLUMN = 1 before \"->\"");
+            };
+            self.draft.logic.add_indicator(row, condition, line_number)?;
+            self.lexer.advance_token()?;
+            statement = self.parse_statement()?;
+            if matches!(statement, Statement::Set { .. }) {
+                bail!("expected a linear constraint after \"->\"");
+            }
+        }
+        let (interval, constant) = match statement {
+            Statement::Row { interval, constant } => (interval, constant),
+            Statement::Set { order } => {
+                let set = self.draft.logic.add_set(label.as_deref(), order, line_number);
+                self.draft.logic.sets[set].members.clone_from(&self.terms);
+                return Ok(());
+            }
+        };
+        // The space keeps the name distinct from every label.
+        let name = label.unwrap_or_else(|| format!("unnamed {}", row + 1).into());
+        let added = self.draft.add_row(&name, -INFINITY, INFINITY);
+        added.map_err(|error| error.with_line_number(line_number))?;
         if !self.lexer.starts_line && self.lexer.token != Token::Label {
             return self.lexer.reject_token("the end of the line after the right-hand side");
         }

@@ -3,7 +3,7 @@
 use super::{INFINITY, MpsParser, is_comment};
 use crate::read::{
     draft::UNUSED_COLUMN_WARNING,
-    error::{ParseError, ParseResult, SEMICONTINUOUS, bail},
+    error::{ParseResult, bail},
     text::{check_bounds, normalize_bound, parse_number, quote_text},
 };
 
@@ -12,8 +12,7 @@ impl MpsParser {
         let kind = <[u8; 2]>::try_from(kind_field).unwrap_or_default().map(|byte| byte & !0x20);
         let needs_value = match &kind {
             b"UP" | b"LO" | b"FX" | b"UI" | b"LI" => true,
-            b"FR" | b"MI" | b"PL" | b"BV" => false,
-            b"SC" | b"SI" => return Err(ParseError::refuse_feature(SEMICONTINUOUS)),
+            b"FR" | b"MI" | b"PL" | b"BV" | b"SC" | b"SI" => false,
             _ => bail!("unknown bound type {}", quote_text(kind_field)),
         };
         if let (true, [_, name, rest @ ..]) = (self.omits_unused_columns, fields)
@@ -37,7 +36,7 @@ impl MpsParser {
             return Ok(());
         }
         let (lower, upper) = match &kind {
-            b"UP" | b"UI" => (None, Some(value)),
+            b"UP" | b"UI" | b"SC" | b"SI" => (None, Some(value)),
             b"LO" | b"LI" => (Some(value), None),
             b"FX" => (Some(value), Some(value)),
             b"FR" => (Some(-INFINITY), Some(INFINITY)),
@@ -50,10 +49,23 @@ impl MpsParser {
             ),
         };
         let (draft, state) = (&mut self.draft, &mut self.columns[column]);
+        if matches!(&kind, b"SC" | b"SI") {
+            draft.logic.semicontinuous_columns.insert(column);
+        }
+        let previous = draft.column_upper[column];
+        if let Some(upper) = upper.filter(|&upper| previous < INFINITY && upper != previous)
+            && draft.logic.semicontinuous_columns.contains(&column)
+        {
+            let name = quote_text(draft.column_names.get_name(column));
+            bail!(
+                "semicontinuous column {name} has the upper bounds {previous} and {upper}; give \
+                 the threshold as LO and the upper bound as SC"
+            );
+        }
         state.line_number = self.line_number;
         state.has_bound = true;
         state.has_lower_bound |= lower.is_some();
-        draft.is_integer[column] |= matches!(&kind, b"UI" | b"LI" | b"BV");
+        draft.is_integer[column] |= matches!(&kind, b"UI" | b"LI" | b"BV" | b"SI");
         draft.column_lower[column] = lower.unwrap_or(draft.column_lower[column]);
         draft.column_upper[column] = upper.unwrap_or(draft.column_upper[column]);
         let name = draft.column_names.get_name(column);
@@ -63,12 +75,10 @@ impl MpsParser {
     /// Resolves `COLUMN [VALUE] [COMMENT]`.
     fn resolve_bound(&self, fields: &[&[u8]], needs_value: bool) -> ParseResult<(usize, f64)> {
         let [name, rest @ ..] = fields else { bail!("the bound has no column") };
-        let Some(column) = self.draft.column_names.find_index(name) else {
-            bail!("column {} is not defined in COLUMNS", quote_text(name));
-        };
+        let column = self.resolve_column(name)?;
         match &rest[..rest.iter().take_while(|field| !is_comment(field)).count()] {
             [] if needs_value => bail!("the bound of column {} has no value", quote_text(name)),
-            [] => Ok((column, 0.0)),
+            [] => Ok((column, INFINITY)),
             [value] => Ok((column, normalize_bound(parse_number(value)?))),
             [_, field, ..] => bail!("unexpected field {}", quote_text(field)),
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::read::{
-    error::{INDICATOR, NONLINEAR, QUADRATIC, SOS},
+    error::{NONLINEAR, QUADRATIC},
     text::split_words,
 };
 
@@ -66,6 +66,8 @@ pub(super) enum Section {
     RightHandSide,
     Ranges,
     Bounds,
+    Sets,
+    Indicators,
     /// Refused at its first data line, because some writers emit empty sections.
     Unsupported(&'static str),
     End,
@@ -96,8 +98,8 @@ impl Section {
             b"RANGES" => Self::Ranges,
             b"BOUNDS" => Self::Bounds,
             b"QUADOBJ" | b"QMATRIX" | b"QSECTION" | b"QCMATRIX" => Self::Unsupported(QUADRATIC),
-            b"SOS" | b"SETS" => Self::Unsupported(SOS),
-            b"INDICATORS" => Self::Unsupported(INDICATOR),
+            b"SOS" | b"SETS" => Self::Sets,
+            b"INDICATORS" => Self::Indicators,
             b"GENCONS" | b"PWLOBJ" | b"PWLNAM" | b"PWLCON" | b"PWL" => Self::Unsupported(NONLINEAR),
             b"ENDATA" => Self::End,
             _ => return None,

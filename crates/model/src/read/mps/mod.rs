@@ -6,11 +6,12 @@
 
 mod bounds;
 mod fields;
+mod logic;
 
 use self::fields::{Fields, Section};
 use super::{
     draft::ModelDraft,
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SOS, bail},
+    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SOS_MARKERS, bail},
     lines::LineReader,
     names::{NameTable, PREFETCH_BATCH_SIZE},
     text::{
@@ -30,6 +31,8 @@ const BINARY_DEFAULT_WARNING: &str = "an integer column without a BOUNDS entry i
     solvers give it no upper bound, so add a UP or PL bound";
 const NEGATIVE_UPPER_WARNING: &str = "a negative upper bound keeps the default lower bound 0, which \
     is infeasible; some solvers remove the lower bound, so add an MI or LO bound";
+const NO_THRESHOLD_WARNING: &str =
+    "an SC bound without an LO bound has the threshold 0; Xpress takes 1, so add an LO bound";
 
 #[derive(Clone, Copy)]
 enum RowTarget {
@@ -66,6 +69,8 @@ struct MpsParser {
     has_objective_sense: bool,
     /// OR-Tools lists a column without entries only in BOUNDS. In other files that is a typing error.
     omits_unused_columns: bool,
+    /// Xpress omits the threshold of a semicontinuous column if it is 1.
+    omits_unit_threshold: bool,
     pulp_maximize_line_number: Option<u64>,
     objective_name: Option<Box<[u8]>>,
     /// All N rows, the objective included.
@@ -74,6 +79,8 @@ struct MpsParser {
     /// The column count at each row's last entry, which detects a duplicate entry.
     last_column_counts: Vec<u32>,
     columns: Vec<ColumnState>,
+    /// The special ordered sets by name.
+    set_indices: foldhash::HashMap<Box<[u8]>, usize>,
     /// The first set name of the current section.
     set_name: Option<Box<[u8]>>,
 }
@@ -113,6 +120,7 @@ impl MpsParser {
             if line.trim_ascii_end().eq_ignore_ascii_case(b"*SENSE:Maximize") {
                 self.pulp_maximize_line_number = Some(self.line_number);
             }
+            self.omits_unit_threshold |= split_words(line).nth(2) == Some(b"Xpress");
             self.omits_unused_columns |= line.trim_ascii_end().ends_with(b"MPModelProtoExporter");
             return Ok(());
         }
@@ -173,6 +181,8 @@ impl MpsParser {
             (Section::RightHandSide | Section::Ranges, [_, _, ..]) => {
                 self.handle_row_values(fields)
             }
+            (Section::Sets, _) => self.handle_set_line(fields),
+            (Section::Indicators, _) => self.handle_indicator(fields),
             (Section::Bounds, [kind, rest @ ..]) if !rest.is_empty() => {
                 self.handle_bound(kind, rest)
             }
@@ -293,7 +303,7 @@ impl MpsParser {
         match marker.to_ascii_uppercase().as_slice() {
             b"'INTORG'" => self.is_in_integer_block = true,
             b"'INTEND'" => self.is_in_integer_block = false,
-            b"'SOSORG'" => return Err(ParseError::refuse_feature(SOS)),
+            b"'SOSORG'" => return Err(ParseError::refuse_feature(SOS_MARKERS)),
             _ => bail!("marker {} is neither 'INTORG' nor 'INTEND'", quote_text(marker)),
         }
         Ok(())
@@ -372,6 +382,14 @@ impl MpsParser {
                 BINARY_DEFAULT_WARNING
             } else if self.draft.column_upper[column] < 0.0 && !state.has_lower_bound {
                 NEGATIVE_UPPER_WARNING
+            } else if !state.has_lower_bound
+                && self.draft.logic.semicontinuous_columns.contains(&column)
+            {
+                if self.omits_unit_threshold {
+                    self.draft.column_lower[column] = 1.0;
+                    continue;
+                }
+                NO_THRESHOLD_WARNING
             } else {
                 continue;
             };

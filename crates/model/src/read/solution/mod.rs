@@ -13,7 +13,10 @@ use super::{
     lines::{LineReader, open_file, parse_stream},
     text::{check_line_spacing, decode_text, is_invisible, parse_number, quote_text},
 };
-use crate::{NamedSolution, named_solution::NameAssumption};
+use crate::{
+    NamedSolution,
+    named_solution::{NAME_DELIMITERS, NameAssumption},
+};
 
 pub fn read_solution(path: impl AsRef<Path>) -> Result<NamedSolution, ReadError> {
     parse_solution(open_file(path.as_ref())?, &path.as_ref().to_string_lossy())
@@ -127,14 +130,14 @@ impl SolutionParser<'_, '_> {
         self.add_number(name, parse_number(text.as_bytes())?)
     }
 
-    fn add_assumption(&mut self, name: &str, is_column: bool, cause: &str) {
+    fn add_assumption(&mut self, text: &str, is_name: bool, cause: &str) {
         let message = format!("{}:{}: {cause}", self.file_name, self.line_number);
-        self.assumptions.push(NameAssumption { name: name.into(), is_column, message });
+        self.assumptions.push(NameAssumption { text: text.into(), is_name, message });
     }
 
     fn add_number(&mut self, name: &str, value: f64) -> ParseResult {
         // Only the model tells a name with a space from a line with a remark or a third field.
-        if name.contains(is_invisible) || name.ends_with([',', ';', ':', '=', '"', '\'']) {
+        if name.contains(is_invisible) || name.ends_with(NAME_DELIMITERS) {
             let cause = match check_line_spacing(name.as_bytes()) {
                 Ok(()) => "the line must have only a name, a value and an optional # comment",
                 Err(_) => "it contains an invisible or non-breaking character",

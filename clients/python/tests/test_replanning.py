@@ -1,0 +1,33 @@
+import shunter
+
+SHORT_MODEL = """Minimize
+ cost: 2 early + 3 late
+Subject To
+ cover_early: early = 1
+ cover_late: late = 1
+ fleet: early + late <= 1
+Binaries
+ early late
+End
+"""
+
+
+def test_conflict_and_relaxed_rows(tmp_path, location):
+    model, output = tmp_path / "short.lp", tmp_path / "rows.txt"
+    model.write_text(SHORT_MODEL)
+    job = shunter.solve(model, conflict=output, **location).job
+    assert (job.status, job.plan) == ("infeasible", None)
+    assert sorted(output.read_text().split()) == ["cover_early", "cover_late", "fleet"]
+
+    result = shunter.solve(model, relax_rows="cover_*", violations=output, **location)
+    assert (result.values, result.job.plan["true_cost"]) == ({"early": 1}, 2)
+    assert output.read_text() == "cover_late -1\n"
+
+    job = shunter.solve(model, relax_rows=["*=50", "fleet=4"], **location).job
+    assert (job.objective, [row["name"] for row in job.plan["violated_rows"]]) == (9, ["fleet"])
+
+
+def test_change_penalty_keeps_the_start(small_model, location):
+    start = {"express": 1, "freight": 0, "local": 1}
+    plan = shunter.solve(small_model, start=start, change_penalty=5, **location).job.plan
+    assert (plan["true_cost"], plan["change_count"]) == (17, 0)

@@ -1,0 +1,88 @@
+//! The penalties in a job's best solution, and the conflict of an infeasible job.
+
+use std::collections::HashMap;
+
+use shunter_client::{
+    ApiError, ErrorCode, JobConflict, JobState, JobStatus, JobViolations, PlanSummary, ViolatedRow,
+};
+use shunter_ledger::{JobId, JobRecord};
+use shunter_model::split_conflict;
+use shunter_reformulate::{JobModel, RowViolation};
+use shunter_transport::run_blocking;
+
+use super::{Service, parse_job_id, status::convert_state};
+
+const MAX_LISTED_ROW_COUNT: usize = 100;
+const MAX_CACHED_PLAN_COUNT: usize = 256;
+
+/// By job and the bits of the objective, which together identify a committed solution.
+pub(super) type PlanCache = HashMap<(JobId, u64), PlanSummary>;
+
+fn name_violations(model: &JobModel, violations: &[RowViolation]) -> Vec<ViolatedRow> {
+    let name_violation = |&RowViolation { row, amount, activity, limit, penalty }| {
+        let name = model.linear.row_names[row].clone();
+        ViolatedRow { name, violation: amount, activity, limit, penalty }
+    };
+    violations.iter().map(name_violation).collect()
+}
+
+fn summarize_plan(model: &JobModel, values: &[f64], has_reference: bool) -> PlanSummary {
+    let evaluation = model.evaluate_solution(values);
+    let rows = &evaluation.violations;
+    PlanSummary {
+        true_cost: evaluation.true_cost,
+        change_count: has_reference.then_some(evaluation.change_count),
+        changed_variable_count: has_reference.then_some(evaluation.changed_column_count),
+        violated_row_count: rows.len(),
+        total_violation: rows.iter().fold(0.0, |sum, row| sum + row.amount),
+        violated_rows: name_violations(model, &rows[..rows.len().min(MAX_LISTED_ROW_COUNT)]),
+    }
+}
+
+impl Service {
+    /// As [`Self::complete_status`], with the field `plan`.
+    pub(super) async fn build_status(&self, record: &JobRecord) -> Result<JobStatus, ApiError> {
+        let mut job = self.complete_status(record)?;
+        let has_reference = job.options.change_penalty.is_some();
+        let has_penalties = has_reference || !job.options.relax_rows.is_empty();
+        let Some(objective) = record.get_objective().filter(|_| has_penalties) else {
+            return Ok(job);
+        };
+        let key = (record.id, objective.to_bits());
+        job.plan = self.cached_plans.lock().get(&key).cloned();
+        if job.plan.is_none()
+            && let Some(values) = self.load_values(record).await?
+        {
+            let model = self.load_model(record).await?;
+            let plan = run_blocking(move || summarize_plan(&model, &values, has_reference)).await;
+            let mut plans = self.cached_plans.lock();
+            if plans.len() >= MAX_CACHED_PLAN_COUNT {
+                plans.clear();
+            }
+            plans.insert(key, job.plan.insert(plan).clone());
+        }
+        Ok(job)
+    }
+
+    pub async fn get_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
+        let (_, model, values) = self.load_solution(parse_job_id(job_id)?).await?;
+        let list_rows =
+            move || name_violations(&model, &model.evaluate_solution(&values).violations);
+        Ok(JobViolations { rows: run_blocking(list_rows).await })
+    }
+
+    pub async fn get_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        let state = convert_state(record.status);
+        if state != JobState::Infeasible {
+            let message =
+                format!("job {job_id} has the status {state}; a conflict needs infeasible");
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        let names = &self.load_model(&record).await?.linear.row_names;
+        let (_, indices) = split_conflict(record.message.as_deref().unwrap_or_default());
+        let rows = Vec::from_iter(indices.filter_map(|row| names.get(row).cloned()));
+        let is_reduced = !rows.is_empty();
+        Ok(JobConflict { rows: if is_reduced { rows } else { names.clone() }, is_reduced })
+    }
+}

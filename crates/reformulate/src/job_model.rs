@@ -1,0 +1,189 @@
+//! The stored form of a job's model, and the mapping of solutions to and from the user's model.
+
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+use shunter_model::{
+    Array, Condition, DecodeError, FEASIBILITY_TOLERANCE, Model, NamedSolution, OrderedSet,
+    Problem, add_attachment, decode_attachment, is_nonzero, write_named_values,
+};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct JobModel {
+    /// What the solver sees.
+    pub linear: Model,
+    /// `None` if `linear` is the user's model.
+    pub(crate) mapping: Option<Mapping>,
+}
+
+/// Part of model blob version 2. A change to it, or to a type in it, needs a new version.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Mapping {
+    /// The user's costs, as a minimization.
+    pub objective: Vec<f64>,
+    pub objective_offset: f64,
+    /// `(column, value)` for each column whose change is charged.
+    pub reference: Vec<(usize, f64)>,
+    pub relaxed_sides: Vec<RelaxedSide>,
+    /// In the order of the auxiliary columns.
+    pub definitions: Vec<Definition>,
+}
+
+/// The soft constraint `direction * activity <= direction * limit`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RelaxedSide {
+    pub row: usize,
+    pub direction: f64,
+    pub limit: f64,
+    pub penalty: f64,
+    pub condition: Option<Condition>,
+    /// The user's coefficient of the condition's column. The linear row adds a big-M to it.
+    pub condition_coefficient: f64,
+}
+
+/// How auxiliary columns follow from the user's columns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Definition {
+    /// The amount by which `column` is above `reference`.
+    Increase { column: usize, reference: f64 },
+    /// The violation of this element of `relaxed_sides`.
+    Slack(usize),
+    /// 1 if this column is nonzero.
+    NonzeroFlag(usize),
+    /// One binary for each run of `order` consecutive members. It is 1 if the run may be nonzero.
+    Segments(OrderedSet),
+}
+
+/// A solution in the user's terms.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Evaluation {
+    /// The objective without penalties, in the model's own sense.
+    pub true_cost: f64,
+    /// The total distance of the charged columns from their reference values.
+    pub change_count: u64,
+    pub changed_column_count: usize,
+    /// The largest first.
+    pub violations: Vec<RowViolation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowViolation {
+    pub row: usize,
+    pub amount: f64,
+    pub activity: f64,
+    pub limit: f64,
+    pub penalty: f64,
+}
+
+impl JobModel {
+    pub fn encode_blob(&self) -> Vec<u8> {
+        self.mapping.iter().fold(self.linear.encode_blob(), add_attachment)
+    }
+
+    pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
+        Ok(Self { mapping: decode_attachment(bytes.clone())?, linear: Model::decode_blob(bytes)? })
+    }
+
+    pub fn get_user_column_count(&self) -> usize {
+        self.mapping.as_ref().map_or(self.linear.column_names.len(), |user| user.objective.len())
+    }
+
+    /// Replaces what follows the user's columns in `values` by the auxiliary values. NaN is undecided.
+    pub fn extend_values(&self, values: &mut Vec<f64>) {
+        let Some(mapping) = &self.mapping else { return };
+        values.truncate(mapping.objective.len());
+        let is_integer = self.linear.problem.is_integer.iter();
+        let user_values = &Vec::from_iter(
+            values
+                .iter()
+                .zip(is_integer)
+                .map(|(&x, &is_integer)| if is_integer { x.round() } else { x }),
+        );
+        let keep_undecided = |input: f64, value: f64| if input.is_nan() { input } else { value };
+        for definition in &mapping.definitions {
+            match *definition {
+                Definition::Increase { column, reference } => {
+                    let difference = user_values[column] - reference;
+                    values.push(keep_undecided(difference, difference.max(0.0)));
+                }
+                Definition::Slack(index) => {
+                    let side = &mapping.relaxed_sides[index];
+                    values.push(self.measure_violation(side, user_values).amount);
+                }
+                Definition::NonzeroFlag(column) => {
+                    let value = user_values[column];
+                    values.push(keep_undecided(value, is_nonzero(value).into()));
+                }
+                Definition::Segments(ref set) => {
+                    let sum = set.columns.iter().map(|&column| user_values[column]).sum();
+                    let last = set.columns.len() - set.order;
+                    let selected =
+                        set.iter_nonzeros(user_values).next().map(|index| index.min(last));
+                    let get_value = |index| keep_undecided(sum, (Some(index) == selected).into());
+                    values.extend((0..=last).map(get_value));
+                }
+            }
+        }
+    }
+
+    /// The amount is NaN if it depends on an undecided column.
+    fn measure_violation(&self, side: &RelaxedSide, user_values: &[f64]) -> RowViolation {
+        let &RelaxedSide { row, direction, limit, penalty, condition, .. } = side;
+        let entries = self.linear.problem.get_row(row).iter();
+        let own_entry = condition.map(|condition| (condition.column, side.condition_coefficient));
+        let entries =
+            entries.filter(|entry| own_entry.is_none_or(|own| own.0 != entry.0)).chain(own_entry);
+        let activity: f64 =
+            entries.filter_map(|(column, value)| Some(value * user_values.get(column)?)).sum();
+        let excess = direction * (activity - limit);
+        let amount = match condition {
+            Some(condition) if user_values[condition.column].is_nan() => f64::NAN,
+            Some(condition) if !condition.is_met(user_values) => 0.0,
+            _ if excess <= FEASIBILITY_TOLERANCE => 0.0,
+            _ => excess,
+        };
+        RowViolation { row, amount, activity: activity + 0.0, limit, penalty }
+    }
+
+    fn compute_true_cost(&self, values: &[f64]) -> f64 {
+        let problem = self.linear.problem.clone();
+        let problem = match &self.mapping {
+            Some(Mapping { objective, objective_offset, .. }) => Problem {
+                objective: objective.clone().into(),
+                objective_offset: *objective_offset,
+                ..problem
+            },
+            None => problem,
+        };
+        self.linear.sense.convert_objective(problem.compute_objective(values))
+    }
+
+    pub fn evaluate_solution(&self, values: &[f64]) -> Evaluation {
+        let (values, mapping) = (&values[..self.get_user_column_count()], self.mapping.iter());
+        let distances = (mapping.clone().flat_map(|mapping| &mapping.reference))
+            .map(|&(column, reference)| (values[column] - reference).abs());
+        let mut violations: Vec<_> = (mapping.flat_map(|mapping| &mapping.relaxed_sides))
+            .map(|side| self.measure_violation(side, values))
+            .filter(|violation| violation.amount > 0.0)
+            .collect();
+        violations.sort_by(|first, second| second.amount.total_cmp(&first.amount));
+        Evaluation {
+            true_cost: self.compute_true_cost(values),
+            change_count: distances.clone().sum::<f64>() as u64,
+            changed_column_count: distances.filter(|&distance| distance > 0.0).count(),
+            violations,
+        }
+    }
+
+    /// Names the nonzero values of the user's columns.
+    pub fn name_solution(&self, values: &[f64]) -> NamedSolution {
+        let solution = self.linear.name_solution(&values[..self.get_user_column_count()]);
+        NamedSolution { objective: Some(self.compute_true_cost(values)), ..solution }
+    }
+
+    /// Writes a solution file of the user's model: its columns, and the objective without penalties.
+    pub fn write_solution(&self, values: &[f64], output: impl Write) -> io::Result<()> {
+        let names = &self.linear.column_names[..self.get_user_column_count()];
+        write_named_values(self.compute_true_cost(values), names.iter().zip(values), output)
+    }
+}

@@ -1,0 +1,63 @@
+//! Turns a user's model into the linear model that a job solves, and maps solutions between them.
+//!
+//! Invariants:
+//! - The user's columns and rows keep their indices. Auxiliary ones follow them, and have a space in
+//!   their names.
+//! - The feasible points of the linear model, without their auxiliary columns, are exactly the points
+//!   that meet the logical constraints and the rows that are not relaxed. No bound is ever guessed.
+//! - [`JobModel::extend_values`] gives such a point its cheapest auxiliary values.
+//! - A linear model without options is unchanged, and so is its blob.
+
+mod bounds;
+mod changes;
+mod draft;
+mod job_model;
+mod logic;
+mod relaxation;
+
+pub use job_model::{Evaluation, JobModel, RowViolation};
+pub use relaxation::RowPattern;
+use shunter_model::{Logic, Model};
+
+/// With a larger penalty, a sum of penalties would round the costs away.
+pub const MAX_PENALTY: f64 = 1e15;
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Of several patterns that match a row, the last one applies.
+    pub relaxed_rows: Vec<RowPattern>,
+    pub change_penalty: Option<ChangePenalty>,
+    /// Each feasible point must have exactly one feasible choice of the auxiliary columns.
+    pub is_counting: bool,
+}
+
+/// Charges `penalty` for each unit by which an integer column differs from `reference`.
+#[derive(Clone, Debug)]
+pub struct ChangePenalty {
+    pub penalty: f64,
+    /// One per column. `None` is not charged.
+    pub reference: Vec<Option<f64>>,
+}
+
+/// The error is a message for the user.
+pub fn reformulate_model(
+    model: Model,
+    logic: &Logic,
+    options: &Options,
+) -> Result<JobModel, String> {
+    let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
+    if logic.is_empty() && !has_penalties {
+        return Ok(JobModel { linear: model, mapping: None });
+    }
+    if options.is_counting && has_penalties {
+        return Err("count cannot be combined with relax_rows or change_penalty".into());
+    }
+    let mut draft = draft::Draft::new(model);
+    if let Some(change_penalty) = &options.change_penalty {
+        draft.charge_changes(change_penalty)?;
+    }
+    draft.relax_rows(&options.relaxed_rows, logic)?;
+    // This is the last step, because a relaxed row implies no bound.
+    draft.linearize_logic(logic, options.is_counting)?;
+    Ok(draft.into_job_model())
+}

@@ -1,0 +1,131 @@
+//! Rows that may be violated at a penalty.
+
+use std::{collections::HashMap, str::FromStr};
+
+use shunter_model::{Logic, is_integer};
+use wildmatch::WildMatch;
+
+use crate::{
+    MAX_PENALTY,
+    bounds::{ColumnBounds, round_side},
+    draft::Draft,
+    job_model::{Definition, RelaxedSide},
+};
+
+/// The default penalty over the largest cost (`journal/reformulation.md`).
+const DEFAULT_PENALTY_FACTOR: f64 = 1e3;
+/// Each pattern is compared with each row.
+const MAX_PATTERN_COUNT: usize = 1000;
+
+/// `PATTERN[=PENALTY]`. In the pattern, `*` matches any text and `?` any character.
+#[derive(Clone, Debug)]
+pub struct RowPattern {
+    pattern: WildMatch,
+    penalty: Option<f64>,
+}
+
+impl FromStr for RowPattern {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        // A row name may itself contain `=`.
+        let parse_suffix = |(pattern, penalty): (_, &str)| Some((pattern, penalty.parse().ok()?));
+        match text.rsplit_once('=').and_then(parse_suffix) {
+            Some((pattern, penalty)) if penalty > 0.0 && penalty <= MAX_PENALTY => {
+                Ok(Self { pattern: WildMatch::new(pattern), penalty: Some(penalty) })
+            }
+            Some(_) => Err(format!(
+                "relax_rows: the penalty in {text:?} must be above 0 and at most {MAX_PENALTY:e}"
+            )),
+            None => Ok(Self { pattern: WildMatch::new(text), penalty: None }),
+        }
+    }
+}
+
+impl Draft {
+    /// Adds a slack column to each side of a matching row that some point violates.
+    pub fn relax_rows(&mut self, patterns: &[RowPattern], logic: &Logic) -> Result<(), String> {
+        let matches = self.match_rows(patterns)?;
+        let default_penalty = self.compute_default_penalty(&matches);
+        let indicators: HashMap<_, _> =
+            logic.indicators.iter().map(|indicator| (indicator.row, indicator)).collect();
+        let bounds = ColumnBounds::copy_bounds(&self.model.problem);
+        for (row, penalty) in matches {
+            let (mut relaxed, penalty) = (self.copy_row(row), penalty.unwrap_or(default_penalty));
+            let (lower, upper, condition) = match indicators.get(&row) {
+                Some(indicator) => (indicator.lower, indicator.upper, Some(indicator.condition)),
+                None => (relaxed.lower, relaxed.upper, None),
+            };
+            let has_integer_activity = self.has_integer_activity(&relaxed.entries);
+            let condition_coefficient = (relaxed.entries.iter())
+                .find(|entry| condition.is_some_and(|condition| condition.column == entry.0))
+                .map_or(0.0, |entry| entry.1);
+            let mut slacks = Vec::new();
+            for (direction, limit, label) in [(-1.0, lower, "shortfall"), (1.0, upper, "excess")] {
+                let side = round_side(limit, direction, has_integer_activity);
+                let largest_excess = bounds.bound_excess(&relaxed.entries, direction, side);
+                if largest_excess > 0.0 {
+                    let name = format!("{} ({label})", self.model.row_names[row]);
+                    let is_integer = has_integer_activity && is_integer(limit);
+                    let slack = self.add_column(name, penalty, largest_excess, is_integer);
+                    slacks.push((slack, -direction));
+                    let sides = &mut self.mapping.relaxed_sides;
+                    self.mapping.definitions.push(Definition::Slack(sides.len()));
+                    sides.push(RelaxedSide {
+                        row,
+                        direction,
+                        limit,
+                        penalty,
+                        condition,
+                        condition_coefficient,
+                    });
+                }
+            }
+            relaxed.entries.extend(slacks);
+            self.rows.insert(row, relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the user's rows that match, each with its stated penalty.
+    fn match_rows(&self, patterns: &[RowPattern]) -> Result<Vec<(usize, Option<f64>)>, String> {
+        if patterns.len() > MAX_PATTERN_COUNT {
+            let count = patterns.len();
+            return Err(format!(
+                "relax_rows has {count} patterns; the limit is {MAX_PATTERN_COUNT}"
+            ));
+        }
+        let names = &self.model.row_names[..self.model.problem.row_count()];
+        let mut matches = vec![None; names.len()];
+        for RowPattern { pattern, penalty } in patterns {
+            let mut rows = (0..names.len()).filter(|&row| pattern.matches(&names[row])).peekable();
+            if rows.peek().is_none() {
+                let example = names.first().map(|name| format!(", such as {name:?}"));
+                return Err(format!(
+                    "relax_rows: no row matches \"{pattern}\"; expected PATTERN or PATTERN=NUMBER, \
+                     where the pattern, with the wildcards * and ?, covers a whole row name{}",
+                    example.unwrap_or_default()
+                ));
+            }
+            rows.for_each(|row| matches[row] = Some((row, *penalty)));
+        }
+        Ok(matches.into_iter().flatten().collect())
+    }
+
+    /// Returns a power of ten. A row whose coefficients are all below 1 raises it accordingly.
+    fn compute_default_penalty(&self, matches: &[(usize, Option<f64>)]) -> f64 {
+        let find_largest = |values: &[f64]| {
+            values.iter().map(|value| value.abs()).filter(|&value| value > 0.0).reduce(f64::max)
+        };
+        let row_scale = (matches.iter().filter(|(_, penalty)| penalty.is_none()))
+            .filter_map(|&(row, _)| find_largest(self.model.problem.get_row(row).values))
+            .fold(1.0, f64::min);
+        let largest_cost = find_largest(&self.columns.objective).unwrap_or(0.0);
+        let target = (DEFAULT_PENALTY_FACTOR * largest_cost / row_scale).min(MAX_PENALTY);
+        let mut penalty = 1.0;
+        while penalty < target {
+            penalty *= 10.0;
+        }
+        penalty
+    }
+}

@@ -1,0 +1,79 @@
+//! Models with continuous columns, as other programs write them, and the refusals.
+
+use shunter_generate::random::solve_by_enumeration;
+use shunter_model::{ParsedModel, parse_model, read_model_with_warnings, read_solution};
+use shunter_reformulate::{JobModel, Options, reformulate_model};
+
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/data/writers");
+
+fn compute_optimum(job: &JobModel) -> f64 {
+    let optimum = solve_by_enumeration(&job.linear.problem).into_optimum().unwrap();
+    job.linear.sense.convert_objective(optimum.objective)
+}
+
+fn reformulate_text(text: &str, patterns: &[&str]) -> Result<JobModel, String> {
+    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
+    let relaxed_rows = patterns.iter().map(|text| text.parse()).collect::<Result<_, _>>()?;
+    reformulate_model(model, &logic, &Options { relaxed_rows, ..Options::default() })
+}
+
+#[test]
+fn files_of_other_programs_give_their_optimum() {
+    let solution = read_solution(format!("{DIRECTORY}/gurobi_logic.sol")).unwrap();
+    let stems = ["gurobi_logic", "cplex_logic", "xpress_logic", "scip_indicators", "pyomo_sets"];
+    let names = stems.iter().flat_map(|stem| [format!("{stem}.lp"), format!("{stem}.mps")]);
+    for name in names.chain(["pulp_sets.lp".into()]) {
+        let parsed = read_model_with_warnings(format!("{DIRECTORY}/{name}"), None).unwrap();
+        let job = reformulate_model(parsed.model, &parsed.logic, &Options::default()).unwrap();
+        assert_eq!(
+            compute_optimum(&job),
+            if name.starts_with("scip") { -26.0 } else { -22.0 },
+            "{name}"
+        );
+        if name.contains("logic") {
+            let mut values = job.linear.match_solution(&solution).unwrap().to_dense();
+            job.extend_values(&mut values);
+            assert_eq!(job.linear.check_solution(&values), Ok(-22.0), "{name}");
+        }
+    }
+}
+
+#[test]
+fn relaxed_row_implies_no_bound() {
+    let text = "max 3 x - z\nst\n cap: x <= 5\n off: z = 0 -> x <= 1\nbin\n z\nend";
+    assert_eq!(compute_optimum(&reformulate_text(text, &[]).unwrap()), 14.0);
+    let message = reformulate_text(text, &["cap=2"]).unwrap_err();
+    assert!(message.starts_with("indicator constraint off: variable x needs a finite upper bound"));
+    let bounded = text.replace("bin", " on: z = 1 -> 2 x <= 40\nbin");
+    assert_eq!(compute_optimum(&reformulate_text(&bounded, &["c*=9", "cap=2"]).unwrap()), 29.0);
+    let loosely_bounded = text.replace("bin", "bounds\n x <= 1e12\nbin");
+    assert_eq!(compute_optimum(&reformulate_text(&loosely_bounded, &[]).unwrap()), 14.0);
+}
+
+#[test]
+fn refusals_name_the_cause() {
+    for (section, patterns, expected) in [
+        ("bounds\n y >= 2\nsemi\n y", &[][..], "variable y needs a finite upper bound"),
+        ("bounds\n -inf <= x <= 3\nsos\n s: S1:: x:1 y:2", &[], "x needs a finite lower bound"),
+        ("bounds\n 2 <= y <= 1e12\nsemi\n y", &[], "y needs a tighter upper bound than 1e12"),
+        ("", &["cover"], "no row matches \"cover\""),
+        ("", &["cover*=ten"], "no row matches"),
+        ("", &["cover*=-1"], "must be above 0"),
+        ("", &["cover*=nan"], "must be above 0"),
+    ] {
+        let text = format!("min x + y\nst\n cover_1: x + y >= 1\n{section}\nend");
+        let message = reformulate_text(&text, patterns).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn only_a_reformulated_model_needs_blob_version_2() {
+    let text = "min x\nst\n cover: x >= 1\nend";
+    for (patterns, tag) in [(&[][..], b"SHMODEL1"), (&["cover"], b"SHMODEL2")] {
+        let job = reformulate_text(text, patterns).unwrap();
+        let blob = job.encode_blob();
+        assert!(blob.starts_with(tag));
+        assert_eq!(JobModel::decode_blob(blob.into()), Ok(job));
+    }
+}
