@@ -9,8 +9,8 @@ use shunter_propagate::{ImpliedBounds, Slack, derive_bound};
 const LARGE_BOUND: f64 = 1e4;
 
 pub(crate) struct ColumnBounds {
-    lower: Vec<f64>,
-    upper: Vec<f64>,
+    pub lower: Vec<f64>,
+    pub upper: Vec<f64>,
 }
 
 /// Returns the strongest equivalent of `direction * activity <= direction * side`.
@@ -23,10 +23,9 @@ impl ColumnBounds {
         Self { lower: problem.column_lower.to_vec(), upper: problem.column_upper.to_vec() }
     }
 
-    /// Propagates the rows of `problem`, which is the relaxation of `logic`.
-    pub fn derive_bounds(problem: &Problem, logic: &Logic) -> Self {
+    /// Propagates the rows of `problem`.
+    pub fn derive_bounds(problem: &Problem) -> Self {
         let mut bounds = Self::copy_bounds(problem);
-        bounds.apply_indicator_pairs(problem, logic);
         // Propagation replaces only infinite bounds.
         for limit in [LARGE_BOUND, f64::INFINITY] {
             let drop_large = |values: &[f64], direction: f64| {
@@ -61,7 +60,7 @@ impl ColumnBounds {
     }
 
     /// Derives `x <= 9` from `z = 0 -> x <= 0` and `z = 1 -> x <= 9`.
-    fn apply_indicator_pairs(&mut self, problem: &Problem, logic: &Logic) {
+    pub fn apply_indicator_pairs(&mut self, problem: &Problem, logic: &Logic) {
         let mut extents = HashMap::new();
         for indicator in &logic.indicators {
             let row = problem.get_row(indicator.row);

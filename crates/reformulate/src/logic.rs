@@ -22,7 +22,14 @@ impl Draft {
         if logic.is_empty() {
             return Ok(());
         }
-        let bounds = ColumnBounds::derive_bounds(&self.build_problem(), logic);
+        // A big-M row relies on these bounds and so cannot imply them: they become column bounds.
+        let mut problem = self.build_problem();
+        let mut bounds = ColumnBounds::copy_bounds(&problem);
+        bounds.apply_indicator_pairs(&problem, logic);
+        self.columns.column_lower.clone_from(&bounds.lower);
+        self.columns.column_upper.clone_from(&bounds.upper);
+        (problem.column_lower, problem.column_upper) = (bounds.lower.into(), bounds.upper.into());
+        let bounds = ColumnBounds::derive_bounds(&problem);
         let mut linearizer = Linearizer { draft: self, bounds, is_counting };
         logic.indicators.iter().try_for_each(|indicator| linearizer.add_indicator(indicator))?;
         logic.semicontinuous.iter().try_for_each(|domain| linearizer.add_semicontinuous(domain))?;

@@ -56,7 +56,10 @@ impl Sample {
                 condition: rng
                     .random_bool(0.7)
                     .then(|| (rng.random_range(0..2), rng.random_range(0..2))),
-                coefficients: draw_point(rng),
+                coefficients: match seed % 3 {
+                    0 => [0, 0, rng.random_range(-2..=2), 0, 0],
+                    _ => draw_point(rng),
+                },
                 relation: ["<=", ">=", "="][rng.random_range(0..3)],
                 side: rng.random_range(-4..=4),
                 penalty: (has_penalties && index == 0).then(|| rng.random_range(1..=4)),

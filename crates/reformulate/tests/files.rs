@@ -51,6 +51,12 @@ fn relaxed_row_implies_no_bound() {
 }
 
 #[test]
+fn bound_from_a_pair_of_indicators_is_enforced() {
+    let text = "max x\nst\n off: z = 0 -> x <= 0\n on: z = 1 -> x <= 9\nbin\n z\ngen\n x\nend";
+    assert_eq!(compute_optimum(&reformulate_text(text, &[]).unwrap()), 9.0);
+}
+
+#[test]
 fn refusals_name_the_cause() {
     for (section, patterns, expected) in [
         ("bounds\n y >= 2\nsemi\n y", &[][..], "variable y needs a finite upper bound"),
