@@ -64,7 +64,7 @@ impl SeparationMethod {
         Self::Splits { row_count: 160 },
         Self::LocalHulls { is_choice_only: true, row_count: 36 },
         Self::Splits { row_count: 400 },
-        Self::Splits { row_count: 1000 },
+        Self::Splits { row_count: 800 },
     ];
 }
 

@@ -6,14 +6,21 @@ use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
 use crate::dual_repair::DualRepair;
 use crate::evaluation::Point;
 
-/// Each loss quadruples the interval between two repairs toward distant bounds, up to this often.
+/// Each loss quadruples the interval between two trials of the other repair, up to this often.
 const LOSS_LIMIT: u32 = 3;
+/// The range of the share by which duals shrink toward 0 after they have proven no bound.
+const SHRINK_RANGE: (f64, f64) = (1e-3, 0.3);
+/// Each bound lowers that share, and from this one to 0.
+const MIN_SHRINK_SHARE: f64 = 1e-8;
 
 #[derive(Clone, Debug)]
 pub struct Certification {
     repair: DualRepair,
     certifier: Certifier,
-    /// The consecutive losses of the repair toward distant bounds, and the certifications that skip it.
+    /// Shrinking gives each column with a positive cost some slack, in which a repair can end.
+    shrink_share: f64,
+    prefers_distant_repair: bool,
+    /// The consecutive losses of the other repair, and the certifications that skip it.
     loss_count: u32,
     skip_count: u32,
     /// The last duals, after their repair.
@@ -30,6 +37,8 @@ impl Certification {
         Self {
             repair: DualRepair::new(problem),
             certifier: Certifier::new(problem),
+            shrink_share: 0.0,
+            prefers_distant_repair: false,
             loss_count: 0,
             skip_count: 0,
             duals: Vec::new(),
@@ -47,18 +56,26 @@ impl Certification {
         self.bound.reaches(f64::INFINITY)
     }
 
-    /// Repairing toward distant bounds may lose, and then also takes long. It is tried beside the plain
-    /// repair, and ever more rarely while it loses.
+    /// Repairing toward distant bounds usually wins or loses by far, depending on the model. The loser
+    /// is tried beside the winner, and ever more rarely.
     pub fn certify_duals(&mut self, problem: &Problem, bounds: (&[f64], &[f64]), point: &Point) {
-        let plain_bound = self.certify_repaired_duals(problem, bounds, point, None);
+        let mut bound =
+            self.certify_repaired_duals(problem, bounds, point, self.prefers_distant_repair);
         if self.skip_count > 0 {
             self.skip_count -= 1;
         } else if self.repair.has_distant_bound(bounds, &point.primal) {
-            let bound = self.certify_repaired_duals(problem, bounds, point, Some(&point.primal));
-            self.loss_count =
-                if bound >= plain_bound { 0 } else { LOSS_LIMIT.min(self.loss_count + 1) };
+            let other =
+                self.certify_repaired_duals(problem, bounds, point, !self.prefers_distant_repair);
+            self.prefers_distant_repair ^= other > bound;
+            self.loss_count = if other > bound { 0 } else { LOSS_LIMIT.min(self.loss_count + 1) };
             self.skip_count = (1 << (2 * self.loss_count)) - 1;
+            bound = bound.max(other);
         }
+        self.shrink_share = match bound == CertifiedBound::TRIVIAL {
+            true => (16.0 * self.shrink_share).clamp(SHRINK_RANGE.0, SHRINK_RANGE.1),
+            false if self.shrink_share > MIN_SHRINK_SHARE => 0.3 * self.shrink_share,
+            false => 0.0,
+        };
     }
 
     fn certify_repaired_duals(
@@ -66,10 +83,18 @@ impl Certification {
         problem: &Problem,
         bounds: (&[f64], &[f64]),
         point: &Point,
-        primal: Option<&[f64]>,
+        is_distant: bool,
     ) -> CertifiedBound {
-        self.duals.clone_from(&point.duals);
-        self.repair.repair(problem, bounds, primal, 1.0, &mut self.duals);
+        self.repair.is_strict = self.shrink_share > 0.0;
+        self.duals.clear();
+        self.duals.extend(point.duals.iter().map(|dual| (1.0 - self.shrink_share) * dual));
+        self.repair.repair(
+            problem,
+            bounds,
+            is_distant.then_some(&point.primal),
+            1.0,
+            &mut self.duals,
+        );
         let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
         if bound > self.bound {
             (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
@@ -81,6 +106,8 @@ impl Certification {
     pub fn inherit_state(&mut self, old: &Self) {
         self.certifier.inherit_implied_bounds(&old.certifier);
         (self.loss_count, self.skip_count) = (old.loss_count, old.skip_count);
+        (self.shrink_share, self.prefers_distant_repair) =
+            (old.shrink_share, old.prefers_distant_repair);
     }
 
     /// Repairs and certifies `farkas_ray`.

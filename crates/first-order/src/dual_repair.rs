@@ -12,10 +12,15 @@ use shunter_model::{Problem, SparseMatrix};
 use crate::evaluation::{compute_dot, get_dual_range};
 
 /// A repair ends after visiting this many entries per entry of the unbounded columns.
-const WORK_FACTOR: usize = 200;
+const WORK_FACTOR: usize = 30;
+/// A ray gets more, and so do duals as long as that is below `MIN_WORK`.
+const RAY_WORK_FACTOR: usize = 200;
+const MIN_WORK: usize = 2_000_000;
 
 /// A repaired reduced cost has the right sign by this share of its terms, which covers rounding.
 const RELATIVE_MARGIN: f64 = 1e-13;
+/// A strict repair aims at this multiple of the margin.
+const OVERSHOOT_FACTOR: f64 = 1e6;
 
 /// A wrong sign toward a bound this far from the primal value usually loses more than its repair.
 const DISTANT_BOUND: f64 = 20.0;
@@ -32,6 +37,9 @@ pub struct DualRepair {
     /// By constraint. Infinite if the current bound needs no repair.
     slacks: Vec<f64>,
     margins: Vec<f64>,
+    /// Whether reduced costs get the right sign beyond their rounding error. A column without an implied
+    /// bound needs that, and a free column cannot have it.
+    pub is_strict: bool,
 }
 
 fn get_bound((lower, upper): (&[f64], &[f64]), column: usize, sign: f64) -> f64 {
@@ -64,6 +72,7 @@ impl DualRepair {
             rows: columns.transpose(problem.row_count()),
             slacks: zeros.clone(),
             margins: zeros,
+            is_strict: false,
         }
     }
 
@@ -98,7 +107,10 @@ impl DualRepair {
                 entries.iter().map(|(row, value)| (value * duals[row]).abs()).sum();
             self.margins[constraint] = RELATIVE_MARGIN * (cost.abs() + magnitude);
         }
-        let mut work_left = (WORK_FACTOR * self.rows.values.len()) as isize;
+        let factor = if cost_factor == 0.0 { RAY_WORK_FACTOR } else { WORK_FACTOR };
+        let mut work_left = (factor * self.rows.values.len())
+            .max(MIN_WORK.min(RAY_WORK_FACTOR * self.rows.values.len()))
+            as isize;
         let mut queue = VecDeque::new();
         for first in 0..self.constraints.len() {
             queue.push_back((first, NO_ROW));
@@ -129,7 +141,7 @@ impl DualRepair {
 
     /// A free column can only come within the margin of 0, so that counts as satisfied.
     fn is_violated(&self, constraint: usize, slack: f64) -> bool {
-        slack < -self.margins[constraint]
+        slack < if self.is_strict { self.margins[constraint] } else { -self.margins[constraint] }
     }
 
     /// Returns the row, and the change of its dual, that satisfies `constraint` with the least new
@@ -143,10 +155,16 @@ impl DualRepair {
         work_left: &mut isize,
     ) -> Option<(usize, f64)> {
         let (column, sign) = self.constraints[constraint];
+        let slack = self.slacks[constraint];
+        let target = if self.is_strict {
+            OVERSHOOT_FACTOR * (self.margins[constraint] + RELATIVE_MARGIN * slack.abs())
+        } else {
+            0.0
+        };
         let mut best: Option<(f64, usize, f64)> = None;
         for (row, value) in problem.get_column(column as usize).iter() {
             let (lowest, highest) = get_dual_range(problem, row);
-            let change = self.slacks[constraint] / (sign * value);
+            let change = (slack - target) / (sign * value);
             let entries = self.rows.get_vector(row);
             *work_left -= entries.len() as isize;
             if !(lowest..=highest).contains(&(duals[row] + change)) {

@@ -5,16 +5,24 @@
 //! Pock and Chambolle's steps. The convergence bound is smallest when the magnitudes are the distances
 //! to the optimum, which the movement of the last epoch estimates.
 
-use shunter_model::{Problem, SparseMatrix};
+use shunter_model::{Problem, SparseMatrix, SparseVector};
 
 use crate::evaluation::{Point, fill_values, sum_over};
 use crate::executor::Executor;
 
-/// A variable that did not move counts as having moved this share of its magnitude.
+/// A variable that did not move counts as having moved this share of its magnitude in a dive, and
+/// twice as much in the relaxation, where new cuts move other variables in each round.
 pub const MOVEMENT_FLOOR: f64 = 0.3;
 
 /// A magnitude stays within this factor of its initial value.
 pub const ADAPTATION_RANGE: f64 = 3e3;
+
+/// Maps the logarithms of that range to 8 bits.
+const LOGARITHM_SCALE: f32 = 15.0;
+
+/// New rows undo this part of each adaptation, geometrically.
+const RESET_EXPONENT: f64 = 0.1;
+const NEW_ROW_FACTOR: f64 = 3.0;
 
 /// One restart lowers the expected movement to at least this share.
 const MOVEMENT_DECAY: f64 = 0.7;
@@ -29,16 +37,20 @@ pub struct Side {
     pub movement: f64,
 }
 
+/// Returns the magnitude that brings the geometric mean of the entries of `vector` to 1.
+fn compute_initial_magnitude(
+    vector: SparseVector,
+    get_other_magnitude: impl Fn(usize) -> f64,
+) -> f64 {
+    let entries = vector.iter().map(|(other, value)| value.abs() * get_other_magnitude(other));
+    let logarithms = entries.filter(|&entry| entry != 1.0).map(f64::ln);
+    (-logarithms.sum::<f64>() / vector.len().max(1) as f64).exp()
+}
+
 impl Side {
-    /// Starts from the magnitudes that bring the geometric mean of each vector's entries to 1.
     fn new(matrix: &SparseMatrix, get_other_magnitude: impl Fn(usize) -> f64) -> Self {
-        let compute_magnitude = |index| {
-            let vector = matrix.get_vector(index);
-            let entries =
-                vector.iter().map(|(other, value)| value.abs() * get_other_magnitude(other));
-            let logarithms = entries.filter(|&entry| entry != 1.0).map(f64::ln);
-            (-logarithms.sum::<f64>() / vector.len().max(1) as f64).exp()
-        };
+        let compute_magnitude =
+            |index| compute_initial_magnitude(matrix.get_vector(index), &get_other_magnitude);
         let magnitudes: Vec<f64> = (0..matrix.vector_count()).map(compute_magnitude).collect();
         Self {
             initial_magnitudes: magnitudes.clone(),
@@ -76,7 +88,7 @@ impl Side {
         let decayed = if self.movement.is_finite() { MOVEMENT_DECAY * self.movement } else { 0.0 };
         self.movement = unit.max(decayed);
         sum_over(executor, &mut self.magnitudes, |k, magnitude| {
-            let (ratio, floor) = ((new[k] - old[k]) / (unit * *magnitude), MOVEMENT_FLOOR);
+            let (ratio, floor) = ((new[k] - old[k]) / (unit * *magnitude), 2.0 * MOVEMENT_FLOOR);
             let factor = ((ratio * ratio + floor * floor) / (1.0 + floor * floor)).sqrt().sqrt();
             let initial = self.initial_magnitudes[k];
             *magnitude =
@@ -120,9 +132,25 @@ impl Preconditioner {
         problem: &Problem,
         old_rows: &[Option<usize>],
     ) {
-        let old = std::mem::replace(&mut self.rows, Side::new(&problem.rows, |_| 1.0));
-        self.rows.movement = old.movement;
-        // A new row gets the median adaptation of the old ones.
+        let mut magnitudes = vec![0.0; old_rows.len()];
+        fill_values(executor, &mut magnitudes, |row| match old_rows[row] {
+            Some(old_row) => self.rows.initial_magnitudes[old_row],
+            None => compute_initial_magnitude(problem.get_row(row), |_| 1.0),
+        });
+        let rows = Side {
+            initial_magnitudes: magnitudes.clone(),
+            steps: magnitudes.clone(),
+            magnitudes,
+            movement: self.rows.movement,
+        };
+        let mut old = std::mem::replace(&mut self.rows, rows);
+        for side in [&mut old, &mut self.columns] {
+            sum_over(executor, &mut side.magnitudes, |index, magnitude| {
+                *magnitude *= (side.initial_magnitudes[index] / *magnitude).powf(RESET_EXPONENT);
+                []
+            });
+        }
+        // A new row gets a multiple of the median adaptation of the old ones.
         let mut factors: Vec<f64> = old
             .magnitudes
             .iter()
@@ -134,7 +162,28 @@ impl Preconditioner {
             count => *factors.select_nth_unstable_by(count / 2, f64::total_cmp).1,
         };
         for (magnitude, old_row) in self.rows.magnitudes.iter_mut().zip(old_rows) {
-            *magnitude = old_row.map_or(*magnitude * median, |row| old.magnitudes[row]);
+            *magnitude =
+                old_row.map_or(*magnitude * median * NEW_ROW_FACTOR, |row| old.magnitudes[row]);
+        }
+        self.compute_steps(executor, problem);
+    }
+
+    /// Returns the scaled logarithm of the adaptation of each column, and then of each row.
+    pub fn export_adaptations(&self) -> Vec<i8> {
+        let sides = [&self.columns, &self.rows].into_iter();
+        let pairs = sides.flat_map(|side| side.magnitudes.iter().zip(&side.initial_magnitudes));
+        pairs
+            .map(|(magnitude, initial)| {
+                (LOGARITHM_SCALE * ((magnitude / initial) as f32).ln()) as i8
+            })
+            .collect()
+    }
+
+    pub fn set_adaptations(&mut self, executor: &Executor, problem: &Problem, adaptations: &[i8]) {
+        let sides = [&mut self.columns, &mut self.rows].into_iter();
+        let pairs = sides.flat_map(|side| side.magnitudes.iter_mut().zip(&side.initial_magnitudes));
+        for ((magnitude, initial), &adaptation) in pairs.zip(adaptations) {
+            *magnitude = initial * f64::from((f32::from(adaptation) / LOGARITHM_SCALE).exp());
         }
         self.compute_steps(executor, problem);
     }

@@ -18,7 +18,7 @@ pub struct RestartPolicy {
     pub primal_weight: f64,
     initial_error: f64,
     previous_error: f64,
-    /// The iterations of the finished epochs since the problem or the iterate was last changed.
+    /// The iterations of the finished epochs that count toward the limit on the length of the next one.
     pub finished_iteration_count: u64,
 }
 

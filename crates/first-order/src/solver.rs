@@ -24,6 +24,9 @@ const CERTIFICATION_GROWTH: f64 = 0.15;
 /// That count includes at most this many iterations of earlier runs.
 const WARM_ITERATION_LIMIT: u64 = 20_000;
 
+/// A warm start counts as having run for this long, so that its first epochs are not tiny.
+const WARM_RESTART_ITERATIONS: u64 = 1500;
+
 const DIVERGENCE_FACTOR: f64 = 2.0;
 
 /// The linear relaxation of a problem. All arguments and results are unscaled, offset included.
@@ -69,9 +72,9 @@ impl FirstOrderSolver {
         build_locality: impl FnOnce() -> Locality + Send,
         build_preconditioner: impl FnOnce(&Executor) -> Preconditioner + Send,
     ) -> Self {
-        let (locality, (preconditioner, certification)) = executor.join(build_locality, || {
-            executor.join(|| build_preconditioner(&executor), || Certification::new(problem))
-        });
+        let (locality, certification) =
+            executor.join(build_locality, || Certification::new(problem));
+        let preconditioner = build_preconditioner(&executor);
         let mut solver = Self {
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
@@ -187,6 +190,17 @@ impl FirstOrderSolver {
         (self.policy.primal_weight, self.is_modified) = (primal_weight, true);
     }
 
+    /// Returns how far the step sizes have adapted, in one byte for each column and row. That takes
+    /// thousands of iterations, so a warm start on the same problem should carry it over.
+    pub fn export_step_adaptations(&self) -> Vec<i8> {
+        self.preconditioner.export_adaptations()
+    }
+
+    pub fn set_step_adaptations(&mut self, adaptations: &[i8]) {
+        self.preconditioner.set_adaptations(&self.executor, &self.problem, adaptations);
+        self.is_modified = true;
+    }
+
     /// Returns a point within the column bounds.
     pub fn get_primal_values(&self) -> &[f64] {
         &self.current.primal
@@ -258,7 +272,8 @@ impl FirstOrderSolver {
             self.certification.certify_crossed_bounds(&self.problem, (&self.lower, &self.upper));
             self.evaluation =
                 self.current.evaluate(&self.executor, &self.problem, (&self.lower, &self.upper));
-            self.policy.finished_iteration_count = 0;
+            self.policy.finished_iteration_count =
+                self.iteration_count.min(WARM_RESTART_ITERATIONS);
             self.update_working_set();
             self.restart();
         }

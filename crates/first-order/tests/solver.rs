@@ -42,6 +42,36 @@ fn certified_bound_converges_with_and_without_infinite_bounds() {
     }
 }
 
+/// Capacity is bought, and its output is sold or used. The objective implies no bound on any column.
+#[test]
+fn columns_without_implied_bounds_get_a_bound() {
+    let mut builder = ProblemBuilder::default();
+    let capacity = builder.add_column(9.3, 0.0, f64::INFINITY, false);
+    for period in (0..60).map(f64::from) {
+        let [output, sale, purchase] =
+            [0.0, -0.07, 0.61].map(|cost| builder.add_column(cost, 0.0, f64::INFINITY, false));
+        let demand = 2.0 + period.cos();
+        builder.add_row(
+            f64::NEG_INFINITY,
+            0.0,
+            [(output, 1.0), (capacity, -0.5 - 0.4 * period.sin())],
+        );
+        builder.add_row(demand, demand, [(output, 0.9), (sale, -1.0), (purchase, 1.0)]);
+    }
+    let problem = builder.build();
+    let (optimum, mut solver) =
+        (solve_by_simplex(&mut Simplex::new(&problem)), FirstOrderSolver::new(&problem));
+    solver.run(
+        &RunOptions { iteration_limit: 3000, tolerance: -1.0, ..RunOptions::default() },
+        |_| {},
+    );
+    let bound = solver.certify().get_value();
+    assert!(
+        (0.9999 * optimum..=optimum + 1e-6).contains(&bound),
+        "bound {bound}, optimum {optimum}"
+    );
+}
+
 #[test]
 fn loose_finite_bounds_cost_no_more_than_infinite_ones() {
     let open = generate_problem("rail --variables 3000 --seed 9");

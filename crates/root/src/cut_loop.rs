@@ -137,8 +137,7 @@ impl FirstOrderRoot {
     /// Credits the methods with the gains of the finished round, and divides its solution.
     pub fn create_batch(&mut self, random: &mut impl Rng) -> RegionBatch {
         let bound = self.bound.get_value();
-        if self.objective_limit == f64::INFINITY && bound.is_finite() && self.get_round_count() == 1
-        {
+        if self.objective_limit == f64::INFINITY && bound.is_finite() {
             let magnitude = (bound - self.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
         }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shunter_cuts::{Cut, CutKind};
 
 /// The first byte of each message and state. It changes with their layout.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 pub fn encode_payload(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![FORMAT_VERSION]).expect("postcard supports the type").into()

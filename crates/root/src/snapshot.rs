@@ -22,6 +22,7 @@ pub struct RootSnapshot {
     values: PackedVector,
     row_duals: PackedVector,
     primal_weight: f64,
+    step_adaptations: Vec<i8>,
     bound: f64,
     objective_limit: f64,
     schedule: RoundSchedule,
@@ -59,6 +60,7 @@ impl FirstOrderRoot {
             values: PackedVector::pack_vector(self.solver.get_primal_values()),
             row_duals: PackedVector::pack_vector(self.solver.get_row_duals()),
             primal_weight: self.solver.get_primal_weight(),
+            step_adaptations: self.solver.export_step_adaptations(),
             bound: self.bound.get_value(),
             objective_limit: self.objective_limit,
             schedule: self.schedule.clone(),
@@ -72,6 +74,7 @@ impl FirstOrderRoot {
         let mut solver = FirstOrderSolver::new(&relaxation.problem);
         solver.set_iterate(&relaxation.values, &relaxation.duals);
         solver.set_primal_weight(snapshot.primal_weight);
+        solver.set_step_adaptations(&snapshot.step_adaptations);
         Self {
             cuts: snapshot.unpack_cuts(),
             bound: snapshot.get_bound(),

@@ -4,9 +4,7 @@
 //! only if there is a direction `d` with `split * d = 1` for which `x - f d` and `x + (1 - f) d` are
 //! feasible. The LP maximizes `split * d`. A column at a bound cannot move, and is left out.
 
-use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{Limits, LpStatus, Simplex};
-
+use super::tableau::Tableau;
 use crate::{
     clusters::Cluster,
     point::{Point, Variable},
@@ -17,16 +15,15 @@ use crate::{
 const RELATIVE_SLACK: f64 = 5e-4;
 const DIRECTION_LIMIT: f64 = 1e6;
 const MIN_FRACTIONALITY: f64 = 0.02;
-/// Up to this optimum, rounding the other integer columns may still make the cut violated.
-const OPTIMUM_LIMIT: f64 = 1.0;
 
 /// The variables are the columns of the window, followed by the activities of its rows.
 pub struct MembershipLp<'a> {
     window: &'a Cluster,
     variables: Vec<Variable>,
     slacks: Vec<f64>,
-    problem: Problem,
-    simplex: Simplex,
+    tableau: Tableau,
+    /// By variable: the aggregation of the rows with the last multipliers.
+    combination: Vec<f64>,
 }
 
 impl<'a> MembershipLp<'a> {
@@ -34,21 +31,22 @@ impl<'a> MembershipLp<'a> {
         let columns = window.columns.iter().map(|&column| point.variables[column]);
         let variables: Vec<_> =
             columns.chain(window.rows.iter().map(|&row| *point.get_row_variable(row))).collect();
-        let (mut builder, mut slacks) =
-            (ProblemBuilder::default(), vec![0.0; window.columns.len()]);
-        for _ in &variables {
-            builder.add_column(0.0, -DIRECTION_LIMIT, DIRECTION_LIMIT, false);
-        }
-        for &row in &window.rows {
-            let entries = window.support.get_vector(row).iter();
-            let entries = entries
-                .filter_map(|(column, value)| Some((window.positions[column]? as usize, value)));
-            builder.add_row(0.0, 0.0, entries.chain([(slacks.len(), -1.0)]));
+        let width = window.columns.len();
+        let (mut matrix, mut slacks) = (vec![0.0; window.rows.len() * width], vec![0.0; width]);
+        for (&row, entries) in window.rows.iter().zip(matrix.chunks_mut(width)) {
+            for (column, value) in window.support.get_vector(row).iter() {
+                window.positions[column].inspect(|&position| entries[position as usize] = value);
+            }
             let norm: f64 = point.problem.get_row(row).values.iter().map(|value| value.abs()).sum();
             slacks.push(RELATIVE_SLACK * norm);
         }
-        let problem = builder.build();
-        Self { window, variables, slacks, simplex: Simplex::new(&problem), problem }
+        Self {
+            window,
+            variables,
+            slacks,
+            tableau: Tableau::new(matrix, width),
+            combination: Vec::new(),
+        }
     }
 
     /// Returns the coefficients of the sum of `columns` by variable.
@@ -72,38 +70,27 @@ impl<'a> MembershipLp<'a> {
             return None;
         }
         let (down_scale, up_scale) = (1.0 / fraction, 1.0 / (1.0 - fraction));
-        for (index, (state, slack)) in self.variables.iter().zip(&self.slacks).enumerate() {
-            let below = (state.value - state.lower).max(0.0) + slack;
-            let above = (state.upper - state.value).max(0.0) + slack;
-            self.simplex.set_column_bounds(
-                index,
-                -DIRECTION_LIMIT.min(below * up_scale).min(above * down_scale),
-                DIRECTION_LIMIT.min(above * up_scale).min(below * down_scale),
-            );
-        }
-        self.simplex.set_objective(&Vec::from_iter(split.iter().map(|weight| -weight)), 0.0);
-        let limits = Limits { should_stop: Some(should_stop), ..Limits::default() };
-        if self.simplex.solve(&limits) != LpStatus::Optimal
-            || -self.simplex.get_objective_value() > OPTIMUM_LIMIT
-        {
-            return None;
-        }
+        let get_range = |(state, slack): (&Variable, &f64)| {
+            let below = (state.value - state.lower).clamp(0.0, DIRECTION_LIMIT) + slack;
+            let above = (state.upper - state.value).clamp(0.0, DIRECTION_LIMIT) + slack;
+            [(below * up_scale).min(above * down_scale), (above * up_scale).min(below * down_scale)]
+        };
+        let ranges: Vec<_> = self.variables.iter().zip(&self.slacks).map(get_range).collect();
+        self.combination = self.tableau.maximize_below(split, &ranges, 1.0 - 1e-4, should_stop)?;
         let multipliers =
-            self.window.rows.iter().copied().zip(self.simplex.get_row_duals().iter().copied());
+            self.combination[self.window.columns.len()..].iter().map(|weight| -weight);
+        let multipliers = self.window.rows.iter().copied().zip(multipliers);
         Some(multipliers.filter(|entry| entry.1.abs() > 1e-9).collect())
     }
 
     /// Replaces `split` with the one that the rounding of the last multipliers amounts to. Returns
     /// whether that changed the coefficient of a column.
     pub fn strengthen_split(&mut self, split: &mut Vec<f64>) -> bool {
-        let duals = self.simplex.get_row_duals();
         // Each variable is measured from its closest bound.
         let measure_term = |(index, state): (usize, &Variable)| {
             let sign =
                 if state.value - state.lower <= state.upper - state.value { 1.0 } else { -1.0 };
-            let products =
-                self.problem.get_column(index).iter().map(|(row, value)| value * duals[row]);
-            (-sign * products.sum::<f64>(), sign)
+            (sign * self.combination[index], sign)
         };
         let terms: Vec<(f64, f64)> = self.variables.iter().enumerate().map(measure_term).collect();
         let terms = || terms.iter().zip(&self.variables);

@@ -5,6 +5,7 @@
 
 mod candidates;
 mod membership;
+mod tableau;
 
 use rand::{Rng, seq::SliceRandom};
 use rustc_hash::FxHashSet;
