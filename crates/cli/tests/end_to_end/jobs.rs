@@ -132,3 +132,12 @@ fn audit_export_partitions_the_root() {
     cluster.run_json("solve knapsack.lp");
     assert_contains(&cluster.expect_error("audit 2 --output a.jsonl", 2, "bad_input"), "--audit");
 }
+
+#[test]
+fn job_without_workers_keeps_its_time_limit_but_not_its_deadline() {
+    let cluster = Cluster::start(1, 0);
+    cluster.write_file("small.lp", SMALL_MODEL);
+    let deadline = jiff::Timestamp::now() + std::time::Duration::from_secs(2);
+    let job = cluster.run_json(&format!("solve small.lp --time-limit 0.1 --deadline {deadline}"));
+    assert_eq!((&job["status"], &job["elapsed_seconds"]), (&"time_limit".into(), &0.0.into()));
+}
