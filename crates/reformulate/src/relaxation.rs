@@ -14,6 +14,8 @@ use crate::{
 
 /// The default penalty over the largest cost (`journal/reformulation.md`).
 const DEFAULT_PENALTY_FACTOR: f64 = 1e3;
+/// Covers small costs on columns with large values.
+const MIN_DEFAULT_PENALTY: f64 = 1e6;
 /// Each pattern is compared with each row.
 const MAX_PATTERN_COUNT: usize = 1000;
 
@@ -122,7 +124,7 @@ impl Draft {
             .fold(1.0, f64::min);
         let largest_cost = find_largest(&self.columns.objective).unwrap_or(0.0);
         let target = (DEFAULT_PENALTY_FACTOR * largest_cost / row_scale).min(MAX_PENALTY);
-        let mut penalty = 1.0;
+        let mut penalty = MIN_DEFAULT_PENALTY;
         while penalty < target {
             penalty *= 10.0;
         }

@@ -1,7 +1,9 @@
 //! Models with continuous columns, as other programs write them, and the refusals.
 
 use shunter_generate::random::solve_by_enumeration;
-use shunter_model::{ParsedModel, parse_model, read_model_with_warnings, read_solution};
+use shunter_model::{
+    ParsedModel, parse_model, parse_solution, read_model_with_warnings, read_solution,
+};
 use shunter_reformulate::{JobModel, Options, reformulate_model};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/data/writers");
@@ -82,4 +84,27 @@ fn only_a_reformulated_model_needs_blob_version_2() {
         assert!(blob.starts_with(tag));
         assert_eq!(JobModel::decode_blob(blob.into()), Ok(job));
     }
+}
+
+/// The fixture is `gurobi_logic.lp` with `--relax-rows demand=2 --relax-rows closed=0.25
+/// --change-penalty 0.5` and the start `crew 3`, `on 1`. Never regenerate it.
+#[test]
+fn stored_blob_of_version_2_keeps_its_meaning() {
+    let job = JobModel::decode_blob(include_bytes!("model-v2.blob").to_vec().into()).unwrap();
+    let solution = parse_solution(&b"c 2\nq 2\nr 2\nload 10"[..], "solution").unwrap();
+    let mut values = job.linear.match_solution(&solution).unwrap().to_dense();
+    job.extend_values(&mut values);
+    assert_eq!(job.linear.check_solution(&values), Ok(-25.75));
+    let evaluation = job.evaluate_solution(&values);
+    let amounts = Vec::from_iter(evaluation.violations.iter().map(|violation| violation.amount));
+    assert_eq!(
+        (evaluation.true_cost, evaluation.change_count, amounts),
+        (-32.0, 4, vec![9.0, 1.0])
+    );
+}
+
+#[test]
+fn default_penalty_outweighs_a_small_cost_on_a_large_value() {
+    let text = "min x\nst\n link: x - 100000 y >= 0\n cover: y >= 1\nbin\n y\nend";
+    assert_eq!(compute_optimum(&reformulate_text(text, &["cover"]).unwrap()), 1e5);
 }
