@@ -1,10 +1,11 @@
-//! Gives all processes of a job the strongest root, and restarts a tree that was built on a weaker one.
+//! Strengthens the root beside the tree, gives it to all processes, and restarts a tree that was built
+//! on a much weaker one.
 //!
-//! Processes with different seeds offer their roots to the combiner of [`TaskKind::Tree`], which merges
-//! and publishes them. Each process adopts the result, adds cuts to it, and offers it again.
+//! Threads with different seeds add cuts to the root, and offer the results to the combiner of
+//! [`TaskKind::Tree`]. It merges and publishes them, which starts the next generation.
 
 use std::{
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -12,29 +13,39 @@ use parking_lot::Mutex;
 use shunter_task::{Job, Recipient, TaskKind};
 
 use super::{
-    RootModel, portable::PortableRoot, publish_result, race::LOG_TREE_SIZE, schedule_restart,
+    RootEnd, RootModel,
+    portable::{PortableRoot, merge_roots, separate_root},
+    publish_result,
+    race::LOG_TREE_SIZE,
 };
 use crate::{
-    general,
+    general, heuristics,
     pool::{Shared, ThreadContext},
 };
 
-/// The processes with a higher index only adopt roots.
-const MAX_OFFERING_PROCESS_COUNT: usize = 32;
-/// A root replaces another if it closes this fraction of that one's gap, net of the cost of its size.
-const MIN_ADOPTION_GAIN: f64 = 0.02;
+/// One thread in this many runs a cut loop in each generation, up to [`MAX_SEPARATOR_COUNT`].
+const THREADS_PER_SEPARATOR: usize = 4;
+const MAX_SEPARATOR_COUNT: usize = 32;
+/// The fractions of the gap, net of the cost of its size, that a root has to close in order to start a
+/// generation, and to replace the root of the tree.
+const MIN_GENERATION_GAIN: f64 = 0.005;
+const MIN_ADOPTION_GAIN: f64 = 0.03;
 /// The tree restarts if the root has closed these fractions of the gap of the tree's own root, and of
 /// what the tree has closed.
 const MIN_RESTART_GAINS: (f64, f64) = (0.1, 0.4);
-/// The time in which the other processes adopt a root, besides the time for its LP.
+/// The time in which the other processes adopt a root.
 const ADOPTION_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 struct ExchangeState {
-    /// The latest root of this process that was exported or adopted.
-    known_root: Weak<RootModel>,
-    /// Waits for the commit of the solution that its threshold assumes.
-    unsent_offer: Option<PortableRoot>,
+    /// The root of this process's tree at the latest step.
+    tree_root: Weak<RootModel>,
+    /// That root with the published cuts.
+    strongest_root: Option<Arc<RootModel>>,
+    /// They wait for the commit of the solution that their threshold assumes. Each running cut loop
+    /// holds a reference.
+    unsent_offers: Arc<Mutex<Vec<PortableRoot>>>,
+    is_separation_due: bool,
     /// The latest published root, and its version.
     published: Option<PortableRoot>,
     version: u64,
@@ -50,15 +61,17 @@ pub(crate) struct RootExchange(Arc<Mutex<ExchangeState>>);
 impl RootExchange {
     /// Queues one step, unless one is in progress. `job_bound` is the bound of the whole tree.
     pub fn schedule_step(&self, shared: &Shared, job_bound: f64) {
-        let job = shared.job.clone().filter(|job| {
-            job.get_assignment().process_count > 1 || job.get_state(TaskKind::Tree).is_some()
-        });
+        let job = (shared.job.clone())
+            .filter(|job| job.get_assignment().cluster_thread_count >= THREADS_PER_SEPARATOR);
         if let Some((job, root)) = job.zip(get_current_root(shared))
             && Arc::strong_count(&self.0) == 1
+            && std::env::var_os("NOX").is_none()
         {
             let state = self.0.clone();
             let step = move |context: &mut ThreadContext| {
-                state.lock().run_step(context, &job, &root, job_bound);
+                if let Err(end) = state.lock().run_step(context, &job, &root, job_bound) {
+                    publish_result(context.shared, Err(end));
+                }
             };
             shared.update_state(|state| state.jobs.push_back(Box::new(step)));
         }
@@ -76,41 +89,63 @@ impl ExchangeState {
         &mut self,
         context: &mut ThreadContext,
         job: &Job,
-        root: &Arc<RootModel>,
+        tree_root: &Arc<RootModel>,
         job_bound: f64,
-    ) {
+    ) -> Result<(), RootEnd> {
         let (shared, assignment) = (context.shared, job.get_assignment());
-        let may_offer = assignment.process_index < MAX_OFFERING_PROCESS_COUNT;
-        if !std::mem::replace(&mut self.known_root, Arc::downgrade(root)).ptr_eq(&self.known_root)
-            && may_offer
-        {
-            let offer = PortableRoot::from_model(shared, root);
-            let published_objective = self.published.as_ref().map(|root| root.lp_objective);
-            self.unsent_offer =
-                Some(offer).filter(|offer| Some(offer.lp_objective) > published_objective);
-        }
-        if let Some(offer) = self.unsent_offer.take_if(|offer| is_justified(job, offer)) {
-            job.send_message(TaskKind::Tree, Recipient::Combiner, encode_root(&offer).into());
-        }
         let mut has_news = self.read_state(job);
-        if assignment.is_combiner[TaskKind::Tree] {
-            self.request_restart_if_due(shared, job, job_bound);
-            has_news |= self.merge_offers(context, job).is_some();
-        }
-        let Some(published) = self.published.as_ref().filter(|_| has_news) else { return };
-        let (own, started_at) = (PortableRoot::from_model(shared, root), Instant::now());
-        if is_stronger(shared, published, &own) {
-            let adopted = published.merge_roots(context, &[own]);
-            let separated = adopted.as_ref().ok().cloned();
-            publish_result(shared, adopted.map(general::create_formulation));
-            if let Some(root) = separated {
-                self.known_root = Arc::downgrade(&root);
-                if may_offer && shared.thread_count > 1 && !root.is_superseded.swap(true, Relaxed) {
-                    schedule_restart(shared, root.clone(), root.relaxation.domain.clone());
-                }
+        if !std::mem::replace(&mut self.tree_root, Arc::downgrade(tree_root))
+            .ptr_eq(&self.tree_root)
+        {
+            (self.strongest_root, has_news) = (None, true);
+            if assignment.process_index < MAX_SEPARATOR_COUNT {
+                self.unsent_offers.lock().push(PortableRoot::from_model(shared, tree_root));
             }
         }
-        self.restart_at = Some(Instant::now() + ADOPTION_DELAY + started_at.elapsed() / 2);
+        for offer in self.unsent_offers.lock().extract_if(.., |offer| is_justified(job, offer)) {
+            job.send_message(TaskKind::Tree, Recipient::Combiner, encode_root(&offer).into());
+        }
+        let mut root = self.strongest_root.get_or_insert_with(|| tree_root.clone()).clone();
+        if has_news && self.published.is_some() {
+            root = merge_roots(context, &root, self.published.as_slice())?;
+        }
+        if assignment.is_combiner[TaskKind::Tree] {
+            self.request_restart_if_due(shared, job, job_bound);
+            if let Some(merged) = self.merge_offers(context, job, &root)? {
+                (root, has_news) = (merged, true);
+            }
+        }
+        if has_news && self.published.is_some() {
+            (self.strongest_root, self.is_separation_due) = (Some(root.clone()), true);
+            let [new, old] = [&root, tree_root].map(|root| PortableRoot::from_model(shared, root));
+            if compute_net_gain(shared, &new, &old) >= MIN_ADOPTION_GAIN {
+                heuristics::register_lp_heuristics(shared, &root);
+                publish_result(shared, Ok(general::create_formulation(root.clone())));
+                self.tree_root = Arc::downgrade(&root);
+                self.restart_at = Some(Instant::now() + ADOPTION_DELAY);
+            }
+        }
+        if Arc::strong_count(&self.unsent_offers) == 1
+            && std::mem::take(&mut self.is_separation_due)
+        {
+            self.schedule_separation(shared, job, &root);
+        }
+        Ok(())
+    }
+
+    fn schedule_separation(&self, shared: &Shared, job: &Job, root: &Arc<RootModel>) {
+        let assignment = job.get_assignment();
+        let stride =
+            THREADS_PER_SEPARATOR.max(assignment.cluster_thread_count / MAX_SEPARATOR_COUNT);
+        let thread_indices = (assignment.first_thread_index..).take(shared.thread_count);
+        for _ in thread_indices.filter(|index| index % stride == 0) {
+            let (root, offers) = (root.clone(), self.unsent_offers.clone());
+            let separate = move |context: &mut ThreadContext| match separate_root(context, &root) {
+                Ok(offer) => offers.lock().push(offer),
+                Err(end) => publish_result(context.shared, Err(end)),
+            };
+            shared.update_state(|state| state.jobs.push_back(Box::new(separate)));
+        }
     }
 
     /// Returns whether another process has published a new root.
@@ -128,39 +163,42 @@ impl ExchangeState {
     }
 
     /// Returns `None` unless it has published a stronger root.
-    fn merge_offers(&mut self, context: &mut ThreadContext, job: &Job) -> Option<()> {
+    fn merge_offers(
+        &mut self,
+        context: &mut ThreadContext,
+        job: &Job,
+        root: &RootModel,
+    ) -> Result<Option<Arc<RootModel>>, RootEnd> {
         let (shared, messages) = (context.shared, job.take_messages(TaskKind::Tree));
         let offers = messages.iter().filter_map(|message| decode_root(&message.payload));
-        let mut roots = Vec::from_iter(offers.filter(|offer| is_justified(job, offer)));
-        let weakest = roots.iter().map(|root| root.lp_objective).reduce(f64::min)?;
+        let offers = Vec::from_iter(offers.filter(|offer| is_justified(job, offer)));
+        let Some(weakest) = offers.iter().map(|offer| offer.lp_objective).reduce(f64::min) else {
+            return Ok(None);
+        };
         if !self.has_restarted {
             self.tree_objective =
                 Some(self.tree_objective.map_or(weakest, |known| known.min(weakest)));
         }
-        roots.extend(self.published.clone());
-        roots.sort_by(|first, second| first.lp_objective.total_cmp(&second.lp_objective));
-        let best = roots.pop()?;
-        let merged = match best.merge_roots(context, &roots) {
-            Ok(merged) => PortableRoot::from_model(shared, &merged),
-            Err(end) => {
-                publish_result(shared, Err(end));
-                best.clone()
-            }
-        };
-        let objectives = [weakest, best.lp_objective, merged.lp_objective];
-        let sizes = [best.nonzero_count, merged.nonzero_count];
-        tracing::debug!(root_count = roots.len() + 1, ?objectives, ?sizes, "merged roots");
-        let root = if compute_net_gain(shared, &merged, &best) >= 0.0 { merged } else { best };
-        if !is_justified(job, &root) {
-            self.unsent_offer = Some(root);
-            return None;
+        let model = merge_roots(context, root, &offers)?;
+        let merged = PortableRoot::from_model(shared, &model);
+        let gain =
+            self.published.as_ref().map(|published| compute_net_gain(shared, &merged, published));
+        tracing::debug!(
+            offer_count = offers.len(),
+            merged.lp_objective,
+            merged.nonzero_count,
+            gain,
+            "merged roots"
+        );
+        if gain.is_some_and(|gain| gain < MIN_GENERATION_GAIN) {
+            return Ok(None);
+        } else if !is_justified(job, &merged) {
+            self.unsent_offers.lock().push(merged);
+            return Ok(None);
         }
-        self.published.as_ref().is_none_or(|published| is_stronger(shared, &root, published)).then(
-            || {
-                job.publish_state(TaskKind::Tree, root.lp_objective, encode_root(&root).into());
-                self.published = Some(root);
-            },
-        )
+        job.publish_state(TaskKind::Tree, merged.lp_objective, encode_root(&merged).into());
+        self.published = Some(merged);
+        Ok(Some(model))
     }
 
     fn request_restart_if_due(&mut self, shared: &Shared, job: &Job, job_bound: f64) {
@@ -196,13 +234,12 @@ fn estimate_gap(shared: &Shared, lp_objective: f64, gain: f64) -> f64 {
 /// Returns the fraction of the gap of `old` that `new` closes, minus what its slower nodes are worth.
 fn compute_net_gain(shared: &Shared, new: &PortableRoot, old: &PortableRoot) -> f64 {
     let gain = new.lp_objective - old.lp_objective;
+    if gain < 0.0 {
+        return gain;
+    }
     let growth = (1 + new.nonzero_count) as f64 / (1 + old.nonzero_count) as f64;
     // A tree that needs a cluster is far larger than the one that a single root assumes.
     gain / estimate_gap(shared, old.lp_objective, gain) - growth.ln() / (2.0 * LOG_TREE_SIZE)
-}
-
-fn is_stronger(shared: &Shared, new: &PortableRoot, old: &PortableRoot) -> bool {
-    new.lp_objective >= old.lp_objective && compute_net_gain(shared, new, old) >= MIN_ADOPTION_GAIN
 }
 
 fn encode_root(root: &PortableRoot) -> Vec<u8> {

@@ -59,6 +59,7 @@ impl RootInput {
 /// A solved root. It is immutable apart from the fields that threads use to coordinate.
 pub(crate) struct RootModel {
     pub relaxation: Relaxation,
+    presolved: Arc<Presolved>,
     pub columns: Arc<Restriction>,
     pub lp_state: State,
     pub reduced_costs: ReducedCosts,
@@ -89,10 +90,21 @@ impl RootModel {
             node_solution: Mutex::new(relaxation.lp.get_column_values().to_vec()),
             relaxation: relaxation.clone(),
             columns: input.columns.clone(),
-
+            presolved: input.presolved.clone(),
             is_superseded: AtomicBool::new(false),
             should_separate: AtomicBool::new(input.should_separate),
             lp_state,
+        }
+    }
+
+    /// Returns the input for a root that continues from a copy of `relaxation`.
+    pub fn get_input(&self) -> RootInput {
+        let (presolved, columns) = (self.presolved.clone(), self.columns.clone());
+        RootInput {
+            presolved,
+            columns,
+            cuts: None,
+            should_separate: self.should_separate.load(Relaxed),
         }
     }
 

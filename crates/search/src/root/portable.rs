@@ -2,20 +2,24 @@
 
 use std::sync::Arc;
 
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::LpStatus;
 
-use super::{RootEnd, RootInput, RootModel, solve_root_lp};
+use super::{RootEnd, RootInput, RootModel, cuts::separate_cuts, solve_root_lp};
 use crate::{
-    domain::{BoundChange, Domain, Infeasible},
+    domain::BoundChange,
     pool::{Shared, ThreadContext},
+    relaxation::Relaxation,
 };
 
 const MAX_MERGE_ROUND_COUNT: usize = 40;
 /// A round adds the cuts that are violated most, by at least this distance.
 const MIN_EFFICACY: f64 = 1e-4;
 const MIN_CUTS_PER_ROUND: usize = 100;
+/// Up to this work for its LP, a root is presolved and solved from scratch before further cuts.
+const MAX_COLD_START_WORK: f64 = 1e6;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct PortableCut {
@@ -61,57 +65,81 @@ impl PortableRoot {
             cuts: cut_rows.filter(|&row| !relaxation.lp.is_row_basic(row)).map(get_cut).collect(),
         }
     }
+}
 
-    /// Returns the root with the cuts of `self`, and with the fixings of `others` too.
-    pub fn create_input(&self, shared: &Shared, others: &[Self]) -> Result<RootInput, Infeasible> {
-        let problem = shared.prepared.get_problem();
-        let mut domain = Domain::new(problem);
-        for &(column, lower, upper) in others.iter().chain([self]).flat_map(|root| &root.bounds) {
-            domain.tighten_bound(BoundChange::lower(column, lower))?;
-            domain.tighten_bound(BoundChange::upper(column, upper))?;
-        }
-        let input = RootInput::from_domain(problem, &domain, &shared.signals.is_finished)?;
-        let cuts = restrict_cuts(problem, &input, &self.cuts);
-        Ok(RootInput { cuts: Some(cuts), ..input })
+/// Adds the fixings of `others` to a copy of `root`, and their cuts for as long as any is violated. Roots
+/// that differ only in their optimal bases have different cuts, so the result is stronger than each.
+pub(super) fn merge_roots(
+    context: &mut ThreadContext,
+    root: &RootModel,
+    others: &[PortableRoot],
+) -> Result<Arc<RootModel>, RootEnd> {
+    let (problem, input) = (context.shared.prepared.get_problem(), root.get_input());
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for &(column, other_lower, other_upper) in others.iter().flat_map(|other| &other.bounds) {
+        (lower[column], upper[column]) =
+            (lower[column].max(other_lower), upper[column].min(other_upper));
     }
+    let mut relaxation = root.relaxation.clone();
+    for column in (0..relaxation.problem.column_count())
+        .filter(|&column| relaxation.problem.is_integer[column])
+    {
+        let full_column = root.columns.get_full_column(column);
+        relaxation.domain.tighten_bound(BoundChange::lower(column, lower[full_column]))?;
+        relaxation.domain.tighten_bound(BoundChange::upper(column, upper[full_column]))?;
+    }
+    relaxation.domain.propagate()?;
+    let pool = restrict_cuts(problem, &input, others.iter().flat_map(|other| &other.cuts));
+    let limit = others.iter().map(|other| other.cuts.len()).fold(MIN_CUTS_PER_ROUND, usize::max);
+    context.columns = Some(input.columns.clone());
+    for round in 0..=MAX_MERGE_ROUND_COUNT {
+        solve_to_optimality(context, &mut relaxation)?;
+        let lp = &mut relaxation.lp;
+        let mut rows = list_violated_rows(&pool, lp.get_column_values());
+        rows.truncate(if round < MAX_MERGE_ROUND_COUNT { limit } else { 0 });
+        let is_slack_cut = |row| row >= relaxation.problem.row_count() && lp.is_row_basic(row);
+        lp.remove_rows(&Vec::from_iter((0..lp.get_problem().row_count()).map(is_slack_cut)));
+        if rows.is_empty() {
+            break;
+        }
+        lp.add_rows(
+            rows.iter().map(|&row| (pool.row_lower[row], pool.row_upper[row], pool.get_row(row))),
+        );
+    }
+    solve_to_optimality(context, &mut relaxation)?;
+    Ok(Arc::new(RootModel::new(&input, &mut relaxation)))
+}
 
-    /// Solves this root, and adds the cuts of `others` for as long as any is violated. Roots that differ
-    /// only in their optimal bases have different cuts, so the result is stronger than each of them.
-    pub fn merge_roots(
-        &self,
-        context: &mut ThreadContext,
-        others: &[Self],
-    ) -> Result<Arc<RootModel>, RootEnd> {
-        let input = self.create_input(context.shared, others)?;
-        let problem = context.shared.prepared.get_problem();
-        let pool = restrict_cuts(problem, &input, others.iter().flat_map(|root| &root.cuts));
-        context.columns = Some(input.columns.clone());
-        let mut relaxation = input.create_relaxation();
-        relaxation.domain.propagate()?;
-        relaxation.lp.set_seed(context.shared.seed);
-        for round in 0..=MAX_MERGE_ROUND_COUNT {
-            if solve_root_lp(context, &mut relaxation)? != LpStatus::Optimal {
-                return Err(RootEnd::Abandoned);
-            }
-            let lp = &mut relaxation.lp;
-            let mut rows = list_violated_rows(&pool, lp.get_column_values());
-            let limit = MIN_CUTS_PER_ROUND.max(self.cuts.len());
-            rows.truncate(if round < MAX_MERGE_ROUND_COUNT { limit } else { 0 });
-            let is_slack_cut = |row| row >= relaxation.problem.row_count() && lp.is_row_basic(row);
-            lp.remove_rows(&Vec::from_iter((0..lp.get_problem().row_count()).map(is_slack_cut)));
-            if rows.is_empty() {
-                break;
-            }
-            lp.add_rows(
-                rows.iter()
-                    .map(|&row| (pool.row_lower[row], pool.row_upper[row], pool.get_row(row))),
-            );
-        }
-        match solve_root_lp(context, &mut relaxation)? {
-            LpStatus::Optimal => Ok(Arc::new(RootModel::new(&input, &mut relaxation))),
-            _ => Err(RootEnd::Abandoned),
-        }
-    }
+/// Runs a further cut loop on a copy of `root`, with a new seed.
+pub(super) fn separate_root(
+    context: &mut ThreadContext,
+    root: &RootModel,
+) -> Result<PortableRoot, RootEnd> {
+    let Relaxation { lp, domain, .. } = &root.relaxation;
+    let lp_work = lp.get_iteration_count() as f64 * root.relaxation.get_iteration_work();
+    let (input, mut relaxation) = if lp_work <= MAX_COLD_START_WORK {
+        let input = root.restrict_to_domain(domain, &context.shared.signals.is_finished)?;
+        let relaxation = input.create_relaxation();
+        (input, relaxation)
+    } else {
+        (root.get_input(), root.relaxation.clone())
+    };
+    context.columns = Some(input.columns.clone());
+    relaxation.lp.set_seed(context.random.random());
+    relaxation.domain.propagate()?;
+    solve_to_optimality(context, &mut relaxation)?;
+    separate_cuts(context, &input, &mut relaxation, &mut |_, _| true)?;
+    solve_to_optimality(context, &mut relaxation)?;
+    Ok(PortableRoot::from_model(context.shared, &RootModel::new(&input, &mut relaxation)))
+}
+
+fn solve_to_optimality(
+    context: &mut ThreadContext,
+    relaxation: &mut Relaxation,
+) -> Result<(), RootEnd> {
+    (solve_root_lp(context, relaxation)? == LpStatus::Optimal)
+        .then_some(())
+        .ok_or(RootEnd::Abandoned)
 }
 
 fn restrict_cuts<'a>(
