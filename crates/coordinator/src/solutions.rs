@@ -7,7 +7,6 @@ use shunter_model::{
 };
 use shunter_protocol::decode_incumbent;
 use shunter_transport::run_blocking;
-use shunter_tree::is_bound_undercut;
 
 use crate::{Coordinator, CoordinatorError};
 
@@ -48,15 +47,17 @@ impl Coordinator {
             Ok(verified) => verified,
             Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
         };
-        let bound = self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.bound))?;
-        if !is_exactly_feasible && is_bound_undercut(bound, objective) {
-            return Ok(SolutionOutcome::BelowBound { undercut: bound - objective });
-        }
         let (base_blob, difference) = self.encode_difference(job_id, &values).await?;
         let column_count = values.len();
         let incumbent =
             Incumbent { objective, column_count, base_blob, difference, is_exactly_feasible };
-        Ok(match self.propose(Action::CommitSolution(job_id, incumbent)).await? {
+        let commit = if is_exactly_feasible {
+            Action::CommitSolution
+        } else {
+            Action::CommitInexactSolution
+        };
+        Ok(match self.propose(commit(job_id, incumbent)).await? {
+            Reply::BelowBound(undercut) => SolutionOutcome::BelowBound { undercut },
             Reply::Done => {
                 tracing::debug!(job = job_id.0, objective, "committed an incumbent");
                 SolutionOutcome::Improved { objective }

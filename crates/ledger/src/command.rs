@@ -64,6 +64,8 @@ pub enum Action {
         job: JobId,
         tree_epoch: u64,
     },
+    /// As [`Self::CommitSolution`], unless the solution undercuts the bound.
+    CommitInexactSolution(JobId, Incumbent),
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -114,6 +116,8 @@ pub enum Reply {
     Submitted(JobId),
     /// A presolve result, solution, root state or restart was not taken: there is an earlier or a better one.
     Ignored,
+    /// The solution was not taken, because it is this much better than the bound.
+    BelowBound(f64),
     /// One outcome for each batch.
     Refined(Vec<RefinementOutcome>),
 }
@@ -143,7 +147,9 @@ impl Command {
             Action::Submit { spec, starts, .. } => [&[spec.model], &starts[..]].concat(),
             Action::Update(_, change) | Action::Resume(_, change) => Vec::from_iter(change.start),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
-            Action::CommitSolution(_, incumbent) => incumbent.list_blobs(),
+            Action::CommitSolution(_, incumbent) | Action::CommitInexactSolution(_, incumbent) => {
+                incumbent.list_blobs()
+            }
             Action::CommitRoot(_, _, part) => vec![part.blob],
             _ => Vec::new(),
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use shunter_tree::is_bound_undercut;
 
 use crate::{
     Action, BlobHash, Command, Job, JobChange, JobId, JobRecord, JobSpec, JobStatus, LedgerError,
@@ -86,6 +87,13 @@ impl Ledger {
                 return Ok(self
                     .get_job_mut(id, JobStatus::is_active)?
                     .commit_solution(solution, unix_ms));
+            }
+            Action::CommitInexactSolution(id, solution) => {
+                let job = self.get_job_mut(id, JobStatus::is_active)?;
+                return Ok(match is_bound_undercut(job.record.bound, solution.objective) {
+                    true => Reply::BelowBound(job.record.bound - solution.objective),
+                    false => job.commit_solution(solution, unix_ms),
+                });
             }
             Action::Refine(id, batches) => {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));

@@ -244,3 +244,16 @@ fn a_restart_keeps_the_bound_and_refuses_the_leaves_of_the_old_tree() {
     let mut fixture = Fixture::start_job(JobOptions { is_counting: true, ..Default::default() });
     assert_eq!(fixture.apply(restart), Ok(Reply::Ignored));
 }
+
+#[test]
+fn a_solution_that_needs_the_tolerance_cannot_undercut_the_bound() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.commit_solution(9.0);
+    fixture.apply(Action::RaiseBound(JOB, 6.0)).unwrap();
+    let incumbent = fixture.get_record().incumbent.clone().unwrap();
+    let replies = [5.5, 7.0].map(|objective| {
+        let solution = Incumbent { objective, is_exactly_feasible: false, ..incumbent.clone() };
+        fixture.apply(Action::CommitInexactSolution(JOB, solution)).unwrap()
+    });
+    assert_eq!(replies, [Reply::BelowBound(0.5), Reply::Done]);
+}
