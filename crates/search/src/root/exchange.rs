@@ -32,7 +32,9 @@ const MIN_GENERATION_GAIN: f64 = 0.005;
 const MIN_ADOPTION_GAIN: f64 = 0.03;
 /// The tree restarts if the root has closed these fractions of the gap of the tree's own root, and of
 /// what the tree has closed.
-const MIN_RESTART_GAINS: (f64, f64) = (0.1, 0.4);
+const MIN_RESTART_GAINS: (f64, f64) = (0.15, 0.6);
+/// A tree that has closed this fraction of its gap is kept.
+const MAX_RESTART_PROGRESS: f64 = 0.8;
 /// The time in which the other processes adopt a root.
 const ADOPTION_DELAY: Duration = Duration::from_millis(400);
 
@@ -186,7 +188,7 @@ impl ExchangeState {
         tracing::debug!(
             offer_count = offers.len(),
             merged.lp_objective,
-            merged.nonzero_count,
+            merged.size,
             gain,
             "merged roots"
         );
@@ -209,7 +211,9 @@ impl ExchangeState {
             return;
         };
         let gain = root.lp_objective - start;
-        if gain >= MIN_RESTART_GAINS.0 * estimate_gap(shared, start, gain)
+        let gap = estimate_gap(shared, start, gain);
+        if gain >= MIN_RESTART_GAINS.0 * gap
+            && job_bound - start <= gain.max(MAX_RESTART_PROGRESS * gap)
             && gain >= MIN_RESTART_GAINS.1 * (job_bound - start)
         {
             tracing::debug!(start, gain, job_bound, "requesting a restart of the tree");
@@ -237,9 +241,9 @@ fn compute_net_gain(shared: &Shared, new: &PortableRoot, old: &PortableRoot) -> 
     if gain < 0.0 {
         return gain;
     }
-    let growth = (1 + new.nonzero_count) as f64 / (1 + old.nonzero_count) as f64;
-    // A tree that needs a cluster is far larger than the one that a single root assumes.
-    gain / estimate_gap(shared, old.lp_objective, gain) - growth.ln() / (2.0 * LOG_TREE_SIZE)
+    let growth = (1 + new.size) as f64 / (1 + old.size) as f64;
+    // A tree that has lasted this long is larger than the one that the first root assumes.
+    gain / estimate_gap(shared, old.lp_objective, gain) - growth.ln() / (1.4 * LOG_TREE_SIZE)
 }
 
 fn encode_root(root: &PortableRoot) -> Vec<u8> {

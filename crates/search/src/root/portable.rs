@@ -14,6 +14,8 @@ use crate::{
     relaxation::Relaxation,
 };
 
+/// Cuts are tight and overlap, so they fill the factors of a basis far more than the rows of a model.
+const CUT_ENTRY_WEIGHT: usize = 3;
 const MAX_MERGE_ROUND_COUNT: usize = 40;
 /// A round adds the cuts that are violated most, by at least this distance.
 const MIN_EFFICACY: f64 = 1e-4;
@@ -34,7 +36,8 @@ pub(super) struct PortableRoot {
     pub threshold: f64,
     /// Uncertified, so it only compares roots.
     pub lp_objective: f64,
-    pub nonzero_count: usize,
+    /// The matrix entries of the LP, weighted by what they cost a node.
+    pub size: usize,
     /// The integer columns whose bounds are tighter than those of the job's problem.
     bounds: Vec<(usize, f64, f64)>,
     cuts: Vec<PortableCut>,
@@ -56,11 +59,12 @@ impl PortableRoot {
             PortableCut { lower: lp.row_lower[row], upper: lp.row_upper[row], entries }
         };
         let tightened = (0..problem.column_count()).filter(is_tightened);
+        let model_size = relaxation.problem.nonzero_count();
         let cut_rows = relaxation.problem.row_count()..lp.row_count();
         Self {
             threshold: shared.signals.threshold.load(),
             lp_objective: relaxation.lp.get_objective_value(),
-            nonzero_count: lp.nonzero_count(),
+            size: model_size + CUT_ENTRY_WEIGHT * (lp.nonzero_count() - model_size),
             bounds: tightened.map(|column| (column, lower[column], upper[column])).collect(),
             cuts: cut_rows.filter(|&row| !relaxation.lp.is_row_basic(row)).map(get_cut).collect(),
         }
