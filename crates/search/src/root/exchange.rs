@@ -67,7 +67,6 @@ impl RootExchange {
             .filter(|job| job.get_assignment().cluster_thread_count >= THREADS_PER_SEPARATOR);
         if let Some((job, root)) = job.zip(get_current_root(shared))
             && Arc::strong_count(&self.0) == 1
-            && std::env::var_os("NOX").is_none()
         {
             let state = self.0.clone();
             let step = move |context: &mut ThreadContext| {

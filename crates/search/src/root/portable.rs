@@ -178,3 +178,73 @@ fn list_violated_rows(pool: &Problem, values: &[f64]) -> Vec<usize> {
     });
     violated.into_iter().map(|(_, row)| row).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{atomic::AtomicBool, mpsc};
+
+    use shunter_generate::Generator;
+
+    use super::*;
+    use crate::{
+        PoolConfig, Settings, SolveOptions, Witness, pool::run_thread, prepare, root, solve,
+    };
+
+    /// Returns the LP objectives of the first root, of its best offer and of the merged root.
+    fn run_generation(context: &mut ThreadContext) -> Option<[f64; 3]> {
+        root::process_root(context);
+        let formulation = context.shared.lock_state().formulation.clone()?;
+        let first: Arc<RootModel> = formulation.root.clone()?.downcast().ok()?;
+        let offers: Vec<_> =
+            (0..3).map(|_| separate_root(context, &first).ok()).collect::<Option<_>>()?;
+        let merged = merge_roots(context, &first, &offers).ok()?;
+        let best = offers.iter().map(|offer| offer.lp_objective).reduce(f64::max)?;
+        let [first, merged] = [first, merged].map(|root| root.relaxation.lp.get_objective_value());
+        Some([first, best, merged])
+    }
+
+    /// The witness mode checks each cut and fixing against the optimum.
+    #[test]
+    fn a_merged_root_keeps_the_optimum_and_is_stronger_than_each_offer() {
+        let mut improved_count = 0;
+        for seed in 0..4 {
+            let generator =
+                Generator::parse_arguments(&format!("rail --variables 1500 --seed {seed}"));
+            let problem = generator.unwrap().generate_model().unwrap().problem;
+            let optimum = solve(&problem, &SolveOptions::default());
+            let prepared = prepare(&problem, &Default::default(), &AtomicBool::new(false));
+            let values = prepared.reduce_solution(&optimum.values.unwrap());
+            let witness = Some(Witness::new(prepared.get_problem(), values).unwrap());
+            let config = PoolConfig {
+                original: problem,
+                prepared: prepared.into(),
+                cutoff_rule: Default::default(),
+                thread_count: 1,
+                seed,
+                settings: Settings {
+                    witness,
+                    cut_round_limit: 2,
+                    uses_special_engines: false,
+                    ..Settings::default()
+                },
+                max_open_node_count: 0,
+                job: None,
+            };
+            let (shared, (sender, results)) =
+                (Shared::new(config, Box::new(|_| {})), mpsc::channel());
+            let job =
+                move |context: &mut ThreadContext| sender.send(run_generation(context)).unwrap();
+            shared.update_state(|state| state.jobs.push_back(Box::new(job)));
+            run_thread(&shared, f64::INFINITY, &|| false);
+            // The root of a seed may close.
+            if let Some([first, best, merged]) = results.recv().unwrap() {
+                assert!(
+                    best - 1e-3 <= merged && merged <= optimum.objective.unwrap(),
+                    "seed {seed}"
+                );
+                improved_count += usize::from(merged > first + 1.0);
+            }
+        }
+        assert!(improved_count >= 2, "{improved_count}");
+    }
+}
