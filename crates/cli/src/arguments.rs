@@ -128,8 +128,14 @@ pub enum ExportCommand {
 
 #[derive(Subcommand)]
 pub enum FileCommand {
-    /// Show the sizes, coefficient ranges and unsupported features of a model
-    Inspect(ModelFile),
+    /// Show the sizes, coefficient ranges, blocks and unsupported features of a model
+    Inspect {
+        #[command(flatten)]
+        model: ModelFile,
+        /// Show the blocks of this .dec file instead of detecting them
+        #[arg(long, value_name = "FILE")]
+        decomposition: Option<PathBuf>,
+    },
     /// Verify a solution, and name the violated rows and columns
     Check {
         #[command(flatten)]
@@ -244,6 +250,9 @@ pub struct JobArguments {
     /// Fix the variables that this solution file lists
     #[arg(long, value_name = "FILE")]
     pub fix: Option<PathBuf>,
+    /// Use the blocks of this .dec file instead of detecting them
+    #[arg(long, value_name = "FILE")]
+    pub decomposition: Option<PathBuf>,
     /// A label
     #[arg(long, value_name = "TEXT")]
     pub name: Option<String>,

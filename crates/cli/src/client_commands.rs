@@ -82,9 +82,16 @@ pub async fn solve_on_cluster(
 
 async fn submit_job(client: &Client, arguments: &JobArguments) -> Result<JobStatus, ApiError> {
     let model = read_upload(&arguments.model.model)?;
-    let (start, fix) = read_start_and_fix(arguments)?;
-    let job =
-        client.submit_job(&model, &build_options(arguments), start.as_ref(), fix.as_ref()).await?;
+    let [start, fix, decomposition] = read_optional_files(arguments)?;
+    let job = client
+        .submit_job(
+            &model,
+            &build_options(arguments),
+            start.as_ref(),
+            fix.as_ref(),
+            decomposition.as_ref(),
+        )
+        .await?;
     print_warnings(&job.warnings);
     Ok(job)
 }
@@ -111,11 +118,11 @@ async fn wait_for_job(
     output.print_outcome(&job, result.require_solution)
 }
 
-pub fn read_start_and_fix(
-    job: &JobArguments,
-) -> Result<(Option<Upload>, Option<Upload>), ApiError> {
-    let start = job.limits.start.as_deref().map(read_upload).transpose()?;
-    Ok((start, job.fix.as_deref().map(read_upload).transpose()?))
+/// Returns the start, the fixings and the decomposition.
+pub fn read_optional_files(job: &JobArguments) -> Result<[Option<Upload>; 3], ApiError> {
+    let [start, fix, decomposition] = [&job.limits.start, &job.fix, &job.decomposition]
+        .map(|path| path.as_deref().map(read_upload).transpose());
+    Ok([start?, fix?, decomposition?])
 }
 
 pub fn build_options(job: &JobArguments) -> JobOptions {

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     CommandResult,
     arguments::SolveArguments,
-    client_commands::{build_options, decode_start, read_start_and_fix},
+    client_commands::{build_options, decode_start, read_optional_files},
     file_commands::parse_model_file,
     node::{count_cores, open_data_directory},
     output::{Output, print_notice, print_warnings, quote_path},
@@ -38,7 +38,7 @@ const SYNC_DELAY: Duration = Duration::from_secs(1);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
-    let (start, fix) = read_start_and_fix(&arguments.job)?;
+    let [start, fix, decomposition] = read_optional_files(&arguments.job)?;
     let mut directory = DataDirectory::create(arguments.data_dir.clone())?;
     let disk = directory.open_disk()?;
     let model_file = arguments.job.model.clone();
@@ -50,7 +50,8 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     };
     let (model, (coordinator, service)) = (stop.run_until_cancelled(startup).await)
         .ok_or_else(|| ApiError::failed("interrupted before the solve started"))??;
-    let submission = Submission { model, options: build_options(&arguments.job), start, fix };
+    let submission =
+        Submission { model, options: build_options(&arguments.job), start, fix, decomposition };
     let job = submit_or_resume(&service, submission, &directory.path, output).await?;
     print_warnings(&job.warnings);
     if job.options.audit && directory.is_temporary {
@@ -172,7 +173,7 @@ async fn submit_or_resume(
     let job = service.submit_job(submission.clone()).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
-             --cutoff, --count, --relax-rows or --change-penalty; \
+             --decomposition, --cutoff, --count, --relax-rows or --change-penalty; \
              pass another --data-dir",
             directory.display(),
             previous.model.name,

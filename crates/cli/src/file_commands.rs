@@ -4,6 +4,7 @@ use std::{collections::HashMap, path::Path, process::ExitCode};
 
 use serde_json::json;
 use shunter_client::{ApiError, MAX_UPLOAD_BYTES, Upload, format_objective};
+use shunter_decompose::{Partition, detect_partition};
 use shunter_model::{
     Logic, Model, ParsedModel, Violation, read_model_with_warnings, read_solution,
     write_file_atomically, write_mps_with_logic,
@@ -21,7 +22,9 @@ const MAX_LISTED_COUNT: usize = 100;
 
 pub fn run_command(command: FileCommand, output: Output) -> CommandResult {
     match command {
-        FileCommand::Inspect(file) => inspect_model(&file, output),
+        FileCommand::Inspect { model, decomposition } => {
+            inspect_model(&model, decomposition.as_deref(), output)
+        }
         FileCommand::Check { model, solution } => check_solution(&model, &solution, output),
         FileCommand::Convert { model, output: path } => {
             check_output_path(&path)?;
@@ -64,7 +67,7 @@ fn save_model(model: &Model, logic: &Logic, path: &Path, output: Output) -> Comm
 }
 
 /// An unsupported feature is an error here too, so that a script can test a model before a run.
-fn inspect_model(file: &ModelFile, output: Output) -> CommandResult {
+fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output) -> CommandResult {
     let ParsedModel { model, logic, warnings } = parse_model_file(file)?;
     print_warnings(&warnings);
     let summary = model.compute_summary();
@@ -79,6 +82,17 @@ fn inspect_model(file: &ModelFile, output: Output) -> CommandResult {
         result[field] = json!(count);
         text.extend((count > 0).then(|| format!("\n{label:<10} {count}")));
     }
+    let partition = match decomposition.map(read_upload).transpose()? {
+        Some(Upload { content, file_name }) => {
+            let blocks = shunter_model::parse_decomposition(&*content, &file_name, &model);
+            Some(Partition::from_labels(blocks.map_err(ApiError::bad_file)?))
+        }
+        None => detect_partition(&model.problem),
+    };
+    let structure = partition.map(|partition| partition.summarize_blocks(&model.problem));
+    result["structure"] = json!(structure);
+    text += "\nBlocks     ";
+    text += &structure.map_or("none detected".to_owned(), |structure| structure.to_string());
     reformulate_model(model, &logic, &Default::default()).map_err(ApiError::bad_input)?;
     output.print_result(&result, &text)
 }

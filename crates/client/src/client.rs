@@ -61,12 +61,13 @@ impl Client {
         options: &JobOptions,
         start: Option<&Upload>,
         fix: Option<&Upload>,
+        decomposition: Option<&Upload>,
     ) -> Result<JobStatus, ApiError> {
         let request_id = (options.request_id.as_deref())
             .ok_or_else(|| ApiError::bad_input("options.request_id is missing"))?;
         let options_json = serde_json::to_string(options).map_err(ApiError::bad_input)?;
         // The server's refusal would break the connection, which looks like a lost leader.
-        let uploads = [Some(model), start, fix].into_iter().flatten();
+        let uploads = [Some(model), start, fix, decomposition].into_iter().flatten();
         if uploads.map(|upload| upload.content.len()).sum::<usize>() + FORM_OVERHEAD_BYTES
             > MAX_UPLOAD_BYTES
         {
@@ -74,7 +75,12 @@ impl Client {
         }
         let attach_form = |request: RequestBuilder| {
             let mut form = Form::new().text("options", options_json.clone());
-            for (field, upload) in [("model", Some(model)), ("start", start), ("fix", fix)] {
+            for (field, upload) in [
+                ("model", Some(model)),
+                ("start", start),
+                ("fix", fix),
+                ("decomposition", decomposition),
+            ] {
                 if let Some(upload) = upload {
                     form = form.part(field, upload.build_part());
                 }

@@ -55,7 +55,7 @@ async fn submit_job(replies: &[Reply]) -> ApiError {
     let (client, _directory) = start_replica(replies).await;
     let model = Upload { file_name: "model.mps".into(), content: "NAME".into() };
     let options = JobOptions { request_id: Some("monday".into()), ..JobOptions::default() };
-    client.submit_job(&model, &options, None, None).await.unwrap_err()
+    client.submit_job(&model, &options, None, None, None).await.unwrap_err()
 }
 
 #[tokio::test]

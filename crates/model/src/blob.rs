@@ -6,7 +6,7 @@
 use bytemuck::{NoUninit, checked::CheckedBitPattern};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Array, Model, Problem, Sense, SparseMatrix};
+use crate::{Array, Model, Problem, RowBlocks, Sense, SparseMatrix};
 
 const _: () = assert!(cfg!(target_endian = "little"), "blobs store arrays in little-endian order");
 
@@ -43,6 +43,13 @@ impl BlobWriter {
     /// Appends a value that is copied when it is read.
     pub fn write_value(&mut self, value: &(impl Serialize + ?Sized)) {
         self.write_array(&postcard::to_stdvec(value).expect("postcard supports the value's type"));
+    }
+
+    /// Appends a last section, unless `list` is empty.
+    pub fn write_optional_list(&mut self, list: &[impl Serialize]) {
+        if !list.is_empty() {
+            self.write_value(list);
+        }
     }
 
     pub fn write_problem(&mut self, problem: &Problem) {
@@ -103,6 +110,10 @@ impl BlobReader {
         self.bytes
             .cast_range(start..end)
             .map_err(|error| DecodeError(format!("section at offset {offset}: {error}")))
+    }
+
+    pub fn read_optional_list<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, DecodeError> {
+        if self.position < self.bytes.len() { self.read_value() } else { Ok(Vec::new()) }
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> Result<T, DecodeError> {
@@ -185,11 +196,27 @@ impl Problem {
     }
 }
 
+/// Returns the blocks that a model blob stores, or an empty list.
+pub fn decode_row_blocks(bytes: Array<u8>) -> Result<RowBlocks, DecodeError> {
+    if bytes.starts_with(&PROBLEM_TAG) {
+        return Ok(Vec::new());
+    }
+    let mut reader = open_model(bytes)?;
+    let (_problem, _names) = (reader.read_problem()?, reader.read_array::<u8>()?);
+    reader.read_optional_list()
+}
+
 impl Model {
     pub fn encode_blob(&self) -> Vec<u8> {
+        self.encode_blob_with_blocks(&[])
+    }
+
+    /// `row_blocks` is empty, or has an entry for each row.
+    pub fn encode_blob_with_blocks(&self, row_blocks: &[Option<u32>]) -> Vec<u8> {
         let mut writer = BlobWriter::new(MODEL_TAG);
         writer.write_problem(&self.problem);
         writer.write_value(&(&self.name, self.sense, &self.column_names, &self.row_names));
+        writer.write_optional_list(row_blocks);
         writer.into_bytes()
     }
 

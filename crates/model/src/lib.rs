@@ -20,7 +20,9 @@ mod verify;
 mod write;
 
 pub use array::Array;
-pub use blob::{BlobReader, BlobWriter, DecodeError, add_attachment, decode_attachment};
+pub use blob::{
+    BlobReader, BlobWriter, DecodeError, add_attachment, decode_attachment, decode_row_blocks,
+};
 pub use conflict::{describe_conflict, split_conflict};
 pub use locality::order_by_clusters;
 pub use logic::{
@@ -30,7 +32,9 @@ pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
 pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
-    Format, ParsedModel, ReadError, parse_model, read_model, read_model_with_warnings,
+    Format, ParsedModel, ReadError,
+    decomposition::{RowBlocks, parse_decomposition},
+    parse_model, read_model, read_model_with_warnings,
     solution::{parse_solution, read_solution},
 };
 pub use solution_encoding::{

@@ -13,6 +13,9 @@ const REFERENCE_GAP_FRACTION: f64 = 0.02;
 /// A tree can be near its end while its bound is constant, so its base weight follows its nodes per
 /// thread-second instead: logarithmically between these two (rate, weight) points.
 const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
+/// A pass over the blocks gains nothing before its end, and the source drops its demand where it does
+/// not pay (`journal/decomposition.md`).
+const DECOMPOSE_WEIGHT: f64 = 1.5;
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
@@ -20,7 +23,8 @@ pub(crate) fn get_initial_weights() -> ByKind<f32> {
         TaskKind::Construct => 3.0,
         TaskKind::Relax | TaskKind::Improve => 1.0,
         TaskKind::Tree => 0.7,
-        TaskKind::Separate | TaskKind::Decompose => 0.2,
+        TaskKind::Separate => 0.2,
+        TaskKind::Decompose => 3.0 * DECOMPOSE_WEIGHT as f32,
     })
 }
 
@@ -105,7 +109,8 @@ impl GainTracker {
                 low_weight + position.clamp(0.0, 1.0) * (high_weight - low_weight)
             }
             TaskKind::Improve => 0.1,
-            TaskKind::Relax | TaskKind::Separate | TaskKind::Decompose => 0.05,
+            TaskKind::Relax | TaskKind::Separate => 0.05,
+            TaskKind::Decompose => DECOMPOSE_WEIGHT,
             TaskKind::Construct => 0.04,
         }
     }

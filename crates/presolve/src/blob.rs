@@ -35,6 +35,7 @@ impl PresolveOutcome {
                 writer.write_value(&presolved.implications);
                 writer.write_value(&presolved.is_implied_integer);
                 writer.write_value(&presolved.cardinality_column);
+                writer.write_optional_list(&presolved.row_blocks);
             }
         }
         writer.into_bytes()
@@ -54,6 +55,7 @@ impl PresolveOutcome {
                 implications: reader.read_value()?,
                 is_implied_integer: reader.read_value()?,
                 cardinality_column: reader.read_value()?,
+                row_blocks: reader.read_optional_list()?,
             })),
         })
     }

@@ -45,9 +45,10 @@ use std::sync::atomic::AtomicBool;
 pub use activity::is_integer;
 pub use blob::PresolveOutcome;
 pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
+pub use disjoint_sets::DisjointSets;
 pub use postsolve::Postsolve;
 pub use probing::Implication;
-use shunter_model::Problem;
+use shunter_model::{Problem, RowBlocks};
 use shunter_tree::ObjectiveLattice;
 
 use crate::{explanation::Explainer, working::WorkingProblem};
@@ -93,6 +94,8 @@ pub struct Presolved {
     /// Continuous columns that some optimal solution has integral values in, all at once.
     pub is_implied_integer: Vec<bool>,
     pub cardinality_column: Option<usize>,
+    /// The modeller's block for each row, from [`presolve_with_blocks`]. Otherwise it is empty.
+    pub row_blocks: RowBlocks,
 }
 
 /// The problem has no feasible point.
@@ -109,7 +112,23 @@ pub fn presolve(
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
-    presolve_with_bounds(problem, &problem.column_lower, &problem.column_upper, options, stop)
+    presolve_with_blocks(problem, &[], options, stop)
+}
+
+/// As [`presolve`]. Each reduced row gets the entry in `row_blocks` of the row that it stems from.
+pub fn presolve_with_blocks(
+    problem: &Problem,
+    row_blocks: &[Option<u32>],
+    options: &Options,
+    stop: &AtomicBool,
+) -> Result<Presolved, Infeasible> {
+    reduce_problem(
+        problem,
+        (&problem.column_lower, &problem.column_upper),
+        row_blocks,
+        options,
+        stop,
+    )
 }
 
 /// Reduces `problem` with its column bounds replaced by `lower` and `upper`. The coefficients of a
@@ -118,6 +137,16 @@ pub fn presolve_with_bounds(
     problem: &Problem,
     lower: &[f64],
     upper: &[f64],
+    options: &Options,
+    stop: &AtomicBool,
+) -> Result<Presolved, Infeasible> {
+    reduce_problem(problem, (lower, upper), &[], options, stop)
+}
+
+fn reduce_problem(
+    problem: &Problem,
+    (lower, upper): (&[f64], &[f64]),
+    row_blocks: &[Option<u32>],
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
@@ -146,5 +175,6 @@ pub fn presolve_with_bounds(
         initial_values,
         implications,
         has_cardinality_column,
+        row_blocks,
     ))
 }

@@ -18,6 +18,7 @@ impl WorkingProblem<'_> {
         initial_values: Vec<Entry>,
         implications: Vec<Implication>,
         has_cardinality_column: bool,
+        row_blocks: &[Option<u32>],
     ) -> Presolved {
         let columns = self.list_active_columns();
         let mut reduced_columns = vec![usize::MAX; self.columns.len()];
@@ -31,7 +32,14 @@ impl WorkingProblem<'_> {
         let (pairs, implications) = self.map_implications(implications, &reduced_columns);
         let mut cliques = extract_cliques(&problem);
         cliques.extend(pairs.into_iter().map(Vec::from));
+        let mut reduced_blocks = Vec::new();
+        if !row_blocks.is_empty() {
+            let rows = self.list_active_rows().into_iter();
+            reduced_blocks.extend(rows.map(|row| row_blocks[self.original_rows[row] as usize]));
+            reduced_blocks.resize(problem.row_count(), None);
+        }
         Presolved {
+            row_blocks: reduced_blocks,
             lattice: find_objective_lattice(&problem, |column| {
                 problem.is_integer[column] || is_implied_integer[column]
             })

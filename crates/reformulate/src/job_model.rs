@@ -77,7 +77,11 @@ pub struct RowViolation {
 
 impl JobModel {
     pub fn encode_blob(&self) -> Vec<u8> {
-        self.mapping.iter().fold(self.linear.encode_blob(), add_attachment)
+        self.encode_blob_with_blocks(&[])
+    }
+
+    pub fn encode_blob_with_blocks(&self, row_blocks: &[Option<u32>]) -> Vec<u8> {
+        self.mapping.iter().fold(self.linear.encode_blob_with_blocks(row_blocks), add_attachment)
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {

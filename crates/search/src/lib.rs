@@ -31,9 +31,10 @@ mod undercut;
 mod witness;
 
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
-pub use prepare::{PrepareOptions, Prepared, prepare};
+pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
 pub use search_pool::SearchPool;
 pub use settings::Settings;
 use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
+pub use task_context::run_with_task_context;
 pub use witness::Witness;

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use shunter_model::{Array, DecodeError, Problem};
 use shunter_presolve::{
-    Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved, presolve,
+    Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved, presolve_with_blocks,
 };
 use shunter_tree::ObjectiveLattice;
 
@@ -21,9 +21,19 @@ pub struct Prepared(Outcome);
 /// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
 /// problem is no error: a pool closes its root at once.
 pub fn prepare(original: &Problem, options: &PrepareOptions, stop: &AtomicBool) -> Prepared {
+    prepare_with_blocks(original, &[], options, stop)
+}
+
+/// As [`prepare`], with the modeller's decomposition unless `row_blocks` is empty.
+pub fn prepare_with_blocks(
+    original: &Problem,
+    row_blocks: &[Option<u32>],
+    options: &PrepareOptions,
+    stop: &AtomicBool,
+) -> Prepared {
     let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
-    Prepared(match presolve(original, &options, stop) {
+    Prepared(match presolve_with_blocks(original, row_blocks, &options, stop) {
         Ok(presolved) => Outcome::Reduced(Arc::new(declare_slacks_integer(presolved))),
         Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
     })

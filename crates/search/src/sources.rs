@@ -41,7 +41,11 @@ fn create_source(
 
         TaskKind::Separate => Some(get_separation()),
 
-        TaskKind::Decompose => None,
+        TaskKind::Decompose => Some(Arc::new(shunter_decompose::DecomposeSource::new(
+            job.clone(),
+            presolved.problem.clone(),
+            &presolved.row_blocks,
+        ))),
 
         TaskKind::Construct => Some(Arc::new(shunter_construct::ConstructionSource::new(
             &presolved.problem,

@@ -168,6 +168,7 @@ impl<'a> SubMip<'a> {
                 && let Some(root) = state.frontier.take_task(Selection::BestBound)
             {
                 state.frontier.complete_task(root.id, tree.subtree.clone().into(), Cutoff::NONE);
+                shared.pseudocosts.merge_encoded(&tree.pseudocosts);
             }
         });
         let is_past =
@@ -192,6 +193,7 @@ impl<'a> SubMip<'a> {
             root_id,
             subtree: subtree.unwrap_or_else(|| Subtree::open(bound)),
             cutoff: frontier.get_cutoff().value,
+            pseudocosts: shared.pseudocosts.encode().unwrap_or_default().into(),
         });
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
         let uncertified_bound_count = state.statistics.uncertified_bound_count;
@@ -206,7 +208,14 @@ impl<'a> SubMip<'a> {
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
         if self.effort == SubMipEffort::Proof {
             let sub_mip_depth = parent_settings.sub_mip_depth + 1;
-            return Settings { sub_mip_depth, ..Settings::default() };
+            let settings = Settings { sub_mip_depth, ..Settings::default() };
+            // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
+            return match self.tree {
+                Some(_) => {
+                    Settings { heuristic_share: 0.03, plunge_gap_fraction: 0.05, ..settings }
+                }
+                None => settings,
+            };
         }
         Settings {
             limits_cut_work: true,

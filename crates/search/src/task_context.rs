@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
 use shunter_task::{Solution, SubMipEffort, SubMipResult, Submission, TaskContext};
 
 use crate::{
-    pool::ThreadContext,
+    PoolConfig,
+    pool::{Shared, ThreadContext},
+    prepare,
     sub_mip::{SubMip, SubMipEnd},
 };
 
@@ -76,4 +79,21 @@ impl TaskContext for ThreadContext<'_> {
     fn reserve_threads(&self, thread_count: usize) -> usize {
         ThreadContext::reserve_threads(self, thread_count)
     }
+}
+
+/// Runs `task` on the calling thread, with a context that belongs to no job. It gives the
+/// tests of a task source real sub-MIPs.
+pub fn run_with_task_context<R>(seed: u64, task: impl FnOnce(&mut dyn TaskContext) -> R) -> R {
+    let problem = ProblemBuilder::default().build();
+    let config = PoolConfig {
+        job: None,
+        original: problem.clone(),
+        prepared: prepare(&problem, &Default::default(), &true.into()).into(),
+        cutoff_rule: Default::default(),
+        thread_count: 1,
+        seed,
+        settings: Default::default(),
+        max_open_node_count: 1,
+    };
+    task(&mut ThreadContext::new(&Shared::new(config, Box::new(|_| {})), 0, None))
 }

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use shunter_engine::Submission;
@@ -69,6 +70,8 @@ pub struct SubMipTree {
     pub subtree: Subtree,
     /// The lower bound of the leaves that the latest search has closed.
     pub cutoff: f64,
+    /// Encoded. They save a continued search most of its strong branching.
+    pub pseudocosts: Bytes,
 }
 
 /// See [`SubMip::should_cancel`].

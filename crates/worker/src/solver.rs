@@ -11,7 +11,9 @@ use bytes::Bytes;
 use shunter_ledger::StartOutcome;
 use shunter_model::{Array, DecodeError, Model, Problem, decode_solution};
 use shunter_protocol::{MemberStatus, Team};
-use shunter_search::{PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, prepare};
+use shunter_search::{
+    PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, prepare_with_blocks,
+};
 use shunter_task::Job;
 use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
@@ -49,7 +51,9 @@ impl SearchBackend for SolverBackend {
         run_catching_panic(move || {
             let model = Array::from_owner(model);
             let original = Problem::decode_blob(model.clone())?;
-            let prepared = prepare(&original, &PrepareOptions { is_counting }, &stop);
+            let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
+            let prepared =
+                prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop);
             Ok(match prepared.get_conflicting_rows() {
                 Some(rows) => {
                     PreparedJob::Infeasible { message: describe_conflict("presolve", model, rows) }

@@ -43,6 +43,7 @@ class JobOptions(JobUpdate, total=False):
     name: str
     format: str
     fix: Assignment
+    decomposition: StrPath
     start_job: str
     replace: bool
     cutoff: float

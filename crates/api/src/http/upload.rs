@@ -31,7 +31,7 @@ use crate::Submission;
 
 /// Bounds the memory that uploads occupy. Further submits wait.
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
-const FIELD_NAMES: [&str; 4] = ["model", "options", "start", "fix"];
+const FIELD_NAMES: [&str; 5] = ["model", "options", "start", "fix", "decomposition"];
 
 /// The file name of a model, and its content as it arrives.
 type ModelStream = (String, mpsc::UnboundedReceiver<io::Result<Bytes>>);
@@ -52,6 +52,9 @@ pub struct SubmitForm {
     /// A solution file whose listed variables are fixed.
     #[schema(format = Binary)]
     fix: Option<String>,
+    /// A `.dec` file that assigns the constraints to blocks.
+    #[schema(format = Binary)]
+    decomposition: Option<String>,
 }
 
 /// Receives and parses the files of a submit.
@@ -76,7 +79,13 @@ pub async fn receive_submission(request: Request) -> Result<Submission, ApiError
     let (uploads, parsed) =
         tokio::join!(receive_fields(multipart, options_sender, model_sender), parse);
     let (mut uploads, (options, model)) = (uploads?, parsed?);
-    Ok(Submission { model, options, start: uploads.remove("start"), fix: uploads.remove("fix") })
+    Ok(Submission {
+        model,
+        options,
+        start: uploads.remove("start"),
+        fix: uploads.remove("fix"),
+        decomposition: uploads.remove("decomposition"),
+    })
 }
 
 /// Passes on the options and the model as they arrive, and returns the other fields.

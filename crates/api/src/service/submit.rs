@@ -23,6 +23,7 @@ pub struct Submission {
     pub options: JobOptions,
     pub start: Option<Upload>,
     pub fix: Option<Upload>,
+    pub decomposition: Option<Upload>,
 }
 
 /// A submission after matching and encoding.
@@ -218,14 +219,24 @@ fn prepare_job(
         nonzero_count: model.problem.nonzero_count(),
         fixed_count,
     };
+    let parse_blocks = |upload: Upload| {
+        shunter_model::parse_decomposition(&*upload.content, &upload.file_name, &model)
+            .map_err(ApiError::bad_file)
+    };
+    let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
     let model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
+    row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let start = job_solution.or(file_solution);
     let start = start.map(|solution| prepare_start(&model, &solution)).transpose()?;
     warnings.extend(start.iter().flat_map(|start| start.warnings.clone()));
     let start_match = start.as_ref().map(|start| start.name_match.clone());
     let metadata =
         JobMetadata { model: summary, options: submission.options, start_match, warnings };
-    Ok(PreparedJob { model_blob: model.encode_blob().into(), metadata, start })
+    Ok(PreparedJob {
+        model_blob: model.encode_blob_with_blocks(&row_blocks.unwrap_or_default()).into(),
+        metadata,
+        start,
+    })
 }
 
 fn build_reformulation_options(

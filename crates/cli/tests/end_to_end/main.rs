@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod conflicts;
+mod decomposition;
 mod documents;
 mod embedded;
 mod faults;

@@ -1,5 +1,6 @@
 //! Model readers. They stream their input, and every error names the file, the line and the value.
 
+pub(crate) mod decomposition;
 mod draft;
 mod error;
 mod lines;

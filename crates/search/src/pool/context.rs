@@ -82,7 +82,7 @@ pub(crate) struct ThreadContext<'a> {
 }
 
 impl<'a> ThreadContext<'a> {
-    pub(super) fn new(
+    pub fn new(
         shared: &'a Arc<Shared>,
         thread_index: usize,
         should_parent_stop: Option<&'a dyn Fn() -> bool>,

@@ -1,0 +1,79 @@
+//! The active cuts of a root relaxation, as further rows of the decomposed problem.
+//!
+//! With them, the blocks' LP bounds at the root's duals sum to the root bound, and their trees add to it.
+
+use serde::{Deserialize, Serialize};
+use shunter_model::{Problem, SparseVector};
+use shunter_task::RootRelaxation;
+
+const MIN_DUAL: f64 = 1e-6;
+
+/// A row of the problem or a cut.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub lower: f64,
+    pub upper: f64,
+    pub entries: SparseVector<'a>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RootCuts {
+    /// `(lower, upper, columns, coefficients)`.
+    rows: Vec<(f64, f64, Vec<u32>, Vec<f64>)>,
+    /// The cuts hold for points up to this objective, so it caps each bound.
+    pub objective_limit: f64,
+    /// The bound of their relaxation, for decisions only.
+    pub root_bound: f64,
+}
+
+impl RootCuts {
+    pub const NONE: Self =
+        Self { rows: Vec::new(), objective_limit: f64::INFINITY, root_bound: f64::NEG_INFINITY };
+
+    /// Also returns the dual of each row of [`Self::iter_rows`].
+    pub fn from_relaxation(problem: &Problem, relaxation: &RootRelaxation) -> (Self, Vec<f64>) {
+        let (mut rows, mut duals) = (Vec::new(), relaxation.duals[..problem.row_count()].to_vec());
+        let extended = &relaxation.problem;
+        for row in problem.row_count()..extended.row_count() {
+            if relaxation.duals[row].abs() > MIN_DUAL {
+                let SparseVector { indices, values } = extended.get_row(row);
+                rows.push((
+                    extended.row_lower[row],
+                    extended.row_upper[row],
+                    indices.into(),
+                    values.into(),
+                ));
+                duals.push(relaxation.duals[row]);
+            }
+        }
+        let root_bound = get_root_bound(relaxation);
+        (
+            Self {
+                rows,
+                objective_limit: root_bound
+                    + 2.0 * (root_bound - problem.objective_offset).abs().max(1.0),
+                root_bound,
+            },
+            duals,
+        )
+    }
+
+    /// Iterates over the rows of `problem`, and then over the cuts.
+    pub fn iter_rows<'a>(&'a self, problem: &'a Problem) -> impl Iterator<Item = Row<'a>> {
+        let get_row = |row| Row {
+            lower: problem.row_lower[row],
+            upper: problem.row_upper[row],
+            entries: problem.get_row(row),
+        };
+        let cuts = self.rows.iter().map(|&(lower, upper, ref indices, ref values)| Row {
+            lower,
+            upper,
+            entries: SparseVector { indices, values },
+        });
+        (0..problem.row_count()).map(get_row).chain(cuts)
+    }
+}
+
+pub(crate) fn get_root_bound(relaxation: &RootRelaxation) -> f64 {
+    relaxation.problem.compute_objective(&relaxation.values)
+}

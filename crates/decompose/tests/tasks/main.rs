@@ -1,0 +1,182 @@
+//! The decomposition against exact answers.
+
+mod cluster;
+mod models;
+
+use cluster::Cluster;
+use models::{Shape, generate_block_model};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_decompose::{Partition, detect_partition};
+use shunter_generate::random::{
+    Answer, RandomOptions, generate_random_model, solve_by_enumeration,
+};
+use shunter_model::Problem;
+use shunter_relax::{Limits, Simplex};
+use shunter_search::{SolveOptions, SolveStatus, solve};
+use shunter_task::TaskContext;
+use shunter_tree::{CutoffRule, get_optimality_tolerance};
+
+const LINKED: Shape = Shape {
+    block_count: 6,
+    block_row_count: 6,
+    block_column_count: 12,
+    linking_row_count: 3,
+    shared_column_count: 1,
+};
+const UNLINKED: Shape = Shape { linking_row_count: 0, shared_column_count: 0, ..LINKED };
+
+fn find_optimum(problem: &Problem) -> f64 {
+    let result = solve(problem, &SolveOptions::default());
+    assert_eq!(result.status, SolveStatus::Optimal);
+    result.objective.unwrap()
+}
+
+fn compute_lp_bound(problem: &Problem) -> f64 {
+    let mut lp = Simplex::new(problem);
+    lp.solve(&Limits::default());
+    lp.get_objective_value()
+}
+
+/// Also asserts that the bound does not pass `optimum`.
+fn get_gap(cluster: &Cluster, optimum: f64) -> f64 {
+    let bound = cluster.findings.bound.get();
+    assert!(bound <= optimum + get_optimality_tolerance(optimum), "bound {bound} passes {optimum}");
+    cluster.findings.incumbent.as_ref().map_or(f64::INFINITY, |known| known.objective - bound)
+}
+
+fn is_proven_optimal(cluster: &Cluster) -> bool {
+    let (incumbent, bound) = (cluster.findings.incumbent.as_ref(), cluster.findings.bound.get());
+    incumbent.is_some_and(|known| CutoffRule::default().proves_optimal(known.objective, bound))
+}
+
+/// The combiner waits for timers, so the seeds run concurrently.
+fn run_seeds(seed_count: u64, run_seed: impl Fn(u64) -> usize + Sync) -> usize {
+    std::thread::scope(|scope| {
+        let run_seed = &run_seed;
+        let run_stride =
+            |first| move || (first..seed_count).step_by(16).map(run_seed).sum::<usize>();
+        let threads: Vec<_> = (0..16).map(|first| scope.spawn(run_stride(first))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    })
+}
+
+#[test]
+fn bound_of_any_partition_of_a_random_model_holds() {
+    let finite_count = run_seeds(400, |seed| {
+        let problem = generate_random_model(seed, &RandomOptions::default()).problem;
+        let optimum = match solve_by_enumeration(&problem) {
+            Answer::Optimal(optimum) => optimum.objective,
+            Answer::Infeasible => f64::INFINITY,
+            Answer::Unbounded => f64::MIN,
+        };
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let labels = (0..problem.row_count()).map(|_| random.random_range(0..4u32).checked_sub(1));
+        let mut cluster = Cluster::new(&problem, Partition::from_labels(labels), 1, seed);
+        (0..150).for_each(|_| cluster.run_step());
+        let bound = cluster.findings.bound.get();
+        assert!(
+            bound <= optimum + 1e-9 * optimum.abs(),
+            "seed {seed}: bound {bound} passes {optimum}"
+        );
+        bound.is_finite().into()
+    });
+    assert!(finite_count > 100, "only {finite_count} models got a bound");
+}
+
+#[test]
+fn tolerances_of_independent_blocks_sum_to_a_proof_of_optimality() {
+    run_seeds(6, |seed| {
+        let (mut problem, partition) = generate_block_model(UNLINKED, seed);
+        // Large costs make the relative tolerance of each block exceed that of the cancelling sum.
+        let factor = if seed % 3 == 0 { 1.0 } else { 1e3 };
+        problem.objective = problem.objective.iter().map(|cost| factor * cost).collect();
+        if seed % 3 == 2 {
+            problem.objective_offset = -0.9 * find_optimum(&problem);
+        }
+        let mut cluster = Cluster::new(&problem, partition, 2, seed);
+        cluster.run_until(is_proven_optimal);
+        assert!(get_gap(&cluster, find_optimum(&problem)) >= 0.0);
+        0
+    });
+}
+
+#[test]
+fn linked_blocks_close_most_of_the_gap_despite_faults_and_two_combiners() {
+    run_seeds(8, |seed| {
+        let (problem, partition) = generate_block_model(LINKED, seed);
+        let (optimum, lp_bound) = (find_optimum(&problem), compute_lp_bound(&problem));
+        let mut cluster = Cluster::new(&problem, partition, 3, seed);
+        (cluster.fault_probability, cluster.root_bound) = (0.05 * (seed % 3) as f64, lp_bound);
+        // Another kind of task constructs the first solution.
+        cluster.findings.submit_solution(&vec![1.0; problem.column_count()]);
+        for combiners in [&[0][..], &[1, 0], &[2, 1], &[0]] {
+            cluster.assign_combiners(combiners);
+            (0..20).for_each(|_| cluster.run_step());
+        }
+        cluster.run_until(|cluster| get_gap(cluster, optimum) < 0.2 * (optimum - lp_bound));
+        0
+    });
+}
+
+#[test]
+fn interrupted_block_trees_are_split_and_completed_despite_faults() {
+    let resumed_count = run_seeds(4, |seed| {
+        let shape =
+            Shape { block_count: 1, block_row_count: 80, block_column_count: 44, ..UNLINKED };
+        let (problem, partition) = generate_block_model(shape, seed);
+        let optimum = find_optimum(&problem);
+        let mut cluster = Cluster::new(&problem, partition, 3, seed);
+        (cluster.fault_probability, cluster.findings.work_rate) = (0.05, 50_000.0);
+        cluster.run_until(|cluster| get_gap(cluster, optimum) < 1.0 && is_proven_optimal(cluster));
+        cluster.findings.resumed_count
+    });
+    assert!(resumed_count > 0, "no tree was continued");
+}
+
+#[test]
+fn restart_restores_the_bound_from_the_state_and_ignores_a_corrupt_one() {
+    let (problem, partition) = generate_block_model(LINKED, 1);
+    let mut cluster = Cluster::new(&problem, partition, 1, 1);
+    cluster
+        .run_until(|cluster| cluster.state.as_ref().is_some_and(|state| state.bound.is_finite()));
+    let state = cluster.state.clone().unwrap();
+    cluster.findings.bound.set(f64::NEG_INFINITY);
+    cluster.restart_processes(1);
+    cluster.run_step();
+    assert!(cluster.findings.bound.get() >= state.bound);
+
+    cluster.state.as_mut().unwrap().payload = state.payload.slice(..state.payload.len() / 2);
+    cluster.findings.bound.set(f64::NEG_INFINITY);
+    cluster.restart_processes(1);
+    cluster.run_step();
+    assert_eq!(cluster.findings.bound.get(), f64::NEG_INFINITY);
+    let optimum = find_optimum(&problem);
+    cluster.run_until(|cluster| get_gap(cluster, optimum).is_finite());
+}
+
+#[test]
+fn sample_that_cannot_reach_the_root_bound_starts_no_pass() {
+    let (problem, partition) = generate_block_model(LINKED, 2);
+    let mut cluster = Cluster::new(&problem, partition, 1, 2);
+    (cluster.root_bound, cluster.thread_count) = (2.0 * find_optimum(&problem), 4);
+    cluster.assign_combiners(&[0]);
+    (0..1000).for_each(|_| cluster.run_step());
+    cluster.run_until(|cluster| cluster.get_demand() == 0);
+    assert_eq!(cluster.findings.bound.get(), f64::NEG_INFINITY);
+}
+
+#[test]
+fn detection_finds_the_planted_blocks_and_none_in_a_connected_model() {
+    let shape =
+        Shape { block_count: 12, block_row_count: 300, block_column_count: 200, ..UNLINKED };
+    for (linking_row_count, shared_column_count) in [(0, 0), (10, 0), (10, 2)] {
+        let (problem, expected) =
+            generate_block_model(Shape { linking_row_count, shared_column_count, ..shape }, 3);
+        let summary =
+            detect_partition(&problem).map(|partition| partition.summarize_blocks(&problem));
+        assert_eq!(summary, Some(expected.summarize_blocks(&problem)));
+    }
+    let shape = Shape { block_count: 1, block_row_count: 3000, block_column_count: 2000, ..shape };
+    assert_eq!(detect_partition(&generate_block_model(shape, 3).0), None);
+}
