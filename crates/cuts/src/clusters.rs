@@ -99,10 +99,11 @@ impl Cluster {
         self.frontier.clear();
     }
 
-    /// Adds `seed_column`, and then rows until there are `row_count` or no further one is connected.
-    pub fn grow_from(&mut self, seed_column: usize, row_count: usize) {
+    /// Adds `seed_column`, and then rows until either count is reached or no further one is connected.
+    pub fn grow_from(&mut self, seed_column: usize, row_count: usize, column_count: usize) {
         self.add_column(seed_column, 1.0);
         while self.rows.len() < row_count
+            && self.columns.len() < column_count
             && let Some((_, row)) = self.frontier.pop()
         {
             let row = row as usize;
@@ -154,7 +155,7 @@ pub fn partition_rows(
     let long_rows = all_rows.filter(|&row| problem.get_row(row as usize).len() > ROW_LENGTH_LIMIT);
     let mut parts: Vec<Vec<u32>> = vec![long_rows.collect()];
     while let Some(seed) = seeds.pop() {
-        cluster.grow_from(seed, row_count);
+        cluster.grow_from(seed, row_count, usize::MAX);
         if cluster.rows.len() == row_count || seeds.is_empty() {
             cluster.rows.iter().for_each(|&row| cluster.score_factors[row] = 0.0);
             parts.push(cluster.rows.iter().map(|&row| row as u32).collect());

@@ -1,6 +1,8 @@
 //! The cut loop for models whose LP is too large for the simplex method: rounds of a first-order
 //! method, each followed by separation at its approximate solution.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use shunter_cuts::{ApproximateSolution, Cut, CutPool, Separator};
@@ -95,8 +97,15 @@ impl FirstOrderRoot {
         raise_bound(self.solver.certify());
         self.schedule.remaining_iteration_count -=
             self.solver.get_progress().iteration_count - first_iteration;
-        if status != RunStatus::Interrupted {
-            self.schedule.finish_round(self.bound.get_value());
+        let (bound, objective) =
+            (self.bound.get_value(), self.solver.get_progress().primal_objective);
+        if status == RunStatus::IterationLimit
+            && !self.solver.is_diverging()
+            && self.schedule.try_extend_round(bound, objective)
+        {
+            return RunStatus::Interrupted;
+        } else if status != RunStatus::Interrupted {
+            self.schedule.finish_round(bound, objective);
         }
         status
     }
@@ -135,7 +144,7 @@ impl FirstOrderRoot {
     }
 
     /// Credits the methods with the gains of the finished round, and divides its solution.
-    pub fn create_batch(&mut self, random: &mut impl Rng) -> RegionBatch {
+    pub fn create_batch(&mut self, lifetime: Duration, random: &mut impl Rng) -> RegionBatch {
         let bound = self.bound.get_value();
         if self.objective_limit == f64::INFINITY && bound.is_finite() {
             let magnitude = (bound - self.model.objective_offset).abs().max(1.0);
@@ -149,6 +158,7 @@ impl FirstOrderRoot {
         self.scores.record_round(gains, std::mem::take(&mut self.method_seconds));
         let regions = pack_regions(&self.model, &self.cuts, &self.solver, random);
         RegionBatch {
+            lifetime,
             round_count: self.get_round_count(),
             objective_limit: self.objective_limit,
             scores: self.scores.clone(),

@@ -8,6 +8,7 @@
 //!   can be recomputed.
 //! - No task waits for a task of another kind or for another process.
 
+mod collection;
 mod cut_loop;
 mod cut_rows;
 mod method_scores;

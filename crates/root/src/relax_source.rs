@@ -2,41 +2,38 @@
 //! states on the other processes.
 
 use std::{
-    cell::{Cell, RefCell},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    cell::Cell,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use rand::SeedableRng;
-use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_first_order::RunStatus;
 use shunter_presolve::Presolved;
 use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     SeparateSource,
+    collection::collect_results,
     cut_loop::FirstOrderRoot,
-    method_scores::BASE_METHOD_COUNT,
     packing::{decode_payload, encode_payload},
-    separate_source::SeparationResult,
     snapshot::RootSnapshot,
 };
 
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
-/// At full size, 32 threads are slower than 12 (`journal/first-order.md`).
-const MAX_THREAD_COUNT: usize = 12;
-/// The interval between two published states doubles within this range. A fault repeats one interval.
+/// With more threads, the serial parts of a round take most of its time (`journal/first-order.md`).
+const MAX_THREAD_COUNT: usize = 16;
+/// The interval between two published states doubles within this range. A fault repeats at most
+/// one interval and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(8);
-const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(5);
+const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
+/// Regions are separated for this many times the duration of the last round, within these limits.
+const BATCH_LIFETIME_ROUNDS: u32 = 4;
+const MIN_BATCH_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_BATCH_LIFETIME: Duration = Duration::from_secs(30);
 /// The share of its thread time that a process may spend on decoding states.
 const DECODING_SHARE: f64 = 0.02;
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// See the module documentation.
@@ -56,6 +53,7 @@ struct SourceState {
     next_decoding_at: Instant,
     next_publication_at: Instant,
     publication_interval: Duration,
+    batch_created_at: Instant,
     divergence_count: usize,
     /// The thread-seconds of the current round outside the separation.
     relaxation_seconds: f64,
@@ -69,6 +67,7 @@ impl RelaxSource {
             next_decoding_at: Instant::now(),
             next_publication_at: Instant::now(),
             publication_interval: MIN_PUBLICATION_INTERVAL,
+            batch_created_at: Instant::now(),
             divergence_count: 0,
             relaxation_seconds: 0.0,
         };
@@ -86,8 +85,10 @@ impl RelaxSource {
     }
 
     fn is_finished(&self, root: &FirstOrderRoot) -> bool {
+        let assignment = self.job.get_assignment();
+        let job_bound = assignment.job_bound.max(self.job.get_bound());
         root.is_separation_due()
-            && (root.has_stalled() || root.schedule.is_overtaken_by(self.job.get_bound()))
+            && (root.has_stalled() || root.schedule.is_overtaken(job_bound, assignment.has_tree))
     }
 
     /// Continues from the published state, if there is one.
@@ -107,63 +108,6 @@ impl RelaxSource {
         context.reserve_threads(useful_count.min(MAX_THREAD_COUNT))
     }
 
-    /// Separates on the reserved threads, until they and the tasks of all processes have together spent
-    /// `budget_seconds` on the solution of this round. So the loop advances even if no such task runs.
-    fn collect_results(
-        &self,
-        context: &mut dyn TaskContext,
-        round_count: usize,
-        region_count: usize,
-        budget_seconds: f64,
-    ) -> Vec<SeparationResult> {
-        let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
-        let (results, remaining_seconds) = (RefCell::new(Vec::new()), Cell::new(budget_seconds));
-        let missing_region_count = Cell::new(region_count);
-        let receive_results = || {
-            let messages = self.job.take_messages(TaskKind::Relax).into_iter();
-            let received = messages
-                .filter_map(|message| decode_payload::<Vec<SeparationResult>>(&message.payload));
-            for result in received.flatten() {
-                if result.round_count == round_count {
-                    remaining_seconds.update(|seconds| seconds - result.seconds);
-                    missing_region_count.update(|count| {
-                        count.saturating_sub((result.method + 1 == BASE_METHOD_COUNT).into())
-                    });
-                }
-                results.borrow_mut().push(result);
-            }
-        };
-        let (is_stopped, started_at) = (&AtomicBool::new(false), Instant::now());
-        let polled_at = Cell::new(started_at);
-        let should_stop = || {
-            if polled_at.get().elapsed() > STOP_POLL_INTERVAL {
-                polled_at.set(Instant::now());
-                receive_results();
-                let is_due = remaining_seconds.get() < 0.0 && missing_region_count.get() == 0
-                    || started_at.elapsed() > MAX_SEPARATION_DURATION;
-                is_stopped
-                    .fetch_or(is_due || context.should_stop() || !self.is_combiner(), Relaxed);
-            }
-            is_stopped.load(Relaxed)
-        };
-        let separate_until = |mut random: Xoshiro256PlusPlus, should_stop: &dyn Fn() -> bool| {
-            while self.separation.separate_region(&mut random, should_stop) && !should_stop() {}
-            is_stopped.store(true, Relaxed);
-        };
-        std::thread::scope(|scope| {
-            for _ in 1..self.reserve_threads(context) {
-                let random = Xoshiro256PlusPlus::from_rng(&mut random);
-                let should_stop = move || {
-                    is_stopped.load(Relaxed) || started_at.elapsed() > MAX_SEPARATION_DURATION
-                };
-                scope.spawn(move || separate_until(random, &should_stop));
-            }
-            separate_until(random, &should_stop);
-        });
-        receive_results();
-        results.into_inner()
-    }
-
     /// Runs to the end of a round, unless the task is preempted or the role moves.
     fn run_round(
         &self,
@@ -173,13 +117,24 @@ impl RelaxSource {
     ) {
         let mut started_at = Instant::now();
         if root.is_separation_due() {
-            let batch = root.create_batch(context.get_random());
+            let round_duration =
+                std::mem::replace(&mut state.batch_created_at, started_at).elapsed();
+            let lifetime = (BATCH_LIFETIME_ROUNDS * round_duration).min(MAX_BATCH_LIFETIME);
+            let batch = root.create_batch(lifetime.max(MIN_BATCH_LIFETIME), context.get_random());
             let region_count = batch.regions.len();
             self.separation.distribute_batch(batch);
             let seconds = root.schedule.get_separation_factor()
                 * std::mem::take(&mut state.relaxation_seconds);
-            let results =
-                self.collect_results(context, root.get_round_count(), region_count, seconds);
+            let (thread_count, round_count) =
+                (self.reserve_threads(context), root.get_round_count());
+            let results = collect_results(
+                &self.separation,
+                context,
+                thread_count,
+                round_count,
+                region_count,
+                seconds,
+            );
             started_at = Instant::now();
             root.start_round(&self.separation.get_separator(root.objective_limit), &results);
         }
@@ -286,9 +241,6 @@ impl TaskSource for RelaxSource {
             });
             if !self.is_finished(&root) {
                 self.run_round(context, &mut root, &mut state);
-            }
-            if self.is_finished(&root) {
-                self.separation.set_batch(None);
             }
             state.root = Some(root);
         } else if let Some(published) = unread.filter(|_| state.root.is_none()) {

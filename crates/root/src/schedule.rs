@@ -9,6 +9,11 @@ const SHORT_ITERATION_LIMIT: u64 = 1000;
 const LONG_ITERATION_LIMIT: u64 = 3000;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
+/// A round is extended by half, up to this often, while its bound lags the primal objective by more than
+/// `LAG_FACTOR` times what its cuts have added to that. The first round assumes a relative `FIRST_GAIN`.
+const EXTENSION_LIMIT: u32 = 3;
+const LAG_FACTOR: f64 = 2.0;
+const FIRST_GAIN: f64 = 0.005;
 /// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
 /// loose, so it falls with the fourth power of the round length.
 const LP_TOLERANCE: f64 = 5e-8;
@@ -20,6 +25,9 @@ const STALL_GAIN: f64 = 5e-6;
 const MAX_SEPARATION_FACTOR: u32 = 8;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
 const OVERTAKING_FACTOR: f64 = 3.0;
+/// The shorter history and the higher relative gain that apply beside a simplex tree.
+const TREE_ROUND_COUNT: usize = 3;
+const TREE_STALL_GAIN: f64 = 2e-5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundSchedule {
@@ -27,6 +35,9 @@ pub struct RoundSchedule {
     history: Vec<f64>,
     iteration_limit: u64,
     separation_factor: u32,
+    extension_count: u32,
+    /// After each completed round.
+    primal_objectives: Vec<f64>,
     /// Of the current round. At 0, separation is due.
     pub remaining_iteration_count: u64,
 }
@@ -37,6 +48,8 @@ impl RoundSchedule {
             history: Vec::new(),
             iteration_limit: SHORT_ITERATION_LIMIT,
             separation_factor: 1,
+            extension_count: 0,
+            primal_objectives: Vec::new(),
             remaining_iteration_count: FIRST_ITERATION_LIMIT,
         }
     }
@@ -57,7 +70,25 @@ impl RoundSchedule {
         self.remaining_iteration_count = self.iteration_limit;
     }
 
-    pub fn finish_round(&mut self, bound: f64) {
+    /// Returns whether further iterations are worth more than new cuts, which would disturb the duals.
+    pub fn try_extend_round(&mut self, bound: f64, primal_objective: f64) -> bool {
+        let gain = self
+            .primal_objectives
+            .last()
+            .map_or(FIRST_GAIN * primal_objective.abs(), |old| primal_objective - old);
+        let is_extended = self.extension_count < EXTENSION_LIMIT
+            && primal_objective - bound
+                > (LAG_FACTOR * gain).max(SLOW_GAIN * primal_objective.abs());
+        if is_extended {
+            self.extension_count += 1;
+            self.remaining_iteration_count = self.iteration_limit / 2;
+        }
+        is_extended
+    }
+
+    pub fn finish_round(&mut self, bound: f64, primal_objective: f64) {
+        self.extension_count = 0;
+        self.primal_objectives.push(primal_objective);
         self.history.push(bound);
         self.remaining_iteration_count = 0;
         if self.has_gained_less(SLOW_GAIN * bound.abs(), 1) {
@@ -77,10 +108,18 @@ impl RoundSchedule {
             && self.has_gained_less(STALL_GAIN * self.get_last_bound().abs(), STALL_ROUND_COUNT)
     }
 
-    /// Returns whether further rounds are unlikely to reach `other_bound`.
-    pub fn is_overtaken_by(&self, other_bound: f64) -> bool {
-        let lead = other_bound - self.get_last_bound();
-        lead > 0.0 && self.has_gained_less(lead / OVERTAKING_FACTOR, STALL_ROUND_COUNT)
+    /// Returns whether further rounds are unlikely to raise `job_bound`. A simplex tree can end the job,
+    /// so the rounds yield to it sooner.
+    pub fn is_overtaken(&self, job_bound: f64, has_tree: bool) -> bool {
+        // The job's bound may be this one, rounded up to an attainable objective.
+        let lead = job_bound - TREE_STALL_GAIN * job_bound.abs() - self.get_last_bound();
+        let round_count = if has_tree { TREE_ROUND_COUNT } else { STALL_ROUND_COUNT };
+        lead > 0.0 && self.has_gained_less(lead / OVERTAKING_FACTOR, round_count)
+            || has_tree
+                && self.has_gained_less(
+                    TREE_STALL_GAIN * self.get_last_bound().abs(),
+                    2 * TREE_ROUND_COUNT,
+                )
     }
 
     fn get_last_bound(&self) -> f64 {
@@ -90,6 +129,10 @@ impl RoundSchedule {
     fn has_gained_less(&self, gain_limit: f64, round_count: usize) -> bool {
         let Some(earlier) = self.history.len().checked_sub(1 + round_count) else { return false };
         let gain = self.get_last_bound() - self.history[earlier];
-        gain.is_nan() || gain.is_finite() && gain <= gain_limit
+        // The certified bound of a slowly converging LP can stand still for rounds while the cuts gain.
+        let primal_gain =
+            self.primal_objectives[earlier + round_count] - self.primal_objectives[earlier];
+        (gain.is_nan() || gain.is_finite() && gain <= gain_limit)
+            && (round_count == 1 || primal_gain <= gain_limit)
     }
 }

@@ -27,8 +27,6 @@ const METHOD_TIMEOUT: Duration = Duration::from_millis(400);
 const COMPLETE_PASS_PENALTY: f64 = 6.0;
 const PARTIAL_PASS_PENALTY: f64 = 1.3;
 const MAX_TASKS_PER_REGION: usize = 16;
-/// Without newer regions for this long, the root has ended or lost its combiner.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// What the combiner may send to all other processes, and what they together may send to it.
 const REGION_BYTES_PER_SECOND: f64 = 12e6;
 const CUT_NONZEROS_PER_SECOND: f64 = 2e6;
@@ -39,6 +37,8 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(600);
 /// Regions of the solution of one round.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RegionBatch {
+    /// Without a newer batch for this long, the root has ended or lost its combiner.
+    pub lifetime: Duration,
     pub round_count: usize,
     /// The cuts of the regions, and those derived from them, hold up to this objective.
     pub objective_limit: f64,
@@ -147,7 +147,7 @@ impl SeparateSource {
         self.set_batch(Some(batch));
     }
 
-    pub(crate) fn set_batch(&self, batch: Option<RegionBatch>) {
+    fn set_batch(&self, batch: Option<RegionBatch>) {
         let queue = batch.filter(|batch| !batch.regions.is_empty()).map(|batch| RegionQueue {
             penalties: vec![[1.0; METHOD_COUNT]; batch.regions.len()],
             batch,
@@ -263,7 +263,8 @@ impl TaskSource for SeparateSource {
     fn get_demand(&self) -> usize {
         let has_messages = self.job.has_messages(TaskKind::Separate);
         let queue = self.queue.lock();
-        let queue = queue.as_ref().filter(|queue| queue.received_at.elapsed() < BATCH_TIMEOUT);
+        let queue =
+            queue.as_ref().filter(|queue| queue.received_at.elapsed() < queue.batch.lifetime);
         queue.map_or(has_messages.into(), |queue| MAX_TASKS_PER_REGION * queue.batch.regions.len())
     }
 

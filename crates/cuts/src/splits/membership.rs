@@ -15,6 +15,8 @@ use crate::{
 const RELATIVE_SLACK: f64 = 5e-4;
 const DIRECTION_LIMIT: f64 = 1e6;
 const MIN_FRACTIONALITY: f64 = 0.02;
+/// Just below 1, which a single choice row already proves.
+const OPTIMUM_LIMIT: f64 = 1.0 - 1e-4;
 
 /// The variables are the columns of the window, followed by the activities of its rows.
 pub struct MembershipLp<'a> {
@@ -22,8 +24,6 @@ pub struct MembershipLp<'a> {
     variables: Vec<Variable>,
     slacks: Vec<f64>,
     tableau: Tableau,
-    /// By variable: the aggregation of the rows with the last multipliers.
-    combination: Vec<f64>,
 }
 
 impl<'a> MembershipLp<'a> {
@@ -40,31 +40,22 @@ impl<'a> MembershipLp<'a> {
             let norm: f64 = point.problem.get_row(row).values.iter().map(|value| value.abs()).sum();
             slacks.push(RELATIVE_SLACK * norm);
         }
-        Self {
-            window,
-            variables,
-            slacks,
-            tableau: Tableau::new(matrix, width),
-            combination: Vec::new(),
-        }
+        Self { window, variables, slacks, tableau: Tableau::new(matrix, width) }
     }
 
-    /// Returns the coefficients of the sum of `columns` by variable.
-    pub fn create_split(&self, columns: &[usize]) -> Vec<f64> {
-        let mut split = vec![0.0; self.variables.len()];
-        let positions = columns.iter().filter_map(|&column| self.window.positions[column]);
-        positions.for_each(|position| split[position as usize] = 1.0);
-        split
-    }
-
-    /// Returns `(row, multiplier)` pairs if the point may be outside the hull of `split`.
+    /// Returns `(row, multiplier)` pairs if the point is outside the hull of the split on the sum of
+    /// `columns`.
     pub fn find_multipliers(
         &mut self,
-        split: &[f64],
+        columns: &[usize],
         should_stop: &dyn Fn() -> bool,
     ) -> Option<Vec<(usize, f64)>> {
-        let value: f64 =
-            split.iter().zip(&self.variables).map(|(weight, state)| weight * state.value).sum();
+        let (mut split, mut value) = (vec![0.0; self.variables.len()], 0.0f64);
+        for &column in columns {
+            let position = self.window.positions[column]? as usize;
+            split[position] = 1.0;
+            value += self.variables[position].value;
+        }
         let fraction = value - value.floor();
         if fraction.min(1.0 - fraction) < MIN_FRACTIONALITY || should_stop() {
             return None;
@@ -76,35 +67,10 @@ impl<'a> MembershipLp<'a> {
             [(below * up_scale).min(above * down_scale), (above * up_scale).min(below * down_scale)]
         };
         let ranges: Vec<_> = self.variables.iter().zip(&self.slacks).map(get_range).collect();
-        self.combination = self.tableau.maximize_below(split, &ranges, 1.0 - 1e-4, should_stop)?;
-        let multipliers =
-            self.combination[self.window.columns.len()..].iter().map(|weight| -weight);
+        let combination =
+            self.tableau.maximize_below(&split, &ranges, OPTIMUM_LIMIT, should_stop)?;
+        let multipliers = combination[self.window.columns.len()..].iter().map(|weight| -weight);
         let multipliers = self.window.rows.iter().copied().zip(multipliers);
         Some(multipliers.filter(|entry| entry.1.abs() > 1e-9).collect())
-    }
-
-    /// Replaces `split` with the one that the rounding of the last multipliers amounts to. Returns
-    /// whether that changed the coefficient of a column.
-    pub fn strengthen_split(&mut self, split: &mut Vec<f64>) -> bool {
-        // Each variable is measured from its closest bound.
-        let measure_term = |(index, state): (usize, &Variable)| {
-            let sign =
-                if state.value - state.lower <= state.upper - state.value { 1.0 } else { -1.0 };
-            (sign * self.combination[index], sign)
-        };
-        let terms: Vec<(f64, f64)> = self.variables.iter().enumerate().map(measure_term).collect();
-        let terms = || terms.iter().zip(&self.variables);
-        let side: f64 = terms()
-            .map(|(term, state)| term.0 * state.get_bound_distance().min(DIRECTION_LIMIT))
-            .sum();
-        let threshold = side - side.floor() + 1e-7;
-        let round_term = |(&(weight, sign), state): (&(f64, f64), &Variable)| {
-            if state.is_integral { sign * (weight - threshold).ceil() } else { 0.0 }
-        };
-        let (old, column_count) = (
-            std::mem::replace(split, terms().map(round_term).collect()),
-            self.window.columns.len(),
-        );
-        old[..column_count] != split[..column_count]
     }
 }

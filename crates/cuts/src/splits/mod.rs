@@ -11,7 +11,9 @@ use rand::{Rng, seq::SliceRandom};
 use rustc_hash::FxHashSet;
 
 use self::{candidates::list_column_sets, membership::MembershipLp};
-use crate::{CutKind, accumulator::Accumulator, clusters::Cluster, generator::Generator};
+use crate::{
+    CutKind, accumulator::Accumulator, clusters::Cluster, generator::Generator, point::Variable,
+};
 
 const MIN_COLUMN_FRACTIONALITY: f64 = 0.05;
 const MIN_SUM_FRACTIONALITY: f64 = 0.2;
@@ -19,8 +21,8 @@ const MIN_SUM_FRACTIONALITY: f64 = 0.2;
 const CORE_SHARE: f64 = 0.2;
 /// The sums that are split on for each column.
 const SUM_LIMIT: usize = 2;
-/// How often a cut's own split is separated again.
-const REFINEMENT_LIMIT: usize = 2;
+/// Limits the dense tableau of a window to 16 MB.
+const TABLEAU_ENTRY_LIMIT: usize = 2 << 20;
 
 impl Generator<'_> {
     /// Splits on each fractional column, and on sums that contain it, in a window of `row_count` rows.
@@ -34,7 +36,7 @@ impl Generator<'_> {
         let columns = &point.variables[..point.problem.column_count()];
         let values: Vec<f64> = columns.iter().map(|state| state.value).collect();
         let mut window = Cluster::new(point.problem, &values, model_row_count, random);
-        let is_candidate = |state: &crate::point::Variable| {
+        let is_candidate = |state: &Variable| {
             state.is_integral && state.get_fractionality() > MIN_COLUMN_FRACTIONALITY
         };
         let mut is_pending: Vec<bool> = columns.iter().map(is_candidate).collect();
@@ -47,7 +49,7 @@ impl Generator<'_> {
                 continue;
             }
             window.clear();
-            window.grow_from(seed, row_count);
+            window.grow_from(seed, row_count, TABLEAU_ENTRY_LIMIT / row_count);
             let mut lp = MembershipLp::new(point, &window);
             let core =
                 &window.columns[..(CORE_SHARE * window.columns.len() as f64).ceil() as usize];
@@ -61,28 +63,12 @@ impl Generator<'_> {
                         && known_sums.insert(set.clone())
                 });
                 for set in std::iter::once(vec![column]).chain(sets.take(SUM_LIMIT)) {
-                    self.separate_sum(&mut lp, &set, &mut aggregation);
+                    if let Some(multipliers) =
+                        lp.find_multipliers(&set, &|| self.should_stop(u64::MAX))
+                    {
+                        self.separate_multipliers(&multipliers, CutKind::Gomory, &mut aggregation);
+                    }
                 }
-            }
-        }
-    }
-
-    fn separate_sum(
-        &mut self,
-        lp: &mut MembershipLp,
-        columns: &[usize],
-        aggregation: &mut Accumulator,
-    ) {
-        let mut split = lp.create_split(columns);
-        for _ in 0..=REFINEMENT_LIMIT {
-            let Some(multipliers) = lp.find_multipliers(&split, &|| self.should_stop(u64::MAX))
-            else {
-                return;
-            };
-            let cut_count = self.cuts.len();
-            self.separate_multipliers(&multipliers, CutKind::Gomory, aggregation);
-            if self.cuts.len() == cut_count || !lp.strengthen_split(&mut split) {
-                return;
             }
         }
     }
