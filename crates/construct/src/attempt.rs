@@ -1,14 +1,25 @@
-//! What every method needs, and the way of a feasible point to the job.
+//! What every method needs.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shunter_model::Problem;
-use shunter_task::{Job, Solution, Submission, TaskContext};
+use shunter_task::{Job, TaskContext};
 
-use crate::{chain::ChainStructure, completion::Completion};
+use crate::chain::ChainStructure;
 
 /// A dive gains nothing from more threads (`journal/first-order.md`).
 pub const MAX_THREAD_COUNT: usize = 10;
+/// Until there is an incumbent, an attempt leaves threads for this many, itself included.
+const MIN_ATTEMPT_COUNT: usize = 3;
+/// With fewer matrix entries for each thread, independent attempts gain more.
+pub const NONZEROS_PER_THREAD: usize = 150_000;
+
+/// Returns the most threads of an attempt while there is no incumbent.
+pub fn get_first_thread_limit(job: &Job, problem: &Problem) -> usize {
+    let useful_count = (problem.nonzero_count() / NONZEROS_PER_THREAD).min(MAX_THREAD_COUNT);
+    let share = job.get_assignment().cluster_thread_count.div_ceil(MIN_ATTEMPT_COUNT);
+    share.min(job.thread_count).min(useful_count).max(1)
+}
 
 pub struct Attempt<'a> {
     pub context: &'a mut dyn TaskContext,
@@ -20,6 +31,10 @@ pub struct Attempt<'a> {
     /// Whether any incumbent makes the attempt obsolete.
     pub ends_at_incumbent: bool,
     pub thread_limit: usize,
+    /// A repair ends after this long without progress, if its work limit has not ended it.
+    pub stall_timeout: Duration,
+    /// The fewest violated rows that a repair has left.
+    pub fewest_violations: usize,
     pub started_at: Instant,
 }
 
@@ -36,8 +51,10 @@ impl<'a> Attempt<'a> {
             problem,
             structure,
             effort: 1.0,
+            stall_timeout: Duration::MAX,
             ends_at_incumbent: false,
             thread_limit: MAX_THREAD_COUNT,
+            fewest_violations: problem.row_count(),
             started_at: Instant::now(),
         }
     }
@@ -48,32 +65,10 @@ impl<'a> Attempt<'a> {
 
     /// Returns how many threads the attempt may run now, or `None` if it has to stop.
     pub fn request_threads(&self, useful_count: usize) -> Option<usize> {
-        let count = useful_count.min(self.thread_limit).max(1);
+        let mut count = useful_count.min(self.thread_limit).max(1);
+        if self.job.get_incumbent().is_none() {
+            count = count.min(get_first_thread_limit(self.job, self.problem));
+        }
         (!self.should_stop()).then(|| self.context.reserve_threads(count))
-    }
-
-    /// Submits `values`, optimizes their continuous columns, and offers the result to the population.
-    /// Returns its objective, or `None` if the verifier accepts neither point.
-    pub fn submit_point(&mut self, values: Vec<f64>) -> Option<f64> {
-        let mut best = self.verify_point(&values);
-        if self.problem.is_integer.contains(&false) {
-            let (model, dive_time) = (self.problem, self.started_at.elapsed());
-            let mut completion = Completion { context: self.context, model, dive_time };
-            let optimized = completion.solve_continuous_columns(&values);
-            best = optimized.and_then(|values| self.verify_point(&values)).or(best);
-        }
-        let best = best?;
-        let objective = best.objective;
-        self.job.offer_candidate(best);
-        Some(objective)
-    }
-
-    fn verify_point(&mut self, values: &[f64]) -> Option<Solution> {
-        match self.context.submit_solution(values) {
-            Submission::Feasible { objective } => {
-                Some(Solution { objective, values: values.into() })
-            }
-            Submission::Rejected | Submission::BelowBound => None,
-        }
     }
 }

@@ -5,17 +5,22 @@
 //! Invariant: a method only proposes points. The verifier of the task context accepts them.
 
 mod attempt;
+mod budgets;
 mod chain;
 mod completion;
 mod dive;
+mod polishing;
 mod portfolio;
 mod propagation;
 mod repair;
 mod repaired_dive;
 mod source;
 mod start;
+#[cfg(test)]
+mod testing;
 
 pub use dive::{DiveStart, run_dive};
+pub use propagation::{FirstConflict, FixingRule, count_locks, fix_integer_columns};
 pub use repaired_dive::dive_and_repair;
 pub use source::ConstructionSource;
 pub use start::repair_start;

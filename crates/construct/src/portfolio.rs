@@ -1,17 +1,19 @@
 //! Decides which method runs next, and with how much effort.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 /// The first rounds of cuts make a dive some percent better.
 const FIRST_CAREFUL_ROUND: usize = 6;
-/// The next careful dive waits for this many times the rounds, or the age, of the last.
-const CAREFUL_GROWTH: u32 = 3;
+/// The next careful dive waits for this many times the age of the job at the start of the last,
+const AGE_GROWTH: f64 = 1.5;
+/// and for this many beside a tree, which has dives of its own.
+const AGE_GROWTH_WITH_TREE: f64 = 6.0;
 /// The effort of a method doubles after this many attempts of each thread that runs it.
-const ATTEMPTS_PER_DOUBLING: f64 = 2.0;
+const ATTEMPTS_PER_DOUBLING: f64 = 1.5;
+const NEAR_VIOLATION_COUNT: usize = 5;
 const MAX_LEVEL: f64 = 1.5;
-/// Until the relaxation arrives or this timeout, few attempts run, so that it gets the threads.
-const RELAXATION_TIMEOUT: Duration = Duration::from_secs(8);
-const EARLY_ATTEMPT_COUNT: usize = 3;
+/// Until the relaxation arrives, few attempts run, so that it gets the threads.
+const EARLY_ATTEMPT_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -30,13 +32,14 @@ impl Method {
     /// The methods that look for a first solution, with their shares of the time.
     const FIRST: [(Self, f64); 5] = [
         (Self::QuickDive, 3.0),
-        (Self::FeasibilityDive, 2.0),
+        (Self::FeasibilityDive, 3.0),
         (Self::Rounding, 1.0),
         (Self::Origin, 0.5),
         (Self::Propagation, 0.5),
     ];
 
-    pub fn needs_relaxation(self) -> bool {
+    /// Returns whether the method starts from the relaxation, and so can beat an incumbent.
+    pub fn follows_objective(self) -> bool {
         matches!(self, Self::QuickDive | Self::Rounding | Self::CarefulDive)
     }
 }
@@ -49,11 +52,26 @@ pub struct JobStatus {
     pub round_count: Option<usize>,
     /// Whether this process dives once there is an incumbent.
     pub is_diver: bool,
+    pub has_tree: bool,
+    /// The dive that this process starts first, and that therefore gets most of its threads.
+    pub first_dive: Method,
+    /// Whether the relaxation is still expected soon.
+    pub is_early: bool,
     pub age: Duration,
 }
 
+pub struct Plan<State> {
+    pub method: Method,
+    /// The number of earlier attempts of the method.
+    pub index: usize,
+    pub effort: f64,
+    /// That of the interrupted attempt which this one continues.
+    pub state: Option<State>,
+}
+
 pub enum Outcome<State> {
-    Finished,
+    /// With the fewest violated rows of any of its points.
+    Finished(usize),
     /// With the state from which the attempt can continue.
     Interrupted(Option<State>),
 }
@@ -65,57 +83,69 @@ struct Record {
     /// The base-2 logarithm of the effort.
     level: f64,
     seconds: f64,
+    fewest_violations: Option<usize>,
 }
 
 pub struct Portfolio<State> {
     records: [Record; 6],
-    /// The rounds and the age at the start of the last careful dive.
-    last_careful_dive: Option<(usize, Duration)>,
-    interrupted: Option<(Method, State)>,
+    /// The age at the start of the last careful dive.
+    last_careful_dive: Option<Duration>,
+    interrupted: VecDeque<(Method, State)>,
 }
 
 impl<State> Default for Portfolio<State> {
     fn default() -> Self {
-        Self { records: Default::default(), last_careful_dive: None, interrupted: None }
+        Self { records: Default::default(), last_careful_dive: None, interrupted: VecDeque::new() }
     }
 }
 
 impl<State> Portfolio<State> {
     /// Returns how many attempts can usefully run, the running ones included.
-    pub fn get_demand(&self, status: JobStatus) -> usize {
+    pub fn get_demand(&self, status: JobStatus, attempt_limit: usize) -> usize {
         let running_count: usize = self.records.iter().map(|record| record.running_count).sum();
         if status.has_incumbent {
             running_count
-                + usize::from(self.interrupted.is_some() || self.choose_method(status).is_some())
-        } else if status.round_count.is_none() && status.age < RELAXATION_TIMEOUT {
+                + usize::from(!self.interrupted.is_empty() || self.choose_method(status).is_some())
+        } else if status.is_early {
             EARLY_ATTEMPT_COUNT
         } else {
-            usize::MAX
+            // The first dives do not wait for the attempts that started before the relaxation.
+            let is_untried = |method: Method| {
+                let record = &self.records[method as usize];
+                record.running_count == 0 && record.seconds == 0.0
+            };
+            let is_dive_due = status.round_count.is_some()
+                && [Method::QuickDive, Method::FeasibilityDive].into_iter().any(is_untried);
+            attempt_limit.max(running_count + usize::from(is_dive_due))
         }
     }
 
-    /// Returns the method, its effort, and the state if it continues an interrupted attempt.
-    pub fn start_attempt(&mut self, status: JobStatus) -> Option<(Method, f64, Option<State>)> {
-        let (method, state) = self.interrupted.take().unzip();
+    pub fn start_attempt(&mut self, status: JobStatus) -> Option<Plan<State>> {
+        self.interrupted.retain(|(method, _)| method.follows_objective() || !status.has_incumbent);
+        let (method, state) = self.interrupted.pop_front().unzip();
         let method = method.or_else(|| self.choose_method(status))?;
         if method == Method::CarefulDive && state.is_none() {
-            self.last_careful_dive = Some((status.round_count?, status.age));
+            self.last_careful_dive = Some(status.age);
         }
         let record = &mut self.records[method as usize];
+        let index = record.running_count + record.finished_count;
         record.running_count += 1;
-        Some((method, record.level.exp2(), state))
+        Some(Plan { method, index, effort: record.level.exp2(), state })
     }
 
     pub fn finish_attempt(&mut self, method: Method, duration: Duration, outcome: Outcome<State>) {
         let record = &mut self.records[method as usize];
-        if let Outcome::Interrupted(state) = outcome {
-            if let Some(state) = state.filter(|_| method.needs_relaxation()) {
-                self.interrupted.get_or_insert((method, state));
+        match outcome {
+            Outcome::Interrupted(state) => {
+                self.interrupted.extend(state.map(|state| (method, state)))
             }
-        } else {
-            let step = 1.0 / (ATTEMPTS_PER_DOUBLING * record.running_count as f64);
-            (record.level, record.finished_count) =
-                ((record.level + step).min(MAX_LEVEL), record.finished_count + 1);
+            Outcome::Finished(count) => {
+                let step = 1.0 / (ATTEMPTS_PER_DOUBLING * record.running_count as f64);
+                record.level = (record.level + step).min(MAX_LEVEL);
+                record.finished_count += 1;
+                record.fewest_violations =
+                    Some(record.fewest_violations.unwrap_or(count).min(count));
+            }
         }
         record.running_count -= 1;
         record.seconds += duration.as_secs_f64();
@@ -128,10 +158,18 @@ impl<State> Portfolio<State> {
         let get_usage = |&(method, share): &(Method, f64)| {
             let record = &self.records[method as usize];
             let running_seconds = record.running_count as f64 * (1.0 + status.age.as_secs_f64());
-            (record.seconds + running_seconds) / share
+            // A method that stays far from feasibility gets less time.
+            let distance = (record.fewest_violations.unwrap_or(0) + NEAR_VIOLATION_COUNT) as f64;
+            let delay = if method == status.first_dive { 0.0 } else { 1e-6 };
+            (record.seconds + running_seconds + delay) * distance.sqrt() / share
+        };
+        // The margins of a feasibility dive come from the relaxation.
+        let can_run_alone = |method: Method| match method {
+            Method::FeasibilityDive => !status.is_early,
+            _ => !method.follows_objective(),
         };
         (Method::FIRST.iter())
-            .filter(|(method, _)| status.round_count.is_some() || !method.needs_relaxation())
+            .filter(|(method, _)| status.round_count.is_some() || can_run_alone(*method))
             .min_by(|first, second| get_usage(first).total_cmp(&get_usage(second)))
             .map(|&(method, _)| method)
     }
@@ -145,9 +183,8 @@ impl<State> Portfolio<State> {
         }
         let is_due = match self.last_careful_dive {
             None => quick.finished_count > 0 || round_count >= FIRST_CAREFUL_ROUND,
-            Some((rounds, age)) => {
-                round_count > CAREFUL_GROWTH as usize * rounds || status.age > CAREFUL_GROWTH * age
-            }
+            Some(age) if status.has_tree => status.age > age.mul_f64(AGE_GROWTH_WITH_TREE),
+            Some(age) => status.age > age.mul_f64(AGE_GROWTH),
         };
         (is_due && careful.running_count == 0).then_some(Method::CarefulDive)
     }

@@ -7,20 +7,23 @@ use shunter_lns::{
     ClassSet, Guide, Region, RowStructure, Shape, Subproblem, WorkingPoint, get_work_limit,
     select_columns,
 };
-use shunter_model::Problem;
 use shunter_task::SubMip;
 
-use crate::{attempt::Attempt, chain::ChainRepair};
+use crate::{
+    attempt::{Attempt, NONZEROS_PER_THREAD},
+    chain::{ChainRepair, Prices, SearchTeam},
+};
 
 /// The chains stall after this many passes over the matrix without progress, plus `MIN_STALL_WORK`.
 const STALL_PASS_COUNT: f64 = 8.0;
 const MIN_STALL_WORK: f64 = 4e6;
-/// With fewer matrix entries for each thread, independent attempts gain more.
-const NONZEROS_PER_THREAD: usize = 150_000;
+const MIN_STALL_ROUND_COUNT: usize = 12;
+/// With fewer violated rows, they wait longer in proportion.
+const FEW_ROW_COUNT: usize = 12;
 /// Progress means that at most this share of the violated rows remains.
-const PROGRESS_SHARE: f64 = 0.9;
+const PROGRESS_SHARE: f64 = 0.8;
 /// A point with more violated rows gets no sub-MIPs.
-const MAX_SUB_MIP_ROW_COUNT: usize = 100;
+const MAX_SUB_MIP_ROW_COUNT: usize = 20;
 /// The matrix entries of the smallest sub-MIP. Each level doubles them and the penalty.
 const SMALLEST_SIZE: usize = 2000;
 /// The level rises after this many failures in a row.
@@ -29,25 +32,29 @@ const FAILURES_PER_LEVEL: usize = 4;
 impl Attempt<'_> {
     /// Rounds `values`, repairs them and submits the result. Returns its objective.
     pub fn repair_point(&mut self, values: &[f64]) -> Option<f64> {
-        let reduced_costs = match self.job.get_relaxation() {
-            Some(root) => compute_reduced_costs(&root.problem, &root.duals, values),
-            None => compute_reduced_costs(self.problem, &[], values),
+        let prices = &match self.job.get_relaxation() {
+            Some(root) => Prices::new(&root.problem, &root.duals, values),
+            None => Prices::new(self.problem, &vec![0.0; self.problem.row_count()], values),
         };
         let mut values = self.structure.round_point(self.problem, values);
         let mut previous_count = usize::MAX;
         loop {
             let started_at = Instant::now();
-            values = self.repair_by_chains(values, &reduced_costs);
+            values = self.repair_by_chains(values, prices);
             let mut point = WorkingPoint::new(self.problem, values);
             let chain_count = point.violated_row_count();
             if (1..=MAX_SUB_MIP_ROW_COUNT).contains(&chain_count) && !self.should_stop() {
-                self.repair_by_sub_mips(&mut point, started_at.elapsed() / 2);
+                self.repair_by_sub_mips(
+                    &mut point,
+                    started_at.elapsed().min(self.stall_timeout) / 2,
+                );
             }
             let count = point.violated_row_count();
             tracing::debug!(chain_count, count, time = ?started_at.elapsed(), "repair");
+            self.fewest_violations = self.fewest_violations.min(count);
             values = point.get_values().to_vec();
             if count == 0 {
-                return self.submit_point(values);
+                return self.submit_point(values, prices);
             } else if count >= previous_count.min(chain_count) {
                 return None;
             }
@@ -56,19 +63,29 @@ impl Attempt<'_> {
     }
 
     /// Returns the point with the fewest violated rows.
-    fn repair_by_chains(&mut self, mut values: Vec<f64>, reduced_costs: &[f32]) -> Vec<f64> {
+    fn repair_by_chains(&mut self, mut values: Vec<f64>, prices: &Prices) -> Vec<f64> {
         let (problem, seed) = (self.problem, self.context.get_random().random());
-        let mut repair =
-            ChainRepair::new(problem, self.structure, values.clone(), reduced_costs, seed);
+        let mut repair = ChainRepair::new(
+            SearchTeam::new(problem, self.structure, values.clone(), seed),
+            prices,
+        );
         let stall_work =
             self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * problem.nonzero_count() as f64);
         let useful_count = problem.nonzero_count() / NONZEROS_PER_THREAD;
         let mut best_count = repair.get_violated_rows().len();
-        let (mut progress_count, mut progress_work) = (best_count, 0);
+        let mut progress = (best_count, 0, Instant::now());
+        let mut stalled_round_count = 0;
         while best_count > 0
-            && repair.get_work() < progress_work + (stall_work as usize).max(progress_work / 2)
             && let Some(thread_count) = self.request_threads(useful_count)
         {
+            let (progress_count, progress_work, progress_time) = progress;
+            let work_limit = stall_work as usize * (best_count + FEW_ROW_COUNT) / best_count.max(2);
+            let is_stalled = repair.get_work() > progress_work + work_limit.max(progress_work / 2)
+                || progress_time.elapsed() > self.stall_timeout;
+            if is_stalled && stalled_round_count >= MIN_STALL_ROUND_COUNT {
+                break;
+            }
+            stalled_round_count += 1;
             repair.run_round(thread_count);
             let count = repair.get_violated_rows().len();
             if count < best_count {
@@ -76,7 +93,7 @@ impl Attempt<'_> {
                 values.copy_from_slice(repair.get_values());
             }
             if count as f64 <= PROGRESS_SHARE * progress_count as f64 {
-                (progress_count, progress_work) = (count, repair.get_work());
+                (progress, stalled_round_count) = ((count, repair.get_work(), Instant::now()), 0);
             }
         }
         self.context.reserve_threads(1);
@@ -114,20 +131,4 @@ impl Attempt<'_> {
             }
         }
     }
-}
-
-/// Returns the reduced costs in units of the mean cost of the columns that `values` use. A row
-/// without an entry in `duals` has none.
-fn compute_reduced_costs(problem: &Problem, duals: &[f64], values: &[f64]) -> Vec<f32> {
-    let (mut total_cost, mut total_usage) = (1e-30, 1e-30);
-    for (cost, value) in problem.objective.iter().zip(values).filter(|(cost, _)| **cost != 0.0) {
-        let usage = value.abs().min(1.0) + 1e-3;
-        (total_cost, total_usage) = (total_cost + usage * cost.abs(), total_usage + usage);
-    }
-    let compute_cost = |column: usize| {
-        let entries = problem.get_column(column).iter();
-        let price: f64 = entries.filter_map(|(row, value)| Some(duals.get(row)? * value)).sum();
-        ((problem.objective[column] - price) * total_usage / total_cost) as f32
-    };
-    (0..problem.column_count()).map(compute_cost).collect()
 }

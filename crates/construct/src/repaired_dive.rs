@@ -1,15 +1,31 @@
 //! A dive on the whole problem that hands its points to the repair.
 
-use shunter_first_order::{Rounding, RoundingSchedule};
-use shunter_model::Problem;
-use shunter_task::{Job, TaskContext};
+use std::time::Instant;
 
-use crate::{attempt::Attempt, chain::ChainStructure, dive::DiveStart};
+use shunter_first_order::{Rounding, RoundingSchedule, estimate_cost_scale};
+use shunter_model::Problem;
+use shunter_task::{Job, Solution, TaskContext};
+
+use crate::{
+    attempt::Attempt,
+    budgets::{add_margins, find_budgets},
+    chain::ChainStructure,
+    dive::DiveStart,
+};
+
+/// An early repair waits until at most one in this many columns is unsettled.
+const EARLY_COLUMNS_PER_UNSETTLED: usize = 20;
+/// After a repair, the next one waits for this share of its unsettled columns.
+const EARLY_REPAIR_SHARE: f64 = 0.6;
+const LATE_REPAIR_SHARE: f64 = 0.35;
 
 #[derive(Clone, Copy)]
 pub struct DiveSettings {
     pub schedule: RoundingSchedule,
-    /// The first repair starts when one in this many columns is unsettled.
+    /// The share of each budget that the dive leaves to the repair.
+    pub margin_share: f64,
+    pub repairs_early: bool,
+    /// The dive ends with a solution once one in this many columns is unsettled.
     pub columns_per_unsettled: usize,
     /// The fraction of the gap that an epoch is expected to close. Without this credit, the policy
     /// would take the threads of a dive before it has any result.
@@ -25,6 +41,8 @@ pub const QUICK_DIVE: DiveSettings = DiveSettings {
         epoch_length: 22,
         epoch_limit: 600,
     },
+    margin_share: 0.0,
+    repairs_early: true,
     columns_per_unsettled: 200,
     gain_per_epoch: 0.005,
 };
@@ -36,7 +54,9 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
         epoch_limit: 900,
         ..QUICK_DIVE.schedule
     },
-    columns_per_unsettled: 2000,
+    margin_share: 0.0,
+    repairs_early: false,
+    columns_per_unsettled: 1000,
     gain_per_epoch: 0.001,
 };
 /// Holds each column at the plan's value, so the plan changes only where that is needed or pays.
@@ -68,52 +88,85 @@ pub fn dive_and_repair(
 
 pub struct RepairedDive {
     rounding: Rounding,
+    settings: DiveSettings,
+    /// The next repair waits for at most this many unsettled columns.
     unsettled_limit: usize,
-    gain_per_epoch: f64,
+    /// The objective of the best solution so far.
+    objective: Option<f64>,
 }
 
 impl RepairedDive {
-    /// `model` has the rows of the attempt's problem. The epochs grow with the attempt's effort.
+    /// `model` has the rows of the attempt's problem.
     pub fn new(
         attempt: &mut Attempt,
         model: &Problem,
         start: DiveStart,
         settings: DiveSettings,
     ) -> Self {
-        let DiveSettings { mut schedule, columns_per_unsettled, gain_per_epoch } = settings;
-        schedule.epoch_length = (schedule.epoch_length as f64 * attempt.effort) as usize;
+        let root = attempt.job.get_relaxation().filter(|_| settings.margin_share > 0.0);
+        let budgets = root.map_or(Vec::new(), |root| find_budgets(model, &root.values));
+        let typical_cost = estimate_cost_scale(model, start.values);
+        let tighten = |problem: &Problem| match budgets.is_empty() {
+            true => problem.clone(),
+            false => add_margins(problem, &budgets, settings.margin_share, typical_cost),
+        };
+        let tight_model = &tighten(model);
+        let relaxation = &if start.relaxation == model {
+            tight_model.clone()
+        } else {
+            tighten(start.relaxation)
+        };
+        let values = &[start.values, &vec![0.0; budgets.len()]].concat();
+        let start = DiveStart { relaxation, values, ..start };
         Self {
-            rounding: start.create_rounding(attempt.context, model, schedule),
-            unsettled_limit: model.column_count() / columns_per_unsettled,
-            gain_per_epoch,
+            rounding: start.create_rounding(attempt.context, tight_model, settings.schedule),
+            settings,
+            unsettled_limit: model.column_count() / EARLY_COLUMNS_PER_UNSETTLED,
+            objective: None,
         }
     }
 
-    /// Repairs an early point, and after each failure one with fewer unsettled columns: a repair is
-    /// quicker for most models, and the dive for the others. Returns the objective. After a stop
-    /// request, another call continues.
+    /// While the job has no incumbent, repairs early points too: a repair is quicker for most models,
+    /// and the dive for the others. Returns the objective. After a stop request it returns `None`, and
+    /// another call continues.
     pub fn find_solution(&mut self, attempt: &mut Attempt) -> Option<f64> {
+        let column_count = attempt.problem.column_count();
+        let final_limit = column_count / self.settings.columns_per_unsettled;
         loop {
             let request_threads = |useful_count| {
-                if let Some(incumbent) = attempt.job.get_incumbent() {
-                    let gap = (incumbent.objective - attempt.job.get_bound())
-                        .min(incumbent.objective.abs());
-                    attempt.context.record_gain(self.gain_per_epoch * gap);
+                if let Some(Solution { objective, .. }) = attempt.job.get_incumbent() {
+                    let gap = (objective - attempt.job.get_bound()).min(objective.abs());
+                    attempt.context.record_gain(self.settings.gain_per_epoch * gap);
                 }
                 attempt.request_threads(useful_count)
             };
+            let started_at = Instant::now();
             let point = self.rounding.run_phases(self.unsettled_limit, &request_threads)?;
             let count = point.get_unsettled_count();
-            tracing::debug!(count, time = ?attempt.started_at.elapsed(), "unsettled columns");
-            let objective = attempt.repair_point(&point.round_columns().values);
-            if objective.is_some()
-                || count == 0
-                || attempt.should_stop()
-                || !self.rounding.resume_phases()
-            {
-                return objective;
+            let is_final = count <= final_limit || count > self.unsettled_limit;
+            if is_final || attempt.job.get_incumbent().is_none() && self.settings.repairs_early {
+                tracing::debug!(count, time = ?attempt.started_at.elapsed(), "unsettled columns");
+                // The dive would take about this long again to give the repair an easier point.
+                attempt.stall_timeout = match count > 0 && count <= self.unsettled_limit {
+                    true => started_at.elapsed() / 2,
+                    false => attempt.started_at.elapsed() / 4,
+                };
+                let objective = attempt.repair_point(&point.round_columns().values[..column_count]);
+                self.objective = objective.into_iter().chain(self.objective).reduce(f64::min);
+                if is_final && objective.is_some() {
+                    return self.objective;
+                } else if is_final && attempt.should_stop() {
+                    return None;
+                }
             }
-            self.unsettled_limit = self.unsettled_limit.min(count) / 10;
+            if count == 0 || !self.rounding.resume_phases() {
+                return self.objective;
+            }
+            let share = if is_final { LATE_REPAIR_SHARE } else { EARLY_REPAIR_SHARE };
+            self.unsettled_limit = (share * count as f64) as usize;
+            if !is_final {
+                self.unsettled_limit = self.unsettled_limit.max(final_limit);
+            }
         }
     }
 }

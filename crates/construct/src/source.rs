@@ -1,22 +1,28 @@
 //! The tasks that construct solutions: one attempt of one method each.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
-use rand::{SeedableRng, seq::IndexedRandom};
-use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::Problem;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    attempt::{Attempt, MAX_THREAD_COUNT},
+    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, get_first_thread_limit},
     chain::ChainStructure,
     dive::DiveStart,
-    portfolio::{JobStatus, Method, Outcome, Portfolio},
-    propagation::{FixingRule, fix_and_propagate},
+    portfolio::{JobStatus, Method, Outcome, Plan, Portfolio},
     repaired_dive::{CAREFUL_DIVE, QUICK_DIVE, RepairedDive},
 };
 
+/// The variants of each dive take turns with these margins.
+const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.0, 0.05];
+const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
+const CAREFUL_MARGIN_SHARES: [f64; 3] = [0.003, 0.01, 0.0];
+/// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
+const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_micros(1);
 /// Once there is an incumbent, this many processes dive, and the combiner.
 const DIVER_COUNT: usize = 4;
 
@@ -42,12 +48,19 @@ impl ConstructionSource {
 
     fn get_status(&self) -> JobStatus {
         let assignment = self.job.get_assignment();
+        let age = self.created_at.elapsed();
+        let is_young = age < RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
+        let round_count = self.job.get_relaxation().map(|root| root.round_count);
+        let round_count = round_count.filter(|&count| count > 0 || !is_young);
         JobStatus {
             has_incumbent: self.job.get_incumbent().is_some(),
-            round_count: self.job.get_relaxation().map(|root| root.round_count),
+            round_count,
+            is_early: is_young && round_count.is_none(),
+            first_dive: [Method::QuickDive, Method::FeasibilityDive][assignment.process_index % 2],
+            has_tree: assignment.has_tree,
             is_diver: assignment.is_combiner[TaskKind::Construct]
                 || assignment.process_index < DIVER_COUNT,
-            age: self.created_at.elapsed(),
+            age,
         }
     }
 }
@@ -55,78 +68,118 @@ impl ConstructionSource {
 impl TaskSource for ConstructionSource {
     fn get_demand(&self) -> usize {
         let status = self.get_status();
-        self.portfolio.lock().get_demand(status).min(self.job.thread_count)
+        let attempt_count =
+            1 + self.job.thread_count / get_first_thread_limit(&self.job, &self.problem);
+        self.portfolio.lock().get_demand(status, attempt_count)
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
         let (Self { problem, job, structure, .. }, status) = (self, self.get_status());
-        let Some((method, effort, mut dive)) = self.portfolio.lock().start_attempt(status) else {
+        let Some(mut plan) = self.portfolio.lock().start_attempt(status) else {
             return;
         };
+        let Plan { method, effort, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
+        let max_thread_count = MAX_THREAD_COUNT.min(problem.nonzero_count() / NONZEROS_PER_THREAD);
         let thread_limit = match method {
-            Method::QuickDive | Method::CarefulDive => MAX_THREAD_COUNT,
+            Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => max_thread_count,
             Method::Propagation => 1,
-            _ => (job.thread_count / 6).min(MAX_THREAD_COUNT),
+            _ => (job.thread_count / 6).min(max_thread_count),
         };
-        let (ends_at_incumbent, started_at) = (!method.needs_relaxation(), Instant::now());
+        let ends_at_incumbent = !method.follows_objective();
         let mut attempt = Attempt {
-            context,
-            job,
-            problem,
-            structure,
             effort,
             ends_at_incumbent,
             thread_limit,
-            started_at,
+            ..Attempt::new(context, job, problem, structure)
         };
-        let objective = run_method(&mut attempt, method, &mut dive);
-        tracing::debug!(effort, objective, time = ?started_at.elapsed(), "end");
+        let objective = run_method(&mut attempt, &mut plan);
+        tracing::debug!(effort, objective, time = ?attempt.started_at.elapsed(), "end");
         let outcome = match objective {
-            None if attempt.should_stop() => Outcome::Interrupted(dive),
-            _ => Outcome::Finished,
+            None if attempt.should_stop() => Outcome::Interrupted(plan.state),
+            _ => Outcome::Finished(attempt.fewest_violations),
         };
-        self.portfolio.lock().finish_attempt(method, started_at.elapsed(), outcome);
+        self.portfolio.lock().finish_attempt(method, attempt.started_at.elapsed(), outcome);
     }
 }
 
 /// Returns the objective of the solution that `method` finds. A dive continues `dive` or creates it.
-fn run_method(
-    attempt: &mut Attempt,
-    method: Method,
-    dive: &mut Option<RepairedDive>,
-) -> Option<f64> {
+fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f64> {
     let problem = attempt.problem;
-    let values = match method {
+    let variant = plan.index + attempt.job.get_assignment().process_index / 2;
+    let values = match plan.method {
         Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => {
-            *dive = dive.take().or_else(|| create_dive(attempt, method));
-            return dive.as_mut()?.find_solution(attempt);
+            plan.state = plan.state.take().or_else(|| create_dive(attempt, plan.method, variant));
+            return plan.state.as_mut()?.find_solution(attempt);
         }
         Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
         Method::Origin => vec![0.0; problem.column_count()],
-        Method::Propagation => {
-            let random = &mut Xoshiro256PlusPlus::from_rng(attempt.context.get_random());
-            let rule = *FixingRule::ALL.choose(random)?;
-            fix_and_propagate(problem, rule, random, &|| attempt.should_stop())?
-        }
+        Method::Propagation => return attempt.fix_and_propagate(variant),
     };
     attempt.repair_point(&values)
 }
 
-fn create_dive(attempt: &mut Attempt, method: Method) -> Option<RepairedDive> {
-    let problem = attempt.problem;
+fn create_dive(attempt: &mut Attempt, method: Method, variant: usize) -> Option<RepairedDive> {
+    let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
+    let (mut settings, margin_shares) = match method {
+        Method::CarefulDive => (CAREFUL_DIVE, CAREFUL_MARGIN_SHARES),
+        Method::QuickDive => (QUICK_DIVE, QUICK_MARGIN_SHARES),
+        _ => (QUICK_DIVE, FEASIBILITY_MARGIN_SHARES),
+    };
+    settings.margin_share = margin_shares[variant % margin_shares.len()];
+    if attempt.job.get_assignment().has_tree {
+        settings.gain_per_epoch = 0.0;
+    }
+    settings.gain_per_epoch /= attempt.effort;
+    let factor = attempt.effort.sqrt();
+    let schedule = &mut settings.schedule;
+    for count in
+        [&mut schedule.epoch_length, &mut schedule.epoch_limit, &mut schedule.warm_up_epoch_count]
+    {
+        *count = (*count as f64 * factor) as usize;
+    }
+    schedule.level_growth = schedule.level_growth.powf(factor.recip() as f32);
     if method == Method::FeasibilityDive {
         let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
         let relaxation = &Problem { objective: values.clone().into(), ..problem.clone() };
-        return Some(RepairedDive::new(
-            attempt,
-            relaxation,
-            DiveStart { relaxation, values, duals },
-            QUICK_DIVE,
-        ));
+        let start = DiveStart { relaxation, values, duals };
+        return Some(RepairedDive::new(attempt, relaxation, start, settings));
     }
-    let root = attempt.job.get_relaxation()?;
+    let root = root?;
     let start = DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals };
-    let settings = if method == Method::QuickDive { QUICK_DIVE } else { CAREFUL_DIVE };
     Some(RepairedDive::new(attempt, problem, start, settings))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TestContext, build_circulation_problem, solve_relaxation};
+
+    #[test]
+    fn finds_a_solution_although_every_task_is_preempted() {
+        let (problem, job) = (build_circulation_problem(2), Arc::new(Job::new(1, true, |_| {})));
+        let root = solve_relaxation(&problem);
+        let bound = problem.compute_objective(&root.values);
+        job.set_relaxation(root.into());
+        let source = ConstructionSource::new(&problem, job.clone());
+        let mut context = TestContext::new(&problem, &job);
+        for _ in 0..100 {
+            context.poll_limit.set(30);
+            source.run_task(&mut context);
+        }
+        let objective = job.get_incumbent().unwrap().objective;
+        assert!(objective < 1.25 * bound, "{objective} against a bound of {bound}");
+        assert!(!job.take_candidates().is_empty());
+    }
+
+    #[test]
+    fn the_feasibility_dive_needs_no_relaxation() {
+        let (problem, job) = (build_circulation_problem(3), Job::new(1, true, |_| {}));
+        let (structure, mut context) =
+            (ChainStructure::new(&problem), TestContext::new(&problem, &job));
+        let attempt = &mut Attempt::new(&mut context, &job, &problem, &structure);
+        let plan =
+            &mut Plan { method: Method::FeasibilityDive, index: 0, effort: 1.0, state: None };
+        assert!(run_method(attempt, plan).is_some());
+    }
 }

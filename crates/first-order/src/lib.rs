@@ -21,5 +21,8 @@ mod working_set;
 
 pub use executor::Executor;
 pub use options::{Progress, RunOptions, RunStatus};
-pub use rounding::{RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, is_dependent};
+pub use rounding::{
+    RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, ThreadRequest, estimate_cost_scale,
+    is_dependent,
+};
 pub use solver::FirstOrderSolver;

@@ -20,7 +20,7 @@ const DECOMPOSE_WEIGHT: f64 = 1.5;
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
     ByKind::from_fn(|kind| match kind {
-        TaskKind::Construct => 3.0,
+        TaskKind::Construct => 5.0,
         TaskKind::Relax | TaskKind::Improve => 1.0,
         TaskKind::Tree => 0.7,
         TaskKind::Separate => 0.2,

@@ -12,15 +12,19 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use shunter_model::Problem;
 
 use super::{
+    costs::MoveCosts,
     point::WeightedPoint,
     structure::{ChainStructure, MAX_CANDIDATE_COUNT},
 };
 
 /// A row is expanded again, beyond the limit, by a node whose violation is lower by this much.
 const MIN_LEVEL_DECREASE: f32 = 0.25;
-const MIN_GAIN: f32 = 1e-3;
+pub const MIN_GAIN: f32 = 1e-3;
 /// Limits the memory of a search to about 40 MB.
 const MAX_NODE_COUNT: usize = 1_000_000;
+/// In typical costs. A search for an improvement drops a node with a higher estimate.
+const MAX_INTERMEDIATE_COST: f32 = 0.25;
+const MIN_COST_DECREASE: f32 = 1e-3;
 const MAX_OPEN_ROW_COUNT: usize = 64;
 
 /// The settings of one search.
@@ -32,8 +36,8 @@ pub struct ChainOptions<'a> {
     pub expansion_limit: u32,
     /// The mean length of a move, in violated rows.
     pub move_length: f32,
-    /// A move against its reduced cost is longer by that cost times `cost_weight`.
-    pub reduced_costs: &'a [f32],
+    pub costs: MoveCosts<'a>,
+    /// A typical cost counts as this many violated rows of weight 1.
     pub cost_weight: f32,
     /// Nodes this close in priority are searched depth first, which saves most of the undoing.
     pub bucket_width: f32,
@@ -42,7 +46,7 @@ pub struct ChainOptions<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct ColumnMove {
     pub column: u32,
-    previous_value: f64,
+    pub previous_value: f64,
     pub value: f64,
 }
 
@@ -121,15 +125,7 @@ impl<'a> ChainSearch<'a> {
     /// lowers the weighted violation most, which can be empty.
     pub fn find_chain(&mut self, row: u32, options: &ChainOptions) -> Vec<ColumnMove> {
         let end_work = self.work + options.work_limit;
-        self.nodes.clear();
-        self.queue.clear();
-        // Clearing takes time in the capacity, which one long search can have raised.
-        self.expansions.clear();
-        self.expansions.shrink_to(options.work_limit / 16);
-        self.signatures.clear();
-        self.signatures.shrink_to(options.work_limit / 16);
-        self.nodes.push(Node::default());
-        self.best_node = 0;
+        self.clear_nodes(options);
         self.expand_row(0, row, options);
         while self.work < end_work
             && self.nodes.len() < MAX_NODE_COUNT
@@ -143,7 +139,49 @@ impl<'a> ChainSearch<'a> {
             }
             self.expand_node(index, options);
         }
-        self.move_to_node(self.best_node);
+        self.extract_chain(self.best_node)
+    }
+
+    /// Returns a chain that starts by setting `column` to `value`, violates no row, and lowers
+    /// the objective, or an empty one.
+    pub fn find_improvement(
+        &mut self,
+        (column, value): (usize, f64),
+        options: &ChainOptions,
+    ) -> Vec<ColumnMove> {
+        let end_work = self.work + options.work_limit;
+        self.clear_nodes(options);
+        self.add_node(0, column, value, options);
+        while self.work < end_work
+            && let Some((_, index)) = self.queue.pop()
+        {
+            let cost = self.nodes[index as usize].cost;
+            if cost > options.cost_weight * MAX_INTERMEDIATE_COST {
+                continue;
+            }
+            self.move_to_node(index);
+            if self.open_rows.is_empty() && cost < -MIN_COST_DECREASE {
+                return self.extract_chain(index);
+            }
+            self.expand_node(index, options);
+        }
+        self.extract_chain(0)
+    }
+
+    fn clear_nodes(&mut self, options: &ChainOptions) {
+        self.nodes.clear();
+        self.queue.clear();
+        // Clearing takes time in the capacity, which one long search can have raised.
+        self.expansions.clear();
+        self.expansions.shrink_to(options.work_limit / 16);
+        self.signatures.clear();
+        self.signatures.shrink_to(options.work_limit / 16);
+        self.nodes.push(Node::default());
+        self.best_node = 0;
+    }
+
+    fn extract_chain(&mut self, node: u32) -> Vec<ColumnMove> {
+        self.move_to_node(node);
         let describe_move = |entry: &PathEntry| {
             let Node { column, value, .. } = self.nodes[entry.node as usize];
             ColumnMove { column, previous_value: entry.previous_value, value }
@@ -153,9 +191,9 @@ impl<'a> ChainSearch<'a> {
         chain
     }
 
-    /// Adapts `chain` to the moves since it was found, and applies it if it still lowers the weighted
-    /// violation. Returns whether it did.
-    pub fn try_chain(&mut self, chain: &mut [ColumnMove]) -> bool {
+    /// Adapts `chain` to the moves since it was found, and applies it if the weighted violation rises
+    /// by less than `max_level`. Returns whether it did.
+    pub fn try_chain(&mut self, chain: &mut [ColumnMove], max_level: f32) -> bool {
         let (mut level, mut is_within_bounds) = (0.0, true);
         for step in chain.iter_mut() {
             let column = step.column as usize;
@@ -168,7 +206,7 @@ impl<'a> ChainSearch<'a> {
             level += self.point.evaluate_move(self.problem, column, change);
             self.set_value(step.column, step.value);
         }
-        let is_gain = is_within_bounds && level < -0.5 * MIN_GAIN;
+        let is_gain = is_within_bounds && level < max_level;
         if !is_gain {
             chain.iter().rev().for_each(|step| self.set_value(step.column, step.previous_value));
         }
@@ -251,7 +289,8 @@ impl<'a> ChainSearch<'a> {
 
     fn add_node(&mut self, parent: u32, column: usize, value: f64, options: &ChainOptions) {
         let (previous, change) = (self.nodes[parent as usize], value - self.point.values[column]);
-        let cost = options.cost_weight * (options.reduced_costs[column] * change as f32).max(0.0);
+        let cost = options.cost_weight
+            * options.costs.compute_cost(self.problem, &self.point, column, change);
         let increase = self.point.evaluate_move(self.problem, column, change);
         let node = Node {
             parent,

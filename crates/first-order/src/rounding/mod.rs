@@ -13,7 +13,7 @@ mod switches;
 
 use shunter_model::Problem;
 
-pub use self::region::RoundedPoint;
+pub use self::{penalty::estimate_cost_scale, region::RoundedPoint};
 use self::{phase::PhaseState, region::Restriction};
 
 /// A region has this many columns for each unsettled one, at first.
@@ -79,6 +79,8 @@ pub struct Rounding {
     best_point: Option<RoundedPoint>,
     /// The columns of the last phase.
     is_free: Vec<bool>,
+    /// Whether a stop request has interrupted the current phase.
+    is_phase_open: bool,
     dependent_count: usize,
     region_factor: f64,
     /// The unsettled count and the epoch of the last progress.
@@ -92,6 +94,7 @@ impl Rounding {
             dependent_count: (0..request.values.len())
                 .filter(|&column| is_dependent(request.model, column))
                 .count(),
+            is_phase_open: false,
             point: None,
             best_point: None,
             is_free: vec![true; request.values.len()],
@@ -137,25 +140,37 @@ impl Rounding {
     fn run_phase(&mut self, request_threads: ThreadRequest) -> Option<()> {
         let factor = self.region_factor;
         let get_region_size = |count: usize| (factor * (count + UNSETTLED_MARGIN) as f64) as usize;
-        let (mut values, mut previous_count) = (&[][..], usize::MAX);
-        if let Some(point) = &self.point {
-            (values, previous_count) = (&point.values, point.get_unsettled_count());
-            let mut is_free = point.select_region(get_region_size(previous_count));
-            // Fixed flows can make a region infeasible, however large it is.
-            for (column, is_free) in is_free.iter_mut().enumerate() {
-                *is_free |= is_dependent(&self.state.model, column);
-            }
-            self.state.release_columns(values, &self.is_free, &mut is_free);
-            self.is_free = is_free;
-        }
-        let restriction = Restriction::new(&self.state.relaxation, &self.is_free, values);
+        let previous_count =
+            self.point.as_ref().map_or(usize::MAX, RoundedPoint::get_unsettled_count);
         let row_count =
             self.point.as_ref().map_or(0, |point| previous_count - point.fractional_columns.len());
-        let can_shrink = |count| {
-            2 * get_region_size(count + row_count) + self.dependent_count
-                < restriction.columns.len()
-        };
-        self.state.run_phase(&restriction, &can_shrink, request_threads)?;
+        if !std::mem::replace(&mut self.is_phase_open, true)
+            && let Some(point) = &self.point
+        {
+            let (size, column_count) = (get_region_size(previous_count), self.is_free.len());
+            let mut is_free = vec![true; column_count];
+            if 3 * size / 2 + self.dependent_count < column_count {
+                is_free = point.select_region(size);
+                // Fixed flows can make a region infeasible, however large it is.
+                for (column, is_free) in is_free.iter_mut().enumerate() {
+                    *is_free |= is_dependent(&self.state.model, column);
+                }
+            }
+            if is_free != self.is_free {
+                self.state.release_columns(&point.values, &self.is_free, &mut is_free);
+                self.state.set_restriction(Restriction::new(
+                    &self.state.relaxation,
+                    &is_free,
+                    &point.values,
+                ));
+                self.is_free = is_free;
+            }
+        }
+        let free_count = self.is_free.iter().filter(|&&is_free| is_free).count();
+        let can_shrink =
+            |count| 2 * get_region_size(count + row_count) + self.dependent_count < free_count;
+        self.state.run_phase(&can_shrink, request_threads)?;
+        self.is_phase_open = false;
         let point = self.state.round_iterate();
         let count = point.get_unsettled_count();
         let is_progress = |earlier: usize| (count as f64) < PROGRESS_SHARE * earlier as f64;
@@ -168,7 +183,7 @@ impl Rounding {
         }
         tracing::trace!(
             epoch = self.state.get_epoch(),
-            columns = restriction.columns.len(),
+            columns = free_count,
             fractional = point.fractional_columns.len(),
             violated = point.violated_rows.len(),
             objective = self.state.model.compute_objective(&point.values),

@@ -5,11 +5,12 @@ use shunter_model::Problem;
 
 /// A column with a large range usually follows from the others, so its penalty shrinks with this
 /// power of the range, up to `MAX_RANGE`.
-const RANGE_EXPONENT: f64 = -3.0;
-/// The same for a column that an inequality asks for, such as the locomotives of a train.
-const DEMANDED_RANGE_EXPONENT: f64 = -2.0;
+const RANGE_EXPONENT: f64 = -1.6;
+/// Such a column outside all knapsack rows is a flow, which tends to be integral once the others are.
+const FLOW_SHARE: f64 = 0.005;
 /// The penalty of a switch grows with this power of the excess capacity of its row.
 const LEVERAGE_EXPONENT: f32 = 0.6;
+const MAX_KNAPSACK_LENGTH: usize = 100;
 const MAX_RANGE: f64 = 30.0;
 const INTEGRALITY_TOLERANCE: f64 = 0.05;
 /// The tolerance of a column shrinks if its coefficient exceeds a continuous one's by this factor.
@@ -18,14 +19,14 @@ const BIG_M_RATIO: f64 = 10.0;
 const LEVEL_SHARE: f32 = 0.47;
 /// In each epoch, a column halfway between two integers gains this share of the level and of its own
 /// weight. Nearer to an integer, it gains less by the exponent.
-const LEVEL_GAIN: f32 = 0.2;
+const LEVEL_GAIN: f32 = 0.25;
 const WEIGHT_GAIN: f32 = 0.02;
 const GAIN_EXPONENT: f32 = 0.43;
 const WEIGHT_DECAY: f32 = 0.9985;
 /// The fraction above which a column is pulled up is random within this distance of one half.
-const THRESHOLD_SPREAD: f32 = 0.19;
+const THRESHOLD_SPREAD: f32 = 0.27;
 /// At this weight, the spread has grown halfway to its maximum.
-const SPREAD_WEIGHT: f32 = 4.0;
+const SPREAD_WEIGHT: f32 = 1.6;
 /// The pull fades near the threshold, by this exponent, to at least `MIN_FORCE` of the weight.
 const FORCE_EXPONENT: f32 = 0.2;
 const MIN_FORCE: f32 = 0.25;
@@ -55,20 +56,17 @@ pub struct Penalty {
 }
 
 impl Penalty {
-    /// `model` has no cuts, and `row_scales` comes from [`list_continuous_scales`].
-    pub fn new(model: &Problem, column: usize, cost_scale: f64, row_scales: &[f64]) -> Self {
+    /// `model` has no cuts, and `shapes` comes from [`list_row_shapes`].
+    pub fn new(model: &Problem, column: usize, cost_scale: f64, shapes: &[RowShape]) -> Self {
         if !model.is_integer[column] {
             return Self::default();
         }
-        let is_demand = |(row, value): (usize, f64)| match value > 0.0 {
-            true => model.row_upper[row].is_infinite(),
-            false => model.row_lower[row].is_infinite(),
+        let (range, rows) = (get_range(model, column), model.get_column(column).indices);
+        let share = match range == 1.0 || rows.iter().any(|&row| shapes[row as usize].is_knapsack) {
+            true => range.powf(RANGE_EXPONENT),
+            false => FLOW_SHARE,
         };
-        let exponent = match model.get_column(column).iter().any(is_demand) {
-            true => DEMANDED_RANGE_EXPONENT,
-            false => RANGE_EXPONENT,
-        };
-        let unit = cost_scale * get_range(model, column).powf(exponent);
+        let unit = cost_scale * share;
         let get_free_step_cost = |sign: f64| match is_locked(model, column, sign) {
             true => f32::INFINITY,
             false => ((sign * model.objective[column]).max(0.0) / unit) as f32,
@@ -76,7 +74,7 @@ impl Penalty {
         let ratios = model
             .get_column(column)
             .iter()
-            .map(|(row, value)| BIG_M_RATIO * row_scales[row] / value.abs());
+            .map(|(row, value)| BIG_M_RATIO * shapes[row].continuous_scale / value.abs());
         Self {
             unit: unit as f32,
             free_step_costs: [1.0, -1.0].map(get_free_step_cost),
@@ -174,18 +172,30 @@ fn is_locked(model: &Problem, column: usize, sign: f64) -> bool {
     })
 }
 
-/// Returns the smallest coefficient of a continuous column in each row, or infinity. A column that
-/// can rise freely, such as overtime, absorbs any rounding and does not count.
-pub fn list_continuous_scales(model: &Problem) -> Vec<f64> {
+pub struct RowShape {
+    /// The smallest coefficient of a continuous column, or infinity. A column that can rise freely,
+    /// such as overtime, absorbs any rounding and does not count.
+    continuous_scale: f64,
+    /// Whether the row is short, and its nonbinary columns have coefficients of different sizes.
+    is_knapsack: bool,
+}
+
+pub fn list_row_shapes(model: &Problem) -> Vec<RowShape> {
     let is_constrained = |column: usize| {
         !model.is_integer[column]
             && (model.column_upper[column].is_finite() || is_locked(model, column, 1.0))
     };
-    let get_scale = |row| {
+    let get_shape = |row| {
         let entries = model.get_row(row).iter().filter(|&(column, _)| is_constrained(column));
-        entries.fold(f64::INFINITY, |smallest, (_, value)| value.abs().min(smallest))
+        let continuous_scale =
+            entries.fold(f64::INFINITY, |smallest, (_, value)| value.abs().min(smallest));
+        let is_wide = |&(column, _): &(usize, f64)| get_range(model, column) > 1.0;
+        let mut sizes = model.get_row(row).iter().filter(is_wide).map(|(_, value)| value.abs());
+        let is_knapsack = model.get_row(row).len() <= MAX_KNAPSACK_LENGTH
+            && sizes.next().is_some_and(|first| sizes.any(|size| size != first));
+        RowShape { continuous_scale, is_knapsack }
     };
-    (0..model.row_count()).map(get_scale).collect()
+    (0..model.row_count()).map(get_shape).collect()
 }
 
 /// Returns the cost of a typical decision: the mean over the integer columns, weighted by their use

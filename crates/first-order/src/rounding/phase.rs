@@ -7,7 +7,7 @@ use shunter_model::Problem;
 use super::{
     RoundingRequest, RoundingSchedule, ThreadRequest,
     engine::{Engine, Variable},
-    penalty::{Penalty, estimate_cost_scale, list_continuous_scales},
+    penalty::{Penalty, estimate_cost_scale, list_row_shapes},
     region::{Restriction, RoundedPoint},
     switches::Switches,
 };
@@ -53,6 +53,10 @@ pub struct PhaseState {
     columns: Vec<Variable>,
     rows: Vec<Variable>,
     penalties: Vec<Penalty>,
+    restriction: Restriction,
+    /// For `restriction`, once a phase has run on it.
+    engine: Option<(Engine, Vec<PenaltyBlock>)>,
+    phase_start_epoch: usize,
     switches: Switches,
     /// By column, its position in the engine of the current phase, or `NO_VECTOR`.
     positions: Vec<u32>,
@@ -78,9 +82,8 @@ impl PhaseState {
             };
             values.iter().zip(&side.magnitudes).map(create_variable).collect()
         };
-        let (cost_scale, row_scales) =
-            (estimate_cost_scale(model, values), list_continuous_scales(model));
-        let create_penalty = |column| Penalty::new(model, column, cost_scale, &row_scales);
+        let (cost_scale, shapes) = (estimate_cost_scale(model, values), list_row_shapes(model));
+        let create_penalty = |column| Penalty::new(model, column, cost_scale, &shapes);
         let mut penalties: Vec<_> = (0..values.len()).map(create_penalty).collect();
         let switches = Switches::new(model, values);
         for switch in &switches.switches {
@@ -96,6 +99,9 @@ impl PhaseState {
             rows: create_variables(duals, &preconditioner.rows),
             penalties,
             switches,
+            restriction: Restriction::keep_all(relaxation),
+            engine: None,
+            phase_start_epoch: 0,
             positions: vec![NO_VECTOR; values.len()],
             cost_scale,
             primal_weight: preconditioner.estimate_primal_weight(relaxation),
@@ -104,6 +110,10 @@ impl PhaseState {
             epoch: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(request.seed),
         }
+    }
+
+    pub fn set_restriction(&mut self, restriction: Restriction) {
+        (self.restriction, self.engine) = (restriction, None);
     }
 
     pub fn get_epoch(&self) -> usize {
@@ -141,20 +151,21 @@ impl PhaseState {
     }
 
     /// Runs epochs until the number of fractional columns lets the region shrink, or up to a limit.
-    /// Returns `None` once `should_stop` holds.
+    /// Returns `None` on a stop request, after which another call continues the phase.
     pub fn run_phase(
         &mut self,
-        restriction: &Restriction,
         can_shrink: &dyn Fn(usize) -> bool,
         request_threads: ThreadRequest,
     ) -> Option<()> {
-        let useful_count = 1 + restriction.problem.nonzero_count() / NONZEROS_PER_THREAD;
+        let useful_count = 1 + self.restriction.problem.nonzero_count() / NONZEROS_PER_THREAD;
         let request_threads = &|| request_threads(useful_count);
         self.executor.set_thread_count(request_threads()?);
-        let (mut engine, mut penalties) = self.load_engine(restriction);
+        let (mut engine, mut penalties) = self.engine.take().unwrap_or_else(|| self.load_engine());
         let result = (self.warm_up(&mut engine, &mut penalties, request_threads)).and_then(|()| {
             self.run_epochs(&mut engine, &mut penalties, can_shrink, request_threads)
         });
+        self.executor.set_thread_count(1);
+        let restriction = &self.restriction;
         for (index, &column) in restriction.columns.iter().enumerate() {
             let position = engine.columns.ordering.positions[index] as usize;
             self.columns[column] = engine.columns.get_variable(index);
@@ -164,6 +175,7 @@ impl PhaseState {
             self.rows[row] = engine.rows.get_variable(index);
         }
         self.primal_weight = engine.primal_weight;
+        self.engine = Some((engine, penalties));
         result
     }
 
@@ -177,11 +189,8 @@ impl PhaseState {
         let RoundingSchedule { epoch_length, epoch_limit, first_level, level_growth, .. } =
             self.schedule;
         let rising_count = (MAX_LEVEL / first_level).log(level_growth) as usize;
-        let first_epoch = self.epoch;
-        let last_epoch = rising_count
-            .saturating_add(MAX_EPOCH_COUNT)
-            .max(first_epoch)
-            .saturating_add(MAX_EPOCH_COUNT);
+        let first_epoch = self.phase_start_epoch;
+        let last_epoch = rising_count.max(first_epoch).saturating_add(MAX_EPOCH_COUNT);
         let reference_weight = *self.reference_weight.get_or_insert(engine.primal_weight);
         while self.epoch < last_epoch.min(epoch_limit) {
             self.executor.set_thread_count(request_threads()?);
@@ -198,18 +207,20 @@ impl PhaseState {
                 .max(MIN_WEIGHT_PER_PULL * f64::from(self.get_level()) * self.cost_scale);
             self.epoch += 1;
         }
+        self.phase_start_epoch = self.epoch;
         Some(())
     }
 
-    fn load_engine(&mut self, restriction: &Restriction) -> (Engine, Vec<PenaltyBlock>) {
-        let Restriction { problem, columns, rows } = restriction;
+    fn load_engine(&mut self) -> (Engine, Vec<PenaltyBlock>) {
+        let Restriction { problem, columns, rows } = &self.restriction;
         let gather = |source: &[Variable], indices: &[usize]| -> Vec<_> {
             indices.iter().map(|&index| source[index]).collect()
         };
         let variables = (&gather(&self.columns, columns)[..], &gather(&self.rows, rows)[..]);
-        let dual_radius = self
-            .reference_weight
-            .map_or(f64::INFINITY, |_| DUAL_RADIUS * self.stiffness * self.cost_scale);
+        let dual_radius = match columns.len() == self.columns.len() {
+            true => f64::INFINITY,
+            false => DUAL_RADIUS * self.stiffness * self.cost_scale,
+        };
         let engine =
             Engine::new(&self.executor, problem, variables, self.primal_weight, dual_radius);
         self.positions.fill(NO_VECTOR);

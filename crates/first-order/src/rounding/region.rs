@@ -126,8 +126,17 @@ pub struct Restriction {
 }
 
 impl Restriction {
+    pub fn keep_all(problem: &Problem) -> Self {
+        let [columns, rows] =
+            [problem.column_count(), problem.row_count()].map(|count| (0..count).collect());
+        Self { problem: problem.clone(), columns, rows }
+    }
+
     /// Fixes the columns at `values`, except those with `is_free`.
     pub fn new(problem: &Problem, is_free: &[bool], values: &[f64]) -> Self {
+        if !is_free.contains(&false) {
+            return Self::keep_all(problem);
+        }
         let (lower, upper) = (&problem.column_lower, &problem.column_upper);
         let (mut builder, mut rows) = (ProblemBuilder::default(), Vec::new());
         let columns: Vec<_> = (0..is_free.len()).filter(|&column| is_free[column]).collect();

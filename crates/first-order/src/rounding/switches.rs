@@ -44,6 +44,13 @@ pub struct Switches {
 impl Switches {
     /// The typical flow of each shape of row is taken from `values`.
     pub fn new(model: &Problem, values: &[f64]) -> Self {
+        let mut result = Self::find_switches(model);
+        result.normalize_flows(model, values);
+        result
+    }
+
+    /// Measures each flow as a share of the capacity of its row.
+    fn find_switches(model: &Problem) -> Self {
         let (mut result, mut indices) = (Self::default(), vec![u32::MAX; model.column_count()]);
         for row in 0..model.row_count() {
             let Some((column, mut link)) = find_link(model, row) else { continue };
@@ -69,7 +76,6 @@ impl Switches {
                 result.choices.push(choice);
             }
         }
-        result.normalize_flows(model, values);
         result
     }
 
@@ -98,12 +104,12 @@ impl Switches {
         (link.factor * (activity - link.base)).max(0.0)
     }
 
-    /// Returns, for each switch, the share of the flows in favour of the value 1.
-    pub fn compute_shares(&self, model: &Problem, get_value: impl Fn(usize) -> f32) -> Vec<f32> {
+    /// Returns, for each switch, the flow that needs the value 0 and the one that needs 1.
+    fn compute_demands(&self, model: &Problem, get_value: &impl Fn(usize) -> f32) -> Vec<[f32; 2]> {
         let mut demands = vec![[0f32; 2]; self.switches.len()];
         for link in &self.links {
             let demand = &mut demands[link.switch as usize][usize::from(link.is_on_at_one)];
-            *demand = demand.max(self.compute_flow(model, link, &get_value));
+            *demand = demand.max(self.compute_flow(model, link, get_value));
         }
         for choice in &self.choices {
             let total: f32 = choice.iter().map(|&index| demands[index as usize][1]).sum();
@@ -112,6 +118,12 @@ impl Switches {
                 *against = against.max(total - *favour);
             }
         }
+        demands
+    }
+
+    /// Returns, for each switch, the share of the flows in favour of the value 1.
+    pub fn compute_shares(&self, model: &Problem, get_value: impl Fn(usize) -> f32) -> Vec<f32> {
+        let demands = self.compute_demands(model, &get_value);
         let compute_share =
             |(switch, [against, favour]): (&Switch, [f32; 2])| match switch.has_demand {
                 [false, _] => favour.max(get_value(switch.column)).min(1.0),

@@ -1,5 +1,6 @@
 //! Counts the rows that stand against rounding a column.
 
+use shunter_construct::count_locks;
 use shunter_model::Problem;
 use shunter_tree::Side;
 
@@ -8,15 +9,7 @@ pub(super) struct Locks(Vec<[u32; 2]>);
 
 impl Locks {
     pub fn new(problem: &Problem) -> Self {
-        let count_locks = |column| {
-            let mut locks = [0; 2];
-            for (row, value) in problem.get_column(column).iter() {
-                locks[usize::from(value < 0.0)] += u32::from(problem.row_lower[row].is_finite());
-                locks[usize::from(value > 0.0)] += u32::from(problem.row_upper[row].is_finite());
-            }
-            locks
-        };
-        Self((0..problem.column_count()).map(count_locks).collect())
+        Self((0..problem.column_count()).map(|column| count_locks(problem, column)).collect())
     }
 
     pub fn get_counts(&self, column: usize) -> [u32; 2] {

@@ -1,17 +1,17 @@
-//! Fix and propagate: assigns the integer columns without an LP, and then solves for the rest.
+//! Schedules fix and propagate, and solves for the columns that it leaves.
 //!
 //! It finds a first solution where the root LP is slow and the feasibility jump fails on
 //! equalities between continuous columns.
 
 use std::sync::Arc;
 
-use rand::{Rng, seq::SliceRandom};
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_construct::{FirstConflict, FixingRule, fix_integer_columns};
 use shunter_model::Problem;
-use shunter_tree::Side;
 
-use super::locks::Locks;
 use crate::{
-    domain::{BoundChange, Domain},
+    domain::Domain,
     pool::{Heuristic, ThreadContext},
     restriction::Restriction,
     sub_mip::SubMip,
@@ -58,58 +58,14 @@ impl FixAndPropagate {
         domain: &mut Domain,
         call_index: u64,
     ) -> bool {
-        let (problem, locks) = (&self.problem, Locks::new(&self.problem));
-        let mut columns: Vec<_> =
-            (0..problem.column_count()).filter(|&column| problem.is_integer[column]).collect();
-        if call_index >= 3 {
-            columns.shuffle(&mut context.random);
-        }
-        let mut trail_lengths = Vec::new();
-        for (index, &column) in columns.iter().enumerate() {
-            if domain.is_fixed(column) {
-                continue;
-            }
-            let [down_locks, up_locks] = locks.get_counts(column);
-            let is_up = match call_index % 3 {
-                0 if down_locks != up_locks => up_locks < down_locks,
-                0 | 1 => down_locks > 0,
-                _ => {
-                    problem.objective[column] < 0.0
-                        || (problem.objective[column] == 0.0 && context.random.random())
-                }
-            };
-            trail_lengths.push(domain.get_trail_length());
-            if !fix_toward_side(domain, column, if is_up { Side::Up } else { Side::Down }) {
-                domain.backtrack(
-                    trail_lengths[trail_lengths.len().saturating_sub(RELEASED_FIXING_COUNT)],
-                );
-                return 2 * index > columns.len();
-            }
-            if context.should_stop() {
-                return false;
-            }
-        }
-        true
+        let random = &mut Xoshiro256PlusPlus::from_rng(&mut context.random);
+        let should_stop = |has_conflict| has_conflict || context.should_stop();
+        let variant = FixingRule::get_variant(call_index as usize);
+        let conflict = fix_integer_columns(&self.problem, domain, variant, random, &should_stop);
+        let Some(FirstConflict { fixed_share, trail_lengths }) = conflict else {
+            return !context.should_stop();
+        };
+        domain.backtrack(trail_lengths[trail_lengths.len().saturating_sub(RELEASED_FIXING_COUNT)]);
+        fixed_share > 0.5
     }
-}
-
-/// Fixes `column` at its bound on `side`, or else at the nearest bound that propagation leaves.
-fn fix_toward_side(domain: &mut Domain, column: usize, side: Side) -> bool {
-    let get_value = |domain: &Domain, side: Side| {
-        let (lower, upper) = (domain.get_lower()[column], domain.get_upper()[column]);
-        let value = if side == Side::Up { upper } else { lower };
-        if value.is_finite() { value } else { 0f64.clamp(lower, upper) }
-    };
-    let value = get_value(domain, side);
-    if domain.try_fix_column(column, value) {
-        return true;
-    }
-    let exclusion = match side {
-        Side::Up => BoundChange::upper(column, value - 1.0),
-        Side::Down => BoundChange::lower(column, value + 1.0),
-    };
-    domain.apply_change(exclusion).is_ok()
-        && [side, side.get_opposite()]
-            .into_iter()
-            .any(|side| domain.try_fix_column(column, get_value(domain, side)))
 }

@@ -1,0 +1,45 @@
+use shunter_model::{Problem, ProblemBuilder};
+
+use super::*;
+use crate::testing::{build_circulation_problem, solve_relaxation};
+
+/// Returns the point after at most `round_limit` rounds from the origin.
+fn repair_origin(problem: &Problem, round_limit: usize, thread_count: usize) -> Vec<f64> {
+    let (structure, values) = (ChainStructure::new(problem), vec![0.0; problem.column_count()]);
+    let prices = Prices::new(problem, &vec![0.0; problem.row_count()], &values);
+    let mut repair = ChainRepair::new(SearchTeam::new(problem, &structure, values, 1), &prices);
+    (0..round_limit).for_each(|round| repair.run_round(1 + round % thread_count));
+    repair.get_values().to_vec()
+}
+
+#[test]
+fn one_chain_follows_a_path_and_opens_its_switches() {
+    let mut builder = ProblemBuilder::default();
+    let flows = [(); 4].map(|()| builder.add_column(0.0, 0.0, f64::INFINITY, false));
+    builder.add_row(0.7, 0.7, [(flows[0], 1.0)]);
+    for pair in flows.windows(2) {
+        let switch = builder.add_column(0.0, 0.0, 1.0, true);
+        builder.add_row(0.0, 0.0, [(pair[0], 1.0), (pair[1], -1.0)]);
+        builder.add_row(f64::NEG_INFINITY, 0.0, [(pair[1], 1.0), (switch, -1000.0)]);
+    }
+    assert_eq!(repair_origin(&builder.build(), 1, 1), [0.7, 0.7, 0.7, 0.7, 1.0, 1.0, 1.0]);
+}
+
+#[test]
+fn a_changing_number_of_threads_repairs_and_improves_a_circulation() {
+    let problem = build_circulation_problem(1);
+    let mut row_upper = problem.row_upper.to_vec();
+    row_upper[problem.row_count() - 2..].fill(f64::INFINITY);
+    let problem = Problem { row_upper: row_upper.into(), ..problem };
+    let mut values = repair_origin(&problem, 2000, 3);
+    let first_objective = problem.verify_solution(&mut values).unwrap();
+
+    let (structure, root) = (ChainStructure::new(&problem), solve_relaxation(&problem));
+    let prices = Prices::new(&problem, &root.duals, &values);
+    let team = &mut SearchTeam::new(&problem, &structure, values, 1);
+    let first_moves = list_first_moves(team, &root.values);
+    improve_point(team, &first_moves, &prices, 1000, 3);
+    let objective = problem.verify_solution(&mut team.get_point().values.clone()).unwrap();
+    assert!(objective < first_objective, "{objective} against {first_objective}");
+    assert!(team.searches.iter().all(|search| search.point.values == team.get_point().values));
+}

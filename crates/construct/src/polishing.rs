@@ -1,0 +1,76 @@
+//! Submits a feasible point, and removes the losses that its construction and repair have left.
+
+use rand::Rng;
+use shunter_task::{Solution, Submission};
+
+use crate::{
+    attempt::{Attempt, NONZEROS_PER_THREAD},
+    chain::{Prices, SearchTeam, improve_point, list_first_moves},
+    completion::Completion,
+};
+
+/// The work limit of each search, for each pass of the descent.
+const DESCENT_WORK_LIMITS: [usize; 4] = [300, 600, 1500, 4000];
+/// The descent ends after a pass that closes less of the gap.
+const MIN_GAP_SHARE: f64 = 0.025;
+/// The work between two polls for a stop request.
+const BATCH_WORK: usize = 8_000_000;
+
+impl Attempt<'_> {
+    /// Submits `values` and their improvements, and offers the last to the population. Returns its
+    /// objective, or `None` if the verifier accepts none.
+    pub fn submit_point(&mut self, mut values: Vec<f64>, prices: &Prices) -> Option<f64> {
+        let mut best = self.verify_point(&values);
+        if let Some(improved) =
+            best.as_ref().and_then(|start| self.descend_by_chains(start, prices))
+        {
+            values = improved.values.to_vec();
+            best = Some(improved);
+        }
+        if self.problem.is_integer.contains(&false) {
+            let (model, dive_time) = (self.problem, self.started_at.elapsed() / 4);
+            self.context.reserve_threads(1);
+            let mut completion = Completion { context: self.context, model, dive_time };
+            let optimized = completion.solve_continuous_columns(&values);
+            best = optimized.and_then(|values| self.verify_point(&values)).or(best);
+        }
+        let best = best?;
+        let objective = best.objective;
+        self.job.offer_candidate(best);
+        Some(objective)
+    }
+
+    fn descend_by_chains(&mut self, start: &Solution, prices: &Prices) -> Option<Solution> {
+        let (seed, root) = (self.context.get_random().random(), self.job.get_relaxation());
+        let guide = root.as_ref().map_or(&start.values[..], |root| &root.values);
+        let team = &mut SearchTeam::new(self.problem, self.structure, start.values.to_vec(), seed);
+        let useful_count = self.problem.nonzero_count() / NONZEROS_PER_THREAD;
+        let (mut best, mut objective) = (None, start.objective);
+        for work_limit in DESCENT_WORK_LIMITS {
+            for batch in list_first_moves(team, guide).chunks(BATCH_WORK / work_limit) {
+                let Some(thread_count) = self.request_threads(useful_count) else { break };
+                improve_point(team, batch, prices, work_limit, thread_count);
+            }
+            let values = &team.get_point().values;
+            let gain = objective - self.problem.compute_objective(values);
+            let gap = (objective - self.job.get_bound()).min(objective.abs());
+            tracing::debug!(work_limit, objective, gain, "descent");
+            if gain > 0.0 {
+                (best, objective) = (self.verify_point(values).or(best), objective - gain);
+            }
+            if gain <= MIN_GAP_SHARE * gap.max(0.0) {
+                break;
+            }
+        }
+        best
+    }
+
+    fn verify_point(&mut self, values: &[f64]) -> Option<Solution> {
+        match self.context.submit_solution(values) {
+            Submission::Feasible { objective } => {
+                Some(Solution { objective, values: values.into() })
+            }
+            Submission::Rejected | Submission::BelowBound => None,
+        }
+    }
+}
