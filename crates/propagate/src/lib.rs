@@ -1,4 +1,4 @@
-//! The tolerance rule, and bound propagation.
+//! The tolerance rule, bound propagation and conflict analysis.
 //!
 //! Invariant: no deduction excludes a point that satisfies the rows within their [`RowTolerance`].
 //! A propagator bounds the slack of a row from above, as [`Slack`] does, with that tolerance and the
@@ -9,7 +9,7 @@ mod implied_bounds;
 mod slack;
 mod tolerance;
 
-pub use domain::{BoundChange, Domain, Infeasible};
+pub use domain::{BoundChange, Conflict, Domain, Infeasible, LearnedConflicts};
 pub use implied_bounds::ImpliedBounds;
 pub use slack::{Slack, derive_bound, get_rounding_error_factor};
 pub use tolerance::{RowTolerance, get_representation_error, is_rounded_bound, is_short_decimal};

@@ -4,11 +4,16 @@
 //! uses an activity that is recomputed with its rounding error, so drift costs strength and never
 //! removes a feasible point.
 
-use std::collections::VecDeque;
+mod analysis;
+mod conflicts;
 
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
+use std::{collections::VecDeque, sync::Arc};
+
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem, SparseVector};
 use shunter_tree::{Decision, Side};
 
+use self::{analysis::Analysis, conflicts::ConflictStore};
+pub use self::{analysis::LearnedConflicts, conflicts::Conflict};
 use crate::{Slack, derive_bound, tolerance::iterate_bound_tolerances};
 
 /// Derived bounds of larger magnitude harm the simplex method more than they help.
@@ -35,6 +40,18 @@ impl BoundChange {
         Self { column: column as u32, is_upper: true, value }
     }
 
+    /// Returns by how much `value` violates the bound, which is negative if it has slack.
+    #[inline]
+    pub fn get_violation(self, value: f64) -> f64 {
+        if self.is_upper { value - self.value } else { self.value - value }
+    }
+
+    /// Returns an index that identifies the column and the side.
+    #[inline]
+    fn get_index(self) -> usize {
+        2 * self.column as usize + usize::from(self.is_upper)
+    }
+
     /// Returns the complement on an integer column.
     pub fn negate(self) -> Self {
         let value = if self.is_upper { self.value + 1.0 } else { self.value - 1.0 };
@@ -49,10 +66,24 @@ impl From<Decision> for BoundChange {
     }
 }
 
+/// The constraint that implied a bound, or that is violated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    /// The caller's. It starts a decision level.
+    Decision,
+    Side(u32),
+    Conflict(u32),
+}
+
 #[derive(Clone, Copy)]
 struct TrailEntry {
     change: BoundChange,
     previous_value: f64,
+    /// The previous entry of [`Domain::trail_ends`].
+    previous_end: u32,
+    /// The position of the latest decision up to this entry.
+    level_start: u32,
+    reason: Reason,
 }
 
 /// One side of a row, as `sign * row <= limit`. Side `2 * row` has sign 1, the next one sign -1.
@@ -70,8 +101,18 @@ struct RowSide {
 
 impl RowSide {
     #[inline]
-    fn can_propagate(&self) -> bool {
-        self.slack < f64::from(self.max_term_range) && self.infinite_term_count <= 1
+    fn enqueue(&mut self, index: usize, queue: &mut VecDeque<u32>) {
+        if self.slack < f64::from(self.max_term_range)
+            && self.infinite_term_count <= 1
+            && !std::mem::replace(&mut self.is_queued, true)
+        {
+            queue.push_back(index as u32);
+        }
+    }
+
+    #[inline]
+    fn cover_term_range(&mut self, range: f32) {
+        self.max_term_range = if range > self.max_term_range { range } else { self.max_term_range };
     }
 }
 
@@ -81,21 +122,45 @@ pub struct Domain {
     problem: Problem,
     lower: Vec<f64>,
     upper: Vec<f64>,
+    /// The sides of the rows, and then the objective.
     sides: Vec<RowSide>,
+    objective: Arc<(Vec<u32>, Vec<f64>)>,
+    /// Without the offset.
+    objective_limit: f64,
     queue: VecDeque<u32>,
     trail: Vec<TrailEntry>,
     changed_columns: Vec<u32>,
     is_changed: Vec<bool>,
+    /// By [`BoundChange::get_index`]: the position after the latest change of the bound, or 0.
+    trail_ends: Vec<u32>,
+    /// The trail below this length holds for every point of interest.
+    global_length: usize,
+    conflicts: ConflictStore,
+    analysis: Option<Box<Analysis>>,
+    derived_bounds: Vec<BoundChange>,
+    visited_entry_count: u64,
+    /// Whether to propagate small changes of wide domains too, for a search without an LP.
+    pub accepts_small_steps: bool,
 }
 
 impl Domain {
     /// Starts from the bounds of `problem`, with all rows waiting for [`Self::propagate`].
     pub fn new(problem: &Problem) -> Self {
+        let costs = (0..).zip(problem.objective.iter().copied());
         let mut domain = Self {
+            objective: Arc::new(costs.filter(|&(_, cost)| cost != 0.0).unzip()),
+            objective_limit: f64::INFINITY,
+            trail_ends: vec![0; 2 * problem.column_count()],
+            global_length: 0,
+            conflicts: ConflictStore::default(),
+            analysis: None,
+            derived_bounds: Vec::new(),
+            visited_entry_count: 0,
+            accepts_small_steps: false,
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
             upper: problem.column_upper.to_vec(),
-            sides: vec![RowSide::default(); 2 * problem.row_count()],
+            sides: vec![RowSide::default(); 2 * problem.row_count() + 1],
             queue: VecDeque::new(),
             trail: Vec::new(),
             changed_columns: Vec::new(),
@@ -107,18 +172,34 @@ impl Domain {
             }
         }
         for side in 0..domain.sides.len() {
-            let get_range = |(column, value): (usize, f64)| {
-                value.abs() * (problem.column_upper[column] - problem.column_lower[column])
-            };
-            let range = problem.get_row(side / 2).iter().map(get_range).fold(0.0, f64::max);
-            domain.sides[side].max_term_range = range as f32;
-            domain.recompute_side(side);
-            if domain.sides[side].can_propagate() {
-                domain.sides[side].is_queued = true;
-                domain.queue.push_back(side as u32);
-            }
+            domain.reset_side(side);
         }
         domain
+    }
+
+    fn reset_side(&mut self, side: usize) {
+        let get_range =
+            |(column, value): (usize, f64)| value.abs() * (self.upper[column] - self.lower[column]);
+        let range = self.get_side(side).0.iter().map(get_range).fold(0.0, f64::max);
+        self.sides[side].max_term_range = range as f32;
+        self.recompute_side(side);
+        self.sides[side].enqueue(side, &mut self.queue);
+    }
+
+    /// Restricts the points of interest to an objective of at most `threshold`, from the next
+    /// propagation on. A backtrack does not revert the limit.
+    pub fn limit_objective(&mut self, threshold: f64) {
+        let (offset, side) = (self.problem.objective_offset, self.sides.len() - 1);
+        let limit = threshold - offset + 2.0 * f64::EPSILON * (threshold.abs() + offset.abs());
+        if threshold.abs() < f64::MAX && limit < self.objective_limit {
+            self.objective_limit = limit;
+            self.reset_side(side);
+        }
+    }
+
+    /// Returns the matrix entries read so far, as a measure of time.
+    pub fn get_visited_entry_count(&self) -> u64 {
+        self.visited_entry_count
     }
 
     #[inline]
@@ -176,6 +257,11 @@ impl Domain {
     /// Applies `change` unless it is redundant, without propagating it.
     #[inline]
     pub fn tighten_bound(&mut self, change: BoundChange) -> Result<(), Infeasible> {
+        self.push_change(change, Reason::Decision)
+    }
+
+    #[inline]
+    fn push_change(&mut self, change: BoundChange, reason: Reason) -> Result<(), Infeasible> {
         let column = change.column as usize;
         let (lower, upper, value) = (self.lower[column], self.upper[column], change.value);
         let (is_redundant, is_crossing, previous_value) = if change.is_upper {
@@ -187,7 +273,20 @@ impl Domain {
             return Err(Infeasible);
         }
         if !is_redundant {
-            self.trail.push(TrailEntry { change, previous_value });
+            let position = self.trail.len() as u32;
+            let level_start = match self.trail.last() {
+                Some(last) if reason != Reason::Decision => last.level_start,
+                _ => position,
+            };
+            let previous_end =
+                std::mem::replace(&mut self.trail_ends[change.get_index()], position + 1);
+            self.trail.push(TrailEntry {
+                change,
+                previous_value,
+                previous_end,
+                level_start,
+                reason,
+            });
             self.replace_bound::<true>(change, previous_value);
         }
         Ok(())
@@ -212,17 +311,28 @@ impl Domain {
 
     pub fn backtrack(&mut self, trail_length: usize) {
         self.clear_queue();
+        self.conflicts.backtrack(trail_length, trail_length <= self.global_length);
         while self.trail.len() > trail_length {
-            let TrailEntry { change, previous_value } = self.trail.pop().expect("it is not empty");
+            let TrailEntry { change, previous_value, previous_end, .. } =
+                self.trail.pop().expect("it is not empty");
+            self.trail_ends[change.get_index()] = previous_end;
             let reverse = BoundChange { value: previous_value, ..change };
             self.replace_bound::<false>(reverse, change.value);
         }
     }
 
     pub fn propagate(&mut self) -> Result<(), Infeasible> {
+        self.propagate_constraints().map_err(|reason| {
+            self.analyze_failure(reason);
+            Infeasible
+        })
+    }
+
+    fn propagate_constraints(&mut self) -> Result<(), Reason> {
         // Two rows can tighten an unbounded column in turns forever.
         let max_visit_count = 1000 + 4 * self.sides.len();
         for _ in 0..max_visit_count {
+            self.propagate_conflicts()?;
             let Some(side) = self.queue.pop_front() else { return Ok(()) };
             self.sides[side as usize].is_queued = false;
             self.propagate_side(side as usize)?;
@@ -250,70 +360,110 @@ impl Domain {
         let shift = get_finite_part(change.value) - get_finite_part(old_value);
         let slack_rate = if change.is_upper { shift } else { -shift };
         let infinite_change = change.value.is_infinite() as i32 - old_value.is_infinite() as i32;
-        for (row, value) in self.problem.get_column(column).iter() {
-            let index = 2 * row + usize::from((value > 0.0) == change.is_upper);
-            let side = &mut self.sides[index];
+        let range = self.upper[column] - self.lower[column];
+        let mut update_side = |side: &mut RowSide, index: usize, value: f64| {
             side.slack += value.abs() * slack_rate;
             side.infinite_term_count =
                 side.infinite_term_count.wrapping_add_signed(infinite_change);
-            if IS_TIGHTENING && side.can_propagate() && !side.is_queued {
-                side.is_queued = true;
-                self.queue.push_back(index as u32);
+            if IS_TIGHTENING {
+                side.enqueue(index, &mut self.queue);
             }
+        };
+        let entries = self.problem.get_column(column);
+        self.visited_entry_count += 4 + entries.len() as u64;
+        for (row, value) in entries.iter() {
+            let sides = &mut self.sides[2 * row..2 * row + 2];
+            let offset = usize::from((value > 0.0) == change.is_upper);
+            update_side(&mut sides[offset], 2 * row + offset, value);
+            if !IS_TIGHTENING {
+                sides
+                    .iter_mut()
+                    .for_each(|side| side.cover_term_range((value.abs() * range) as f32));
+            }
+        }
+        if self.objective_limit < f64::INFINITY && self.problem.objective[column] != 0.0 {
+            let (cost, index) = (self.problem.objective[column], self.sides.len() - 1);
+            if (cost > 0.0) != change.is_upper {
+                update_side(&mut self.sides[index], index, cost);
+            }
+            if !IS_TIGHTENING {
+                self.sides[index].cover_term_range((cost.abs() * range) as f32);
+            }
+        }
+    }
+
+    /// Returns `(row, sign, limit)` of the inequality `sign * row <= limit`.
+    #[inline]
+    fn get_side(&self, side: usize) -> (SparseVector<'_>, f64, f64) {
+        let (problem, row) = (&self.problem, side / 2);
+        if side + 1 == self.sides.len() {
+            let (indices, values) = &*self.objective;
+            (SparseVector { indices, values }, 1.0, self.objective_limit)
+        } else if side.is_multiple_of(2) {
+            (problem.get_row(row), 1.0, problem.row_upper[row])
+        } else {
+            (problem.get_row(row), -1.0, -problem.row_lower[row])
+        }
+    }
+
+    #[inline]
+    fn get_tolerance(&self, side: usize) -> f64 {
+        match side + 1 == self.sides.len() {
+            true => 0.0,
+            false => FEASIBILITY_TOLERANCE + f64::from(self.sides[side].extra_tolerance),
         }
     }
 
     /// Refreshes a side, and returns an upper bound on its slack that includes the tolerance.
     fn recompute_side(&mut self, side: usize) -> f64 {
-        let row = side / 2;
-        let (sign, limit) = match side % 2 {
-            0 => (1.0, self.problem.row_upper[row]),
-            _ => (-1.0, -self.problem.row_lower[row]),
-        };
+        let (row, sign, limit) = self.get_side(side);
         let get_minimum_term = |(column, value): (usize, f64)| {
             let value = sign * value;
             value * if value > 0.0 { self.lower[column] } else { self.upper[column] }
         };
-        let slack = Slack::compute(limit, self.problem.get_row(row).iter().map(get_minimum_term));
+        let slack = Slack::compute(limit, row.iter().map(get_minimum_term));
+        self.visited_entry_count += 8 + 2 * row.len() as u64;
         let state = &mut self.sides[side];
         (state.slack, state.infinite_term_count) = (slack.finite_part, slack.infinite_term_count);
-        slack.get_upper_bound(FEASIBILITY_TOLERANCE + f64::from(state.extra_tolerance))
+        slack.get_upper_bound(self.get_tolerance(side))
     }
 
-    fn propagate_side(&mut self, side: usize) -> Result<(), Infeasible> {
-        let slack = self.recompute_side(side);
+    fn propagate_side(&mut self, side: usize) -> Result<(), Reason> {
+        let (slack, reason) = (self.recompute_side(side), Reason::Side(side as u32));
         let infinite_term_count = self.sides[side].infinite_term_count;
         if infinite_term_count == 0 && slack < 0.0 {
-            return Err(Infeasible);
+            return Err(reason);
         }
         if infinite_term_count > 1 {
             return Ok(());
         }
-        let sign = if side.is_multiple_of(2) { 1.0 } else { -1.0 };
-        let starts = &self.problem.rows.starts;
-        for position in starts[side / 2] as usize..starts[side / 2 + 1] as usize {
-            let column = self.problem.rows.indices[position] as usize;
-            let value = sign * self.problem.rows.values[position];
-            let (lower, upper) = (self.lower[column], self.upper[column]);
-            let reference = if value > 0.0 { lower } else { upper };
-            let reference = match infinite_term_count {
-                0 if value.abs() * (upper - lower) > slack => reference,
-                1 if reference.is_infinite() => 0.0,
-                _ => continue,
-            };
-            let limit = derive_bound(reference, value, slack, self.problem.is_integer[column]);
-            self.accept_derived_bound(column, value > 0.0, limit)?;
+        let mut changes = std::mem::take(&mut self.derived_bounds);
+        let ((row, sign, _), mut max_term_range) = (self.get_side(side), 0.0);
+        for (column, value) in row.iter() {
+            let (value, lower, upper) = (sign * value, self.lower[column], self.upper[column]);
+            let mut term_range = value.abs() * (upper - lower);
+            let bound = if value > 0.0 { lower } else { upper };
+            if term_range > slack && (infinite_term_count == 0 || bound.is_infinite()) {
+                let reference = if infinite_term_count == 0 { bound } else { 0.0 };
+                let limit = derive_bound(reference, value, slack, self.problem.is_integer[column]);
+                let change =
+                    BoundChange { column: column as u32, is_upper: value > 0.0, value: limit };
+                if self.is_large_step(change) {
+                    changes.push(change);
+                    term_range = value * (limit - bound);
+                }
+            }
+            max_term_range = if term_range > max_term_range { term_range } else { max_term_range };
         }
-        Ok(())
+        self.sides[side].max_term_range = max_term_range as f32;
+        let result = changes.drain(..).try_for_each(|change| self.push_change(change, reason));
+        self.derived_bounds = changes;
+        result.or(Err(Reason::Decision))
     }
 
-    /// Applies a derived bound if it is a large enough step.
-    fn accept_derived_bound(
-        &mut self,
-        column: usize,
-        is_upper: bool,
-        value: f64,
-    ) -> Result<(), Infeasible> {
+    /// Returns whether a derived bound is worth its propagation.
+    fn is_large_step(&self, BoundChange { column, is_upper, value }: BoundChange) -> bool {
+        let column = column as usize;
         let (lower, upper) = (self.lower[column], self.upper[column]);
         let range = upper - lower;
         let min_step = match (self.problem.is_integer[column], range.is_finite()) {
@@ -323,10 +473,14 @@ impl Domain {
             (false, false) => (0.05 * value.abs()).max(1e-3),
         };
         let step = if is_upper { upper - value } else { value - lower };
-        if step > min_step && value.abs() < MAX_DERIVED_BOUND {
-            self.tighten_bound(BoundChange { column: column as u32, is_upper, value })?;
-        }
-        Ok(())
+        // Only a cycle of rows repeats small steps, so the first ones of a level are accepted.
+        let is_early_step = || {
+            let level_start = self.trail.last().map_or(0, |entry| entry.level_start);
+            let end = self.trail_ends[2 * column + usize::from(is_upper)];
+            end <= level_start || self.trail[end as usize - 1].previous_end <= level_start
+        };
+        (step > min_step || (self.accepts_small_steps && step > 1e-3 && is_early_step()))
+            && value.abs() < MAX_DERIVED_BOUND
     }
 }
 
