@@ -12,6 +12,7 @@ mod exact_leaf;
 mod formulation;
 mod general;
 mod heuristics;
+mod learning;
 mod polish;
 mod pool;
 mod prepare;

@@ -125,6 +125,16 @@ impl Pseudocosts {
         select(&self.overall).add_sample(sample, 16 * MAX_SAMPLE_COUNT);
     }
 
+    /// Initializes the gains of `column` from `source_column` of `source`, as one sample each.
+    pub fn inherit_gains(&self, column: usize, source: &Self, source_column: usize) {
+        for side in Side::BOTH {
+            let mean = source.get_estimate(source_column, side).unit_gain;
+            if mean.sample_count > 0 {
+                self.record_sample(column, side, mean.value.into(), |record| &record.unit_gain);
+            }
+        }
+    }
+
     /// Encodes the gains with the most samples, or returns `None` if there are none.
     pub fn encode(&self) -> Option<Vec<u8>> {
         let mut gains: Vec<(usize, Mean)> = (self.records.iter().enumerate())

@@ -8,7 +8,13 @@ use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State};
 use shunter_tree::{Side, Statistics};
 
-use crate::domain::{BoundChange, Domain, Infeasible};
+use crate::{
+    domain::{BoundChange, Domain, Infeasible},
+    learning::ProofPool,
+};
+
+/// The estimated microseconds per matrix entry that propagation reads.
+const PROPAGATION_ENTRY_WORK: f64 = 0.004;
 
 /// A value closer to an integer is left to rounding. The verifier decides whether that worked.
 pub(crate) const INTEGRALITY_TOLERANCE: f64 = 1e-6;
@@ -50,11 +56,13 @@ pub(crate) struct Relaxation {
     /// May have cuts as further rows. It receives the bounds of integer columns only.
     pub lp: Simplex,
     pub domain: Domain,
+    pub proofs: Option<Box<ProofPool>>,
     pub has_continuous_column: bool,
     solve_count: u64,
     /// The estimated microseconds spent outside `lp`.
     extra_work: f64,
     accounted_iteration_count: u64,
+    accounted_entry_count: u64,
 }
 
 impl Relaxation {
@@ -66,7 +74,9 @@ impl Relaxation {
     pub fn from_parts(problem: &Problem, lp: Simplex, domain: Domain) -> Self {
         Self {
             problem: problem.clone(),
+            accounted_entry_count: domain.get_visited_entry_count(),
             domain,
+            proofs: None,
             accounted_iteration_count: lp.get_iteration_count(),
             lp,
             has_continuous_column: problem.is_integer.contains(&false),
@@ -90,12 +100,15 @@ impl Relaxation {
     pub fn get_work(&self) -> f64 {
         let iteration_count = self.lp.get_iteration_count() - self.accounted_iteration_count;
         (iteration_count + 3 * self.solve_count) as f64 * self.get_iteration_work()
+            + (self.domain.get_visited_entry_count() - self.accounted_entry_count) as f64
+                * PROPAGATION_ENTRY_WORK
             + self.extra_work
     }
 
     pub fn take_work(&mut self) -> f64 {
         let work = self.get_work();
         self.accounted_iteration_count = self.lp.get_iteration_count();
+        self.accounted_entry_count = self.domain.get_visited_entry_count();
         (self.solve_count, self.extra_work) = (0, 0.0);
         work
     }
@@ -164,9 +177,8 @@ impl Relaxation {
     pub fn is_solution_cut_off(&self, trail_length: usize) -> bool {
         let values = self.lp.get_column_values();
         self.domain.iter_changes(trail_length..self.domain.get_trail_length()).any(|change| {
-            let excess = values[change.column as usize] - change.value;
             self.problem.is_integer[change.column as usize]
-                && if change.is_upper { excess } else { -excess } > INTEGRALITY_TOLERANCE
+                && change.get_violation(values[change.column as usize]) > INTEGRALITY_TOLERANCE
         })
     }
 

@@ -3,14 +3,12 @@
 //! A kept column denotes the same variable in both spaces, so a branch carries over unchanged. That
 //! is what lets one process search a leaf of the job's tree on a smaller problem.
 
-use std::ops::Range;
-
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::Presolved;
 use shunter_relax::get_rounding_error_factor;
 use shunter_tree::{Branch, Decision, Exploration};
 
-use crate::domain::Infeasible;
+use crate::domain::{BoundChange, Conflict, Infeasible};
 
 const REMOVED: u32 = u32::MAX;
 
@@ -56,8 +54,17 @@ impl Restriction {
         self.full_columns[restricted_column] as usize
     }
 
+    #[inline]
+    pub fn get_restricted_column(&self, full_column: u32) -> Option<u32> {
+        Some(self.restricted_columns[full_column as usize]).filter(|&column| column != REMOVED)
+    }
+
     /// Returns `rows` of `problem` on the restricted columns, as a problem without other data.
-    pub fn restrict_rows(&self, problem: &Problem, rows: Range<usize>) -> Problem {
+    pub fn restrict_rows(
+        &self,
+        problem: &Problem,
+        rows: impl IntoIterator<Item = usize>,
+    ) -> Problem {
         let mut builder = ProblemBuilder::default();
         for _ in &self.full_columns {
             builder.add_column(0.0, 0.0, 0.0, false);
@@ -112,6 +119,30 @@ impl Restriction {
             }
         }
         Ok(restricted)
+    }
+
+    pub fn expand_conflict(&self, mut conflict: Conflict) -> Conflict {
+        for literal in &mut conflict.literals {
+            literal.column = self.full_columns[literal.column as usize];
+        }
+        conflict
+    }
+
+    /// Drops the literals on removed columns. Returns `None` if a fixed value violates one.
+    pub fn restrict_conflict(&self, conflict: &Conflict) -> Option<Conflict> {
+        let mut literals = Vec::with_capacity(conflict.literals.len());
+        for &literal in &conflict.literals {
+            match self.restricted_columns[literal.column as usize] {
+                REMOVED
+                    if literal.get_violation(self.fixed_values[literal.column as usize]) > 0.0 =>
+                {
+                    return None;
+                }
+                REMOVED => {}
+                column => literals.push(BoundChange { column, ..literal }),
+            }
+        }
+        Some(Conflict { literals, level_count: conflict.level_count })
     }
 
     pub fn expand_branches(&self, exploration: &mut Exploration) {

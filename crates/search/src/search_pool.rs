@@ -185,12 +185,12 @@ impl SearchPool {
 
     /// Returns the branching statistics of this pool for [`Self::import_hints`], if it has any.
     pub fn export_hints(&self) -> Option<Vec<u8>> {
-        self.shared.pseudocosts.encode()
+        crate::learning::export_hints(&self.shared)
     }
 
     /// Merges the branching statistics of another pool. Malformed `bytes` are ignored.
     pub fn import_hints(&self, bytes: &[u8]) {
-        self.shared.pseudocosts.merge_encoded(bytes);
+        crate::learning::import_hints(&self.shared, bytes);
     }
 
     /// Verifies, completes or repairs a start solution in the background. `values` has one entry

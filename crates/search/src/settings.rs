@@ -22,10 +22,16 @@ pub struct Settings {
     pub uses_special_engines: bool,
     /// Whether the root is solved again after its reduced costs have fixed many columns.
     pub uses_restarts: bool,
+    /// A subtree gets its own presolve and cuts after this multiple of their cost was spent in it.
+    pub local_root_work_factor: Option<f64>,
     /// Whether passes under an artificial cutoff raise the bound of a full frontier.
     pub uses_passes: bool,
     /// Whether the duals of pruned nodes propagate at other nodes.
     pub uses_dual_proofs: bool,
+    /// Whether infeasible nodes are analyzed for conflicts.
+    pub learns_conflicts: bool,
+    /// Whether a conflict-driven search without the LP runs beside the tree.
+    pub uses_conflict_search: bool,
     /// Whether the heuristics include those that solve sub-MIPs.
     pub searches_neighbourhoods: bool,
     /// The number of sub-MIPs that enclose this search.
@@ -48,8 +54,11 @@ impl Default for Settings {
             plunge_gap_fraction: 0.5,
             uses_special_engines: true,
             uses_restarts: true,
+            local_root_work_factor: Some(6.0),
             uses_passes: true,
             uses_dual_proofs: true,
+            learns_conflicts: true,
+            uses_conflict_search: true,
             searches_neighbourhoods: true,
             sub_mip_depth: 0,
             witness: None,

@@ -76,8 +76,14 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
         (prepared.get_problem().column_count(), prepared.get_problem().row_count());
     tracing::debug!(column_count, row_count, lattice = ?prepared.get_lattice(), "presolved");
     let rule = CutoffRule { lattice: prepared.get_lattice(), gap, objective_limit, is_counting };
+    let (restart_sender, restart_requests) = mpsc::channel();
+    let on_job_event = move |event| {
+        if matches!(event, shunter_task::JobEvent::RestartTree) {
+            _ = restart_sender.send(());
+        }
+    };
     let config = PoolConfig {
-        job: Some(Arc::new(Job::new(thread_count, true, |_| {}))),
+        job: Some(Arc::new(Job::new(thread_count, true, on_job_event))),
         original: problem.clone(),
         prepared,
         cutoff_rule: rule,
@@ -111,6 +117,15 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
             for ((), assignment) in policy.poll_assignments(bound, result.objective, now) {
                 pool.set_assignment(assignment);
             }
+        }
+        if restart_requests.try_recv().is_ok() {
+            // No checkpoint was taken, so the only held leaf is the root.
+            pool.with_frontier(|frontier| {
+                if !rule.get_cutoff(result.objective).prunes(frontier.get_lowest_bound()) {
+                    result.bound = result.bound.max(frontier.get_lowest_open_bound());
+                    frontier.discard_provisional_subtrees();
+                }
+            });
         }
         if let Ok(event) = events.recv_timeout(report_at.min(time_limit).saturating_sub(now))
             && (matches!(event, SearchEvent::Drained | SearchEvent::GapReached)
@@ -152,7 +167,7 @@ impl SolveResult {
     /// Derives the bound and the status from the tree of a stopped pool.
     fn conclude_search(&mut self, frontier: &mut Frontier, rule: CutoffRule) {
         let is_drained = frontier.queued_count() == 0;
-        let open_bound = frontier.get_lowest_open_bound();
+        let open_bound = frontier.get_lowest_open_bound().max(self.bound);
         let checkpoint = frontier.take_checkpoint();
         for node in checkpoint.refinements.iter().flat_map(|refinement| refinement.subtree.nodes())
         {

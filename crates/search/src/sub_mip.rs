@@ -24,6 +24,7 @@ use crate::{
     PoolConfig, Prepared, SearchEvent, Settings,
     pool::{Shared, ThreadContext, run_thread},
     prepare::declare_slacks_integer,
+    restriction::Restriction,
     root::process_root,
     solve::add_root_leaf,
 };
@@ -45,6 +46,8 @@ pub(crate) struct SubMip<'a> {
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
     pub effort: SubMipEffort,
+    /// Maps the columns of `problem` to those of the pool, whose pseudocosts the search then inherits.
+    pub pool_columns: Option<&'a Restriction>,
     /// See [`shunter_task::SubMip::tree`].
     pub tree: Option<&'a SubMipTree>,
     pub should_cancel: Option<CancelCondition<'a>>,
@@ -84,6 +87,7 @@ impl<'a> SubMip<'a> {
             solved_deadline: None,
             is_general_proof: false,
             effort: SubMipEffort::Solutions,
+            pool_columns: None,
             tree: None,
             should_cancel: None,
         }
@@ -158,6 +162,17 @@ impl<'a> SubMip<'a> {
             }
         };
         let shared = Shared::new(config, Box::new(forward_solution));
+        if let Some((columns, presolved)) = self.pool_columns.zip(shared.prepared.get_presolved()) {
+            for column in 0..presolved.problem.column_count() {
+                if let Some(source) = presolved.postsolve.get_original_column(column) {
+                    shared.pseudocosts.inherit_gains(
+                        column,
+                        &context.shared.pseudocosts,
+                        columns.get_full_column(source),
+                    );
+                }
+            }
+        }
         if let Some(start) = self.start {
             shared.set_incumbent(problem.compute_objective(start), Some(start.into()));
         }

@@ -9,7 +9,10 @@ use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_tree::{Decision, Exploration, SubtreeNode, get_optimality_tolerance};
 
-use crate::{domain::Domain, restriction::Restriction};
+use crate::{
+    domain::{Conflict, Domain},
+    restriction::Restriction,
+};
 
 /// A feasible point, ideally an optimal one, in the columns of the presolved problem.
 #[derive(Clone, Debug, PartialEq)]
@@ -62,6 +65,15 @@ impl Witness {
         Self { values: columns.restrict_values(&self.values).into(), ..*self }
     }
 
+    /// Returns whether the point has the fixed value in each column that `columns` removes.
+    pub(crate) fn has_fixed_values(&self, columns: &Restriction) -> bool {
+        let expanded = columns.expand_values(&columns.restrict_values(&self.values));
+        expanded
+            .iter()
+            .zip(&*self.values)
+            .all(|(fixed, value)| (fixed - value).abs() <= FEASIBILITY_TOLERANCE)
+    }
+
     pub(crate) fn is_inside(&self, domain: &Domain) -> bool {
         let (lower, upper) = domain.get_integer_bounds();
         (self.values.iter().enumerate()).all(|(column, &value)| {
@@ -79,6 +91,15 @@ impl Witness {
 
     pub(crate) fn check_domain(&self, domain: &Domain, step: &str) {
         assert!(self.is_inside(domain), "a fixing in {step} excludes the witness");
+    }
+
+    pub(crate) fn check_conflict(&self, conflict: &Conflict) {
+        let mut literals = conflict.literals.iter();
+        assert!(
+            literals
+                .any(|literal| literal.get_violation(self.values[literal.column as usize]) > 0.0),
+            "{conflict:?} excludes the witness"
+        );
     }
 
     pub(crate) fn check_rows(&self, problem: &Problem, step: &str) {

@@ -54,6 +54,16 @@ impl Basis {
         Self { variable_count, is_basic: empty.clone(), is_at_upper: empty }
     }
 
+    /// Returns the basis in which variable `k` has the status of `sources[k]`, or is basic without one.
+    pub fn select_variables(&self, sources: &[Option<usize>]) -> Self {
+        let mut basis = Self::new(sources.len());
+        for (variable, &source) in sources.iter().enumerate() {
+            basis.is_basic.set(variable, source.is_none_or(|source| self.is_basic(source)));
+            basis.is_at_upper.set(variable, source.is_some_and(|source| self.is_at_upper(source)));
+        }
+        basis
+    }
+
     pub(crate) fn is_basic(&self, variable: usize) -> bool {
         self.is_basic.contains(variable)
     }

@@ -263,6 +263,19 @@ impl Simplex {
         -self.working_set.directions[slot] * self.working_set.reduced_costs[slot]
     }
 
+    /// Returns the fraction of the unfixed nonbasic variables whose reduced cost is 0, after a solve.
+    pub fn get_dual_degeneracy(&self) -> f64 {
+        let (mut degenerate_count, mut count) = (0u32, 0u32);
+        for (&direction, cost) in
+            self.working_set.directions.iter().zip(&self.working_set.reduced_costs)
+        {
+            count += u32::from(direction != 0.0);
+            degenerate_count +=
+                u32::from((direction != 0.0) & (cost.abs() <= 1e-2 * DUAL_TOLERANCE));
+        }
+        f64::from(degenerate_count) / f64::from(count.max(1))
+    }
+
     pub(super) fn find_largest_dual_infeasibility(&self) -> f64 {
         let set = &self.working_set;
         let bounded = -find_smallest_product(&set.directions, &set.reduced_costs);

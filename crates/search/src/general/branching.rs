@@ -8,12 +8,13 @@ use shunter_relax::{CertifiedBound, State};
 use shunter_tree::Side;
 
 use super::{
-    history::{Forecast, History},
+    history::{Forecast, History, ScoreWeights},
     lockstep::GroupProber,
     probing::{Child, Outcome, Prober, SharedProbes, WarmStart},
 };
 use crate::{
     domain::Infeasible,
+    learning::ConflictActivity,
     pool::{Shared, ThreadContext},
     relaxation::{Fractional, Relaxation},
 };
@@ -37,6 +38,10 @@ const FULL_PROBING_ITERATION_COUNT: f64 = 20.0;
 const FULL_PROBING_DENSITY: f64 = 0.2;
 /// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
 const MIN_SHARED_WORK: f64 = 1000.0;
+/// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
+/// is then skipped, and the other scores get the factor below.
+const MAX_DUAL_DEGENERACY: f64 = 0.8;
+const DEGENERATE_SECONDARY_FACTOR: f64 = 100.0;
 
 pub(super) struct Choice {
     pub fractional: Fractional,
@@ -50,6 +55,8 @@ pub(super) struct Brancher {
     shared: Arc<Shared>,
     /// Breaks ties differently in each thread and process.
     tie_break_seed: u64,
+    /// Those of the current node.
+    weights: ScoreWeights,
     strong_iteration_credit: f64,
     mean_node_iteration_count: f64,
     /// The candidates for strong branching, by descending score.
@@ -70,6 +77,7 @@ impl Brancher {
             strong_iteration_credit: credit / (shared.thread_count as f64).sqrt(),
             mean_node_iteration_count: 25.0,
             ranking: Vec::new(),
+            weights: ScoreWeights::default(),
             lockstep: GroupProber::new(),
         }
     }
@@ -87,18 +95,29 @@ impl Brancher {
         relaxation: &mut Relaxation,
         state: &State,
         fractionals: &[Fractional],
+        activity: &ConflictActivity,
         context: &mut dyn SearchContext,
     ) -> Result<Option<Choice>, Infeasible> {
         let uses_lockstep = (self.lockstep.as_mut())
             .is_some_and(|lockstep| lockstep.start_node(relaxation, fractionals.len()));
+        let is_degenerate = relaxation.lp.get_dual_degeneracy() > MAX_DUAL_DEGENERACY;
+        let get_activity =
+            |fractional: &Fractional| activity.get_scores(fractional.column).iter().sum::<f64>();
+        self.weights = ScoreWeights {
+            mean_activity: fractionals.iter().map(get_activity).sum::<f64>()
+                / fractionals.len() as f64,
+            secondary_factor: if is_degenerate { DEGENERATE_SECONDARY_FACTOR } else { 1.0 },
+        };
         let is_probing_fully = uses_lockstep
+            && !is_degenerate
             && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT
             && relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY;
-        let reliability = match (is_probing_fully, self.strong_iteration_credit > 0.0) {
-            (true, _) => u32::MAX,
-            (false, true) => self.shared.settings.reliability,
-            (false, false) => 0,
-        };
+        let reliability =
+            match (is_probing_fully, self.strong_iteration_credit > 0.0 && !is_degenerate) {
+                (true, _) => u32::MAX,
+                (false, true) => self.shared.settings.reliability,
+                (false, false) => 0,
+            };
         let overall = self.history.get_overall_estimate();
         let mut best = Best {
             score: f64::NEG_INFINITY,
@@ -109,7 +128,7 @@ impl Brancher {
         self.ranking.clear();
         for &fractional in fractionals {
             let forecast = self.history.get_forecast(fractional, overall);
-            let score = self.compute_score(fractional, &forecast);
+            let score = self.compute_score(fractional, &forecast, activity);
             if forecast.get_sample_count() < reliability {
                 self.ranking.push((score, fractional));
             } else if score > best.score {
@@ -119,8 +138,14 @@ impl Brancher {
         if !self.ranking.is_empty() {
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
             let work = relaxation.get_work();
-            let is_tightened =
-                self.branch_strongly(relaxation, state, uses_lockstep, &mut best, context);
+            let is_tightened = self.branch_strongly(
+                relaxation,
+                state,
+                uses_lockstep,
+                &mut best,
+                activity,
+                context,
+            );
             if !is_probing_fully {
                 self.strong_iteration_credit -=
                     (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
@@ -143,9 +168,15 @@ impl Brancher {
     }
 
     #[inline]
-    fn compute_score(&self, fractional: Fractional, forecast: &Forecast) -> f64 {
+    fn compute_score(
+        &self,
+        fractional: Fractional,
+        forecast: &Forecast,
+        activity: &ConflictActivity,
+    ) -> f64 {
         let noise = (fractional.column as u64 + 1).wrapping_mul(self.tie_break_seed) >> 54;
-        forecast.compute_score() * (1.0 + 1e-7 * noise as f64)
+        forecast.compute_score(activity.get_scores(fractional.column), self.weights)
+            * (1.0 + 1e-7 * noise as f64)
     }
 
     /// Returns the iteration limit of a child, and the lookahead.
@@ -161,11 +192,17 @@ impl Brancher {
     }
 
     /// Returns whether the probed `fractional` replaced `best`.
-    fn update_best(&self, best: &mut Best, fractional: Fractional, children: [Child; 2]) -> bool {
+    fn update_best(
+        &self,
+        best: &mut Best,
+        fractional: Fractional,
+        children: [Child; 2],
+        activity: &ConflictActivity,
+    ) -> bool {
         let mut forecast =
             self.history.get_forecast(fractional, self.history.get_overall_estimate());
         forecast.gains = children.each_ref().map(|child| child.gain);
-        let score = self.compute_score(fractional, &forecast);
+        let score = self.compute_score(fractional, &forecast, activity);
         let is_better = score > best.score;
         if is_better {
             let child_bounds = children.each_ref().map(|child| child.bound);
@@ -186,6 +223,7 @@ impl Brancher {
         state: &State,
         uses_lockstep: bool,
         best: &mut Best,
+        activity: &ConflictActivity,
         context: &mut dyn SearchContext,
     ) -> Result<bool, Infeasible> {
         let (iteration_limit, lookahead) = self.get_probe_limits(uses_lockstep);
@@ -223,7 +261,7 @@ impl Brancher {
                     }
                     Outcome::Open(children) => {
                         node_bound = node_bound.max(children[0].bound.min(children[1].bound));
-                        if self.update_best(best, fractional, children) {
+                        if self.update_best(best, fractional, children, activity) {
                             failure_count = 0;
                         }
                     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use shunter_relax::Basis;
 
-use crate::{domain::BoundChange, relaxation::Fractional};
+use crate::{domain::BoundChange, relaxation::Fractional, restriction::Restriction};
 
 /// The bound changes of a node and its ancestors. Open nodes share the links that they have in
 /// common. The changes stay valid because the cutoff never rises.
@@ -38,7 +38,21 @@ pub(super) struct BranchingPoint {
 }
 
 pub(crate) struct NodeHint {
+    /// The columns of the root that the other fields refer to.
+    pub(super) columns: Arc<Restriction>,
     pub(super) basis: Basis,
     pub(super) changes: Arc<ChangeChain>,
     pub(super) point: Option<BranchingPoint>,
+}
+
+impl NodeHint {
+    /// Returns the changes in `columns`, those of another root.
+    pub(super) fn convert_changes(&self, columns: &Restriction) -> Arc<ChangeChain> {
+        let convert_change = |change: BoundChange| {
+            let full_column = self.columns.get_full_column(change.column as usize) as u32;
+            Some(BoundChange { column: columns.get_restricted_column(full_column)?, ..change })
+        };
+        let changes = self.changes.iter_changes().filter_map(convert_change).collect();
+        Arc::new(ChangeChain { changes, parent: None })
+    }
 }

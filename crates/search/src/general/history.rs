@@ -16,7 +16,7 @@ const MIN_DISTANCE: f64 = 0.05;
 #[derive(Clone)]
 pub(super) struct History {
     pseudocosts: Arc<Pseudocosts>,
-    columns: Arc<Restriction>,
+    pub columns: Arc<Restriction>,
 }
 
 /// What the statistics say about branching on one fractional column.
@@ -28,13 +28,18 @@ pub(super) struct Forecast {
     pub gains: [f64; 2],
 }
 
+/// What the scores of one node's candidates have in common.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ScoreWeights {
+    /// The mean conflict activity of the candidates.
+    pub mean_activity: f64,
+    /// Multiplies the weight of everything but the objective gain.
+    pub secondary_factor: f64,
+}
+
 impl History {
     pub fn new(pseudocosts: Arc<Pseudocosts>, columns: Arc<Restriction>) -> Self {
         Self { pseudocosts, columns }
-    }
-
-    pub fn get_columns(&self) -> Arc<Restriction> {
-        self.columns.clone()
     }
 
     pub fn record_gain(&self, fractional: Fractional, side: Side, gain: f64) {
@@ -82,10 +87,10 @@ impl Forecast {
         self.estimates[0].unit_gain.sample_count.min(self.estimates[1].unit_gain.sample_count)
     }
 
-    /// The product of the gains decides. Inferences and prune rates order the columns of a
+    /// The product of the gains decides. Conflicts, inferences and prune rates order the columns of a
     /// degenerate LP, whose gains are all zero.
     #[inline]
-    pub fn compute_score(&self) -> f64 {
+    pub fn compute_score(&self, activities: [f64; 2], weights: ScoreWeights) -> f64 {
         let combine = |down: f64, up: f64, mean: f64, floor: f64| {
             let floor = (floor * mean).max(1e-9);
             let product = down.max(floor) * up.max(floor);
@@ -95,7 +100,9 @@ impl Forecast {
         let secondary =
             combine(down.inference_count, up.inference_count, overall.inference_count, 0.1)
                 + combine(down.prune_rate, up.prune_rate, overall.prune_rate, 0.1);
-        combine(gains[0], gains[1], 2.0 * mean_gain, 1e-3) + 1e-4 * secondary
+        let conflicts = combine(activities[0], activities[1], weights.mean_activity + 1e-3, 0.1);
+        combine(gains[0], gains[1], 2.0 * mean_gain, 1e-3)
+            + weights.secondary_factor * (1e-2 * conflicts + 1e-4 * secondary)
     }
 
     /// Prefers the cheaper child, and the up child if it fixes more columns.

@@ -1,47 +1,46 @@
 //! The engine for general problems: propagation and the sparse dual simplex at each node.
 
 mod branching;
+mod dispatch;
 mod hint;
 mod history;
 mod lockstep;
 mod node;
 mod probing;
-mod proofs;
+mod regions;
 mod stack;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use shunter_engine::{NodeEngine, NodeResult, SearchContext, explore_task};
+use shunter_engine::{NodeEngine, NodeResult, SearchContext};
 use shunter_relax::CertifiedBound;
-use shunter_tree::{Decision, Exploration, Hint, Side, Subtree};
+use shunter_tree::{Decision, Hint, Side};
 
-pub(crate) use self::hint::NodeHint;
 use self::{
-    branching::Brancher, hint::BranchingPoint, history::History, proofs::ProofPool,
-    stack::NodeStack,
+    branching::Brancher, dispatch::Workspace, hint::BranchingPoint, history::History,
+    regions::RegionTable, stack::NodeStack,
 };
+pub(crate) use self::{dispatch::Dispatcher, hint::NodeHint};
 use crate::{
     Witness,
     domain::Infeasible,
     formulation::{Formulation, TaskEngine},
+    learning::Learner,
     pool::{Signals, ThreadContext},
-    relaxation::{Fractional, Relaxation, apply_reduced_costs},
-    root::{RootModel, schedule_restart},
+    relaxation::{Fractional, Relaxation},
+    root::{LocalRoot, RootModel, schedule_restart},
 };
-
-/// The estimated microseconds for deriving, storing and undoing one bound change.
-const BOUND_CHANGE_WORK: f64 = 0.1;
 
 /// Returns the formulation that searches `root` with this engine.
 pub(crate) fn create_formulation(root: Arc<RootModel>) -> Formulation {
     let (columns, poll_work) = (root.columns.clone(), 10.0 * root.relaxation.get_iteration_work());
-    let exported_root = root.clone();
+    let regions = Arc::new(RegionTable::new(LocalRoot::new(root.clone())));
     let create_engine = move |context: &mut ThreadContext| -> Box<dyn TaskEngine> {
-        Box::new(GeneralEngine::new(root.clone(), context, context.shared.settings.uses_restarts))
+        Box::new(Dispatcher::new(regions.clone(), context))
     };
     let mut formulation = Formulation::new(columns, poll_work, Box::new(create_engine));
     formulation.is_best_first = true;
-    formulation.root = Some(exported_root);
+    formulation.root = Some(root);
     formulation
 }
 
@@ -58,20 +57,20 @@ impl NodeEntry {
         Self { is_infeasible: false, bound: CertifiedBound::TRIVIAL, origin: None };
 }
 
-pub(crate) struct GeneralEngine {
-    root: Arc<RootModel>,
+struct GeneralEngine {
+    root: Arc<LocalRoot>,
     signals: Arc<Signals>,
     relaxation: Relaxation,
     brancher: Brancher,
-    proofs: Option<ProofPool>,
+    learner: Learner,
     stack: NodeStack,
     entry: NodeEntry,
     task_hint: Option<Hint>,
     fractionals: Vec<Fractional>,
     /// The trail below this length holds in every task.
     root_trail_length: usize,
-    /// The threshold for which the root's reduced costs were last applied.
-    root_threshold: f64,
+    /// Whether the region of the task is the whole problem.
+    is_root_task: bool,
     plunge_gap_fraction: f64,
     has_ended_plunge: bool,
     may_restart: bool,
@@ -80,51 +79,45 @@ pub(crate) struct GeneralEngine {
 }
 
 impl GeneralEngine {
-    pub fn new(root: Arc<RootModel>, context: &mut ThreadContext, may_restart: bool) -> Self {
-        let relaxation = root.relaxation.clone();
+    fn new(
+        Workspace { root, relaxation, learner, witness }: Workspace,
+        context: &mut ThreadContext,
+    ) -> Self {
         Self {
             signals: context.shared.signals.clone(),
             brancher: Brancher::new(
-                History::new(context.shared.pseudocosts.clone(), root.columns.clone()),
+                History::new(context.shared.pseudocosts.clone(), root.model.columns.clone()),
                 context,
             ),
-            proofs: context
-                .shared
-                .settings
-                .uses_dual_proofs
-                .then(|| ProofPool::new(&relaxation.domain)),
+            learner,
             stack: NodeStack::new(&relaxation),
             entry: NodeEntry::UNKNOWN,
             task_hint: None,
             fractionals: Vec::new(),
-            root_trail_length: relaxation.domain.get_trail_length(),
-            root_threshold: f64::MAX,
+            root_trail_length: 0,
+            is_root_task: false,
             plunge_gap_fraction: context.shared.settings.plunge_gap_fraction,
             has_ended_plunge: false,
-            may_restart,
+            may_restart: context.shared.settings.uses_restarts,
             is_restart_due: false,
-            witness: context
-                .shared
-                .get_witness()
-                .map(|witness| witness.restrict_columns(&root.columns)),
+            witness,
             relaxation,
             root,
         }
     }
 
-    /// Applies the root's reduced costs after the threshold fell.
+    /// Tightens the global bounds, and schedules a restart once they fix many columns.
     fn tighten_root(&mut self, context: &mut ThreadContext) -> Result<(), Infeasible> {
-        let (domain, threshold) = (&mut self.relaxation.domain, context.get_threshold());
-        domain.backtrack(self.root_trail_length);
-        if threshold < self.root_threshold {
-            apply_reduced_costs(domain, &self.root.reduced_costs, threshold)?;
-            (self.root_threshold, self.root_trail_length) = (threshold, domain.get_trail_length());
+        self.learner.synchronize_root(&mut self.relaxation, context)?;
+        let domain = &self.relaxation.domain;
+        if domain.get_trail_length() != self.root_trail_length {
+            self.root_trail_length = domain.get_trail_length();
             self.is_restart_due = self.may_restart
                 && !context.is_in_pass()
-                && self.root.is_restart_worthwhile(domain);
+                && self.root.model.is_restart_worthwhile(domain);
         }
-        if self.is_restart_due && !self.root.is_superseded.swap(true, Relaxed) {
-            schedule_restart(context.shared, self.root.clone(), domain.clone());
+        if self.is_restart_due && !self.root.model.is_superseded.swap(true, Relaxed) {
+            schedule_restart(context.shared, self.root.model.clone(), domain.clone());
         }
         Ok(())
     }
@@ -155,6 +148,7 @@ impl GeneralEngine {
                 depth,
                 self.entry.origin.map(|(_, side)| side),
                 &self.relaxation,
+                &self.root,
             ) as Hint),
             None => self.task_hint.clone(),
         };
@@ -162,46 +156,31 @@ impl GeneralEngine {
     }
 }
 
-impl TaskEngine for GeneralEngine {
-    fn explore_task(
-        &mut self,
-        context: &mut ThreadContext,
-        path: &[Decision],
-        hint: Option<&Hint>,
-    ) -> Exploration {
-        if self.tighten_root(context).is_err() {
-            if !context.is_in_pass() {
-                context.shared.raise_root_bound(CertifiedBound::INFEASIBLE);
-            }
-            return Subtree::closed(0).into();
-        }
-        let exploration = explore_task(self, context, path, hint);
-        if std::mem::take(&mut self.has_ended_plunge) {
-            context.retract_node();
-        }
-        // Unbounded integer columns can make a trail far longer than the LP is large.
-        let change_count = self.relaxation.domain.get_trail_length() - self.root_trail_length;
-        context.add_work(self.relaxation.take_work() + BOUND_CHANGE_WORK * change_count as f64);
-        exploration
-    }
-}
-
 impl NodeEngine for GeneralEngine {
     fn load_task(&mut self, path: &[Decision], hint: Option<&Hint>) {
         self.task_hint = hint.cloned();
         let hint = hint.and_then(|hint| hint.downcast_ref::<NodeHint>());
+        let own_hint = hint.filter(|hint| Arc::ptr_eq(&hint.columns, &self.root.columns));
+        let changes = (own_hint.map(|hint| hint.changes.clone()))
+            .or_else(|| Some(hint?.convert_changes(&self.root.columns)));
         let Relaxation { domain, lp, .. } = &mut self.relaxation;
-        domain.backtrack(self.root_trail_length);
-        let mut inherited = hint.iter().flat_map(|hint| hint.changes.iter_changes());
-        let is_feasible = inherited.all(|change| domain.tighten_bound(change).is_ok());
-        self.stack.reset(domain.get_trail_length(), hint.map(|hint| hint.changes.clone()));
+        self.is_root_task = path.is_empty() && self.learner.is_global;
+        // Propagating the path gives reasons to the inherited changes, which shortens conflicts.
+        let (ancestors, last) = path.split_at(path.len().saturating_sub(1));
+        let mut inherited = changes.iter().flat_map(|changes| changes.iter_changes());
+        let is_feasible =
+            ancestors.iter().all(|&decision| domain.tighten_bound(decision.into()).is_ok())
+                && domain.propagate().is_ok()
+                && inherited.all(|change| domain.tighten_bound(change).is_ok())
+                && domain.propagate().is_ok();
+        self.stack.reset(domain.get_trail_length(), changes.clone());
         let is_feasible = is_feasible
-            && path.iter().all(|&decision| domain.tighten_bound(decision.into()).is_ok());
-        match hint {
+            && last.iter().all(|&decision| domain.tighten_bound(decision.into()).is_ok());
+        match own_hint {
             Some(hint) => lp.set_basis(&hint.basis),
-            None => lp.restore_state(&self.root.lp_state),
+            _ => lp.restore_state(&self.root.model.lp_state),
         }
-        let origin = hint.and_then(|hint| hint.point).zip(path.last().map(|last| last.side));
+        let origin = own_hint.and_then(|hint| hint.point).zip(path.last().map(|last| last.side));
         self.entry = NodeEntry { is_infeasible: !is_feasible, origin, ..NodeEntry::UNKNOWN };
     }
 
@@ -214,6 +193,7 @@ impl NodeEngine for GeneralEngine {
             !self.entry.is_infeasible && witness.is_inside(&self.relaxation.domain)
         });
         let result = self.process_node(context).unwrap_or(NodeResult::PRUNED);
+        self.learner.collect_conflicts(&mut self.relaxation.domain);
         if holds_witness {
             self.check_witness(&result, context.get_threshold());
         }
@@ -239,6 +219,11 @@ impl NodeEngine for GeneralEngine {
     }
 
     fn export_hint(&mut self, parent_depth: usize, decision: Decision) -> Option<Hint> {
-        Some(self.stack.export_hint(parent_depth, Some(decision.side), &self.relaxation))
+        Some(self.stack.export_hint(
+            parent_depth,
+            Some(decision.side),
+            &self.relaxation,
+            &self.root,
+        ))
     }
 }

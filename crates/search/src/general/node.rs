@@ -26,7 +26,7 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<NodeResult, Infeasible> {
         self.propagate_entry()?;
-        if let Some(proofs) = &mut self.proofs {
+        if let Some(proofs) = &mut self.relaxation.proofs {
             proofs.propagate(&mut self.relaxation.domain, context.get_threshold())?;
         }
         let mut origin = self.entry.origin;
@@ -84,9 +84,7 @@ impl GeneralEngine {
             return Ok(status);
         }
         self.certify_node(context).inspect_err(|_| {
-            if let Some(proofs) = &mut self.proofs {
-                proofs.analyze_conflict(&mut self.relaxation, status, context.get_threshold());
-            }
+            self.relaxation.learn_from_pruned_node(status, context.get_threshold());
         })?;
         if status != LpStatus::ObjectiveLimit {
             return Ok(status);
@@ -112,15 +110,20 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<Option<NodeResult>, Infeasible> {
         if self.stack.get_depth() == 0 {
-            self.root.publish_node_solution(self.relaxation.lp.get_column_values());
+            self.root.model.publish_node_solution(self.relaxation.lp.get_column_values());
             if self.relaxation.get_iteration_work() > SLOW_ITERATION_WORK {
                 context.raise_task_bound(self.entry.bound.get_value());
             }
         }
         let objective = self.relaxation.lp.get_objective_value();
         let state = self.stack.save_lp_state(&mut self.relaxation);
-        let choice =
-            self.brancher.select_branch(&mut self.relaxation, state, &self.fractionals, context)?;
+        let choice = self.brancher.select_branch(
+            &mut self.relaxation,
+            state,
+            &self.fractionals,
+            &self.learner.activity,
+            context,
+        )?;
         let Some(Choice { fractional, first_side, child_bounds, child_starts }) = choice else {
             return Ok(None);
         };
@@ -223,6 +226,12 @@ impl GeneralEngine {
         child_starts: [Option<Arc<State>>; 2],
     ) -> NodeResult {
         branching.child_bounds = branching.child_bounds.map(|bound| bound.max(self.entry.bound));
+        if self.is_root_task && self.stack.get_depth() == 0 {
+            let (domain, problem) = (&self.relaxation.domain, &self.relaxation.problem);
+            (domain.iter_changes(self.root_trail_length..domain.get_trail_length()))
+                .filter(|change| problem.is_integer[change.column as usize])
+                .for_each(|change| self.learner.record_global_bound(change));
+        }
         self.stack.push_frame(&self.relaxation, point, branching.child_bounds, child_starts);
         NodeResult::Branched(branching)
     }

@@ -149,6 +149,7 @@ impl Prober {
         }
         let bound = relaxation.certify_bound(context);
         if bound.get_value() > context.get_threshold() {
+            relaxation.learn_from_pruned_node(status, context.get_threshold());
             Err(Infeasible)
         } else {
             Ok(Child { gain, bound, start: None })
@@ -179,7 +180,7 @@ impl SharedStep for Batch {
     }
 
     fn run_part(&self, context: &mut ThreadContext) {
-        context.columns = Some(self.prober.history.get_columns());
+        context.columns = Some(self.prober.history.columns.clone());
         let mut relaxation = self.relaxation.clone();
         let mut lockstep = GroupProber::new().filter(|_| self.prober.uses_lockstep);
         while !context.has_queued_work()

@@ -6,7 +6,7 @@ use shunter_relax::{Basis, CertifiedBound, State};
 use shunter_tree::Side;
 
 use super::hint::{BranchingPoint, ChangeChain, NodeHint};
-use crate::relaxation::Relaxation;
+use crate::{relaxation::Relaxation, root::LocalRoot};
 
 /// The memory for saved factorizations. Shallower frames fall back on their basis.
 const STATE_BUDGET_BYTES: usize = 32 << 20;
@@ -108,6 +108,7 @@ impl NodeStack {
         depth: usize,
         side: Option<Side>,
         relaxation: &Relaxation,
+        root: &LocalRoot,
     ) -> Arc<NodeHint> {
         let linked_count = self.frames[..=depth].partition_point(|frame| frame.changes.is_some());
         for index in linked_count..=depth {
@@ -125,6 +126,11 @@ impl NodeStack {
             .and_then(|side| child_starts[side as usize].as_ref())
             .map_or(basis, |state| state.get_basis());
         let changes = changes.clone().expect("the frames up to `depth` are linked");
-        Arc::new(NodeHint { basis: basis.clone(), changes, point: *point })
+        Arc::new(NodeHint {
+            columns: root.columns.clone(),
+            basis: basis.clone(),
+            changes,
+            point: *point,
+        })
     }
 }

@@ -9,8 +9,9 @@ use shunter_tree::Side;
 
 use super::locks::Locks;
 use crate::{
+    learning::{ConflictLimits, Learner},
     pool::{Heuristic, ThreadContext},
-    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation, apply_reduced_costs},
+    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
     root::RootModel,
 };
 
@@ -66,14 +67,15 @@ impl Heuristic for Diving {
 
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
         context.columns = Some(self.root.columns.clone());
-        let mut relaxation = self.root.relaxation.clone();
-        let threshold = context.get_threshold();
-        if apply_reduced_costs(&mut relaxation.domain, &self.root.reduced_costs, threshold).is_ok()
-        {
+        let (mut learner, mut relaxation) =
+            Learner::new(context.shared, &self.root, ConflictLimits::TREE);
+        if learner.synchronize_root(&mut relaxation, context).is_ok() {
             let is_first = call_index == 0 && context.shared.seed == 0;
             let incumbent = context.get_incumbent_values().unwrap_or_default();
             self.run_dive(context, &mut relaxation, &incumbent, if is_first { 0.0 } else { 1.0 });
         }
+        learner.collect_conflicts(&mut relaxation.domain);
+        learner.publish_conflicts(context);
         context.add_work(relaxation.take_work());
     }
 }
@@ -126,6 +128,9 @@ impl Diving {
                 };
                 if status == LpStatus::Optimal {
                     break;
+                }
+                if is_feasible && status == LpStatus::Infeasible {
+                    relaxation.learn_conflict_from_lp(status, context.get_threshold());
                 }
                 backtrack_count += 1;
                 relaxation.domain.backtrack(trail_length);

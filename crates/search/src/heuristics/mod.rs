@@ -1,5 +1,6 @@
 //! The primal heuristics that a pool schedules between its tasks.
 
+mod conflict_search;
 mod diving;
 mod jump;
 mod locks;
@@ -12,6 +13,7 @@ use shunter_model::Problem;
 
 pub(crate) use self::neighbourhood::NeighbourhoodSizes;
 use self::{
+    conflict_search::ConflictSearch,
     diving::{DiveRule, Diving},
     jump::JumpSearch,
     locks::Locks,
@@ -24,6 +26,9 @@ use crate::{
     root::RootModel,
 };
 
+/// With more columns, one assignment takes too long to learn from conflicts.
+const MAX_CONFLICT_SEARCH_COLUMN_COUNT: usize = 100_000;
+
 /// Makes the heuristics that need an LP solution start from `root`.
 pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
     let locks = Arc::new(Locks::new(&root.relaxation.problem));
@@ -33,6 +38,9 @@ pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
     if shared.settings.searches_neighbourhoods {
         let create_search = |kind| Arc::new(NeighbourhoodSearch { root: root.clone(), kind }) as _;
         heuristics.splice(1..1, Neighbourhood::ALL.map(create_search));
+    }
+    if is_conflict_search_enabled(shared, &root.relaxation.problem) {
+        heuristics.push(Arc::new(ConflictSearch::new(root.clone())));
     }
     shared.update_state(|state| {
         heuristics.into_iter().for_each(|heuristic| state.heuristics.register_heuristic(heuristic));
@@ -53,4 +61,23 @@ pub(crate) fn register_lp_free_heuristics(
             state.heuristics.register_heuristic(propagation);
         });
     }
+}
+
+/// Starts the conflict-driven search without an LP solution, for the threads that wait for one.
+pub(crate) fn register_conflict_search(
+    shared: &Shared,
+    problem: &Problem,
+    create_root: impl FnOnce() -> RootModel,
+) {
+    if shared.thread_count > 1 && is_conflict_search_enabled(shared, problem) {
+        let search = Arc::new(ConflictSearch::new(Arc::new(create_root())));
+        shared.update_state(|state| state.heuristics.register_heuristic(search));
+    }
+}
+
+fn is_conflict_search_enabled(Shared { settings, .. }: &Shared, problem: &Problem) -> bool {
+    settings.uses_conflict_search
+        && settings.sub_mip_depth == 0
+        && problem.column_count() <= MAX_CONFLICT_SEARCH_COLUMN_COUNT
+        && problem.is_integer.contains(&true)
 }

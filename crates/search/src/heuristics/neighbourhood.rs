@@ -90,6 +90,11 @@ impl Heuristic for NeighbourhoodSearch {
         has_solution || self.kind == Neighbourhood::Rens
     }
 
+    /// Only RINS follows the LP solutions of the tree. The improvement tasks have neighbourhoods like the others.
+    fn get_weight(&self, _has_solution: bool) -> f64 {
+        if self.kind == Neighbourhood::Rins { 3.0 } else { 1.0 }
+    }
+
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
         let root = &*self.root;
         context.columns = Some(root.columns.clone());
@@ -108,8 +113,9 @@ impl Heuristic for NeighbourhoodSearch {
         let (submit_solution, shared) = (context.create_solution_sink(), context.shared.clone());
         let merger = Mutex::new(Merger { base: reference, columns: root.columns.clone(), shared });
         let is_merged = self.kind != Neighbourhood::Rens;
-        let end = SubMip::new(context, &root.relaxation.problem, (&lower, &upper), work_limit)
-            .solve(context, move |values| {
+        let sub_mip = SubMip::new(context, &root.relaxation.problem, (&lower, &upper), work_limit);
+        let end =
+            SubMip { pool_columns: Some(&root.columns), ..sub_mip }.solve(context, move |values| {
                 let merged = is_merged.then(|| merger.lock().merge_step(values)).flatten();
                 submit_solution(values);
                 merged.map(|merged| submit_solution(&merged));

@@ -26,6 +26,7 @@ use crate::{
     atomic_float::AtomicFloat,
     formulation::Formulation,
     heuristics::NeighbourhoodSizes,
+    learning::ConflictLog,
     polish::{Polisher, refine_solution},
     pseudocosts::Pseudocosts,
 };
@@ -196,6 +197,7 @@ pub(crate) struct Shared {
     pub seed: u64,
     pub thread_count: usize,
     pub pseudocosts: Arc<Pseudocosts>,
+    pub conflicts: ConflictLog,
     pub neighbourhood_sizes: NeighbourhoodSizes,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
@@ -258,6 +260,7 @@ impl Shared {
         let shared = Arc::new(Self {
             original: config.original,
             pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
+            conflicts: ConflictLog::default(),
             prepared: config.prepared,
             settings: config.settings,
             seed: config.seed,

@@ -3,7 +3,7 @@
 use shunter_cuts::{RootLoopOptions, Separator};
 use shunter_engine::SearchContext;
 use shunter_presolve::Presolved;
-use shunter_relax::{LpStatus, Simplex};
+use shunter_relax::{Certificate, LpStatus, Simplex};
 
 use super::RootInput;
 use crate::{
@@ -15,6 +15,10 @@ use crate::{
 /// The work for the cuts of a sub-MIP in simplex iterations, which is a few dozen nodes.
 const SUB_MIP_ITERATION_COUNT: f64 = 500.0;
 
+/// The limits for the cuts of a subtree. The work is in estimated microseconds.
+const LOCAL_ROUND_LIMIT: usize = 10;
+const LOCAL_WORK_LIMIT: f64 = 500_000.0;
+
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
 /// `on_round` sees the solution of each round, and returns whether to go on.
 pub(super) fn separate_cuts(
@@ -23,12 +27,7 @@ pub(super) fn separate_cuts(
     relaxation: &mut Relaxation,
     on_round: &mut dyn FnMut(&mut Simplex, &Domain) -> bool,
 ) -> Result<(), Infeasible> {
-    let Presolved { problem, cliques, implications, is_implied_integer, .. } = &*input.presolved;
-    // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
-    let is_slack_cut = |row| row >= problem.row_count() && relaxation.lp.is_row_basic(row);
-    let is_removed: Vec<_> =
-        (0..relaxation.lp.get_problem().row_count()).map(is_slack_cut).collect();
-    relaxation.lp.remove_rows(&is_removed);
+    remove_slack_cuts(relaxation);
     if relaxation.solve_lp(context) != LpStatus::Optimal {
         return Ok(());
     }
@@ -40,14 +39,50 @@ pub(super) fn separate_cuts(
     if context.shared.settings.limits_cut_work {
         options.work_limit = SUB_MIP_ITERATION_COUNT * relaxation.get_iteration_work();
     }
+    let shared = context.shared;
+    run_rounds(context, input, relaxation, &options, &mut |lp, domain, certificate| {
+        if !certificate.uses_tolerance {
+            shared.raise_root_bound(certificate.bound);
+        }
+        on_round(lp, domain)
+    })
+}
+
+/// Adds a few rounds of cuts that hold within the domain of `relaxation`, whose LP is optimal.
+pub(super) fn separate_local_cuts(
+    context: &mut ThreadContext,
+    input: &RootInput,
+    relaxation: &mut Relaxation,
+) -> Result<(), Infeasible> {
+    let options = RootLoopOptions {
+        round_limit: context.shared.settings.cut_round_limit.min(LOCAL_ROUND_LIMIT),
+        objective_limit: context.get_threshold().next_up(),
+        work_limit: LOCAL_WORK_LIMIT,
+        ..RootLoopOptions::default()
+    };
+    run_rounds(context, input, relaxation, &options, &mut |_, _, _| true)
+}
+
+/// The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
+pub(super) fn remove_slack_cuts(Relaxation { problem, lp, .. }: &mut Relaxation) {
+    let is_slack_cut = |row| row >= problem.row_count() && lp.is_row_basic(row);
+    let is_removed: Vec<_> = (0..lp.get_problem().row_count()).map(is_slack_cut).collect();
+    lp.remove_rows(&is_removed);
+}
+
+fn run_rounds(
+    context: &mut ThreadContext,
+    input: &RootInput,
+    relaxation: &mut Relaxation,
+    options: &RootLoopOptions,
+    on_round: &mut dyn FnMut(&mut Simplex, &Domain, Certificate) -> bool,
+) -> Result<(), Infeasible> {
+    let Presolved { cliques, implications, is_implied_integer, .. } = &*input.presolved;
     let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));
     let mut finish_round = |lp: &mut Simplex| {
         let threshold = context.get_threshold();
         let certificate = lp.certify(threshold.next_up());
-        if !certificate.uses_tolerance {
-            context.shared.raise_root_bound(certificate.bound);
-        }
-        let should_continue = on_round(lp, domain);
+        let should_continue = on_round(lp, domain, certificate);
         fixing = apply_reduced_costs(domain, lp.get_reduced_costs(), threshold);
         domain.drain_changed_columns(|column, lower, upper| {
             lp.set_column_bounds(column, lower, upper)
@@ -55,7 +90,7 @@ pub(super) fn separate_cuts(
         fixing.is_ok() && should_continue
     };
     let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
-        .run_root_loop(lp, &options, &|| context.should_stop(), &mut finish_round);
+        .run_root_loop(lp, options, &|| context.should_stop(), &mut finish_round);
     context.add_work(result.work);
     fixing
 }

@@ -12,9 +12,11 @@ mod dense_guard;
 mod diophantine;
 mod exchange;
 mod knapsack;
+mod local;
 mod model;
 mod portable;
 mod race;
+mod restart;
 mod special;
 mod unbounded;
 
@@ -26,11 +28,17 @@ use std::{
 use shunter_engine::SearchContext;
 use shunter_relax::{CertifiedBound, LpStatus};
 
-pub(crate) use self::{conflict::report_conflict, exchange::RootExchange, model::RootModel};
+pub(crate) use self::{
+    conflict::report_conflict,
+    exchange::RootExchange,
+    local::{Derivation, LocalRoot},
+    model::RootModel,
+    restart::schedule_restart,
+};
 use self::{model::RootInput, race::CutRace};
 use crate::{
     count::CountEngine,
-    domain::{Domain, Infeasible},
+    domain::Infeasible,
     formulation::Formulation,
     general, heuristics,
     pool::{Shared, ThreadContext},
@@ -83,31 +91,12 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
                 presolved: presolved.clone(),
                 columns,
                 cuts: None,
+                basis: None,
                 should_separate: shared.settings.cut_round_limit > 0,
             },
         )
     };
     publish_result(shared, result);
-}
-
-/// Solves the root again within `domain`, while the other threads search with the old formulation.
-pub(crate) fn schedule_restart(shared: &Shared, root: Arc<RootModel>, domain: Domain) {
-    schedule_root(shared, move |shared| {
-        root.restrict_to_domain(&domain, &shared.signals.is_finished)
-    });
-}
-
-fn schedule_root(
-    shared: &Shared,
-    create_input: impl FnOnce(&Shared) -> Result<RootInput, Infeasible> + Send + 'static,
-) {
-    let job = move |context: &mut ThreadContext| {
-        let input = create_input(context.shared);
-        let result =
-            input.map_err(RootEnd::from).and_then(|input| build_formulation(context, input));
-        publish_result(context.shared, result);
-    };
-    shared.update_state(|state| state.jobs.push_back(Box::new(job)));
 }
 
 fn publish_result(shared: &Shared, result: Result<Formulation, RootEnd>) {
@@ -158,6 +147,9 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     relaxation.lp.set_seed(shared.seed);
     relaxation.domain.propagate()?;
     heuristics::register_lp_free_heuristics(shared, problem, &input.columns);
+    heuristics::register_conflict_search(shared, problem, || {
+        RootModel::new(input, &mut relaxation.clone())
+    });
     let status = solve_root_lp(context, &mut relaxation)?;
     shared.update_state(|state| {
         if !std::mem::replace(&mut state.has_simplex_root, true) && state.formulation.is_some() {

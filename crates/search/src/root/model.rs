@@ -2,13 +2,14 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, Presolved, presolve_with_bounds};
-use shunter_relax::{ReducedCosts, State};
+use shunter_relax::{Basis, ReducedCosts, State};
 
 use crate::{
     domain::{Domain, Infeasible},
@@ -27,6 +28,8 @@ pub(crate) struct RootInput {
     pub columns: Arc<Restriction>,
     /// Its rows are the cuts of an earlier root.
     pub cuts: Option<Problem>,
+    /// The basis of an earlier root.
+    pub basis: Option<Basis>,
     /// False once cuts have turned out not to pay.
     pub should_separate: bool,
 }
@@ -43,7 +46,38 @@ impl RootInput {
         let presolved =
             presolve_with_bounds(problem, &lower, &upper, &options, stop).or(Err(Infeasible))?;
         let columns = Arc::new(Restriction::from_presolved(&presolved));
-        Ok(Self { presolved: Arc::new(presolved), columns, cuts: None, should_separate: true })
+        Ok(Self {
+            presolved: Arc::new(presolved),
+            columns,
+            cuts: None,
+            basis: None,
+            should_separate: true,
+        })
+    }
+
+    /// As [`Self::from_domain`], and keeps the cuts and as much as possible of the basis.
+    pub fn from_relaxation(
+        Relaxation { problem, lp, .. }: &Relaxation,
+        domain: &Domain,
+        stop: &AtomicBool,
+    ) -> Result<Self, Infeasible> {
+        let (input, with_cuts) = (Self::from_domain(problem, domain, stop)?, lp.get_problem());
+        let (columns, restricted) = (&input.columns, &input.presolved.problem);
+        let has_kept_column = |&row: &usize| {
+            with_cuts
+                .get_row(row)
+                .indices
+                .iter()
+                .any(|&column| columns.get_restricted_column(column).is_some())
+        };
+        let cut_rows = (problem.row_count()..with_cuts.row_count()).filter(has_kept_column);
+        let rows =
+            match_rows(problem, restricted, columns).into_iter().chain(cut_rows.clone().map(Some));
+        let sources = ((0..restricted.column_count())
+            .map(|column| Some(columns.get_full_column(column))))
+        .chain(rows.map(|row| Some(problem.column_count() + row?)));
+        let basis = Some(lp.get_basis().select_variables(&Vec::from_iter(sources)));
+        Ok(Self { cuts: Some(columns.restrict_rows(with_cuts, cut_rows)), basis, ..input })
     }
 
     pub fn create_relaxation(&self) -> Relaxation {
@@ -52,6 +86,7 @@ impl RootInput {
             let get_cut = |row| (cuts.row_lower[row], cuts.row_upper[row], cuts.get_row(row));
             relaxation.lp.add_rows((0..cuts.row_count()).map(get_cut));
         }
+        self.basis.iter().for_each(|basis| relaxation.lp.set_basis(basis));
         relaxation
     }
 }
@@ -69,7 +104,8 @@ pub(crate) struct RootModel {
     pub is_superseded: AtomicBool,
     /// [`RootInput::should_separate`] for a restart.
     pub should_separate: AtomicBool,
-
+    /// The column count of the root on which the current tree began.
+    pub tree_column_count: AtomicUsize,
     node_solution: Mutex<Vec<f64>>,
 }
 
@@ -91,6 +127,7 @@ impl RootModel {
             relaxation: relaxation.clone(),
             columns: input.columns.clone(),
             presolved: input.presolved.clone(),
+            tree_column_count: problem.column_count().into(),
             is_superseded: AtomicBool::new(false),
             should_separate: AtomicBool::new(input.should_separate),
             lp_state,
@@ -101,6 +138,7 @@ impl RootModel {
     pub fn get_input(&self) -> RootInput {
         let (presolved, columns) = (self.presolved.clone(), self.columns.clone());
         RootInput {
+            basis: None,
             presolved,
             columns,
             cuts: None,
@@ -133,17 +171,25 @@ impl RootModel {
         domain: &Domain,
         stop: &AtomicBool,
     ) -> Result<RootInput, Infeasible> {
-        let problem = &self.relaxation.problem;
-        let RootInput { presolved, columns: restriction, .. } =
-            RootInput::from_domain(problem, domain, stop)?;
-        let with_cuts = self.relaxation.lp.get_problem();
-        Ok(RootInput {
-            cuts: Some(
-                restriction.restrict_rows(with_cuts, problem.row_count()..with_cuts.row_count()),
-            ),
-            columns: Arc::new(self.columns.compose(&restriction)),
-            presolved,
-            should_separate: self.should_separate.load(Relaxed),
-        })
+        let input = RootInput::from_relaxation(&self.relaxation, domain, stop)?;
+        let columns = Arc::new(self.columns.compose(&input.columns));
+        Ok(RootInput { columns, should_separate: self.should_separate.load(Relaxed), ..input })
     }
+}
+
+/// Returns for each row of `restricted` a distinct row of `problem` that has the same kept columns.
+fn match_rows(
+    problem: &Problem,
+    restricted: &Problem,
+    columns: &Restriction,
+) -> Vec<Option<usize>> {
+    let mut rows_by_support = FxHashMap::<Vec<u32>, Vec<usize>>::default();
+    for row in (0..problem.row_count()).rev() {
+        let indices = problem.get_row(row).indices.iter();
+        let support = indices.filter_map(|&column| columns.get_restricted_column(column));
+        rows_by_support.entry(support.collect()).or_default().push(row);
+    }
+    (0..restricted.row_count())
+        .map(|row| rows_by_support.get_mut(restricted.get_row(row).indices)?.pop())
+        .collect()
 }

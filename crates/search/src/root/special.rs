@@ -8,7 +8,7 @@ use shunter_tree::{Decision, Exploration, Hint};
 use super::model::{RootInput, RootModel};
 use crate::{
     formulation::{Formulation, TaskEngine, UniformEngine},
-    general::{GeneralEngine, NodeHint},
+    general::{Dispatcher, NodeHint},
     pool::ThreadContext,
 };
 
@@ -45,11 +45,11 @@ impl Fallback {
 }
 
 /// The hint of a leaf that the special engine gave up on.
-struct NeedsGeneralEngine;
+struct NeedsDispatcher;
 
 struct EngineWithFallback<Engine> {
     special: UniformEngine<Engine>,
-    general: Option<GeneralEngine>,
+    general: Option<Dispatcher>,
     fallback: Arc<Fallback>,
 }
 
@@ -60,8 +60,8 @@ impl<Engine: NodeEngine> TaskEngine for EngineWithFallback<Engine> {
         path: &[Decision],
         hint: Option<&Hint>,
     ) -> Exploration {
-        if hint.is_some_and(|hint| hint.is::<NeedsGeneralEngine>() || hint.is::<NodeHint>()) {
-            let create_engine = || GeneralEngine::new(self.fallback.get_root(), context, false);
+        if hint.is_some_and(|hint| hint.is::<NeedsDispatcher>() || hint.is::<NodeHint>()) {
+            let create_engine = || Dispatcher::without_restarts(self.fallback.get_root(), context);
             return self
                 .general
                 .get_or_insert_with(create_engine)
@@ -69,7 +69,7 @@ impl<Engine: NodeEngine> TaskEngine for EngineWithFallback<Engine> {
         }
         let mut exploration = self.special.explore_task(context, path, hint);
         for leaf in exploration.open_leaves.iter_mut().filter(|leaf| leaf.is_unsolvable) {
-            (leaf.hint, leaf.is_unsolvable) = (Some(Arc::new(NeedsGeneralEngine) as Hint), false);
+            (leaf.hint, leaf.is_unsolvable) = (Some(Arc::new(NeedsDispatcher) as Hint), false);
         }
         exploration
     }

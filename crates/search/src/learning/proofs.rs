@@ -3,7 +3,7 @@
 //! The duals `y` of a pruned node give `(c - A'y) x <= threshold - y'b`, and a Farkas ray gives the
 //! same without `c` and the threshold. That row holds at every point of interest, whatever `y` is.
 
-use shunter_model::FEASIBILITY_TOLERANCE;
+use shunter_model::{FEASIBILITY_TOLERANCE, SparseVector};
 use shunter_relax::{LpStatus, get_rounding_error_factor};
 
 use crate::{
@@ -16,6 +16,7 @@ const MAX_PROOF_COUNT: usize = 200;
 const MAX_AGE: u32 = 100;
 
 /// `sum(value * x[column]) <= limit`, on integer columns, less the threshold if `uses_threshold`.
+#[derive(Clone)]
 struct Proof {
     /// Each term is `value * (x - reference)`, which is not negative.
     terms: Vec<Term>,
@@ -32,7 +33,8 @@ struct Term {
 }
 
 /// The proofs of one thread.
-pub(super) struct ProofPool {
+#[derive(Clone)]
+pub(crate) struct ProofPool {
     proofs: Vec<Proof>,
     /// Bounds that hold in every task, for all columns.
     lower: Vec<f64>,
@@ -49,30 +51,57 @@ impl ProofPool {
         Self { proofs: Vec::new(), lower, upper, reduced_costs: Vec::new(), credit: 100.0 }
     }
 
-    /// Learns from a node whose LP ended with `status` and was pruned.
-    pub fn analyze_conflict(
+    pub fn tighten_global_bounds(&mut self, changes: impl Iterator<Item = BoundChange>) {
+        for change in changes {
+            let bounds = if change.is_upper { &mut self.upper } else { &mut self.lower };
+            bounds[change.column as usize] = change.value;
+        }
+    }
+
+    /// Learns from a node whose LP ended with `status` and was pruned, as often as that has paid.
+    fn learn_from_pruned_node(
         &mut self,
         relaxation: &mut Relaxation,
         status: LpStatus,
         threshold: f64,
     ) {
-        self.credit += 0.02;
-        if self.credit < 1.0 || self.proofs.len() >= MAX_PROOF_COUNT {
+        self.credit += if status == LpStatus::Infeasible { 1.0 } else { 0.02 };
+        if self.credit < 1.0 {
             return;
         }
         self.credit -= 1.0;
+        let max_length = 30 + relaxation.problem.column_count() / 4;
+        if let Some(proof) = self.analyze_lp(relaxation, status, threshold)
+            && proof.terms.len() <= max_length
+            && self.proofs.len() < MAX_PROOF_COUNT
+        {
+            self.proofs.push(proof);
+        }
+    }
+
+    /// Returns the proof that prunes the node, after the domain has learned a conflict from it.
+    fn analyze_lp(
+        &mut self,
+        relaxation: &mut Relaxation,
+        status: LpStatus,
+        threshold: f64,
+    ) -> Option<Proof> {
         let uses_threshold = status != LpStatus::Infeasible;
         let multipliers = match uses_threshold {
             true => relaxation.lp.get_row_duals().to_vec(),
             false => relaxation.lp.get_farkas_ray().to_vec(),
         };
-        let max_length = 30 + relaxation.problem.column_count() / 4;
-        if let Some(proof) = self.build_proof(relaxation, &multipliers, uses_threshold)
-            && proof.terms.len() <= max_length
-            && proof.compute_slack(&relaxation.domain, threshold) < 0.0
-        {
-            self.proofs.push(proof);
-        }
+        let proof = self.build_proof(relaxation, &multipliers, uses_threshold)?;
+        let violation = -proof.compute_slack(&relaxation.domain, threshold);
+        (violation > 0.0).then(|| {
+            let (indices, values): (Vec<_>, Vec<_>) =
+                proof.terms.iter().map(|term| (term.column, term.value)).unzip();
+            relaxation.domain.analyze_violated_row(
+                SparseVector { indices: &indices, values: &values },
+                violation,
+            );
+            proof
+        })
     }
 
     /// Returns `None` if a column with a possibly nonzero reduced cost lacks the bound for it.
@@ -151,6 +180,24 @@ impl ProofPool {
             }
         }
         domain.propagate()
+    }
+}
+
+impl Relaxation {
+    /// See [`ProofPool::learn_from_pruned_node`].
+    pub fn learn_from_pruned_node(&mut self, status: LpStatus, threshold: f64) {
+        if let Some(mut proofs) = self.proofs.take() {
+            proofs.learn_from_pruned_node(self, status, threshold);
+            self.proofs = Some(proofs);
+        }
+    }
+
+    /// Learns a conflict from an LP that ended with `status`, and keeps no proof.
+    pub fn learn_conflict_from_lp(&mut self, status: LpStatus, threshold: f64) {
+        if let Some(mut proofs) = self.proofs.take() {
+            proofs.analyze_lp(self, status, threshold);
+            self.proofs = Some(proofs);
+        }
     }
 }
 

@@ -1,0 +1,75 @@
+//! Compares the tree's optional features with a search without them, on models that need a tree.
+//!
+//! `SHUNTER_SEED_COUNT` sets the number of models.
+
+use std::sync::atomic::AtomicBool;
+
+use rand::{Rng, SeedableRng, seq::index::sample};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_search::{
+    PrepareOptions, Settings, SolveOptions, SolveStatus, Witness, prepare, solve,
+};
+
+const COLUMN_COUNT: usize = 36;
+
+/// Returns a feasible model with narrow ranged rows.
+fn generate_problem(seed: u64) -> Problem {
+    let (mut builder, mut point) = (ProblemBuilder::default(), Vec::new());
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+    for column in 0..COLUMN_COUNT {
+        let (upper, is_integer) =
+            (if column % 4 == 0 { 5 } else { 1 }, column >= seed as usize % 4);
+        builder.add_column(random.random_range(-50..50).into(), 0.0, upper.into(), is_integer);
+        point.push(f64::from(random.random_range(0..=upper)));
+    }
+    for _ in 0..14 {
+        let columns = sample(random, COLUMN_COUNT, 9).into_iter();
+        let entries = Vec::from_iter(
+            columns.map(|column| (column, f64::from(random.random_range(-9..9)) + 0.5)),
+        );
+        let activity: f64 = entries.iter().map(|&(column, value)| value * point[column]).sum();
+        builder.add_row(activity - 2.0, activity + 2.0, entries);
+    }
+    builder.build()
+}
+
+#[test]
+fn local_roots_and_conflicts_keep_the_optimum() {
+    let stop = AtomicBool::new(false);
+    let mut node_count = 0;
+    for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(24, |count| count.parse().unwrap()) {
+        let problem = generate_problem(seed);
+        let settings = Settings {
+            local_root_work_factor: None,
+            uses_conflict_search: false,
+            learns_conflicts: false,
+            ..Settings::default()
+        };
+        let expected = solve(&problem, &SolveOptions { settings, ..SolveOptions::default() });
+        let prepared = prepare(&problem, &PrepareOptions::default(), &stop);
+        let values = prepared.reduce_solution(&expected.values.expect("the model is feasible"));
+        let settings = Settings {
+            local_root_work_factor: Some(0.001),
+            heuristic_share: [0.0, 0.06, 3.0][seed as usize % 3],
+            searches_neighbourhoods: false,
+            uses_special_engines: false,
+            plunge_gap_fraction: 0.0,
+            witness: Witness::new(prepared.get_problem(), values),
+            ..Settings::default()
+        };
+        let options = SolveOptions {
+            seed,
+            settings,
+            thread_count: if seed % 5 == 0 { 3 } else { 1 },
+            max_open_node_count: if seed % 7 == 0 { 8 } else { 10_000 },
+            ..SolveOptions::default()
+        };
+        let result = solve(&problem, &options);
+        assert_eq!(result.status, SolveStatus::Optimal, "seed {seed}");
+        let difference = result.objective.unwrap() - expected.objective.unwrap();
+        assert!(difference.abs() < 1e-3, "seed {seed}: difference={difference}");
+        node_count += result.statistics.node_count;
+    }
+    assert!(node_count > 1000, "node_count={node_count} is too low to build local roots");
+}
