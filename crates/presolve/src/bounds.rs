@@ -77,9 +77,13 @@ impl WorkingProblem<'_> {
     fn absorb_continuous_singleton(&mut self, row: usize, activity: &RowActivity) -> bool {
         let (column, coefficient) = self.iterate_row(row).next().expect("the row has length 1");
         let (state, error) = (&self.columns[column], self.rows[row].error);
+        // The rounding of the coefficient does not move a bound of 0.
+        let sides = [self.rows[row].lower, self.rows[row].upper];
+        let needs_tolerance = activity.carried_tolerance > error
+            && sides.into_iter().any(|side| side != 0.0 && side.is_finite());
         if state.is_integral()
             || error > 0.1 * FEASIBILITY_TOLERANCE
-            || activity.carried_tolerance > error && (state.length > 1 || coefficient.abs() < 1.0)
+            || needs_tolerance && (state.length > 1 || coefficient.abs() < 1.0)
         {
             return false;
         }

@@ -105,7 +105,10 @@ impl WorkingProblem<'_> {
         let mut is_integral = is_integer(equality.upper / pivot);
         for &(other, value) in &equality.entries {
             let ratio = value / pivot;
-            largest_ratio = largest_ratio.max(ratio.abs());
+            // A row that only defines `column`, such as the total cost, amplifies no integer's error.
+            if state.length > 1 || self.columns[other as usize].kind != Kind::Integer {
+                largest_ratio = largest_ratio.max(ratio.abs());
+            }
             is_integral &= self.columns[other as usize].is_integral() && is_integer(ratio);
             if ratio.abs() < 1e-6 || !is_accurate(state.cost * ratio) {
                 return false;
