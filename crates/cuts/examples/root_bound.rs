@@ -18,6 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         |kind: &CutKind| arguments.len() == 1 || arguments.contains(&format!("{kind:?}"));
     let options = RootLoopOptions {
         kinds: CutKind::ALL.into_iter().filter(is_selected).collect(),
+        is_concurrent: true,
         ..RootLoopOptions::default()
     };
     let start = Instant::now();

@@ -119,6 +119,11 @@ impl Accumulator {
         self.add_term(point, point.problem.column_count() + row, -weight);
     }
 
+    #[inline]
+    pub fn get_coefficient(&self, variable: usize) -> f64 {
+ self.coefficients[variable]
+}
+
     pub fn iterate_terms(&self) -> impl Iterator<Item = (usize, f64)> {
         self.support
             .iter()

@@ -13,6 +13,20 @@ use crate::{
 
 const MINIMUM_EFFICACY: f64 = 1e-4;
 
+/// A work limit that grows while its separator finds cuts.
+pub struct Budget {
+    start_work: u64,
+    start_cut_count: usize,
+}
+
+impl Budget {
+    pub fn is_exhausted(&self, generator: &Generator) -> bool {
+        let cut_count = (generator.cuts.len() - self.start_cut_count) as f64;
+        let factor = (0.25 + 0.1 * cut_count).min(4.0);
+        generator.should_stop(self.start_work + (factor * generator.work_budget as f64) as u64)
+    }
+}
+
 pub struct Generator<'a> {
     pub point: &'a Point<'a>,
     pub bounds: TightestBounds<'a>,
@@ -51,6 +65,10 @@ impl<'a> Generator<'a> {
     /// Returns the work count at which one separator that starts now has to stop.
     pub fn get_work_limit(&self) -> u64 {
         self.get_work() + self.work_budget
+    }
+
+    pub fn create_budget(&self) -> Budget {
+        Budget { start_work: self.get_work(), start_cut_count: self.cuts.len() }
     }
 
     pub fn get_work(&self) -> u64 {

@@ -16,6 +16,9 @@ mod blocks;
 mod clique;
 mod clusters;
 mod cut;
+mod cycles;
+mod descent;
+mod network;
 mod elimination;
 mod flow_cover;
 mod generator;
@@ -36,6 +39,8 @@ mod zero_half;
 
 pub use approximate::{ApproximateSolution, SeparationMethod};
 pub use clusters::partition_rows;
+#[macro_export]
+macro_rules! knob { ($n:expr,$d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())); *V }} }
 pub use cut::Cut;
 pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
@@ -51,11 +56,13 @@ pub enum CutKind {
     ZeroHalf,
     ImpliedBound,
     Local,
+    Network,
+    Cycle,
 }
 
 impl CutKind {
     /// The kinds of the simplex loop. Only [`Separator::separate_solution`] finds local cuts.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::KnapsackCover,
         Self::Clique,
         Self::MixedIntegerRounding,
@@ -63,15 +70,17 @@ impl CutKind {
         Self::FlowCover,
         Self::ZeroHalf,
         Self::ImpliedBound,
+ Self::Network,
+ Self::Cycle,
     ];
 }
 
 /// A set of [`CutKind`]s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CutKinds(u8);
+pub struct CutKinds(u16);
 
 impl CutKinds {
-    pub const ALL: Self = Self(u8::MAX);
+    pub const ALL: Self = Self(u16::MAX);
 
     pub fn contains(self, kind: CutKind) -> bool {
         self.0 >> kind as u8 & 1 == 1

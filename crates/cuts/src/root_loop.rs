@@ -18,6 +18,8 @@ pub struct RootLoopOptions {
     /// No round starts after this much [`RootLoopResult::work`].
     pub work_limit: f64,
     pub kinds: CutKinds,
+    /// Whether other threads search meanwhile, so that the loop can afford slow progress.
+    pub is_concurrent: bool,
 }
 
 impl Default for RootLoopOptions {
@@ -27,6 +29,7 @@ impl Default for RootLoopOptions {
             objective_limit: f64::INFINITY,
             work_limit: 30e6,
             kinds: CutKinds::ALL,
+ is_concurrent: false,
         }
     }
 }
@@ -68,7 +71,8 @@ impl Separator<'_> {
         self.assume_objective_limit(simplex.get_problem(), options.objective_limit);
         while progress.get_round_count() < options.round_limit
             && self.work < options.work_limit
-            && !progress.has_stalled(options.objective_limit, self.work)
+            && (!progress.has_stalled(options.objective_limit, self.work)
+ || options.is_concurrent && !progress.has_converged(options.objective_limit, self.work))
         {
             self.effort = progress.choose_effort();
             let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
@@ -117,7 +121,7 @@ impl Separator<'_> {
         self.select_cuts(
             cuts,
             &self.create_point(simplex.get_problem(), simplex),
-            SIMPLEX_PARALLELISM_LIMIT,
+crate::knob!("PAR",SIMPLEX_PARALLELISM_LIMIT) as f32,
         )
     }
 

@@ -204,7 +204,7 @@ impl WorkingProblem<'_> {
                 continue;
             }
             let pivots = self.list_pivot_rows(column);
-            if pivots.is_empty() || !self.is_implied_free(column, &mut activities) {
+            if pivots.is_empty() || self.is_switch(column) || !self.is_implied_free(column, &mut activities) {
                 continue;
             }
             for (row, side) in pivots {
@@ -254,6 +254,15 @@ impl WorkingProblem<'_> {
         pivots.sort_by_key(|&(row, _)| self.rows[row].length);
         pivots.truncate(3);
         pivots
+    }
+
+    /// Returns whether the binary `column` bounds a continuous one, in a row that the cuts rely on.
+    fn is_switch(&self, column: usize) -> bool {
+        let is_variable_bound = |(row, _): (usize, f64)| {
+            self.rows[row].length == 2
+                && self.iterate_row(row).any(|entry| self.columns[entry.0].kind != Kind::Integer)
+        };
+        self.columns[column].is_binary() && self.iterate_column(column).any(is_variable_bound)
     }
 
     fn is_implied_free(&mut self, column: usize, activities: &mut ActivityCache) -> bool {
