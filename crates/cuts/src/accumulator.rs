@@ -121,8 +121,8 @@ impl Accumulator {
 
     #[inline]
     pub fn get_coefficient(&self, variable: usize) -> f64 {
- self.coefficients[variable]
-}
+        self.coefficients[variable]
+    }
 
     pub fn iterate_terms(&self) -> impl Iterator<Item = (usize, f64)> {
         self.support

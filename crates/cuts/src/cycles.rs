@@ -29,22 +29,36 @@ fn list_edges(point: &Point, model_row_count: usize) -> FxHashMap<usize, Vec<Edg
     let (problem, mut edges) = (point.problem, FxHashMap::<usize, Vec<Edge>>::default());
     for row in (0..model_row_count).filter(|&row| problem.get_row(row).len() <= 4) {
         let list_entries = |is_integer: bool| {
-            problem.get_row(row).iter().filter(move |entry| problem.is_integer[entry.0] == is_integer)
+            problem
+                .get_row(row)
+                .iter()
+                .filter(move |entry| problem.is_integer[entry.0] == is_integer)
         };
         let mut continuous = list_entries(false);
-        let (Some(first), Some(second), None) = (continuous.next(), continuous.next(), continuous.next())
+        let (Some(first), Some(second), None) =
+            (continuous.next(), continuous.next(), continuous.next())
         else {
             continue;
         };
         if first.1 != -second.1 {
             continue;
         }
-        let activity: f64 = list_entries(true).map(|(column, value)| value * point.variables[column].value).sum();
-        let period = list_entries(true).fold(0.0f64, |period, entry| period.max((entry.1 / first.1).abs()));
+        let activity: f64 =
+            list_entries(true).map(|(column, value)| value * point.variables[column].value).sum();
+        let period =
+            list_entries(true).fold(0.0f64, |period, entry| period.max((entry.1 / first.1).abs()));
         let slack = point.get_row_variable(row).get_bound_distance() / first.1.abs();
         for ((tail, _), (head, value)) in [(first, second), (second, first)] {
             let (weight, integer_value) = (1.0 / value, activity / value);
-            edges.entry(tail).or_default().push(Edge { tail, head, row, weight, integer_value, period, slack });
+            edges.entry(tail).or_default().push(Edge {
+                tail,
+                head,
+                row,
+                weight,
+                integer_value,
+                period,
+                slack,
+            });
         }
     }
     edges
@@ -56,7 +70,8 @@ fn close_cycle(tree: &FxHashMap<usize, Option<Edge>>, edge: Edge) -> Vec<(Edge, 
         std::iter::successors(tree[&node], |edge| tree[&edge.tail]).collect()
     };
     let (mut forward, mut backward) = (list_path(edge.tail), list_path(edge.head));
-    while forward.last().zip(backward.last()).is_some_and(|(first, second)| first.row == second.row) {
+    while forward.last().zip(backward.last()).is_some_and(|(first, second)| first.row == second.row)
+    {
         forward.pop();
         backward.pop();
     }
@@ -68,16 +83,21 @@ fn close_cycle(tree: &FxHashMap<usize, Option<Edge>>, edge: Edge) -> Vec<(Edge, 
 fn is_promising(cycle: &[(Edge, f64)]) -> bool {
     let period = cycle.iter().fold(0.0f64, |period, entry| period.max(entry.0.period));
     let value = cycle.iter().map(|(edge, sign)| sign * edge.integer_value).sum::<f64>() / period;
-    (value - value.round()).abs() > 0.01 && cycle.iter().map(|entry| entry.0.slack).sum::<f64>() < period
+    (value - value.round()).abs() > 0.01
+        && cycle.iter().map(|entry| entry.0.slack).sum::<f64>() < period
 }
 
 impl Generator<'_> {
     /// Rounds the fundamental cycles of small shortest-path trees, in which slack is length.
     pub fn separate_cycles(&mut self, model_row_count: usize, rotation: usize) {
         let edges = list_edges(self.point, model_row_count);
-        let is_fractional = |edge: &Edge| edge.period > 0.0 && self.point.has_fractional_column[edge.row];
-        let mut roots: Vec<usize> =
-            edges.iter().filter(|entry| entry.1.iter().any(is_fractional)).map(|entry| *entry.0).collect();
+        let is_fractional =
+            |edge: &Edge| edge.period > 0.0 && self.point.has_fractional_column[edge.row];
+        let mut roots: Vec<usize> = edges
+            .iter()
+            .filter(|entry| entry.1.iter().any(is_fractional))
+            .map(|entry| *entry.0)
+            .collect();
         if roots.is_empty() {
             return;
         }
@@ -105,15 +125,26 @@ impl Generator<'_> {
                     self.work += 10;
                     if !tree.contains_key(&edge.head) {
                         let length = edge.slack + period * random.random_range(0.01..0.05);
-                        heap.push(Reverse(((f64::from_bits(distance) + length).to_bits(), node, Some(index))));
+                        heap.push(Reverse((
+                            (f64::from_bits(distance) + length).to_bits(),
+                            node,
+                            Some(index),
+                        )));
                     } else if parent.is_some_and(|parent| parent.row != edge.row) {
                         let cycle = close_cycle(&tree, edge);
                         self.work += 10 * cycle.len() as u64;
                         let mut rows: Vec<usize> = cycle.iter().map(|entry| entry.0.row).collect();
                         rows.sort_unstable();
                         if is_promising(&cycle) && seen_cycles.insert(rows) {
-                            let multipliers: Vec<_> = cycle.iter().map(|(edge, sign)| (edge.row, sign * edge.weight)).collect();
-                            self.separate_multipliers(&multipliers, CutKind::Cycle, &mut aggregation);
+                            let multipliers: Vec<_> = cycle
+                                .iter()
+                                .map(|(edge, sign)| (edge.row, sign * edge.weight))
+                                .collect();
+                            self.separate_multipliers(
+                                &multipliers,
+                                CutKind::Cycle,
+                                &mut aggregation,
+                            );
                         }
                     }
                 }

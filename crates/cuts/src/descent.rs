@@ -12,7 +12,10 @@ impl Generator<'_> {
         let (point, problem) = (self.point, self.point.problem);
         let get_distance = |column: usize| match problem.is_integer[column] {
             true => 0.0,
-            false => self.bounds.get_slack(point, column, 1.0).min(self.bounds.get_slack(point, column, -1.0)),
+            false => self
+                .bounds
+                .get_slack(point, column, 1.0)
+                .min(self.bounds.get_slack(point, column, -1.0)),
         };
         let distances: Vec<f64> = (0..problem.column_count()).map(get_distance).collect();
         let (mut aggregation, budget) = (Accumulator::new(point), self.create_budget());
@@ -31,7 +34,9 @@ impl Generator<'_> {
                 aggregation.clear();
                 aggregation.add_row_identity(point, start, 1.0);
                 for _ in 1..crate::knob!("DL", 6) as usize {
-                    let Some((row, weight)) = self.find_best_row(&aggregation, &distances, model_row_count, &used_rows) else {
+                    let Some((row, weight)) =
+                        self.find_best_row(&aggregation, &distances, model_row_count, &used_rows)
+                    else {
                         break;
                     };
                     used_rows.push(row);
@@ -43,15 +48,32 @@ impl Generator<'_> {
     }
 
     /// Returns the row and weight that cancel a continuous column with the least loss.
-    fn find_best_row(&mut self, aggregation: &Accumulator, distances: &[f64], model_row_count: usize, used_rows: &[usize]) -> Option<(usize, f64)> {
+    fn find_best_row(
+        &mut self,
+        aggregation: &Accumulator,
+        distances: &[f64],
+        model_row_count: usize,
+        used_rows: &[usize],
+    ) -> Option<(usize, f64)> {
         let (problem, mut best) = (self.point.problem, (f64::INFINITY, None));
         for (column, coefficient) in aggregation.iterate_terms() {
-            if distances.get(column).is_none_or(|distance| distance * coefficient.abs() <= TOLERANCE) {
+            if distances
+                .get(column)
+                .is_none_or(|distance| distance * coefficient.abs() <= TOLERANCE)
+            {
                 continue;
             }
-            for (row, value) in problem.get_column(column).iter().take_while(|entry| entry.0 < model_row_count).take(50) {
+            for (row, value) in problem
+                .get_column(column)
+                .iter()
+                .take_while(|entry| entry.0 < model_row_count)
+                .take(50)
+            {
                 let (entries, weight) = (problem.get_row(row), -coefficient / value);
-                if used_rows.contains(&row) || entries.len() > ROW_LENGTH_LIMIT || !(1e-5..1e5).contains(&weight.abs()) {
+                if used_rows.contains(&row)
+                    || entries.len() > ROW_LENGTH_LIMIT
+                    || !(1e-5..1e5).contains(&weight.abs())
+                {
                     continue;
                 }
                 self.work += 2 + entries.len() as u64 / 2;

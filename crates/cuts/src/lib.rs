@@ -18,7 +18,6 @@ mod clusters;
 mod cut;
 mod cycles;
 mod descent;
-mod network;
 mod elimination;
 mod flow_cover;
 mod generator;
@@ -28,6 +27,7 @@ mod local;
 mod magnitudes;
 mod mir;
 mod mixed_knapsack;
+mod network;
 mod point;
 mod pool;
 mod progress;
@@ -40,7 +40,14 @@ mod zero_half;
 pub use approximate::{ApproximateSolution, SeparationMethod};
 pub use clusters::partition_rows;
 #[macro_export]
-macro_rules! knob { ($n:expr,$d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())); *V }} }
+macro_rules! knob {
+    ($n:expr,$d:expr) => {{
+        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())
+        });
+        *V
+    }};
+}
 pub use cut::Cut;
 pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
@@ -55,9 +62,9 @@ pub enum CutKind {
     FlowCover,
     ZeroHalf,
     ImpliedBound,
-    Local,
     Network,
     Cycle,
+    Local,
 }
 
 impl CutKind {
@@ -70,8 +77,8 @@ impl CutKind {
         Self::FlowCover,
         Self::ZeroHalf,
         Self::ImpliedBound,
- Self::Network,
- Self::Cycle,
+        Self::Network,
+        Self::Cycle,
     ];
 }
 

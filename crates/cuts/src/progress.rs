@@ -60,9 +60,10 @@ impl Progress {
 
     /// A test over more rounds than [`Self::has_stalled`], because a degenerate LP gains in steps.
     pub fn has_converged(&self, objective_limit: f64, work: f64) -> bool {
-        let affordable_count = (crate::knob!("CW",1e6) * self.get_round_count() as f64 / work) as usize;
-        let round_count = affordable_count.clamp(2, crate::knob!("CR",15) as usize);
-        let share = crate::knob!("CS",0.005) * (1.0 + work / 2e6);
+        let affordable_count =
+            (crate::knob!("CW", 1e6) * self.get_round_count() as f64 / work) as usize;
+        let round_count = affordable_count.clamp(2, crate::knob!("CR", 15) as usize);
+        let share = crate::knob!("CS", 0.005) * (1.0 + work / 2e6);
         round_count <= self.get_round_count()
             && self.get_gain(round_count) <= share * self.estimate_gap(objective_limit)
     }
@@ -73,8 +74,7 @@ impl Progress {
         let round_count =
             if work > EXPENSIVE_WORK * self.0.len() as f64 { 1 } else { STALL_ROUND_COUNT };
         let share = STALL_SHARE_LIMIT.min(INITIAL_STALL_SHARE * (1.0 + work / STALL_WORK));
-        let required_rate =
-            share * self.estimate_gap(objective_limit) / STALL_ROUND_COUNT as f64;
+        let required_rate = share * self.estimate_gap(objective_limit) / STALL_ROUND_COUNT as f64;
         round_count <= self.get_round_count()
             && self.get_gain(round_count) <= required_rate * round_count as f64
     }

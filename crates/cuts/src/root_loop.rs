@@ -29,7 +29,7 @@ impl Default for RootLoopOptions {
             objective_limit: f64::INFINITY,
             work_limit: 30e6,
             kinds: CutKinds::ALL,
- is_concurrent: false,
+            is_concurrent: false,
         }
     }
 }
@@ -72,7 +72,8 @@ impl Separator<'_> {
         while progress.get_round_count() < options.round_limit
             && self.work < options.work_limit
             && (!progress.has_stalled(options.objective_limit, self.work)
- || options.is_concurrent && !progress.has_converged(options.objective_limit, self.work))
+                || options.is_concurrent
+                    && !progress.has_converged(options.objective_limit, self.work))
         {
             self.effort = progress.choose_effort();
             let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
@@ -121,7 +122,7 @@ impl Separator<'_> {
         self.select_cuts(
             cuts,
             &self.create_point(simplex.get_problem(), simplex),
-crate::knob!("PAR",SIMPLEX_PARALLELISM_LIMIT) as f32,
+            crate::knob!("PAR", SIMPLEX_PARALLELISM_LIMIT) as f32,
         )
     }
 

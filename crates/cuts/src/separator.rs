@@ -51,7 +51,7 @@ pub struct Separator<'a> {
     pub(crate) cliques: Cow<'a, CliqueTable>,
     pub(crate) variable_bounds: Vec<VariableBound>,
     /// Detected in the first round of the simplex loop.
- pub(crate) network: Option<Network>,
+    pub(crate) network: Option<Network>,
 }
 
 impl<'a> Separator<'a> {
@@ -75,7 +75,7 @@ impl<'a> Separator<'a> {
             round_count: 0,
             work: 0.0,
             effort: 1.0,
- network: None,
+            network: None,
             witness: None,
             model_nonzero_count: problem.nonzero_count(),
             magnitudes: compute_magnitudes(problem, f64::INFINITY),
@@ -121,19 +121,32 @@ impl<'a> Separator<'a> {
         let mut generator =
             Generator::new(&point, &self.variable_bounds, kinds, work_budget, should_stop);
         let longest_row = (0..self.model_row_count).map(|row| problem.get_row(row).len()).max();
-        generator.length_limit = generator.length_limit.max(crate::knob!("LL",5) as usize * longest_row.unwrap_or(0));
+        generator.length_limit =
+            generator.length_limit.max(crate::knob!("LL", 5) as usize * longest_row.unwrap_or(0));
         self.run_row_separators(&mut generator, simplex.get_row_duals(), self.round_count);
         if kinds.contains(CutKind::MixedIntegerRounding) {
             generator.separate_by_descent(self.model_row_count, self.round_count);
         }
         if kinds.contains(CutKind::Network) {
-            let create_network = || Network::new(&problem, self.model_row_count, &self.variable_bounds);
-            generator.separate_network(self.network.get_or_insert_with(create_network), self.round_count);
+            let create_network =
+                || Network::new(&problem, self.model_row_count, &self.variable_bounds);
+            generator.separate_network(
+                self.network.get_or_insert_with(create_network),
+                self.round_count,
+            );
         }
         if kinds.contains(CutKind::Cycle) {
             generator.separate_cycles(self.model_row_count, self.round_count);
         }
-        if crate::knob!("SP",0)>0.0 && self.round_count>8 { generator.separate_splits(self.model_row_count, crate::knob!("SP",0) as usize, &mut <rand_xoshiro::Xoshiro256PlusPlus as rand::SeedableRng>::seed_from_u64(self.round_count as u64)); }
+        if crate::knob!("SP", 0) > 0.0 && self.round_count > 8 {
+            generator.separate_splits(
+                self.model_row_count,
+                crate::knob!("SP", 0) as usize,
+                &mut <rand_xoshiro::Xoshiro256PlusPlus as rand::SeedableRng>::seed_from_u64(
+                    self.round_count as u64,
+                ),
+            );
+        }
         if kinds.contains(CutKind::Gomory) {
             let positions = list_fractional_positions(&point, simplex.get_basic_variables());
             generator.separate_tableau_rows(&positions, &mut |position| {

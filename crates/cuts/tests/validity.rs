@@ -93,6 +93,47 @@ fn generate_large_coefficient_problem(seed: u64) -> Problem {
     builder.build()
 }
 
+/// Returns a fixed-charge network with supplies, external arcs, shared switches and open arcs.
+fn generate_network_problem(seed: u64) -> Problem {
+    const NODE_COUNT: usize = 5;
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let (mut builder, mut nodes) = (ProblemBuilder::default(), vec![Vec::new(); NODE_COUNT]);
+    for upper in [1.0, 1.0, 1.0, 1.0, 2.0] {
+        builder.add_column(f64::from(rng.random_range(5..30)), 0.0, upper, true);
+    }
+    for arc in 0..10 {
+        let flow = builder.add_column(f64::from(rng.random_range(0..4)), 0.0, INFINITY, false);
+        let head = arc % NODE_COUNT;
+        let tail = rng.random_range(0..=arc.min(NODE_COUNT - 1));
+        nodes[head].push((flow, if tail == head { 1.5 } else { 1.0 }));
+        nodes[tail].extend((tail != head).then_some((flow, -1.0)));
+        let (first, capacity) = (rng.random_range(0..5), [6.0, 40.0][rng.random_range(0..2)]);
+        let switches = (0..[0, 1, 1, 2][rng.random_range(0..4)])
+            .map(|offset| ((first + offset) % 5, -capacity));
+        if switches.len() > 0 {
+            builder.add_row(-INFINITY, 0.0, switches.chain([(flow, 1.0)]));
+        }
+    }
+    for entries in nodes {
+        let demand = f64::from(rng.random_range(-2..8)) / 2.0;
+        builder.add_row(demand, if rng.random_bool(0.7) { demand } else { INFINITY }, entries);
+    }
+    builder.build()
+}
+
+/// Returns a periodic timetable of four events.
+fn generate_periodic_problem(seed: u64) -> Problem {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut draw = |maximum: u32| f64::from(rng.random_range(0..=maximum));
+    let mut builder = ProblemBuilder::default();
+    (0..4).for_each(|_| _ = builder.add_column(draw(8) - 4.0, 0.0, 59.0, false));
+    for (tail, head) in [(0, 1), (1, 2), (2, 3), (3, 0), (0, 2)] {
+        let (offset, lower) = (builder.add_column(draw(200), 0.0, 1.0, true), draw(25));
+        builder.add_row(lower, lower + draw(33), [(head, 1.0), (tail, -1.0), (offset, 60.0)]);
+    }
+    builder.build()
+}
+
 fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simplex)> {
     let seed_count = std::env::var("SHUNTER_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
     let problems = (0..seed_count).flat_map(|seed| {
@@ -103,6 +144,10 @@ fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simple
             ),
             (format!("structured seed {seed}"), generate_structured_problem(seed)),
             (format!("large seed {seed}"), generate_large_coefficient_problem(seed)),
+            match seed % 2 {
+                0 => (format!("network seed {seed}"), generate_network_problem(seed)),
+                _ => (format!("periodic seed {seed}"), generate_periodic_problem(seed)),
+            },
         ]
     });
     problems.filter_map(|(label, problem)| {

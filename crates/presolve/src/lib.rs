@@ -17,6 +17,7 @@ mod bounds;
 mod clique_merging;
 mod cliques;
 mod columns;
+mod congruences;
 mod convex_hull;
 mod disjoint_sets;
 mod dominated_columns;

@@ -73,7 +73,10 @@ impl WorkingProblem<'_> {
             if self.steps.len() > first_step {
                 self.propagate_changes()?;
             }
-            self.break_symmetry();
+            if self.break_symmetry() {
+                self.propagate_changes()?;
+                self.run_rounds(&mut probing)?;
+            }
         }
         Ok(probing.implications)
     }
@@ -127,7 +130,10 @@ impl WorkingProblem<'_> {
     ) -> Outcome {
         let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
         match reduction {
-            Reduction::Doubletons => self.substitute_doubletons()?,
+            Reduction::Doubletons => {
+                self.substitute_doubletons()?;
+                self.apply_congruences()?;
+            }
             Reduction::ParallelRows => self.merge_parallel_rows()?,
             Reduction::SwitchedColumns | Reduction::DominatedColumns
                 if !self.allows_dual_reductions() => {}

@@ -204,7 +204,10 @@ impl WorkingProblem<'_> {
                 continue;
             }
             let pivots = self.list_pivot_rows(column);
-            if pivots.is_empty() || self.is_switch(column) || !self.is_implied_free(column, &mut activities) {
+            if pivots.is_empty()
+                || self.is_switch(column)
+                || !self.is_implied_free(column, &mut activities)
+            {
                 continue;
             }
             for (row, side) in pivots {

@@ -30,14 +30,20 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(problem: &Problem, model_row_count: usize, variable_bounds: &[VariableBound]) -> Self {
+    pub fn new(
+        problem: &Problem,
+        model_row_count: usize,
+        variable_bounds: &[VariableBound],
+    ) -> Self {
         let mut network = Self::default();
         let mut is_candidate: Vec<bool> =
             (0..model_row_count).map(|row| is_flow_row(problem, row)).collect();
         for row in 0..model_row_count {
             is_candidate[row] = is_candidate[row] && !network.add_switch_row(problem, row);
         }
-        for bound in variable_bounds.iter().filter(|bound| bound.sign > 0.0 && bound.constant <= 0.0) {
+        for bound in
+            variable_bounds.iter().filter(|bound| bound.sign > 0.0 && bound.constant <= 0.0)
+        {
             if problem.column_lower[bound.integer_column] == 0.0 {
                 network.add_switch([bound.column], [bound.integer_column]);
             }
@@ -72,10 +78,15 @@ impl Network {
         chosen
     }
 
-    fn add_switch(&mut self, flows: impl IntoIterator<Item = usize>, switch: impl IntoIterator<Item = usize>) {
+    fn add_switch(
+        &mut self,
+        flows: impl IntoIterator<Item = usize>,
+        switch: impl IntoIterator<Item = usize>,
+    ) {
         let start = self.switch_columns.len();
         self.switch_columns.extend(switch.into_iter().map(|column| column as u32));
-        self.switches.extend(flows.into_iter().map(|flow| (flow, start..self.switch_columns.len())));
+        self.switches
+            .extend(flows.into_iter().map(|flow| (flow, start..self.switch_columns.len())));
     }
 
     /// Adds `row` if it has the form `flows <= capacities * integers`, and returns whether it does.
@@ -86,7 +97,11 @@ impl Network {
             _ => return false,
         };
         let list_columns = |sign: f64| {
-            problem.get_row(row).iter().filter(move |entry| sign * entry.1 > 0.0).map(|entry| entry.0)
+            problem
+                .get_row(row)
+                .iter()
+                .filter(move |entry| sign * entry.1 > 0.0)
+                .map(|entry| entry.0)
         };
         let is_switch = list_columns(-sign).count() <= MAX_SWITCH_LENGTH
             && list_columns(-sign).all(|column| problem.is_integer[column]);
@@ -117,8 +132,13 @@ impl Network {
                         self.arcs[arc as usize].opposite = Some(position);
                     }
                     self.arcs.push(Arc { column: column as u32, coefficient, opposite });
-                    let neighbors = column_rows[column].into_iter().flatten().filter(|entry| !is_visited[entry.0]);
-                    queue.extend(neighbors.map(|(other, value)| (other, -(coefficient * value).signum())));
+                    let neighbors = column_rows[column]
+                        .into_iter()
+                        .flatten()
+                        .filter(|entry| !is_visited[entry.0]);
+                    queue.extend(
+                        neighbors.map(|(other, value)| (other, -(coefficient * value).signum())),
+                    );
                 }
                 self.nodes.push((row, sign));
                 self.arc_starts.push(self.arcs.len());

@@ -39,7 +39,10 @@ impl<'a> NodeSet<'a> {
                 None => {}
             }
         }
-        self.reach_masks.iter_mut().filter(|mask| **mask & predecessors != 0).for_each(|mask| *mask |= reached);
+        self.reach_masks
+            .iter_mut()
+            .filter(|mask| **mask & predecessors != 0)
+            .for_each(|mask| *mask |= reached);
         self.positions[node] = Some(self.members.len() as u8);
         self.members.push(node);
         self.reach_masks.push(reached);
@@ -55,7 +58,11 @@ impl<'a> NodeSet<'a> {
             }
             sum
         };
-        self.members.iter().copied().zip(self.reach_masks.iter().map(sum_demands)).filter(|entry| entry.1 > 0.0)
+        self.members
+            .iter()
+            .copied()
+            .zip(self.reach_masks.iter().map(sum_demands))
+            .filter(|entry| entry.1 > 0.0)
     }
 
     /// Returns the share of the net demand that the entering arcs cannot meet.
@@ -82,7 +89,8 @@ impl<'a> NodeSet<'a> {
             let openness = self.flow.switches[arc.column as usize].1.min(1.0);
             is_usable.then(|| (openness + 1e-9 * self.flow.get_flow(arc), other))
         };
-        let scores = self.members.iter().flat_map(|&node| &self.support[node]).filter_map(score_arc);
+        let scores =
+            self.members.iter().flat_map(|&node| &self.support[node]).filter_map(score_arc);
         scores.max_by(|first, second| first.0.total_cmp(&second.0)).map(|best| best.1)
     }
 
@@ -90,9 +98,15 @@ impl<'a> NodeSet<'a> {
         self.iterate_reached_demands().flat_map(move |(node, reached)| {
             let is_counted = |arc: &&Arc| {
                 self.flow.is_inflow(arc)
-                    && (self.get_opposite_position(arc).is_none() || self.flow.get_flow(arc) <= TOLERANCE)
+                    && (self.get_opposite_position(arc).is_none()
+                        || self.flow.get_flow(arc) <= TOLERANCE)
             };
-            self.flow.network.get_arcs(node).iter().filter(is_counted).map(move |arc| (arc, reached))
+            self.flow
+                .network
+                .get_arcs(node)
+                .iter()
+                .filter(is_counted)
+                .map(move |arc| (arc, reached))
         })
     }
 }
@@ -111,7 +125,8 @@ impl Generator<'_> {
             reach_masks: Vec::new(),
         };
         let (mut aggregation, budget) = (Accumulator::new(self.point), self.create_budget());
-        for (&sink, follows_outflows) in sinks.iter().flat_map(|sink| [(sink, false), (sink, true)]) {
+        for (&sink, follows_outflows) in sinks.iter().flat_map(|sink| [(sink, false), (sink, true)])
+        {
             if budget.is_exhausted(self) {
                 break;
             }

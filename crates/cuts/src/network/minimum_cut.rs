@@ -25,8 +25,11 @@ struct MaximumFlow<'a> {
 impl MaximumFlow<'_> {
     fn get_residual(&self, index: usize) -> f64 {
         let arc = &self.flow.network.arcs[index];
-        let capacity =
-            if self.flow.is_inflow(arc) { self.flow.get_contribution(arc, self.demand) } else { 0.0 };
+        let capacity = if self.flow.is_inflow(arc) {
+            self.flow.get_contribution(arc, self.demand)
+        } else {
+            0.0
+        };
         capacity - self.used[index]
     }
 
@@ -89,9 +92,15 @@ impl MaximumFlow<'_> {
         let is_entering = |&index: &usize| {
             let arc = &network.arcs[index];
             self.flow.is_inflow(arc)
-                && arc.opposite.is_none_or(|(other, _)| self.successors[other as usize] == UNVISITED)
+                && arc
+                    .opposite
+                    .is_none_or(|(other, _)| self.successors[other as usize] == UNVISITED)
         };
-        self.visited.iter().flat_map(|&node| network.get_arc_range(node)).filter(is_entering).collect()
+        self.visited
+            .iter()
+            .flat_map(|&node| network.get_arc_range(node))
+            .filter(is_entering)
+            .collect()
     }
 }
 

@@ -57,7 +57,9 @@ impl Flow<'_> {
             let (switch, value) = self.switches[arc.column as usize];
             if demand * value <= self.get_flow(arc) + 1e-9 {
                 // The factor covers the rounding of a sum of up to 64 demands.
-                terms.extend(switch.iter().map(|&column| (column as usize, -demand * (1.0 + 1e-14))));
+                terms.extend(
+                    switch.iter().map(|&column| (column as usize, -demand * (1.0 + 1e-14))),
+                );
             } else {
                 terms.push((arc.column as usize, -arc.coefficient.abs()));
             }
