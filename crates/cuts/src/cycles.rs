@@ -11,6 +11,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{CutKind, accumulator::Accumulator, generator::Generator, point::Point};
 
+const TREE_SIZE_LIMIT: usize = 40;
+
 /// `weight * row` is `head - tail` plus a sum of integer columns.
 #[derive(Clone, Copy)]
 struct Edge {
@@ -111,7 +113,7 @@ impl Generator<'_> {
             // `(distance, tail, index of the edge)`; nonnegative doubles order like their bits.
             let mut heap = BinaryHeap::from([Reverse((0, root, None::<usize>))]);
             while let Some(Reverse((distance, tail, index))) = heap.pop()
-                && tree.len() < crate::knob!("CT", 40) as usize
+                && tree.len() < TREE_SIZE_LIMIT
             {
                 let parent = index.map(|index| edges[&tail][index]);
                 let node = parent.map_or(root, |edge| edge.head);

@@ -5,6 +5,8 @@
 
 use crate::{CutKind, accumulator::Accumulator, generator::Generator, point::TOLERANCE};
 
+const SECOND_ROW_LIMIT: usize = 3;
+const PATH_LENGTH_LIMIT: usize = 6;
 const ROW_LENGTH_LIMIT: usize = 200;
 
 impl Generator<'_> {
@@ -29,11 +31,11 @@ impl Generator<'_> {
                 break;
             }
             let mut used_rows = vec![start];
-            for attempt in 0..crate::knob!("DA", 3) as usize {
+            for attempt in 0..SECOND_ROW_LIMIT {
                 used_rows.truncate(attempt + 1);
                 aggregation.clear();
                 aggregation.add_row_identity(point, start, 1.0);
-                for _ in 1..crate::knob!("DL", 6) as usize {
+                for _ in 1..PATH_LENGTH_LIMIT {
                     let Some((row, weight)) =
                         self.find_best_row(&aggregation, &distances, model_row_count, &used_rows)
                     else {

@@ -39,15 +39,6 @@ mod zero_half;
 
 pub use approximate::{ApproximateSolution, SeparationMethod};
 pub use clusters::partition_rows;
-#[macro_export]
-macro_rules! knob {
-    ($n:expr,$d:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())
-        });
-        *V
-    }};
-}
 pub use cut::Cut;
 pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};

@@ -14,6 +14,11 @@ const GAP_MULTIPLE_LIMIT: f64 = 2.0;
 const TYPICAL_GAP: f64 = 0.01;
 /// Cuts that gain a multiple of `TYPICAL_GAP` get that multiple of the work, up to this limit.
 const EFFORT_LIMIT: f64 = 8.0;
+/// A concurrent loop goes on until this many rounds, or this many microseconds, close less than this
+/// share of the gap. The share grows with the time spent.
+const CONVERGENCE_ROUND_COUNT: usize = 15;
+const CONVERGENCE_WORK: f64 = 1e6;
+const CONVERGENCE_SHARE: f64 = 0.005;
 
 /// The LP objective before the first round and after each round.
 pub struct Progress(Vec<f64>);
@@ -60,10 +65,9 @@ impl Progress {
 
     /// A test over more rounds than [`Self::has_stalled`], because a degenerate LP gains in steps.
     pub fn has_converged(&self, objective_limit: f64, work: f64) -> bool {
-        let affordable_count =
-            (crate::knob!("CW", 1e6) * self.get_round_count() as f64 / work) as usize;
-        let round_count = affordable_count.clamp(2, crate::knob!("CR", 15) as usize);
-        let share = crate::knob!("CS", 0.005) * (1.0 + work / 2e6);
+        let affordable_count = (CONVERGENCE_WORK * self.get_round_count() as f64 / work) as usize;
+        let round_count = affordable_count.clamp(2, CONVERGENCE_ROUND_COUNT);
+        let share = CONVERGENCE_SHARE * (1.0 + 0.5 * work / CONVERGENCE_WORK);
         round_count <= self.get_round_count()
             && self.get_gain(round_count) <= share * self.estimate_gap(objective_limit)
     }

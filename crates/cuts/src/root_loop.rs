@@ -122,7 +122,7 @@ impl Separator<'_> {
         self.select_cuts(
             cuts,
             &self.create_point(simplex.get_problem(), simplex),
-            crate::knob!("PAR", SIMPLEX_PARALLELISM_LIMIT) as f32,
+            SIMPLEX_PARALLELISM_LIMIT,
         )
     }
 

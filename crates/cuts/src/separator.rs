@@ -23,6 +23,10 @@ const BASE_WORK: u64 = 60_000;
 const WORK_PER_NONZERO: u64 = 20;
 const WORK_PER_ROW: u64 = 2000;
 
+/// A cut may be this many times as long as the longest row. With a few long rows, as in line planning,
+/// all strong cuts are long, and reduced cost fixing later removes most of their columns.
+const LENGTH_FACTOR: usize = 5;
+
 /// The nonzeros that one round may add, relative to those of the model.
 const NONZERO_SHARE: f64 = 0.25;
 
@@ -122,7 +126,7 @@ impl<'a> Separator<'a> {
             Generator::new(&point, &self.variable_bounds, kinds, work_budget, should_stop);
         let longest_row = (0..self.model_row_count).map(|row| problem.get_row(row).len()).max();
         generator.length_limit =
-            generator.length_limit.max(crate::knob!("LL", 5) as usize * longest_row.unwrap_or(0));
+            generator.length_limit.max(LENGTH_FACTOR * longest_row.unwrap_or(0));
         self.run_row_separators(&mut generator, simplex.get_row_duals(), self.round_count);
         if kinds.contains(CutKind::MixedIntegerRounding) {
             generator.separate_by_descent(self.model_row_count, self.round_count);
@@ -137,15 +141,6 @@ impl<'a> Separator<'a> {
         }
         if kinds.contains(CutKind::Cycle) {
             generator.separate_cycles(self.model_row_count, self.round_count);
-        }
-        if crate::knob!("SP", 0) > 0.0 && self.round_count > 8 {
-            generator.separate_splits(
-                self.model_row_count,
-                crate::knob!("SP", 0) as usize,
-                &mut <rand_xoshiro::Xoshiro256PlusPlus as rand::SeedableRng>::seed_from_u64(
-                    self.round_count as u64,
-                ),
-            );
         }
         if kinds.contains(CutKind::Gomory) {
             let positions = list_fractional_positions(&point, simplex.get_basic_variables());

@@ -6,6 +6,7 @@ use crate::{CutKind, accumulator::Accumulator, generator::Generator, point::TOLE
 
 /// A set has at most one node for each bit of a mask.
 const SET_SIZE_LIMIT: usize = 24;
+const ROUNDED_SET_SIZE_LIMIT: usize = 8;
 
 struct NodeSet<'a> {
     flow: &'a Flow<'a>,
@@ -138,7 +139,7 @@ impl Generator<'_> {
                 let (violation, size) = (set.compute_violation(), set.members.len());
                 best = if violation > best.0 { (violation, size) } else { best };
                 // Rounding the sum of the rows also uses the capacities of the arcs.
-                if size <= crate::knob!("NR", 8) as usize {
+                if size <= ROUNDED_SET_SIZE_LIMIT {
                     let (row, sign) = network.nodes[node];
                     aggregation.add_row_identity(self.point, row, sign);
                     if size > 1 {

@@ -19,8 +19,8 @@ pub(super) const MIN_THREAD_COUNT: usize = 3;
 pub(super) const LOG_TREE_SIZE: f64 = 5.0;
 /// An early incumbent overstates the gap, so it is capped at this fraction of the objective.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
-/// A tree that has closed this fraction of the gap, and more than the cuts, is not given up.
-const DECISIVE_GAP_FRACTION: f64 = 0.3;
+/// A tree that has closed this fraction of the gap that the cuts leave is not given up.
+const DECISIVE_GAP_FRACTION: f64 = 0.5;
 /// A provisional tree may be discarded, so heuristics get this multiple of their share.
 const HEURISTIC_SHARE_FACTOR: f64 = 4.0;
 const FIRST_STAGE_ROUND_COUNT: usize = 3;
@@ -130,15 +130,16 @@ impl<'a> CutRace<'a> {
     }
 
     fn is_tree_ahead(&self, lp: &Simplex) -> bool {
-        let (gain, gap) = self.measure_progress(lp);
         let start = self.root.relaxation.lp.get_objective_value();
+        let (gain, gap) =
+            (lp.get_objective_value() - start, self.shared.signals.threshold.load() - start);
         let state = self.shared.lock_state();
         // Another process may have won the root leaf.
         if !state.frontier.iter_held_leaves().any(|leaf| Some(leaf) == self.tree_leaf) {
             return false;
         }
         let tree_gain = state.frontier.get_lowest_bound() - state.cutoff_rule.round_bound(start);
-        tree_gain > gain + 1e-6 * (1.0 + start.abs())
-            && (tree_gain > DECISIVE_GAP_FRACTION * gap || self.are_cuts_too_dense(lp))
+        // The first nodes gain quickly with or without cuts, so only a large lead counts.
+        tree_gain - gain > DECISIVE_GAP_FRACTION * (gap - gain).max(0.0)
     }
 }
