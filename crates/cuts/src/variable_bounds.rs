@@ -2,7 +2,7 @@
 
 use shunter_model::Problem;
 use shunter_presolve::Implication;
-use shunter_propagate::is_short_decimal;
+use shunter_propagate::{find_sensitive_columns, is_short_decimal};
 
 use crate::{accumulator::Inequality, point::Point};
 
@@ -36,7 +36,7 @@ pub fn collect_variable_bounds(
     row_tolerances: &[f64],
     implications: &[Implication],
 ) -> Vec<VariableBound> {
-    let mut bounds = Vec::new();
+    let (mut bounds, is_sensitive) = (Vec::new(), find_sensitive_columns(problem));
     for row in (0..problem.row_count()).filter(|&row| problem.get_row(row).len() == 2) {
         let entries: Vec<_> = problem.get_row(row).iter().collect();
         for ((column, value), (integer_column, integer_value)) in
@@ -49,10 +49,9 @@ pub fn collect_variable_bounds(
                     let (mut weight, mut side) = (-sign * integer_value, side);
                     // A rounded coefficient needs no tolerance while its column is 0.
                     if problem.column_lower[integer_column] == 0.0
-                        && [value, side, problem.column_lower[column]]
-                            .into_iter()
-                            .all(is_short_decimal)
-                        && (side == 0.0 || is_short_decimal(problem.column_upper[column]))
+                        && is_short_decimal(side)
+                        && (side == 0.0 || is_short_decimal(value))
+                        && !is_sensitive[column]
                     {
                         weight += row_tolerances[row];
                     } else {

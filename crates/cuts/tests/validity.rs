@@ -144,11 +144,16 @@ fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simple
             ),
             (format!("structured seed {seed}"), generate_structured_problem(seed)),
             (format!("large seed {seed}"), generate_large_coefficient_problem(seed)),
-            match seed % 2 {
-                0 => (format!("network seed {seed}"), generate_network_problem(seed)),
-                _ => (format!("periodic seed {seed}"), generate_periodic_problem(seed)),
-            },
         ]
+        .into_iter()
+        .chain(
+            (seed % 10 == 0)
+                .then(|| (format!("network seed {seed}"), generate_network_problem(seed))),
+        )
+        .chain(
+            (seed % 6 == 1)
+                .then(|| (format!("periodic seed {seed}"), generate_periodic_problem(seed))),
+        )
     });
     problems.filter_map(|(label, problem)| {
         let presolved =

@@ -27,30 +27,43 @@ pub enum DataKind {
 pub struct PlantedModel {
     pub model: Model,
     pub kind: DataKind,
-    /// Exactly feasible for the decimal data, unless `kind` is [`DataKind::RoundedFraction`].
+    /// Whether the point may violate rows and bounds by up to 4e-7. Otherwise it is exactly feasible.
+    pub uses_tolerance: bool,
+    /// Whether its continuous values were moved, so that it may need the tolerance on any data.
+    pub is_shifted: bool,
     pub values: Vec<f64>,
     pub objective: f64,
 }
 
-/// Returns the model for `seed`. Consecutive seeds cycle through the kinds of data.
+/// Returns the model for `seed`. Consecutive seeds cycle through the kinds of data. One in five
+/// has a point that is only nearly feasible, and one in three of the others has 5,000 redundant
+/// nonzeros, because presolve treats large models differently.
 pub fn generate_planted_model(seed: u64) -> PlantedModel {
     use DataKind::*;
     let kind = [Decimal, MixedMagnitude, RoundedFraction, LargeInteger][seed as usize % 4];
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let digit_count = if kind == RoundedFraction { random.random_range(7..=12) } else { 17 };
     let builder = ProblemBuilder::default();
-    let mut draft = Draft { kind, random, digit_count, builder, point: Vec::new() };
+    let mut draft =
+        Draft { kind, random, digit_count, builder, point: Vec::new(), shifts: Vec::new() };
     let max_column_count = draft.choose(&[4, 8, 8, 14, 30]);
     let column_count = draft.random.random_range(2..=max_column_count);
     let continuous_share = draft.choose(&[0.0, 0.25, 0.5, 0.8]);
     (0..column_count).for_each(|_| draft.add_column(continuous_share));
+    let is_shifted = seed % 5 == 4;
+    (0..column_count)
+        .for_each(|column| draft.add_shift(column, if is_shifted { 0.5 } else { 0.0 }));
     let equality_share = draft.choose(&[0.0, 0.2, 0.5]);
     let mut entries = Vec::new();
     for _ in 0..draft.random.random_range(1..=column_count + 2) {
         entries = draft.draw_entries(&entries);
         draft.add_row(&entries, equality_share);
     }
-    let mut values: Vec<f64> = draft.point.iter().map(convert_to_float).collect();
+    for _ in 0..if seed % 3 == 2 && !is_shifted { 5000 / column_count + 1 } else { 0 } {
+        let entries = (0..column_count).map(|column| (column, 1.0));
+        draft.builder.add_row(f64::NEG_INFINITY, f64::INFINITY, entries);
+    }
+    let mut values: Vec<f64> = (0..column_count).map(|column| draft.get_value(column)).collect();
     let problem = draft.builder.build();
     let objective = (problem.verify_solution(&mut values))
         .unwrap_or_else(|violations| panic!("seed {seed}: the planted point has {violations:?}"));
@@ -61,7 +74,14 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
         row_names: (0..problem.row_count()).map(|row| format!("r{row}")).collect(),
         problem,
     };
-    PlantedModel { model, kind, values, objective }
+    PlantedModel {
+        model,
+        kind,
+        is_shifted,
+        uses_tolerance: is_shifted || kind == RoundedFraction,
+        values,
+        objective,
+    }
 }
 
 fn create_fraction(numerator: i64, denominator: i64) -> RBig {
@@ -81,6 +101,8 @@ struct Draft {
     digit_count: usize,
     builder: ProblemBuilder,
     point: Vec<RBig>,
+    /// The planted point is `point + shifts`. The sides omit the shifts that the tolerance covers.
+    shifts: Vec<RBig>,
 }
 
 impl Draft {
@@ -134,6 +156,24 @@ impl Draft {
         self.point.push(create_fraction(value, denominator));
     }
 
+    fn add_shift(&mut self, column: usize, probability: f64) {
+        let mut shift = RBig::ZERO;
+        if !self.builder.is_integer[column] && self.random.random_bool(probability) {
+            let value = convert_to_float(&self.point[column]);
+            let distance = (value - self.builder.column_lower[column])
+                .min(self.builder.column_upper[column] - value);
+            let exponent = self.random.random_range(if distance > 5e-3 { 3 } else { 7 }..=8);
+            if distance >= 0.0 {
+                shift = create_fraction(self.choose(&[-3, -1, 1, 3]), 10i64.pow(exponent));
+            }
+        }
+        self.shifts.push(shift);
+    }
+
+    fn get_value(&self, column: usize) -> f64 {
+        convert_to_float(&(&self.point[column] + &self.shifts[column]))
+    }
+
     fn draw_coefficient(&mut self) -> RBig {
         let (numerator, denominator) = match self.kind {
             _ if self.random.random_bool(0.1) => (1, 1),
@@ -170,6 +210,10 @@ impl Draft {
     fn add_row(&mut self, entries: &[(usize, RBig)], equality_share: f64) {
         let activity = (entries.iter())
             .fold(RBig::ZERO, |sum, (column, value)| sum + value * &self.point[*column]);
+        let shift = (entries.iter())
+            .fold(RBig::ZERO, |sum, (column, value)| sum + value * &self.shifts[*column]);
+        let activity =
+            if convert_to_float(&shift).abs() > 4e-7 { activity + shift } else { activity };
         let mut draw_side = |sign: i64| {
             let slack = RBig::from(sign * self.choose(&[0, 0, 0, 0, 1, 20]));
             self.round_to_digits(&(&activity + slack))
@@ -184,8 +228,7 @@ impl Draft {
         };
         let rounded: Vec<(usize, f64)> =
             entries.iter().map(|(column, value)| (*column, self.round_to_digits(value))).collect();
-        let get_term =
-            |&(column, value): &(usize, f64)| value * convert_to_float(&self.point[column]);
+        let get_term = |&(column, value): &(usize, f64)| value * self.get_value(column);
         let rounded_activity: f64 = rounded.iter().map(get_term).sum();
         if self.kind != DataKind::RoundedFraction
             || (lower - rounded_activity).max(rounded_activity - upper) <= 4e-7

@@ -113,6 +113,8 @@ pub struct RowActivity {
     pub tolerance: f64,
     /// The violation that a bound on a continuous column or a combination of rows has to allow.
     pub carried_tolerance: f64,
+    /// The activity that columns add by exceeding their rounded bounds.
+    pub bound_tolerance: f64,
 }
 
 impl RowActivity {
@@ -158,7 +160,10 @@ impl WorkingProblem<'_> {
             activity.negated_maximum.add_product(-coefficient, state.get_minimizer(-coefficient));
             let range = coefficient.abs() * (state.upper - state.lower);
             activity.largest_term_range = activity.largest_term_range.max(range);
-            tolerance.add_entry(coefficient, !state.is_integral(), state.has_rounded_bound);
+            if state.is_sensitive {
+                activity.bound_tolerance += coefficient.abs() * FEASIBILITY_TOLERANCE;
+            }
+            tolerance.add_entry(coefficient, !state.is_integral(), state.is_sensitive);
         }
         activity.tolerance = tolerance.value + self.rows[row].error;
         activity.carried_tolerance = tolerance.get_carried_value() + self.rows[row].error;
@@ -169,7 +174,7 @@ impl WorkingProblem<'_> {
     pub fn has_rounded_data(&self, row: usize) -> bool {
         let mut tolerance = RowTolerance::from_sides(self.rows[row].lower, self.rows[row].upper);
         for (column, coefficient) in self.iterate_row(row) {
-            tolerance.add_entry(coefficient, false, self.columns[column].has_rounded_bound);
+            tolerance.add_entry(coefficient, false, self.columns[column].is_sensitive);
         }
         tolerance.has_rounded_data
     }

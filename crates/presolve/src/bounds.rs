@@ -80,7 +80,8 @@ impl WorkingProblem<'_> {
         // The rounding of the coefficient does not move a bound of 0.
         let sides = [self.rows[row].lower, self.rows[row].upper];
         let needs_tolerance = activity.carried_tolerance > error
-            && sides.into_iter().any(|side| side != 0.0 && side.is_finite());
+            && (state.is_sensitive
+                || sides.into_iter().any(|side| side != 0.0 && side.is_finite()));
         if state.is_integral()
             || error > 0.1 * FEASIBILITY_TOLERANCE
             || needs_tolerance && (state.length > 1 || coefficient.abs() < 1.0)
@@ -147,8 +148,7 @@ impl WorkingProblem<'_> {
         let (lower, upper) = (lower.max(state.lower), upper.min(state.upper));
         if !state.is_integral() && upper - lower < 1e-3 {
             let range = (upper - state.lower).min(state.upper - lower);
-            let is_fixed =
-                !state.has_rounded_bound && self.is_range_negligible(column, range.abs());
+            let is_fixed = !state.is_sensitive && self.is_range_negligible(column, range.abs());
             return if is_fixed { (lower, upper) } else { (state.lower, state.upper) };
         }
         let range = state.upper - state.lower;

@@ -1,7 +1,5 @@
 //! Dual reductions that read one column: dual fixing and dual bound tightening.
 
-use shunter_propagate::is_rounded_bound;
-
 use crate::{
     activity::{ActivityCache, BOUND_LIMIT},
     number::Number,
@@ -51,7 +49,7 @@ impl WorkingProblem<'_> {
                 continue;
             }
             self.work += state.entries.len() as u64;
-            if state.lower == state.upper {
+            if state.lower == state.upper && !state.is_sensitive {
                 self.fix_column(column, self.columns[column].lower);
             } else if self.allows_dual_reductions() {
                 self.fix_unlocked_column(column);
@@ -70,7 +68,7 @@ impl WorkingProblem<'_> {
             return;
         };
         let state = &self.columns[column];
-        if state.has_rounded_bound && state.length > 0 && is_rounded_bound(bound) {
+        if state.is_sensitive && state.length > 0 && bound.is_finite() {
             return;
         }
         if bound.abs() <= BOUND_LIMIT || bound.is_finite() && cost != 0.0 {
@@ -138,6 +136,7 @@ impl WorkingProblem<'_> {
             let term = state.get_term_range(-sign * value).0;
             let others_maximum = -activity.get_minimum(-sign).get_residual_bound(term);
             let excess = Number::from(others_maximum) - self.rows[row].get_side(sign);
+            let excess = excess.add_error(activity.bound_tolerance);
             let bound = (excess / value.abs()).get_upper_bound();
             threshold = threshold.max(if state.is_integral() { bound.ceil() } else { bound });
         }

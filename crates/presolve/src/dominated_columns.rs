@@ -123,7 +123,7 @@ impl WorkingProblem<'_> {
             // Whole units of `worse` could leave a continuous `better` just short of its bound.
             || !first.is_integral() && second.is_integral() && first.upper.is_finite()
             || second.lower.is_infinite()
-            || second.has_rounded_bound && second.lower != 0.0
+            || second.is_sensitive
             || self.should_stop(search.work_limit)
         {
             return false;
@@ -185,7 +185,7 @@ impl WorkingProblem<'_> {
             {
                 return true;
             }
-            is_unneeded &= -minimum <= self.rows[row].get_side(-sign);
+            is_unneeded &= activity.bound_tolerance - minimum <= self.rows[row].get_side(-sign);
         }
         is_unneeded
     }
@@ -206,8 +206,9 @@ impl WorkingProblem<'_> {
         let mut cheapest = vec![(f64::INFINITY, usize::MAX); self.rows.len()];
         for row in self.list_active_rows() {
             let sign = if self.rows[row].lower.is_finite() { -1.0 } else { 1.0 };
-            let shortfall =
-                self.compute_activity(row).get_maximum_bound(sign) - self.rows[row].get_side(sign);
+            let activity = self.compute_activity(row);
+            let shortfall = activity.get_maximum_bound(sign) + activity.bound_tolerance
+                - self.rows[row].get_side(sign);
             for (column, value) in self.iterate_row(row) {
                 let cost = self.columns[column].cost;
                 if is_candidate[column] && value.abs() >= shortfall && cost < cheapest[row].0 {

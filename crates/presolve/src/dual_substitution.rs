@@ -40,7 +40,7 @@ impl WorkingProblem<'_> {
         let activity = activities.get_activity(self, row);
         let sign = (value * direction).signum();
         let side = self.rows[row].get_side(sign);
-        let excess = activity.get_maximum_bound(sign) - side;
+        let excess = activity.get_maximum_bound(sign) + activity.bound_tolerance - side;
         let slack = self.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
         let state = &self.columns[column];
         // The weight that a binary needs to make the row redundant, and to leave the column no room.

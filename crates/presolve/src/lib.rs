@@ -50,9 +50,13 @@ pub use disjoint_sets::DisjointSets;
 pub use postsolve::Postsolve;
 pub use probing::Implication;
 use shunter_model::{Problem, RowBlocks};
+use shunter_propagate::find_sensitive_columns;
 use shunter_tree::ObjectiveLattice;
 
-use crate::{explanation::Explainer, working::WorkingProblem};
+use crate::{
+    explanation::Explainer,
+    working::{Outcome, WorkingProblem},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -132,8 +136,8 @@ pub fn presolve_with_blocks(
     )
 }
 
-/// Reduces `problem` with its column bounds replaced by `lower` and `upper`. The coefficients of a
-/// column that these fix at 0 are never read.
+/// Reduces `problem` with its column bounds replaced by `lower` and `upper`. [`Mode::Fast`] never
+/// reads the coefficients of a column that these fix at 0.
 pub fn presolve_with_bounds(
     problem: &Problem,
     lower: &[f64],
@@ -151,29 +155,34 @@ fn reduce_problem(
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
-    let mut working = WorkingProblem::new(problem, lower, upper, options.mode, stop)
-        .map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
-    let implications = working.run_reductions().map_err(|conflict| {
+    let reduce = |is_sensitive: &dyn Fn(usize) -> bool| {
+        let mut working =
+            WorkingProblem::new(problem, lower, upper, options.mode, is_sensitive, stop)?;
+        let implications = working.run_reductions();
+        Ok((working, implications))
+    };
+    let is_proof = options.mode != Mode::Fast;
+    let is_sensitive = if is_proof { find_sensitive_columns(problem) } else { Vec::new() };
+    let mut result: Outcome<_> = reduce(&|column| is_proof && is_sensitive[column]);
+    // Infeasibility has to hold for every point within the tolerance.
+    if is_proof && !matches!(result, Ok((_, Ok(_)))) && problem.is_integer.contains(&false) {
+        result = reduce(&|column| !problem.is_integer[column]);
+    }
+    let (working, implications) =
+        result.map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
+    let implications = implications.map_err(|conflict| {
         let mut explainer = Explainer { problem, lower, upper, stop, work: 0 };
-        let is_explained = options.mode != Mode::Fast;
         Infeasible {
-            rows: if is_explained {
+            rows: if is_proof {
                 explainer.explain_conflict(&working, conflict)
             } else {
                 Vec::new()
             },
         }
     })?;
-    let initial_values = (0..problem.column_count())
-        .filter(|&column| {
-            lower[column] != 0.0 && working::is_fixed(problem, column, lower[column], upper[column])
-        })
-        .map(|column| (column as u32, lower[column]))
-        .collect();
     let has_cardinality_column = options.add_cardinality_column && working.is_knapsack();
     Ok(working.into_presolved(
         problem.column_count(),
-        initial_values,
         implications,
         has_cardinality_column,
         row_blocks,

@@ -8,14 +8,13 @@ use crate::{
     lattice::find_objective_lattice,
     number::Number,
     postsolve::Step,
-    working::{Entry, Kind, Row, WorkingProblem},
+    working::{Kind, Row, WorkingProblem},
 };
 
 impl WorkingProblem<'_> {
     pub fn into_presolved(
         self,
         original_column_count: usize,
-        initial_values: Vec<Entry>,
         implications: Vec<Implication>,
         has_cardinality_column: bool,
         row_blocks: &[Option<u32>],
@@ -54,7 +53,7 @@ impl WorkingProblem<'_> {
             problem,
             postsolve: Postsolve {
                 original_column_count,
-                initial_values,
+                initial_values: self.initial_values,
                 original_columns: self.original_columns,
                 working_columns: columns.into_iter().map(|column| column as u32).collect(),
                 steps: self.steps,

@@ -129,8 +129,8 @@ impl WorkingProblem<'_> {
         let (minimum, maximum) = second.get_term_range(scale);
         let bounds = [first.lower, first.upper, minimum, maximum];
         if first.kind == Kind::Integer && !has_no_gaps
-            || first.has_rounded_bound
-            || second.has_rounded_bound
+            || first.is_sensitive
+            || second.is_sensitive
             || !(1e-3..=1e3).contains(&scale.abs())
             || bounds.iter().any(|bound| bound.is_finite() && bound.abs() > 1e7)
         {

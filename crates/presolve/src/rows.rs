@@ -142,7 +142,7 @@ impl WorkingProblem<'_> {
         };
         let entries: Vec<_> = self.iterate_row(row).filter(is_reducible).collect();
         if entries.is_empty()
-            || self.iterate_row(row).any(|entry| self.columns[entry.0].has_rounded_bound)
+            || self.iterate_row(row).any(|entry| self.columns[entry.0].is_sensitive)
         {
             return;
         }

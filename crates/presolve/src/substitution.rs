@@ -124,7 +124,7 @@ impl WorkingProblem<'_> {
                     && is_accurate(value * constant)
                     && is_accurate(value * largest_ratio)
             })
-            && !state.has_rounded_bound
+            && !state.is_sensitive
             && self.has_small_rounding_error(column, equality, row)
     }
 
@@ -320,7 +320,7 @@ impl WorkingProblem<'_> {
         if state.length != 1
             || !self.allows_substitution()
             || state.cost != 0.0
-            || state.has_rounded_bound
+            || state.is_sensitive
             || !(self.allows_dual_reductions() || self.rows[row].is_equality())
             || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
         {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use shunter_model::{Problem, order_by_clusters};
-use shunter_propagate::{is_rounded_bound, is_short_decimal};
+use shunter_propagate::is_short_decimal;
 
 use crate::{
     Mode,
@@ -39,9 +39,9 @@ pub struct Column {
     pub lower: f64,
     pub upper: f64,
     pub kind: Kind,
-    /// Whether it is continuous with a bound such as 0.333333333. The intended points may then need
-    /// the tolerance of the bound, which its rows only have while the column stays in them.
-    pub has_rounded_bound: bool,
+    /// See [`shunter_propagate::find_sensitive_columns`]. Its rows have the tolerance of its bounds
+    /// only while it stays in them.
+    pub is_sensitive: bool,
     /// The number of entries in active rows.
     pub length: u32,
     pub is_dirty: bool,
@@ -56,6 +56,7 @@ impl Column {
         column: usize,
         (mut lower, mut upper): (f64, f64),
         entries: Vec<Entry>,
+        is_sensitive: bool,
     ) -> Outcome<Self> {
         let kind = if problem.is_integer[column] { Kind::Integer } else { Kind::Continuous };
         if kind == Kind::Integer {
@@ -71,7 +72,7 @@ impl Column {
             lower: lower.min(upper),
             upper,
             kind,
-            has_rounded_bound: is_rounded_bound(lower) || is_rounded_bound(upper),
+            is_sensitive,
             length: entries.len() as u32,
             is_dirty: true,
             entries,
@@ -142,6 +143,8 @@ impl Row {
 
 pub struct WorkingProblem<'a> {
     pub mode: Mode,
+    /// The nonzero values of the columns that the input bounds fix, by original index.
+    pub initial_values: Vec<Entry>,
     pub columns: Vec<Column>,
     pub rows: Vec<Row>,
     pub is_column_active: Vec<bool>,
@@ -170,18 +173,20 @@ impl<'a> WorkingProblem<'a> {
         lower: &[f64],
         upper: &[f64],
         mode: Mode,
+        is_sensitive: &dyn Fn(usize) -> bool,
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
         let mut objective_offset = Number::from(problem.objective_offset);
         let mut fixed_activities = vec![Number::default(); problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
-        let mut original_columns = Vec::new();
+        let (mut original_columns, mut initial_values) = (Vec::new(), Vec::new());
         let (column_order, row_order) = choose_order(problem, mode);
         for column in column_order.into_iter().map(|column| column as usize) {
-            if !is_fixed(problem, column, lower[column], upper[column]) {
+            if !is_fixed(problem, column, lower[column], upper[column]) || is_sensitive(column) {
                 original_columns.push(column as u32);
                 problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
             } else if lower[column] != 0.0 {
+                initial_values.push((column as u32, lower[column]));
                 objective_offset =
                     objective_offset + Number::from(lower[column]) * problem.objective[column];
                 for (row, value) in problem.get_column(column).iter() {
@@ -215,10 +220,17 @@ impl<'a> WorkingProblem<'a> {
             for &(row, value) in &entries {
                 rows[row as usize].entries.push((columns.len() as u32, value));
             }
-            columns.push(Column::new(problem, column, (lower[column], upper[column]), entries)?);
+            columns.push(Column::new(
+                problem,
+                column,
+                (lower[column], upper[column]),
+                entries,
+                is_sensitive(column),
+            )?);
         }
         Ok(Self {
             mode,
+            initial_values,
             is_column_active: vec![true; columns.len()],
             is_row_active: vec![true; rows.len()],
             nonzero_count: rows.iter().map(|row| u64::from(row.length)).sum(),
@@ -388,7 +400,7 @@ fn get_effective_sides(problem: &Problem, row: usize) -> (f64, f64) {
 }
 
 /// Returns whether the bounds fix `column` to a value that needs no further check.
-pub fn is_fixed(problem: &Problem, column: usize, lower: f64, upper: f64) -> bool {
+fn is_fixed(problem: &Problem, column: usize, lower: f64, upper: f64) -> bool {
     lower == upper && lower.is_finite() && (!problem.is_integer[column] || is_integer(lower))
 }
 

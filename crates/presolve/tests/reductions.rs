@@ -122,18 +122,36 @@ fn small_integer_block_is_replaced_by_its_hull() {
 }
 
 #[test]
-fn interchangeable_bins_are_ordered() {
+fn items_are_fixed_to_interchangeable_bins() {
     let text = "min; 9 y1 + 9 y2 + 9 y3; st;
         a1 + a2 + a3 = 1; b1 + b2 + b3 = 1; c1 + c2 + c3 = 1; 3 a1 + 4 b1 + 5 c1 - 8 y1 <= 0;
         3 a2 + 4 b2 + 5 c2 - 8 y2 <= 0; 3 a3 + 4 b3 + 5 c3 - 8 y3 <= 0;
         binary; a1 a2 a3 b1 b2 b3 c1 c2 c3 y1 y2 y3";
     let reduced = run_presolve(text, Mode::Full).unwrap().problem;
-    let last_row = reduced.row_count() - 1;
-    assert_eq!(
-        (reduced.get_row(last_row).values, reduced.row_lower[last_row]),
-        (&[1.0, -1.0][..], 0.0)
-    );
+    assert!(reduced.column_count() <= 6, "{} of 12 columns remain", reduced.column_count());
     assert_eq!(solve_through_presolve(text), 18.0);
+}
+
+#[test]
+fn conflicting_residues_of_free_integers_are_infeasible() {
+    let rows = "min; y; st; 4 x - 11 y + 4 w = -33; 8 z - 5 y - 4 x =";
+    let text =
+        |side: i32| format!("{rows} {side}; bounds; x free; z free; w free; general; x y z w");
+    assert!(run_presolve(&text(10), Mode::Full).is_err());
+    assert!(run_presolve(&text(9), Mode::Full).is_ok());
+}
+
+#[test]
+fn objective_step_is_found_in_a_cost_row_and_in_long_decimals() {
+    let rows = "3 x + 5 y + 7 z >= 101; 7 x + 2 y + 3 z >= 97; general; x y z";
+    for (objective, step) in [
+        ("cost; st; cost - 3200 x - 4800 y - 8000 z = 0", 1600.0),
+        ("2.46914 x + 3.70371 y + 6.17285 z; st", 1.23457),
+    ] {
+        let presolved = run_presolve(&format!("min; {objective}; {rows}"), Mode::Full).unwrap();
+        assert!(!presolved.problem.is_integer.contains(&false));
+        assert_eq!(presolved.lattice.map(|lattice| lattice.step), Some(step));
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub fn is_short_decimal(value: f64) -> bool {
 /// Returns whether the column bound `value` has 6 to 12 decimal places, like a rounded fraction.
 /// Derived bounds have full precision and are rounded outward, so they need no tolerance.
 #[inline]
-pub fn is_rounded_bound(value: f64) -> bool {
+fn is_rounded_bound(value: f64) -> bool {
     if is_short_decimal(value) {
         return false;
     }
@@ -30,14 +30,53 @@ pub fn get_representation_error(value: f64) -> f64 {
     if is_exact { 0.0 } else { 0.5 * f64::EPSILON * value.abs() }
 }
 
+/// Returns for each column whether it is *sensitive*: continuous, and such that reductions and cuts
+/// carry the tolerance of its bounds and of all its rows. That rules out most reductions on it.
+///
+/// A column is sensitive if it has a rounded bound, lies in a row with a rounded side, or has
+/// fractional data that can amplify a tolerance 500 times. A small problem does not miss the reductions,
+/// so there any fraction or large continuous coefficient makes all continuous columns sensitive.
+pub fn find_sensitive_columns(problem: &Problem) -> Vec<bool> {
+    const MAX_AMPLIFICATION: f64 = 500.0;
+    const SMALL_NONZERO_COUNT: usize = 5000;
+    let Problem { row_lower, row_upper, column_lower, column_upper, .. } = problem;
+    let is_fraction = |value: &f64| value.is_finite() && !is_integer(*value);
+    let is_sensitive = |column: usize| {
+        let (mut smallest, mut largest, mut has_rounded_side) = (1.0f64, 0.0f64, false);
+        let mut has_fraction = false;
+        for (row, value) in problem.get_column(column).iter() {
+            has_fraction |= [value, row_lower[row], row_upper[row]].iter().any(is_fraction);
+            (smallest, largest) = (smallest.min(value.abs()), largest.max(value.abs()));
+            has_rounded_side |=
+                RowTolerance::from_sides(row_lower[row], row_upper[row]).has_rounded_data;
+        }
+        has_rounded_side
+            || has_fraction && largest > MAX_AMPLIFICATION * smallest
+            || is_rounded_bound(column_lower[column])
+            || is_rounded_bound(column_upper[column])
+    };
+    let columns = problem.is_integer.iter().enumerate();
+    let flags: Vec<bool> =
+        columns.map(|(column, is_integer)| !is_integer && is_sensitive(column)).collect();
+    let data = [&problem.rows.values, row_lower, row_upper, column_lower, column_upper];
+    let is_large = |(_, tolerance)| tolerance > get_bound_tolerance(MAX_AMPLIFICATION);
+    if problem.nonzero_count() <= SMALL_NONZERO_COUNT
+        && (iterate_bound_tolerances(problem).any(is_large)
+            || data.iter().any(|values| values.iter().any(is_fraction)))
+    {
+        return problem.is_integer.iter().map(|is_integer| !is_integer).collect();
+    }
+    flags
+}
+
 /// The tolerance of one row.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RowTolerance {
     /// The violation that a deduction from this row alone allows: its own tolerance, and that of the
     /// bounds of its continuous columns.
     pub value: f64,
-    /// Whether the row has data such as 2.66666667, so that the intended points may satisfy it only
-    /// within `value`.
+    /// Whether the row has data such as 2.66666667 or a sensitive column, so that the intended points
+    /// may satisfy it only within `value`.
     pub has_rounded_data: bool,
 }
 
@@ -49,11 +88,11 @@ impl RowTolerance {
         Self { value: FEASIBILITY_TOLERANCE, has_rounded_data }
     }
 
-    /// `has_rounded_bound` tells whether [`is_rounded_bound`] holds for a bound of the column.
+    /// See [`find_sensitive_columns`] for `is_sensitive`.
     #[inline]
-    pub fn add_entry(&mut self, coefficient: f64, is_continuous: bool, has_rounded_bound: bool) {
+    pub fn add_entry(&mut self, coefficient: f64, is_continuous: bool, is_sensitive: bool) {
         self.has_rounded_data =
-            self.has_rounded_data || has_rounded_bound || !is_short_decimal(coefficient);
+            self.has_rounded_data || is_sensitive || !is_short_decimal(coefficient);
         if is_continuous {
             self.value += get_bound_tolerance(coefficient);
         }
@@ -61,17 +100,11 @@ impl RowTolerance {
 
     /// Returns the tolerance of each row of `problem`.
     pub fn compute_all(problem: &Problem) -> Vec<Self> {
-        let has_rounded_bound = |column: usize| {
-            !problem.is_integer[column]
-                && (is_rounded_bound(problem.column_lower[column])
-                    || is_rounded_bound(problem.column_upper[column]))
-        };
-        let has_rounded_bound: Vec<bool> =
-            (0..problem.column_count()).map(has_rounded_bound).collect();
+        let is_sensitive = find_sensitive_columns(problem);
         let classify_row = |row: usize| {
             let mut tolerance = Self::from_sides(problem.row_lower[row], problem.row_upper[row]);
             for (column, value) in problem.get_row(row).iter() {
-                tolerance.add_entry(value, !problem.is_integer[column], has_rounded_bound[column]);
+                tolerance.add_entry(value, !problem.is_integer[column], is_sensitive[column]);
             }
             tolerance
         };
@@ -105,17 +138,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_rows_with_rounded_data_carry_their_tolerance() {
+    fn large_problem_carries_only_the_tolerance_of_rounded_data() {
         let mut builder = ProblemBuilder::default();
         let count = builder.add_column(0.0, 0.0, 9.0, true);
         let share = builder.add_column(0.0, 0.0, 0.333333333, false);
         let derived = builder.add_column(0.0, 0.0, 1.0 / 3.0, false);
-        builder.add_row(0.0, 13_769_064.25, [(count, 68_845.32), (derived, 0.00013)]);
+        builder.add_row(0.0, 13_769_064.25, [(count, 68_845.32), (derived, 0.01013)]);
         builder.add_row(f64::NEG_INFINITY, 8.0, [(count, 2.66666667)]);
         builder.add_row(2.0000003, f64::INFINITY, [(count, 0.5)]);
         builder.add_row(1.0, 1.0, [(share, 3.0)]);
+        assert!(RowTolerance::compute_all(&builder.clone().build())[0].has_rounded_data);
+        (0..5000).for_each(|_| _ = builder.add_row(0.0, 9.0, [(count, 1.0)]));
         let tolerances = RowTolerance::compute_all(&builder.build());
         let carried: Vec<f64> = tolerances.iter().map(|row| row.get_carried_value()).collect();
-        assert_eq!(carried, [0.0, 1e-6, 1e-6, 4e-6]);
+        assert_eq!(carried[..4], [0.0, 1e-6, 1e-6, 4e-6]);
     }
 }

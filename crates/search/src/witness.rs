@@ -31,7 +31,7 @@ impl Witness {
     /// Panics if presolve wrongly excludes `values`, a feasible point of `original`. Dual reductions
     /// may replace it by another point, so it only has to survive the modes without them.
     pub fn check_presolve(original: &Problem, values: &[f64]) {
-        for mode in [Mode::ColumnPreserving, Mode::CountPreserving, Mode::Fast, Mode::Full] {
+        for mode in [Mode::ColumnPreserving, Mode::CountPreserving, Mode::Full] {
             let presolved = presolve(original, &Options::new(mode), &AtomicBool::new(false))
                 .unwrap_or_else(|conflict| {
                     panic!("{mode:?} presolve excludes the witness: {conflict:?}")

@@ -5,8 +5,9 @@
 
 use std::{path::Path, time::Duration};
 
-use shunter_generate::planted::{DataKind, PlantedModel, generate_planted_model};
-use shunter_model::write_mps_file;
+use shunter_generate::planted::{PlantedModel, generate_planted_model};
+use shunter_model::{Problem, write_mps_file};
+use shunter_relax::{ExactResult, solve_exactly};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
 
@@ -36,10 +37,25 @@ fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {
 /// Returns the objective value that an optimal result may not exceed.
 fn get_objective_limit(planted: &PlantedModel) -> f64 {
     // Bounds cover the integer values of a point that needs the tolerance, but not its objective.
-    let uses_tolerance = planted.kind == DataKind::RoundedFraction
-        && planted.model.problem.is_integer.contains(&false);
-    planted.objective
-        + if uses_tolerance { 1e-2 } else { 2.0 * get_optimality_tolerance(planted.objective) }
+    let problem = &planted.model.problem;
+    if !planted.uses_tolerance || !problem.is_integer.contains(&false) {
+        return planted.objective + 2.0 * get_optimality_tolerance(planted.objective);
+    }
+    let fix_integers = |bounds: &[f64]| {
+        let select = |column: usize| {
+            if problem.is_integer[column] { planted.values[column] } else { bounds[column] }
+        };
+        (0..bounds.len()).map(select).collect()
+    };
+    let (column_lower, column_upper) =
+        (fix_integers(&problem.column_lower), fix_integers(&problem.column_upper));
+    let fixed = Problem { column_lower, column_upper, ..problem.clone() };
+    let objective = match solve_exactly(&fixed, &|| false) {
+        ExactResult::Optimal(values) => problem.compute_objective(&values),
+        _ if planted.is_shifted => return f64::INFINITY,
+        _ => planted.objective + 1e-2,
+    };
+    objective + 2.0 * get_optimality_tolerance(objective)
 }
 
 #[test]
