@@ -130,7 +130,7 @@ impl WorkingProblem<'_> {
     /// redundant by moving one unit away from its worst bound.
     fn tighten_coefficients(&mut self, row: usize, activity: &RowActivity, sign: f64) {
         let side = self.rows[row].get_side(sign);
-        let excess = activity.get_maximum_bound(sign) - side;
+        let excess = activity.get_maximum_bound(sign) + activity.bound_tolerance - side;
         // The new row is at the scale of `excess`, so the error must be negligible at that scale.
         if !(1e-3..EXACT_LIMIT).contains(&excess)
             || activity.get_minimum(-sign).finite_part.get_error() > EPSILON
@@ -141,12 +141,10 @@ impl WorkingProblem<'_> {
             value.abs() > excess * (1.0 + 1e-6) && self.columns[column].is_integral()
         };
         let entries: Vec<_> = self.iterate_row(row).filter(is_reducible).collect();
-        if entries.is_empty()
-            || self.iterate_row(row).any(|entry| self.columns[entry.0].is_sensitive)
-        {
+        if entries.is_empty() {
             return;
         }
-        let excess = -self.sum_finite_minimum_terms(row, -sign) - side;
+        let excess = -self.sum_finite_minimum_terms(row, -sign) - side + activity.bound_tolerance;
         for (column, value) in entries {
             self.set_coefficient(row, column, excess.value.copysign(value));
         }

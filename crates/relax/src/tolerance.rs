@@ -19,7 +19,15 @@ pub fn has_row_tolerance(problem: &Problem, row: usize) -> bool {
 pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
     let shift_values = |values: &[f64], shift: f64, has_tolerance: &dyn Fn(usize) -> bool| {
         let values = values.iter().enumerate();
-        values.map(|(index, value)| value + f64::from(has_tolerance(index)) * shift).collect()
+        // Above 1e10, `shift` is less than the rounding error that the check also allows.
+        let shift_value = |value: f64| match value + shift {
+            shifted if shifted != value || value.is_infinite() || amount < 5e-7 => shifted,
+            _ if shift > 0.0 => value.next_up(),
+            _ => value.next_down(),
+        };
+        values
+            .map(|(index, &value)| if has_tolerance(index) { shift_value(value) } else { value })
+            .collect()
     };
     let is_continuous = |column: usize| !problem.is_integer[column];
     let has_tolerance = |row: usize| has_row_tolerance(problem, row);
