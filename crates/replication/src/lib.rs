@@ -30,7 +30,10 @@ mod peer_server;
 mod proposals;
 mod recovery;
 mod replica;
+mod rpc_timeout;
 mod state_machine;
+#[cfg(test)]
+mod storage_suite;
 mod types;
 
 pub use blob_store::BlobId;

@@ -60,14 +60,6 @@ impl LogImage {
             || position.is_some_and(|position| self.entries[position].log_id == log_id)
     }
 
-    /// Replaces the snapshot. Entries that do not connect to it are obsolete and are dropped.
-    pub fn set_snapshot(&mut self, snapshot: Snapshot) {
-        if !snapshot.meta.last_log_id.is_some_and(|log_id| self.contains_log_id(log_id)) {
-            self.entries.clear();
-        }
-        self.snapshot = Some(snapshot);
-    }
-
     /// Returns a copy without the entries that the snapshot covers.
     pub fn copy_compacted(&self) -> Self {
         let entries = self.entries.range(self.count_entries_through(self.get_snapshot_log_id())..);

@@ -33,6 +33,9 @@ struct PendingWrite {
 #[derive(Default)]
 struct LogMemory {
     image: LogImage,
+    /// The last entry that is no longer in `image`. It needs no record: Raft purges only what a
+    /// durable snapshot covers, and the file holds exactly the entries after its snapshot.
+    last_purged_log_id: Option<LogId>,
     pending: PendingWrite,
     is_closed: bool,
     bytes_since_snapshot: u64,
@@ -50,6 +53,20 @@ impl LogMemory {
         }
         self.pending.records.push(record.clone());
         self.image.apply_record(record);
+    }
+
+    /// Replaces the snapshot. Entries that do not connect to it are obsolete and are dropped.
+    fn set_snapshot(&mut self, snapshot: Snapshot) {
+        let last_log_id = snapshot.meta.last_log_id;
+        if last_log_id > self.last_purged_log_id
+            && !last_log_id.is_some_and(|log_id| self.image.contains_log_id(log_id))
+        {
+            self.image.entries.clear();
+            self.last_purged_log_id = last_log_id;
+        }
+        self.image.snapshot = Some(snapshot);
+        self.bytes_since_snapshot = 0;
+        self.pending.is_rewrite = true;
     }
 }
 
@@ -69,6 +86,7 @@ impl LogStore {
         let mut memory = self.memory.lock();
         let entry_bytes = image.entries.iter().map(estimate_entry_bytes);
         memory.bytes_since_snapshot = entry_bytes.sum::<usize>() as u64;
+        memory.last_purged_log_id = image.get_snapshot_log_id();
         memory.image = image;
         memory.pending.is_rewrite = true;
     }
@@ -78,9 +96,7 @@ impl LogStore {
         {
             let mut memory = self.memory.lock();
             if snapshot.meta.last_log_id > memory.image.get_snapshot_log_id() {
-                memory.image.set_snapshot(snapshot);
-                memory.bytes_since_snapshot = 0;
-                memory.pending.is_rewrite = true;
+                memory.set_snapshot(snapshot);
             }
         }
         self.flush_log().await
@@ -172,12 +188,12 @@ impl RaftLogReader<Types> for LogStore {
 impl RaftLogStorage<Types> for LogStore {
     type LogReader = Self;
 
-    /// Raft calls this at startup only, when the entries begin right after the snapshot.
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        Ok(self.with_image(|image| LogState {
-            last_purged_log_id: image.get_snapshot_log_id(),
-            last_log_id: image.get_last_log_id(),
-        }))
+        let LogMemory { image, last_purged_log_id, .. } = &*self.memory.lock();
+        Ok(LogState {
+            last_purged_log_id: *last_purged_log_id,
+            last_log_id: image.get_last_log_id().max(*last_purged_log_id),
+        })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -222,7 +238,8 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        let image = &mut self.memory.lock().image;
+        let LogMemory { image, last_purged_log_id, .. } = &mut *self.memory.lock();
+        *last_purged_log_id = Some(log_id).max(*last_purged_log_id);
         image.entries.drain(..image.count_entries_through(Some(log_id)));
         Ok(())
     }

@@ -30,6 +30,8 @@ fn create_raft_config() -> Config {
         heartbeat_interval: HEARTBEAT_INTERVAL_MS,
         election_timeout_min: ELECTION_TIMEOUT_MS.start,
         election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        // For each step of a transfer. The receiver decodes the snapshot before it replies.
+        install_snapshot_timeout: 80_000,
         enable_pre_vote: Some(true),
         // The log store limits batches by bytes, and `compact_storage` triggers snapshots by bytes.
         max_payload_entries: 16_384,

@@ -20,6 +20,7 @@ use crate::health::Leadership;
 use crate::log_format::{DecodedLog, Identity, LOG_FILE_NAME, decode_log};
 use crate::log_store::LogStore;
 use crate::replica::ReplicaOptions;
+use crate::rpc_timeout::ResponseTime;
 use crate::state_machine::{ErasedState, Storage};
 use crate::types::{Metrics, Raft};
 
@@ -41,6 +42,7 @@ pub(crate) struct Node {
     pub contacts: watch::Sender<BTreeMap<ReplicaId, String>>,
     /// The boot that last answered a poll at the address of each replica.
     pub peer_boot_ids: Mutex<BTreeMap<ReplicaId, u64>>,
+    pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
     /// Why the recovery barrier has not been passed.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
@@ -97,6 +99,7 @@ impl Node {
             leadership: Default::default(),
             contacts: Default::default(),
             peer_boot_ids: Default::default(),
+            peer_response_times: Default::default(),
             obstacle: Default::default(),
             image_lock: Default::default(),
             is_damaged: log.is_damaged.into(),

@@ -11,6 +11,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::{MappedMutexGuard, MutexGuard};
 use shunter_transport::{Connection, Member, ReplicaId, Role};
 use tokio::time::{Instant, timeout};
 
@@ -18,12 +19,13 @@ use crate::barrier::Report;
 use crate::blob_transfer::send_blob;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
+use crate::rpc_timeout::ResponseTime;
 use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
 
 /// For connecting, and for a request that carries no data. After it, a new connection replaces one
 /// on which TCP would back off for minutes.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The limit of the adaptive timeout. The receiver of a snapshot decodes it before it replies.
+/// The limit of the adaptive timeout.
 const MAX_DATA_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connection to one replica, opened on demand.
@@ -117,15 +119,48 @@ impl PeerClient {
         result.map_err(|error| Unreachable::new(&error))
     }
 
+    /// Limits a request without entries by the deadline in `option`. A request with entries has the
+    /// deadline of a heartbeat too, but waits for an fsync, so it gets `append_timeout` instead.
+    async fn call_with_deadline(
+        &mut self,
+        request: RaftRequest,
+        option: RPCOption,
+    ) -> Result<Reply, Unreachable<Types>> {
+        // Connecting comes first, because its failure says nothing about the peer's speed.
+        let connection = self.take_connection().await.map_err(|error| Unreachable::new(&error))?;
+        *self.idle_connection.get_mut() = Some(connection);
+        let has_entries =
+            matches!(&request, RaftRequest::Append(append) if !append.entries.is_empty());
+        let step_timeout = match has_entries {
+            true => self.append_timeout,
+            false => {
+                self.lock_response_time().compute_timeout(option.soft_ttl(), self.append_timeout)
+            }
+        };
+        let start = Instant::now();
+        let reply = self.call_raft(request, step_timeout).await;
+        self.append_timeout = (2 * start.elapsed()).clamp(CONTROL_TIMEOUT, MAX_DATA_TIMEOUT);
+        if !has_entries {
+            self.lock_response_time().record_duration(start.elapsed());
+        }
+        reply
+    }
+
+    fn lock_response_time(&self) -> MappedMutexGuard<'_, ResponseTime> {
+        let times = self.node.peer_response_times.lock();
+        MutexGuard::map(times, |times| times.entry(self.peer_id).or_default())
+    }
+
     async fn request_vote(
         &mut self,
         request: RaftRequest,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         // The recovery barrier does not poll a removed replica, so that one must not collect votes.
         if !self.node.is_voter() {
             return Err(Unreachable::new(&io::Error::other("this replica was removed")).into());
         }
-        match self.call_raft(request, CONTROL_TIMEOUT).await? {
+        match self.call_with_deadline(request, option).await? {
             Reply::Vote(response) => Ok(response),
             _ => Err(create_unavailable_error().into()),
         }
@@ -142,15 +177,9 @@ impl RaftNetworkV2<Types> for PeerClient {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        // Connecting comes first, because its failure says nothing about the peer's speed.
-        let connection = self.take_connection().await.map_err(|error| Unreachable::new(&error))?;
-        *self.idle_connection.get_mut() = Some(connection);
-        let start = Instant::now();
-        let reply = self.call_raft(RaftRequest::Append(request), self.append_timeout).await;
-        self.append_timeout = (2 * start.elapsed()).clamp(CONTROL_TIMEOUT, MAX_DATA_TIMEOUT);
-        match reply? {
+        match self.call_with_deadline(RaftRequest::Append(request), option).await? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
             _ => Err(create_unavailable_error().into()),
         }
@@ -159,17 +188,17 @@ impl RaftNetworkV2<Types> for PeerClient {
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(RaftRequest::Vote(request)).await
+        self.request_vote(RaftRequest::Vote(request), option).await
     }
 
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(RaftRequest::PreVote(request)).await
+        self.request_vote(RaftRequest::PreVote(request), option).await
     }
 
     async fn full_snapshot(
@@ -177,12 +206,12 @@ impl RaftNetworkV2<Types> for PeerClient {
         vote: Vote,
         snapshot: RaftSnapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let request = RaftRequest::InstallSnapshot(vote, snapshot.snapshot);
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            reply = self.call_raft(request, MAX_DATA_TIMEOUT) => match reply? {
+            reply = self.call_raft(request, option.soft_ttl()) => match reply? {
                 Reply::InstallSnapshot(response) => Ok(response),
                 _ => Err(create_unavailable_error().into()),
             },
@@ -192,9 +221,9 @@ impl RaftNetworkV2<Types> for PeerClient {
     async fn transfer_leader(
         &mut self,
         request: TransferLeaderRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.call_raft(RaftRequest::TransferLeader(request), CONTROL_TIMEOUT).await? {
+        match self.call_with_deadline(RaftRequest::TransferLeader(request), option).await? {
             Reply::TransferLeader(response) => Ok(response),
             _ => Err(create_unavailable_error().into()),
         }

@@ -33,7 +33,7 @@ pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type RaftSnapshot = alias::SnapshotOf<Types, Snapshot>;
 
 /// The reply of the state machine. It never leaves the process, but openraft requires serde.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ErasedReply {
     #[serde(skip)]
     pub value: Option<Box<dyn Any + Send + Sync>>,
