@@ -282,6 +282,9 @@ pub struct JobArguments {
 
 #[derive(Args)]
 pub struct ResultArguments {
+    /// Cancel the job when its objective and bound differ by at most this value
+    #[arg(long, value_name = "A", value_parser = parse_absolute_gap)]
+    pub absolute_gap: Option<f64>,
     /// Rewrite this file at each committed improvement
     #[arg(long, value_name = "FILE")]
     pub solution: Option<PathBuf>,
@@ -320,6 +323,10 @@ pub struct SolveArguments {
     /// Solve on this cluster [default without --threads and --data-dir: SHUNTER_CLUSTER]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["threads", "data_dir"])]
     pub cluster: Option<PathBuf>,
+}
+
+fn parse_absolute_gap(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|&gap| gap >= 0.0).ok_or("expected a number of at least 0")
 }
 
 #[derive(Args)]
@@ -392,7 +399,7 @@ pub struct WorkerArguments {
     /// Such as 512MiB or 16G [default: the cgroup's limit, else the machine's memory]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<bytesize::ByteSize>,
-    /// Exit after this many seconds without a job
+    /// Exit after this many seconds without a job, or suspended without a leader
     #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "10")]
     pub exit_when_idle: Option<u32>,
 }

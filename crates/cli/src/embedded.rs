@@ -15,7 +15,7 @@ use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_replication::{Disk, FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
-use shunter_worker::{SolverBackend, WorkerConfig, run_worker};
+use shunter_worker::{SolverBackend, run_worker};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
     arguments::SolveArguments,
     client_commands::{build_options, decode_start, read_optional_files},
     file_commands::parse_model_file,
-    node::{count_cores, open_data_directory},
+    node::{create_worker_config, open_data_directory},
     output::{Output, print_notice, print_warnings, quote_path},
     watch::JobWatcher,
 };
@@ -218,8 +218,8 @@ async fn run_job(
     stop: CancellationToken,
     output: Output,
 ) -> Result<JobStatus, ApiError> {
-    let thread_count = arguments.threads.map_or_else(count_cores, Into::into);
-    let config = WorkerConfig::new(vec![ADDRESS.to_owned()], thread_count, rand::random());
+    let config = create_worker_config(vec![ADDRESS.to_owned()], arguments.threads);
+    let thread_count = config.thread_count;
     let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Worker);
     let work_until_stopped = async {
         run_worker(config, endpoint, SolverBackend::default(), stop)

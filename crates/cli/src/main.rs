@@ -22,6 +22,7 @@ mod watch;
 use std::{io::IsTerminal, process::ExitCode};
 
 use clap::Parser;
+use rustix::process::Signal;
 use shunter_client::ApiError;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -73,6 +74,9 @@ fn run_process(cli: Cli, output: Output) -> CommandResult {
 }
 
 async fn run_command(command: Command, output: Output) -> CommandResult {
+    // With a handler, a write past `ulimit -f` fails with an error that names the file, instead of
+    // killing the process. The handler outlives the listener.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).map_err(ApiError::failed)?);
     match command {
         Command::Solve(solve) => {
             file_commands::check_result_paths(&solve.result, Some(&solve.job.model.model))?;

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::IpAddr,
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
@@ -12,7 +13,7 @@ use std::{
 use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
 use shunter_api::{ApiServer, Service};
-use shunter_client::ApiError;
+use shunter_client::{ApiError, ErrorCode};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, Role, split_address};
@@ -91,7 +92,7 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
     let cluster = ClusterConfig::load(&arguments.cluster.path)?;
     let endpoint = Endpoint::new(&cluster, Role::Worker)?;
     let coordinators = cluster.replicas.into_iter().map(|member| member.address).collect();
-    let thread_count = arguments.threads.map_or_else(count_cores, Into::into);
+    let defaults = create_worker_config(coordinators, arguments.threads);
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let listen_host = arguments.listen.as_deref().map(parse_address).transpose()?;
     let peer_advertise = choose_peer_address(listen_host, arguments.advertise, &host_name)?;
@@ -104,26 +105,36 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         memory_limit_bytes: arguments
             .memory_limit
             .map(|limit| limit.as_u64())
-            .or_else(find_memory_limit),
+            .or(defaults.memory_limit_bytes),
         exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
-        ..WorkerConfig::new(coordinators, thread_count, rand::random())
+        ..defaults
     };
     raise_open_file_limit();
-    tracing::info!(
-        name = config.name,
-        thread_count,
-        memory_limit_bytes = config.memory_limit_bytes,
-        "worker started"
-    );
     let worker = shunter_worker::run_worker(config, endpoint, SolverBackend::default(), stop);
     worker.await.map_err(|error| match error {
         WorkerError::PeerListener(error) => explain_startup_error(error),
         WorkerError::CacheDirectory { .. } => {
             ApiError::failed(format!("{error}; pass another --cache-dir"))
         }
+        WorkerError::Refused { .. } => ApiError::new(
+            ErrorCode::Unauthorized,
+            format!("{error}; use this cluster's cluster.toml, ca.pem and worker.pem, and its version of shunter"),
+        ),
         error => ApiError::failed(error),
     })?;
     report_stop("worker", output)
+}
+
+/// Returns the settings of a worker that stays within the limits of this process's cgroup.
+pub fn create_worker_config(
+    coordinators: Vec<String>,
+    thread_count: Option<NonZeroUsize>,
+) -> WorkerConfig {
+    let thread_count = thread_count.map_or_else(count_cores, Into::into);
+    WorkerConfig {
+        memory_limit_bytes: find_memory_limit(),
+        ..WorkerConfig::new(coordinators, thread_count, rand::random())
+    }
 }
 
 /// Returns the address that other workers dial, if it is not the bound one. Its port 0 stands for

@@ -19,6 +19,7 @@ pub trait JobSource {
     async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError>;
     async fn fetch_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError>;
     async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError>;
+    async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError>;
 }
 
 impl JobSource for Client {
@@ -37,6 +38,10 @@ impl JobSource for Client {
     async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
         self.get_violations(job_id).await
     }
+
+    async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError> {
+        self.cancel_job(job_id).await
+    }
 }
 
 impl JobSource for Service {
@@ -54,6 +59,10 @@ impl JobSource for Service {
 
     async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
         self.get_violations(job_id).await
+    }
+
+    async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError> {
+        self.cancel_job(job_id).await
     }
 }
 
@@ -100,6 +109,14 @@ impl<'a> JobWatcher<'a> {
         let last_status = self.last_status.as_ref();
         let revision = last_status.map_or("", |job| &job.revision);
         let mut job = source.poll_status(&self.job_id, revision).await?;
+        // At a gap of 0, a job ends by itself.
+        if let Some(limit) = self.result.absolute_gap.filter(|&limit| limit > 0.0)
+            && let Some((objective, bound)) = job.objective.zip(job.bound)
+            && (objective - bound).abs() <= limit
+            && !job.status.is_finished()
+        {
+            job = source.request_cancellation(&self.job_id).await?;
+        }
         if let Some(path) = &self.result.solution
             && job.objective != last_status.and_then(|job| job.objective)
         {

@@ -174,7 +174,8 @@ impl Endpoint {
     }
 }
 
-fn is_refusal(error: &io::Error) -> bool {
+/// Returns whether a handshake failed because of the credentials, the cluster id or the version.
+pub fn is_refusal(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied)
 }
 

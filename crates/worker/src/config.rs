@@ -16,7 +16,7 @@ pub struct WorkerConfig {
     pub peer_advertise: Option<String>,
     /// Limits the open nodes that the worker keeps. It searches depth-first beyond that.
     pub memory_limit_bytes: Option<u64>,
-    /// The worker exits after this long without a running job.
+    /// The worker exits after this long without a running job, or with its search suspended.
     pub exit_when_idle: Option<Duration>,
     /// Has to differ between boots, because the worker's ids derive from it.
     pub seed: u64,
@@ -47,6 +47,8 @@ pub enum WorkerError {
     CacheDirectory { path: PathBuf, cause: io::Error },
     #[error("cannot serve blobs: {0}")]
     PeerListener(io::Error),
+    #[error("cannot join the coordinator at {address}: {cause}")]
+    Refused { address: String, cause: io::Error },
     #[error("a worker needs at least one thread and one coordinator address")]
     EmptyConfig,
 }

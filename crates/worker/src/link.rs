@@ -1,12 +1,18 @@
 //! Finds the leader, and keeps the control connection to it alive.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_protocol::{Admission, Pacing, Request, ToCoordinator, ToWorker};
-use shunter_transport::{Connection, Endpoint, Role};
+use shunter_transport::{Connection, Endpoint, Role, is_refusal};
 use tokio::time::{Instant, sleep_until, timeout};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -80,6 +86,9 @@ impl Link {
     }
 }
 
+/// The handshake error of each address that has not completed a handshake since.
+pub(crate) type Refusals = Arc<Mutex<BTreeMap<String, io::Error>>>;
+
 /// One search for the leader.
 pub(crate) struct LeaderSearch {
     pub endpoint: Endpoint,
@@ -89,11 +98,15 @@ pub(crate) struct LeaderSearch {
     pub is_probe: bool,
     pub pacing: Pacing,
     pub seed: u64,
+    pub refusals: Refusals,
 }
 
 impl LeaderSearch {
     /// Dials one replica at a time, and adds another whenever one is slow to answer.
-    pub async fn find_leader(mut self) -> Link {
+    ///
+    /// Returns `None` if every replica refuses a worker that has never joined. One that has joined
+    /// may hold uncommitted work, so it keeps trying.
+    pub async fn find_leader(mut self) -> Option<Link> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
         self.addresses.shuffle(&mut random);
         let mut candidates = self.addresses.iter().cycle();
@@ -120,13 +133,23 @@ impl LeaderSearch {
                 biased;
                 Some((address, result)) = attempts.next() => {
                     dialed.remove(&address);
+                    if Result::is_ok(&result) {
+                        self.refusals.lock().remove(&address);
+                    }
                     match result {
                         Ok((connection, Admission { is_admitted: true, member_addresses, .. })) => {
-                            return create_link(connection, address, member_addresses);
+                            return Some(create_link(connection, address, member_addresses));
                         }
                         Ok((_, admission)) => preferred = admission.leader_address,
                         Err(error) => {
                             report_failure(&address, &error, retry_delay);
+                            let mut refusals = self.refusals.lock();
+                            if is_refusal(&error) {
+                                refusals.insert(address.clone(), error);
+                            }
+                            if self.previous_leader.is_none() && refusals.len() == self.addresses.len() {
+                                return None;
+                            }
                             avoided = Some(address);
                         }
                     }

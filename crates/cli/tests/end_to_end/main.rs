@@ -16,3 +16,4 @@ mod plans;
 mod process;
 mod replanning;
 mod stored_job;
+mod workers;

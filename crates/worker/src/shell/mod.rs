@@ -22,7 +22,7 @@ use crate::{
     SearchBackend, WorkerConfig, WorkerError,
     blob_cache::BlobCache,
     blob_store::BlobStore,
-    link::{LeaderSearch, Link, sleep_until_due},
+    link::{LeaderSearch, Link, Refusals, sleep_until_due},
     session::Session,
 };
 use job::{JobEvent, JobState};
@@ -39,7 +39,8 @@ struct Shell<B: SearchBackend> {
     random: Xoshiro256PlusPlus,
     blobs: BlobStore,
     link: Option<Link>,
-    leader_search: Option<BoxFuture<'static, Link>>,
+    leader_search: Option<BoxFuture<'static, Option<Link>>>,
+    refusals: Refusals,
     last_leader: Option<String>,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
@@ -60,6 +61,8 @@ pub async fn run_worker(
     if config.thread_count == 0 || config.coordinators.is_empty() {
         return Err(WorkerError::EmptyConfig);
     }
+    let WorkerConfig { name, thread_count, memory_limit_bytes, .. } = &config;
+    tracing::info!(name, thread_count, memory_limit_bytes, "worker started");
     let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
     let process_id = random.random();
     let open_cache = |path: &std::path::PathBuf| {
@@ -91,6 +94,7 @@ pub async fn run_worker(
         blobs,
         link: None,
         leader_search: None,
+        refusals: Refusals::default(),
         last_leader: None,
         pacing: Pacing::default(),
         job: None,
@@ -99,8 +103,7 @@ pub async fn run_worker(
         idle_since: Some(Instant::now()),
         shutdown_limit: None,
     };
-    shell.run_loop(messages, shutdown).await;
-    Ok(())
+    shell.run_loop(messages, shutdown).await
 }
 
 fn choose_peer_address(config: &WorkerConfig, bound_address: &str) -> String {
@@ -116,7 +119,7 @@ impl<B: SearchBackend> Shell<B> {
         mut self,
         mut messages: mpsc::UnboundedReceiver<ToCoordinator>,
         shutdown: CancellationToken,
-    ) {
+    ) -> Result<(), WorkerError> {
         let mut shutdown = std::pin::pin!(shutdown.cancelled());
         while let Some(wake_at) = self.advance(Instant::now()) {
             // Input precedes the timer, so that a worker that was paused reads before it times out.
@@ -133,14 +136,23 @@ impl<B: SearchBackend> Shell<B> {
                     self.handle_job_event(event);
                 }
                 Some(message) = messages.recv() => self.send_message(&message),
-                Some(link) = OptionFuture::from(self.leader_search.as_mut()) => self.open_link(link),
+                Some(link) = OptionFuture::from(self.leader_search.as_mut()) => match link {
+                    Some(link) => self.open_link(link),
+                    None => break,
+                },
                 () = sleep_until_due(wake_at) => {}
             }
         }
         self.job = None;
         if let Some(link) = self.link.take() {
             _ = timeout(GOODBYE_TIMEOUT, link.send_goodbye()).await;
+        } else if self.shutdown_limit.is_none() {
+            if let Some((address, cause)) = self.refusals.lock().pop_first() {
+                return Err(WorkerError::Refused { address, cause });
+            }
+            tracing::warn!("no leader within the idle timeout; exiting");
         }
+        Ok(())
     }
 
     /// Does what is due, and returns the time of the next deadline, or `None` to exit.
@@ -154,11 +166,12 @@ impl<B: SearchBackend> Shell<B> {
             self.send_message(&message);
         }
         let link_timeout = self.maintain_link(now);
-        if self.suspend_at.take_if(|suspend_at| now >= *suspend_at).is_some()
-            && let Some(session) = self.get_session()
-        {
-            tracing::warn!("no leader within the grace period; suspending the search");
-            session.suspend_search();
+        if self.suspend_at.take_if(|suspend_at| now >= *suspend_at).is_some() {
+            self.idle_since.get_or_insert(now);
+            if let Some(session) = self.get_session() {
+                tracing::warn!("no leader within the grace period; suspending the search");
+                session.suspend_search();
+            }
         }
         let idle_limit =
             self.idle_since.zip(self.config.exit_when_idle).map(|(since, limit)| since + limit);
@@ -204,6 +217,7 @@ impl<B: SearchBackend> Shell<B> {
                 is_probe: self.link.is_some(),
                 pacing,
                 seed: self.random.random(),
+                refusals: self.refusals.clone(),
             };
             self.leader_search = Some(search.find_leader().boxed());
         }
@@ -222,6 +236,8 @@ impl<B: SearchBackend> Shell<B> {
         self.blobs.set_leader(link.leader_address.clone());
         self.last_leader = Some(link.leader_address.clone());
         (self.link, self.leader_search, self.suspend_at) = (Some(link), None, None);
+        self.refusals.lock().clear();
+        self.idle_since.take_if(|_| self.job.is_some());
         let presolving = self.job.as_ref().filter(|job| job.presolve_task.is_some());
         let registration = Registration {
             description: self.description.clone(),
