@@ -1,14 +1,21 @@
 """The dashboard, the report and the OpenAPI document, in headless Chromium."""
 
+import re
 import shutil
 import signal
 
 import pytest
-from conftest import TIMEOUT_SECONDS
+from conftest import TIMEOUT_SECONDS, Cluster
 from openapi_spec_validator import validate
 from playwright.sync_api import expect, sync_playwright
+from test_replanning import SHORT_MODEL
 
 MARKUP_NAME = '<img src=x onerror="document.title=1">&amp;'
+COUNT_LINES_SCRIPT = """elements => elements.map(element => {
+  const range = new Range();
+  range.selectNodeContents(element);
+  return new Set([...range.getClientRects()].map(rectangle => rectangle.top)).size;
+})"""
 
 expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
 
@@ -48,11 +55,9 @@ def test_sign_in_job_view_and_downloads(page, cluster, small_model, tmp_path):
     expect(page.locator("#replicas .optimal")).to_have_count(3)
     expect(page.locator("img")).to_have_count(0)
     for label, file_name in [("solution", "best.sol"), ("report", "report.html")]:
-        with page.expect_download() as download:
-            page.click(f"text=Download {label}")
-        download.value.save_as(tmp_path / file_name)
+        download_file(page, label, tmp_path / file_name)
     assert (tmp_path / "best.sol").read_text().startswith("=obj= 18\n")
-    assert all(url.startswith(follower_url) for url in requested_urls)
+    assert all(url.startswith(tuple(cluster.urls)) for url in requested_urls)
 
     page.goto((tmp_path / "report.html").as_uri())
     expect(page.locator("h2").first).to_have_text(f"Job 1: {MARKUP_NAME}")
@@ -78,3 +83,149 @@ def test_openapi_document_is_valid(page, shared_cluster):
     document = page.request.get(f"{shared_cluster.urls[0]}/openapi.json").json()
     validate(document)
     assert "node_count" in document["components"]["schemas"]["JobStatus"]["properties"]
+
+
+def open_dashboard(page, cluster, replica_index=0):
+    page.goto(f"{cluster.urls[replica_index]}/#token={cluster.token}")
+    expect(page.locator("#replicas")).to_be_visible()
+
+
+def wait_for_change(locator):
+    expect(locator).not_to_have_text(locator.inner_text())
+
+
+def download_file(page, label, path):
+    with page.expect_download() as download:
+        page.click(f"text=Download {label}")
+    download.value.save_as(path)
+    return path
+
+
+def solve_job(cluster, model, **options):
+    return cluster.client.wait_for_job(cluster.client.submit_job(model, **options).job_id).job
+
+
+def test_figures_return_after_the_serving_replica_is_killed(page, cluster, endless_model, tmp_path):
+    cluster.wait_for_solution(cluster.client.submit_job(endless_model).job_id)
+    leader_index = cluster.find_leader_index()
+    open_dashboard(page, cluster, leader_index)
+    cluster.signal_nodes([leader_index], signal.SIGKILL)
+    expect(page.locator("#failover")).to_contain_text("Live figures now come from")
+    expect(page.locator("#banner")).to_be_hidden()
+    wait_for_change(page.locator("#running-time"))
+    assert download_file(page, "solution", tmp_path / "best.sol").read_text().startswith("=obj=")
+
+
+def test_link_to_another_replica_keeps_the_token_and_the_job(page, cluster, small_model):
+    for name in ["first", "second"]:
+        solve_job(cluster, small_model, name=name)
+    open_dashboard(page, cluster)
+    page.click("#job-row-1 a")
+    # A script's request fails like this if the user has not accepted the replica's certificate.
+    page.route(
+        "**/v1/dashboard*",
+        lambda route: route.abort() if page.url.startswith(cluster.urls[0]) else route.continue_(),
+    )
+    cluster.signal_nodes([0], signal.SIGKILL)
+    link = page.locator(f"#banner a[href='{cluster.urls[1]}/']")
+    expect(link).to_be_visible()
+    assert cluster.token not in page.content()
+    link.click()
+    expect(page).to_have_url(f"{cluster.urls[1]}/#job=1&page=1")
+    expect(page.locator("#job-name")).to_have_text("first")
+
+
+def test_killed_worker_is_shown_and_a_stopped_one_is_not(page, tmp_path):
+    with Cluster(tmp_path / "cluster", worker_count=3) as cluster:
+        open_dashboard(page, cluster)
+        expect(page.locator("#workers")).to_contain_text("Processes: 3")
+        cluster.signal_nodes([3], signal.SIGTERM)
+        expect(page.locator("#workers")).to_contain_text("Processes: 2")
+        assert page.locator("#worker-loss").count() == 0
+        cluster.signal_nodes([4], signal.SIGKILL)
+        expect(page.locator("#worker-loss")).to_contain_text("Workers lost in the last hour: 1 ")
+        expect(page.locator("#workers .failed")).to_have_text("lost")
+
+
+def test_selection_and_focus_survive_updates(page, cluster, small_model, endless_model, tmp_path):
+    objective = solve_job(cluster, small_model, name="fixed", fix={"freight": 0}).objective
+    cluster.wait_for_solution(cluster.client.submit_job(endless_model, name="endless").job_id)
+    open_dashboard(page, cluster)
+    link = page.locator("#job-row-1 a")
+    link.focus()
+    page.evaluate("getSelection().selectAllChildren(document.getElementById('job-name'))")
+    # These insert nodes before the focused one and before the selected one.
+    cluster.client.submit_job(small_model)
+    wait_for_change(page.locator("#running-time"))
+    cluster.signal_nodes([3], signal.SIGKILL)
+    expect(page.locator("#job-row-3, #worker-loss")).to_have_count(2)
+    assert link.evaluate("link => link === document.activeElement")
+    assert page.evaluate("getSelection().toString()") == "endless"
+
+    link.click()
+    text = download_file(page, "solution", tmp_path / "best.sol").read_text()
+    assert text.startswith(f"=obj= {objective:g}\n") and "item_" not in text
+    expect(page.locator("#job-name")).to_have_text("fixed")
+
+
+def test_all_jobs_are_reachable_and_the_selected_one_can_be_deleted(page, cluster, small_model):
+    job_ids = [cluster.client.submit_job(small_model).job_id for _ in range(49)]
+    cluster.client.wait_for_job(job_ids[-1])
+    open_dashboard(page, cluster)
+    listed_ids = page.locator("#jobs td a").all_inner_texts()
+    page.get_by_role("button", name="Next").focus()
+    for page_number in (2, 3):
+        page.keyboard.press("Enter")
+        expect(page.locator("#pages")).to_contain_text(f"Page {page_number} of 3")
+        listed_ids += page.locator("#jobs td a").all_inner_texts()
+    assert listed_ids == job_ids[::-1]
+
+    page.click("#job-row-1 a")
+    expect(page.locator("#job-1")).to_be_visible()
+    cluster.client.delete_job("1")
+    expect(page.locator("#missing-job")).to_contain_text("Job 1 does not exist")
+    expect(page.locator("#jobs h2")).to_contain_text("48 in total")
+    expect(page.locator("#banner")).to_be_hidden()
+
+
+def test_endless_job_has_charts_and_no_estimate(page, cluster, endless_model):
+    start = {f"item_{index}": 0 for index in range(80)}
+    job_id = cluster.client.submit_job(endless_model, start=start).job_id
+    cluster.wait_for_solution(job_id)
+    open_dashboard(page, cluster)
+    for job in cluster.client.watch_job(job_id):
+        assert page.inner_text("#estimate") == "unknown"
+        if job.elapsed_seconds > 12:
+            break
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    history = page.request.get(f"{cluster.urls[0]}/v1/jobs/1/history", headers=headers).json()
+    first_objective = next(filter(None, (point["objective"] for point in history["progress"])))
+    progress, gap, _ = page.locator("figure").all()
+    expect(progress).to_contain_text(f"First solution: {first_objective:g} at")
+    tick_values = list(map(float, progress.locator(".axis-spacer div").all_text_contents()))
+    position = float(progress.locator("circle.primary").get_attribute("cy").rstrip("%")) / 100
+    plotted_objective = tick_values[-1] - position * (tick_values[-1] - tick_values[0])
+    assert plotted_objective == pytest.approx(first_objective, rel=1e-3)
+    expect(gap).to_contain_text("100%")
+    expect(gap.locator("path.line.primary")).to_be_attached()
+
+
+def test_plan_with_penalties_is_legible_in_a_narrow_window(page, cluster, tmp_path):
+    model = tmp_path / "short.lp"
+    model.write_text(SHORT_MODEL.replace("2 early + 3 late", "12345678.25 early + 22345678 late"))
+    options = {"relax_rows": "cover_*=1e8", "change_penalty": 1, "start": {"early": 1, "late": 1}}
+    solve_job(cluster, model, name="week-" + "4" * 80, **options)
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_dashboard(page, cluster)
+    for url in [page.url, download_file(page, "report", tmp_path / "report.html").as_uri()]:
+        page.goto(url)
+        expect(page.locator("#true-cost")).to_have_text("12345678.25")
+        expect(page.locator("#change-count")).to_have_text("1")
+        cells = page.locator("#violated-rows td")
+        expect(cells).to_have_text(["cover_late", "1", "0", "1", "100000000"])
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
+        numbers = page.locator("dd, td:visible").filter(has_text=re.compile(r"^[\d.,%]+( s)?$"))
+        assert set(numbers.evaluate_all(COUNT_LINES_SCRIPT)) == {1}
+        for label in numbers.or_(page.locator("svg text")).all():
+            box = label.bounding_box()
+            assert box["height"] >= 12 and 0 <= box["x"] <= 390 - box["width"]

@@ -1,59 +1,128 @@
-// Polls the page content, which the leader renders and escapes. The token stays in this tab.
+// Polls the page content, which the leader renders and escapes. The token stays in this tab, and is
+// sent only to the cluster's replicas.
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 
 const getElement = (id) => document.getElementById(id);
-const getFragmentParameter = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+const parseFragment = () => new URLSearchParams(location.hash.slice(1));
+const listReplicaLinks = () => [...document.querySelectorAll("#replicas a.replica")];
+const isQuorumError = (error) => ["no_quorum", "not_leader"].includes(error.error);
 
-// Replacing the content between pointerdown and pointerup would swallow the click.
-let isPointerDown = false;
+// The replica that answered last.
+let activeOrigin = location.origin;
+// Aborts the refresh in progress, so that a late response cannot replace a newer one.
+let refreshController = new AbortController();
 
-function showBanner(text) {
-  getElement("banner").textContent = text;
-  getElement("banner").hidden = !text;
-  getElement("content").classList.toggle("stale", Boolean(text));
+// Makes the children of `target` equal to those of `source`, and keeps the nodes that both have,
+// with their focus, selection and scroll position. An id identifies a node among its siblings.
+function patchChildren(target, source) {
+  const getKey = (node) => node.id || node.nodeName;
+  const unmatchedNodes = Map.groupBy(target.childNodes, getKey);
+  const pairs = [...source.childNodes].map((node) => [unmatchedNodes.get(getKey(node))?.shift(), node]);
+  [...unmatchedNodes.values()].flat().forEach((node) => node.remove());
+  let cursor = target.firstChild;
+  for (const [oldNode, newNode] of pairs) {
+    if (oldNode) patchNode(oldNode, newNode);
+    // Moving a node would reset its state, so the nodes before one with an id move instead.
+    while (oldNode?.id && oldNode.parentNode && cursor !== oldNode) {
+      cursor = cursor.nextSibling;
+      cursor.previousSibling.remove();
+    }
+    if (oldNode === cursor) cursor = cursor.nextSibling;
+    else target.insertBefore(oldNode ?? newNode, cursor);
+  }
 }
 
+function patchNode(target, source) {
+  if (target.isEqualNode(source)) return;
+  if (!(target instanceof Element)) {
+    target.nodeValue = source.nodeValue;
+    return;
+  }
+  for (const name of target.getAttributeNames()) {
+    if (!source.hasAttribute(name)) target.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) target.setAttribute(name, value);
+  patchChildren(target, source);
+}
+
+function showMessage(id, ...parts) {
+  const message = new DocumentFragment();
+  message.append(...parts);
+  patchChildren(getElement(id), message);
+  getElement(id).hidden = parts.length === 0;
+}
+
+function showError(error) {
+  getElement("content").classList.add("stale");
+  showMessage("failover");
+  if (isQuorumError(error)) {
+    showMessage("banner", "Paused: the cluster has no quorum. The solve resumes when a majority " +
+      "of the coordinators is back. The figures below are the last ones received.");
+  } else if (error.error) {
+    showMessage("banner", error.message);
+  } else {
+    const links = listReplicaLinks().flatMap((link) => [" ", link.cloneNode(true)]);
+    showMessage("banner", "No coordinator with a certificate that this browser accepts answers. " +
+      "The figures below are the last ones received. The solve continues if a majority is up. " +
+      "Open one, and accept its certificate:", ...links);
+  }
+}
+
+// Tries each replica until one answers with a quorum.
 async function requestResource(path, signal) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(path, { headers, signal });
-  if (!response.ok) throw await response.json();
-  return response;
-}
-
-function describeError(error) {
-  if (["no_quorum", "not_leader"].includes(error.error)) {
-    return "Paused: the cluster has no quorum. The solve resumes when a majority of the " +
-      "coordinators is back. The figures below are the last ones received.";
+  const origins = listReplicaLinks().map((link) => link.origin);
+  let failure;
+  for (const origin of new Set([activeOrigin, location.origin, ...origins])) {
+    try {
+      // A download has no signal, and no timeout.
+      const attemptSignal = signal && AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
+      const response = await fetch(origin + path, { headers, signal: attemptSignal });
+      if (!response.ok) throw await response.json();
+      const body = await response.blob();
+      activeOrigin = origin;
+      return body;
+    } catch (error) {
+      if (signal?.aborted || (error.error && !isQuorumError(error))) throw error;
+      if (!failure?.error) failure = error;
+      // Each of the other replicas may take a whole timeout.
+      if (error.error) showError(error);
+      getElement("content").classList.add("stale");
+    }
   }
-  if (error.error) return error.message;
-  return "This coordinator does not answer. The solve continues if a majority of the others is " +
-    "up: open one of them from the list of replicas. The figures below are the last ones received.";
+  throw failure;
 }
 
 async function refreshContent() {
+  refreshController.abort();
+  const { signal } = (refreshController = new AbortController());
   const hasToken = sessionStorage.getItem("token") !== null;
   getElement("login").hidden = hasToken;
   if (!hasToken) return;
-  const jobId = getFragmentParameter("job");
-  const path = `/v1/dashboard?${new URLSearchParams(jobId ? { job_id: jobId } : {})}`;
+  const fragment = parseFragment();
+  const query = new URLSearchParams({ page: fragment.get("page")?.match(/^\d{1,9}$/)?.[0] ?? 1 });
+  if (fragment.get("job")) query.set("job_id", fragment.get("job"));
   try {
-    const response = await requestResource(path, AbortSignal.timeout(REQUEST_TIMEOUT_MS));
-    const html = await response.text();
-    if (!isPointerDown && getSelection().isCollapsed) {
-      getElement("content").innerHTML = html;
-      getElement("updated-at").textContent = `updated ${new Date().toLocaleTimeString()}`;
-    }
-    showBanner("");
+    const template = document.createElement("template");
+    template.innerHTML = await (await requestResource(`/v1/dashboard?${query}`, signal)).text();
+    signal.throwIfAborted();
+    patchChildren(getElement("content"), template.content);
+    getElement("content").classList.remove("stale");
+    getElement("updated-at").textContent = `updated ${new Date().toLocaleTimeString()}`;
+    showMessage("banner");
+    const note = `${location.host} became unavailable. Live figures now come from ${new URL(activeOrigin).host}.`;
+    showMessage("failover", ...(activeOrigin === location.origin ? [] : [note]));
   } catch (error) {
+    if (signal.aborted) return;
     if (error.error === "unauthorized") sessionStorage.removeItem("token");
-    showBanner(describeError(error));
+    showError(error);
   }
 }
 
 async function downloadFile({ path, file }) {
-  const url = URL.createObjectURL(await (await requestResource(path)).blob());
+  const url = URL.createObjectURL(await requestResource(path));
   Object.assign(document.createElement("a"), { href: url, download: file }).click();
   URL.revokeObjectURL(url);
 }
@@ -62,12 +131,21 @@ async function downloadFile({ path, file }) {
 const storeToken = (token) => sessionStorage.setItem("token", encodeURIComponent(token.trim()));
 
 function applyFragment() {
-  const token = getFragmentParameter("token");
-  if (token) {
-    storeToken(token);
-    history.replaceState(null, "", location.pathname);
+  const fragment = parseFragment();
+  if (fragment.get("token")) {
+    storeToken(fragment.get("token"));
+    fragment.delete("token");
+    history.replaceState(null, "", `#${fragment}`);
   }
+  // Until the response arrives, the buttons may belong to another job.
+  document.querySelectorAll("button[data-path]").forEach((button) => (button.disabled = true));
   return refreshContent();
+}
+
+function extendFragment(name, value) {
+  const fragment = parseFragment();
+  fragment.set(name, value);
+  return `#${fragment}`;
 }
 
 getElement("login").addEventListener("submit", (event) => {
@@ -75,13 +153,21 @@ getElement("login").addEventListener("submit", (event) => {
   storeToken(getElement("token").value);
   refreshContent();
 });
-getElement("content").addEventListener("click", ({ target }) => {
-  if (target.dataset.path) downloadFile(target.dataset).catch((error) => showBanner(describeError(error)));
+document.body.addEventListener("click", (event) => {
+  const { target } = event;
+  if (target.dataset.path) downloadFile(target.dataset).catch(showError);
+  if (target.dataset.page) location.hash = extendFragment("page", target.dataset.page);
+  if (target.matches("a.replica") && target.origin === location.origin) {
+    // Only a reload offers the new certificate of a replica that has restarted.
+    event.preventDefault();
+    location.reload();
+  } else if (target.matches("a.replica")) {
+    // The token is not part of the link, so that a copy of the link does not disclose it.
+    event.preventDefault();
+    const token = decodeURIComponent(sessionStorage.getItem("token") ?? "");
+    location.assign(target.href + extendFragment("token", token));
+  }
 });
-addEventListener("pointerdown", () => (isPointerDown = true));
-for (const name of ["pointerup", "pointercancel", "contextmenu"]) {
-  addEventListener(name, () => (isPointerDown = false));
-}
 addEventListener("hashchange", applyFragment);
 
 await applyFragment();

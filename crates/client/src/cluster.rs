@@ -25,6 +25,16 @@ pub struct MachineStatus {
     pub busy_thread_count: usize,
 }
 
+/// The worker processes of one machine that failed or timed out, and have not reconnected.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WorkerLoss {
+    pub name: String,
+    pub worker_count: usize,
+    pub thread_count: usize,
+    /// Since the latest loss.
+    pub elapsed_seconds: f64,
+}
+
 /// The state of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
@@ -42,6 +52,9 @@ pub struct ClusterStatus {
     pub running_job_id: Option<String>,
     pub queued_job_count: usize,
     pub machines: Vec<MachineStatus>,
+    /// The losses that this leader saw in the last hour, latest first.
+    #[serde(default)]
+    pub worker_losses: Vec<WorkerLoss>,
 }
 
 /// A replica to add to the cluster.

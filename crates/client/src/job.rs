@@ -258,6 +258,6 @@ pub struct JobHistory {
     pub progress: Vec<ProgressPoint>,
     pub utilization: Vec<UtilizationPoint>,
     pub outages: Vec<Outage>,
-    /// Running time until a limit, or until the target gap if its recent rate continues.
+    /// Running time until a limit, or until the target gap if the bound's trend reaches it soon.
     pub estimated_remaining_seconds: Option<f64>,
 }

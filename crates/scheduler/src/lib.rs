@@ -29,5 +29,5 @@ pub use config::{RampUp, SchedulerConfig};
 pub use outbox::Output;
 pub use scheduler::Scheduler;
 pub use sharing::{EncodedVector, EncodingRequest};
-pub use summary::{ClusterSummary, LiveJob, Phase, SchedulerMetrics, WorkerSummary};
+pub use summary::{ClusterSummary, LiveJob, LostWorker, Phase, SchedulerMetrics, WorkerSummary};
 pub use workers::{ConnectionId, Departure};

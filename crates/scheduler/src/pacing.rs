@@ -130,7 +130,13 @@ mod tests {
         let mut workers = Workers::default();
         workers.insert_worker(
             ConnectionId(0),
-            Worker { description, joined_at: now, last_message_at: now, pacing },
+            Worker {
+                description,
+                joined_at: now,
+                has_sent_goodbye: false,
+                last_message_at: now,
+                pacing,
+            },
         );
         let mut controller = PacingController::new(now);
         assignment_rates.map(|assignments_per_second| {

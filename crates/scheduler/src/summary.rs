@@ -10,6 +10,7 @@ pub struct ClusterSummary {
     /// Threads that have a node, according to the workers' latest reports.
     pub busy_thread_count: u64,
     pub workers: Vec<WorkerSummary>,
+    pub lost_workers: Vec<LostWorker>,
     pub job: Option<LiveJob>,
     pub metrics: SchedulerMetrics,
 }
@@ -24,6 +25,14 @@ pub struct WorkerSummary {
     /// The ledger leaves that the worker holds.
     pub leaf_count: usize,
     pub open_node_count: u32,
+}
+
+/// A worker that left this leader without a goodbye in the last hour, and has not reconnected.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostWorker {
+    pub name: String,
+    pub thread_count: u32,
+    pub elapsed_seconds: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

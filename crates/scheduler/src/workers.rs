@@ -4,6 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use shunter_protocol::{Pacing, WorkerDescription};
 
+use crate::LostWorker;
+
+const LOSS_RETENTION: Duration = Duration::from_secs(3600);
+const MAX_LOSS_COUNT: usize = 20_000;
+
 /// Identifies one control connection. The shell never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u32);
@@ -26,18 +31,22 @@ pub(crate) struct Worker {
     pub last_message_at: Duration,
     /// The pacing that the worker was last sent.
     pub pacing: Pacing,
+    pub has_sent_goodbye: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Workers {
     by_connection: BTreeMap<ConnectionId, Worker>,
     by_process_id: BTreeMap<u64, ConnectionId>,
+    /// The description and the departure time of each lost worker, by process id.
+    losses: BTreeMap<u64, (WorkerDescription, Duration)>,
     thread_count: u64,
 }
 
 impl Workers {
     pub fn insert_worker(&mut self, connection: ConnectionId, worker: Worker) {
         self.thread_count += u64::from(worker.description.thread_count);
+        self.losses.remove(&worker.description.process_id);
         self.by_process_id.insert(worker.description.process_id, connection);
         self.by_connection.insert(connection, worker);
     }
@@ -47,6 +56,25 @@ impl Workers {
         self.by_process_id.remove(&worker.description.process_id);
         self.thread_count -= u64::from(worker.description.thread_count);
         Some(worker)
+    }
+
+    pub fn record_loss(&mut self, description: &WorkerDescription, now: Duration) {
+        if self.losses.len() < MAX_LOSS_COUNT {
+            self.losses.insert(description.process_id, (description.clone(), now));
+        }
+    }
+
+    pub fn expire_losses(&mut self, now: Duration) {
+        self.losses.retain(|_, (_, lost_at)| now < *lost_at + LOSS_RETENTION);
+    }
+
+    pub fn list_losses(&self, now: Duration) -> Vec<LostWorker> {
+        let describe_loss = |(description, lost_at): &(WorkerDescription, Duration)| LostWorker {
+            name: description.name.clone(),
+            thread_count: description.thread_count,
+            elapsed_seconds: now.saturating_sub(*lost_at).as_secs_f64(),
+        };
+        self.losses.values().map(describe_loss).collect()
     }
 
     pub fn get_worker_mut(&mut self, connection: ConnectionId) -> Option<&mut Worker> {

@@ -25,6 +25,8 @@ type EmptyResult = Result<StatusCode, ErrorResponse>;
 pub struct DashboardQuery {
     /// The job to show. Default: the running one, else the latest.
     job_id: Option<String>,
+    /// The page of the job list, from 1.
+    page: Option<usize>,
 }
 
 /// Get the replicas, the workers by machine and the queue.
@@ -59,7 +61,7 @@ pub async fn get_dashboard(
     State(service): State<Service>,
     QueryString(query): QueryString<DashboardQuery>,
 ) -> Result<Html<String>, ErrorResponse> {
-    Ok(Html(crate::pages::render_dashboard(&service, query.job_id).await?))
+    Ok(Html(crate::pages::render_dashboard(&service, query.job_id, query.page.unwrap_or(1)).await?))
 }
 
 /// Succeed only if this replica is the leader and a quorum confirms it. Never forwarded.

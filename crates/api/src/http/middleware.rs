@@ -24,7 +24,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a request that does not wait by design. With [`LEADER_TIMEOUT`], it stays below the promised
 /// 10 s.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(7);
-const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+/// The dashboard fails over to replicas whose addresses it learns after the page has loaded.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src 'self' https:; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// An [`ApiError`] as an HTTP response.
 pub struct ErrorResponse(pub ApiError);

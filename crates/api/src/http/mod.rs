@@ -18,6 +18,7 @@ use axum::{
 };
 pub use server::ApiServer;
 use shunter_client::{ApiError, ErrorCode, HttpTransport, MAX_UPLOAD_BYTES};
+use tower_http::cors::{Any, CorsLayer};
 use utoipa::{
     OpenApi,
     openapi::{
@@ -86,6 +87,14 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .method_not_allowed_fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(map_request(middleware::limit_body_stall))
+        // For the dashboard of another replica. No browser adds the token by itself, so another
+        // site gets no data.
+        .layer(
+            CorsLayer::new()
+                .allow_origin(Any)
+                .allow_methods([Method::GET])
+                .allow_headers([header::AUTHORIZATION]),
+        )
         .layer(map_response(middleware::add_security_headers))
         .with_state(service)
 }

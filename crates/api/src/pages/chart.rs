@@ -1,25 +1,27 @@
 //! Step charts as inline SVG, so that pages need no script and no external asset.
+//!
+//! Positions are percentages of the plot, so that labels keep their size in a narrow window.
 
 use askama::Template;
 use shunter_client::{
     JobHistory, JobStatus, ProgressPoint, UtilizationPoint, format_duration, format_objective,
 };
 
-const PLOT_LEFT: f64 = 96.0;
-const PLOT_RIGHT: f64 = 620.0;
-const PLOT_TOP: f64 = 10.0;
-const PLOT_BOTTOM: f64 = 200.0;
+use crate::service::compute_gap;
+
 const TICK_INTERVAL_COUNT: f64 = 5.0;
-/// Values from before this fraction of the run do not set the vertical range, because the first
-/// solutions and bounds are often so weak that they would flatten the rest.
-const RANGE_START_FRACTION: f64 = 0.05;
+/// Gaps in percent are clamped to these powers of ten. An objective of 0 gives a gap near 1e12%.
+const GAP_EXPONENT_RANGE: (f64, f64) = (-4.0, 4.0);
 
 /// A value that holds from one time, in seconds, until the next sample.
 type Sample = (f64, f64);
+/// The label, the CSS class and the samples of a line.
+type Series = (&'static str, &'static str, Vec<Sample>);
 
 struct Line {
     label: &'static str,
     css_class: &'static str,
+    start: (f64, f64),
     path: String,
 }
 
@@ -32,24 +34,92 @@ struct Tick {
 #[template(path = "chart.html")]
 pub struct Chart {
     title: &'static str,
+    note: Option<String>,
     lines: Vec<Line>,
-    time_ticks: Vec<Tick>,
+    end_seconds: f64,
     value_ticks: Vec<Tick>,
 }
 
 impl askama::filters::HtmlSafe for Chart {}
 
+/// A vertical axis with ticks at consecutive multiples of `step`.
+struct Axis {
+    step: f64,
+    first_multiple: f64,
+    interval_count: f64,
+}
+
+impl Axis {
+    fn enclose_values(values: impl Iterator<Item = f64>, min_step: f64) -> Self {
+        let range = values.map(|value| (value, value)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let (low, high) = range.unwrap_or_default();
+        let step =
+            round_step(((high - low).max(1e-6 * high.abs()) / TICK_INTERVAL_COUNT).max(min_step));
+        let first_multiple = (low / step).floor();
+        let interval_count = ((high / step).ceil() - first_multiple).clamp(1.0, 10.0);
+        Self { step, first_multiple, interval_count }
+    }
+
+    fn get_minimum(&self) -> f64 {
+        self.first_multiple * self.step
+    }
+
+    /// Returns 0 at the top and 1 at the bottom.
+    fn compute_fraction(&self, value: f64) -> f64 {
+        1.0 - (value / self.step - self.first_multiple) / self.interval_count
+    }
+}
+
+fn select_progress(
+    history: &JobHistory,
+    get_value: fn(&ProgressPoint) -> Option<f64>,
+) -> Vec<Sample> {
+    let points = history.progress.iter();
+    points.filter_map(|point| Some((point.elapsed_seconds, get_value(point)?))).collect()
+}
+
 impl Chart {
     pub fn plot_progress(job: &JobStatus, history: &JobHistory) -> Self {
-        let select_samples = |get_value: fn(&ProgressPoint) -> Option<f64>| {
-            let points = history.progress.iter();
-            points.filter_map(|point| Some((point.elapsed_seconds, get_value(point)?))).collect()
-        };
-        let series = [
-            ("objective", "primary", select_samples(|point| point.objective)),
-            ("bound", "secondary", select_samples(|point| point.bound)),
-        ];
-        Self::plot_series("Objective and bound", &series, job.elapsed_seconds, &[])
+        let objectives = select_progress(history, |point| point.objective);
+        let note = objectives.first().map(|&(seconds, objective)| {
+            let objective = format_objective(Some(objective));
+            format!("First solution: {objective} at {}", format_duration(seconds))
+        });
+        // A bound from before the first solution is often so weak that it would flatten the rest.
+        let points = history.progress.iter();
+        let values = points
+            .filter(|point| point.objective.is_some() || objectives.is_empty())
+            .flat_map(|point| point.objective.into_iter().chain(point.bound));
+        let axis = Axis::enclose_values(values, 2e-7);
+        let bounds = select_progress(history, |point| point.bound);
+        let series = [("objective", "primary", objectives), ("bound", "secondary", bounds)];
+        let format_value = |value| format_objective(Some(value));
+        Self { note, ..Self::plot_series("Objective and bound", job, &series, &axis, format_value) }
+    }
+
+    /// Plots the gap on a logarithmic axis. If the gap closes, the lowest tick stands for 0.
+    pub fn plot_gap(job: &JobStatus, history: &JobHistory) -> Self {
+        let mut samples =
+            select_progress(history, |point| compute_gap(point.objective, point.bound));
+        let compute_exponent =
+            |gap: f64| (100.0 * gap).log10().clamp(GAP_EXPONENT_RANGE.0, GAP_EXPONENT_RANGE.1);
+        let target = Some(job.options.gap).filter(|&gap| gap > 0.0 && !samples.is_empty());
+        let gaps = samples.iter().map(|&(_, gap)| gap).filter(|&gap| gap > 0.0);
+        let mut axis = Axis::enclose_values(gaps.chain(target).map(compute_exponent), 1.0);
+        let is_closed = samples.iter().any(|&(_, gap)| gap == 0.0);
+        if is_closed {
+            axis.first_multiple -= 1.0;
+            axis.interval_count += 1.0;
+        }
+        for (_, gap) in &mut samples {
+            *gap = if *gap == 0.0 { axis.get_minimum() } else { compute_exponent(*gap) };
+        }
+        let target = Vec::from_iter(target.map(|gap| (0.0, compute_exponent(gap))));
+        let series = [("gap", "primary", samples), ("target", "secondary", target)];
+        Self::plot_series("Gap", job, &series, &axis, |exponent| {
+            let is_zero = is_closed && exponent == axis.get_minimum();
+            format!("{}%", format_objective(Some(if is_zero { 0.0 } else { 10f64.powf(exponent) })))
+        })
     }
 
     pub fn plot_utilization(job: &JobStatus, history: &JobHistory) -> Self {
@@ -61,66 +131,55 @@ impl Chart {
             ("any work", "primary", select_samples(|point| point.working_fraction)),
             ("tree search", "secondary", select_samples(|point| point.search_fraction)),
         ];
-        Self::plot_series("Thread time, %", &series, job.elapsed_seconds, &[0.0, 100.0])
+        let axis = Axis { step: 20.0, first_multiple: 0.0, interval_count: 5.0 };
+        Self::plot_series("Thread time", job, &series, &axis, |percent| format!("{percent}%"))
     }
 
     fn plot_series(
         title: &'static str,
-        series: &[(&'static str, &'static str, Vec<Sample>)],
-        end_seconds: f64,
-        included_values: &[f64],
+        job: &JobStatus,
+        series: &[Series],
+        axis: &Axis,
+        format_value: impl Fn(f64) -> String,
     ) -> Self {
-        let end_seconds = end_seconds.max(1e-3);
-        let values = series.iter().flat_map(|(_, _, samples)| {
-            let range_start = RANGE_START_FRACTION * end_seconds;
-            let first_index = samples.partition_point(|&(time, _)| time <= range_start);
-            samples[first_index.saturating_sub(1)..].iter().map(|&(_, value)| value)
-        });
-        let (low, high) = (values.chain(included_values.iter().copied()))
-            .fold((f64::MAX, f64::MIN), |(low, high), value| (low.min(value), high.max(value)));
-        if series.iter().all(|(_, _, samples)| samples.is_empty()) {
-            return Self { title, lines: vec![], time_ticks: vec![], value_ticks: vec![] };
-        }
-        let step = round_step((high - low).max(1e-6 * high.abs()).max(1e-6) / TICK_INTERVAL_COUNT);
-        let first_multiple = (low / step).floor();
-        let interval_count = ((high / step).ceil() - first_multiple).clamp(1.0, 10.0);
-        let convert_time =
-            |time: f64| interpolate_position(PLOT_LEFT, PLOT_RIGHT, time / end_seconds);
-        let convert_value = |value: f64| {
-            let fraction = (value / step - first_multiple) / interval_count;
-            interpolate_position(PLOT_BOTTOM, PLOT_TOP, fraction)
+        let end_seconds = job.elapsed_seconds.max(1e-3);
+        let convert_sample = |&(seconds, value): &Sample| {
+            (
+                convert_to_percent(seconds / end_seconds),
+                convert_to_percent(axis.compute_fraction(value)),
+            )
         };
-        let lines = series.iter().filter_map(|&(label, css_class, ref samples)| {
-            // Early values outside the range are left out, since a clamped line would misstate them.
-            let samples =
-                &samples[samples.iter().position(|(_, value)| (low..=high).contains(value))?..];
-            let (first_time, first_value) = samples[0];
-            let steps: String = (samples[1..].iter())
-                .map(|&(time, value)| format!("H{}V{}", convert_time(time), convert_value(value)))
-                .collect();
-            let (x, y) = (convert_time(first_time), convert_value(first_value));
-            Some(Line { label, css_class, path: format!("M{x} {y}{steps}H{PLOT_RIGHT}") })
-        });
-        let value_ticks = (0..=interval_count as u32).map(|index| {
-            let value = (first_multiple + f64::from(index)) * step;
-            Tick { position: convert_value(value), label: format_objective(Some(value)) }
-        });
-        let time_ticks = [0.0, 0.25, 0.5, 0.75, 1.0].map(|fraction| {
-            let time = fraction * end_seconds;
-            Tick { position: convert_time(time), label: format_duration(time) }
-        });
-        Self {
-            title,
-            lines: lines.collect(),
-            time_ticks: time_ticks.into(),
-            value_ticks: value_ticks.collect(),
-        }
+        let lines = Vec::from_iter(series.iter().filter_map(|&(label, css_class, ref samples)| {
+            // Early values outside the axis are left out, since a clamped line would misstate them.
+            let is_outside =
+                |sample: &&Sample| (axis.compute_fraction(sample.1) - 0.5).abs() > 0.501;
+            let mut points =
+                Vec::from_iter(samples.iter().skip_while(is_outside).map(convert_sample));
+            points.dedup_by_key(|&mut (_, y)| y);
+            let (&start, rest) = points.split_first()?;
+            let steps: String = rest.iter().map(|(x, y)| format!("H{x}V{y}")).collect();
+            Some(Line {
+                label,
+                css_class,
+                start,
+                path: format!("M{} {}{steps}H100", start.0, start.1),
+            })
+        }));
+        let value_ticks =
+            (0..=axis.interval_count as u32).filter(|_| !lines.is_empty()).map(|index| {
+                let value = (axis.first_multiple + f64::from(index)) * axis.step;
+                Tick {
+                    position: convert_to_percent(axis.compute_fraction(value)),
+                    label: format_value(value),
+                }
+            });
+        Self { title, note: None, value_ticks: value_ticks.collect(), lines, end_seconds }
     }
 }
 
-/// Returns the coordinate at `fraction` of the way, clamped to the plot and rounded to 0.1.
-fn interpolate_position(from: f64, to: f64, fraction: f64) -> f64 {
-    (10.0 * (from + (to - from) * fraction.clamp(0.0, 1.0))).round() / 10.0
+/// Clamps `fraction` to the plot, and rounds it to 0.01%.
+fn convert_to_percent(fraction: f64) -> f64 {
+    (1e4 * fraction.clamp(0.0, 1.0)).round() / 100.0
 }
 
 /// Rounds `step` up to 1, 2 or 5 times a power of ten.

@@ -4,12 +4,15 @@ mod chart;
 
 use askama::Template;
 use shunter_client::{
-    ApiError, ClusterStatus, JobHistory, JobStatus, format_count, format_duration, format_gap,
-    format_objective,
+    ApiError, ClusterStatus, ErrorCode, JobHistory, JobStatus, format_count, format_duration,
+    format_gap, format_objective,
 };
 
 use self::chart::Chart;
-use crate::{Service, service::PlanChanges};
+use crate::{
+    Service,
+    service::{JobPage, PlanChanges},
+};
 
 pub const DASHBOARD_PAGE: &str = include_str!("../../assets/index.html");
 pub const DASHBOARD_SCRIPT: &str = include_str!("../../assets/dashboard.js");
@@ -17,7 +20,7 @@ pub const STYLE_SHEET: &str = include_str!("../../assets/style.css");
 
 /// These limits keep the page small with any number of workers and jobs.
 const MAX_MACHINE_ROWS: usize = 16;
-const MAX_FINISHED_JOB_ROWS: usize = 20;
+const JOBS_PER_PAGE: usize = 20;
 
 type Table = (&'static str, Vec<(&'static str, String)>);
 
@@ -25,7 +28,9 @@ type Table = (&'static str, Vec<(&'static str, String)>);
 #[template(path = "dashboard.html")]
 struct Dashboard {
     cluster: ClusterStatus,
-    jobs: Vec<JobStatus>,
+    page: JobPage,
+    /// The job that was requested, if it does not exist.
+    missing_job_id: Option<String>,
     selected_job: Option<(JobStatus, JobHistory)>,
 }
 
@@ -42,17 +47,41 @@ struct Report<'a> {
 pub async fn render_dashboard(
     service: &Service,
     job_id: Option<String>,
+    page_number: usize,
 ) -> Result<String, ApiError> {
     let mut cluster = service.get_cluster().await?;
     cluster.machines.sort_by_key(|machine| {
         std::cmp::Reverse(machine.thread_count.saturating_sub(machine.busy_thread_count))
     });
-    let jobs = service.list_recent_jobs(MAX_FINISHED_JOB_ROWS).await?;
-    let selected_job = match job_id.as_ref().or(jobs.first().map(|job| &job.job_id)) {
-        Some(job_id) => Some(service.get_history(job_id).await?),
-        None => None,
-    };
-    Dashboard { cluster, jobs, selected_job }.render().map_err(ApiError::failed)
+    let page = service.list_job_page(page_number, JOBS_PER_PAGE).await?;
+    let mut selected_job = find_history(service, job_id.as_deref()).await?;
+    let missing_job_id = job_id.filter(|_| selected_job.is_none());
+    if selected_job.is_none() {
+        let first_job = service.list_job_page(1, 1).await?.jobs.pop();
+        selected_job = find_history(service, first_job.as_ref().map(|job| &*job.job_id)).await?;
+    }
+    Dashboard { cluster, page, missing_job_id, selected_job }.render().map_err(ApiError::failed)
+}
+
+async fn find_history(
+    service: &Service,
+    job_id: Option<&str>,
+) -> Result<Option<(JobStatus, JobHistory)>, ApiError> {
+    let Some(job_id) = job_id else { return Ok(None) };
+    match service.get_history(job_id).await {
+        Err(error) if error.code == ErrorCode::UnknownJob => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Dashboard {
+    fn count_lost_threads(&self) -> usize {
+        self.cluster.worker_losses.iter().map(|loss| loss.thread_count).sum()
+    }
+
+    fn count_lost_workers(&self) -> usize {
+        self.cluster.worker_losses.iter().map(|loss| loss.worker_count).sum()
+    }
 }
 
 pub async fn render_report(service: &Service, job_id: &str) -> Result<String, ApiError> {
@@ -106,6 +135,11 @@ fn tabulate_options(job: &JobStatus) -> Table {
         ("Start", format_optional(job.start.as_ref())),
         ("Start job", format_optional(options.start_job.as_ref())),
         ("Fixed variables", format_count(job.model.fixed_count)),
+        (
+            "Relaxed rows",
+            format_optional(Some(options.relax_rows.join(", ")).filter(|text| !text.is_empty())),
+        ),
+        ("Change penalty", format_objective(options.change_penalty)),
         ("Count", options.count.to_string()),
         ("Audit", options.audit.to_string()),
         ("Seed", options.seed.to_string()),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shunter_client::{
-    ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus,
+    ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
 };
 use shunter_replication::{Health, Leadership, PeerHealth, Phase};
 use shunter_transport::{Member, split_address};
@@ -62,6 +62,19 @@ impl Service {
             machine.thread_count += worker.thread_count as usize;
             machine.busy_thread_count += worker.busy_thread_count as usize;
         }
+        let mut losses = BTreeMap::<&str, WorkerLoss>::new();
+        for worker in &summary.lost_workers {
+            let loss = losses.entry(&worker.name).or_insert_with(|| WorkerLoss {
+                name: worker.name.clone(),
+                elapsed_seconds: worker.elapsed_seconds,
+                ..WorkerLoss::default()
+            });
+            loss.worker_count += 1;
+            loss.thread_count += worker.thread_count as usize;
+            loss.elapsed_seconds = loss.elapsed_seconds.min(worker.elapsed_seconds);
+        }
+        let mut worker_losses = Vec::from_iter(losses.into_values());
+        worker_losses.sort_by(|a, b| a.elapsed_seconds.total_cmp(&b.elapsed_seconds));
         Ok(ClusterStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             leader_id: health.id,
@@ -74,6 +87,7 @@ impl Service {
             running_job_id,
             queued_job_count,
             machines: machines.into_values().collect(),
+            worker_losses,
         })
     }
 

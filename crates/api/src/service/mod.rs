@@ -3,6 +3,7 @@
 mod audit;
 mod cluster;
 mod error;
+mod estimate;
 mod events;
 mod metrics;
 mod plan;
@@ -21,7 +22,7 @@ use shunter_ledger::{Action, BlobHash, Job, JobId, JobRecord, Ledger, Reply};
 use shunter_reformulate::JobModel;
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
-pub use status::describe_job;
+pub use status::{compute_gap, describe_job};
 pub use submit::Submission;
 
 use self::error::convert_error;
@@ -39,6 +40,14 @@ pub struct Service {
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub struct JobPage {
+    pub jobs: Vec<JobStatus>,
+    pub number: usize,
+    pub page_count: usize,
+    /// On all pages.
+    pub job_count: usize,
 }
 
 fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
@@ -90,13 +99,26 @@ impl Service {
         Ok(JobList { jobs })
     }
 
-    /// Returns the start of the queue, and then the latest finished jobs: `limit` of each.
-    pub async fn list_recent_jobs(&self, limit: usize) -> Result<Vec<JobStatus>, ApiError> {
-        self.read_statuses(|ledger| {
-            let finished = ledger.iter_jobs().rev().filter(|job| !job.record.status.is_active());
-            ledger.iter_queue().take(limit).chain(finished.take(limit)).collect()
-        })
-        .await
+    /// Returns a page of the queue followed by the finished jobs, latest first. `number` counts
+    /// from 1, and is clamped to the pages that exist.
+    pub async fn list_job_page(&self, number: usize, size: usize) -> Result<JobPage, ApiError> {
+        let mut page = JobPage { jobs: Vec::new(), number, page_count: 0, job_count: 0 };
+        page.jobs = self
+            .read_statuses(|ledger| {
+                page.job_count = ledger.iter_jobs().count();
+                page.page_count = page.job_count.div_ceil(size).max(1);
+                page.number = number.clamp(1, page.page_count);
+                let finished =
+                    ledger.iter_jobs().rev().filter(|job| !job.record.status.is_active());
+                ledger
+                    .iter_queue()
+                    .chain(finished)
+                    .skip((page.number - 1) * size)
+                    .take(size)
+                    .collect()
+            })
+            .await?;
+        Ok(page)
     }
 
     pub async fn get_history(&self, job_id: &str) -> Result<(JobStatus, JobHistory), ApiError> {

@@ -9,6 +9,8 @@ use shunter_client::{
 use shunter_ledger::{self as ledger, History, JobRecord};
 use shunter_model::{Sense, split_conflict};
 
+use super::estimate::estimate_completion;
+
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
 
@@ -43,7 +45,7 @@ fn convert_time(unix_ms: u64) -> Timestamp {
     timestamp.unwrap_or(Timestamp::MAX)
 }
 
-fn compute_gap(objective: Option<f64>, bound: Option<f64>) -> Option<f64> {
+pub fn compute_gap(objective: Option<f64>, bound: Option<f64>) -> Option<f64> {
     Some((objective? - bound?).abs() / objective?.abs().max(1e-10))
 }
 
@@ -187,50 +189,4 @@ fn compute_utilization(history: &History, elapsed_seconds: f64) -> Vec<Utilizati
         }
     }
     samples
-}
-
-/// Returns the time until the first of the target gap, the time limit and the deadline.
-fn estimate_completion(job: &JobStatus, progress: &[ProgressPoint]) -> Option<f64> {
-    let estimates = [
-        estimate_remaining_seconds(progress, job.options.gap),
-        job.options.time_limit.map(|limit| limit - job.elapsed_seconds),
-        job.options
-            .deadline
-            .map(|deadline| deadline.duration_since(Timestamp::now()).as_secs_f64()),
-    ];
-    let seconds = estimates.into_iter().flatten().reduce(f64::min)?;
-    (job.status == JobState::Running).then_some(seconds.max(0.0))
-}
-
-/// Extrapolates the fall of the gap in the second half of the run linearly.
-fn estimate_remaining_seconds(progress: &[ProgressPoint], target_gap: f64) -> Option<f64> {
-    let last = progress.last()?;
-    let middle =
-        progress.iter().find(|point| 2.0 * point.elapsed_seconds >= last.elapsed_seconds)?;
-    let last_gap = compute_gap(last.objective, last.bound)?;
-    let decrease = compute_gap(middle.objective, middle.bound)? - last_gap;
-    let seconds = last.elapsed_seconds - middle.elapsed_seconds;
-    (decrease > 0.0 && seconds > 0.0).then(|| (last_gap - target_gap).max(0.0) * seconds / decrease)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn make_point(elapsed_seconds: f64, bound: f64) -> ProgressPoint {
-        ProgressPoint { elapsed_seconds, objective: Some(100.0), bound: Some(bound), node_count: 0 }
-    }
-
-    #[test]
-    fn estimate_uses_the_second_half_of_the_run() {
-        let progress = [make_point(0.0, 0.0), make_point(50.0, 90.0), make_point(100.0, 95.0)];
-        let estimate = estimate_remaining_seconds(&progress, 0.01).unwrap();
-        assert!((estimate - 40.0).abs() < 1e-9, "{estimate}");
-    }
-
-    #[test]
-    fn stalled_gap_gives_no_estimate() {
-        let progress = [make_point(0.0, 0.0), make_point(50.0, 90.0), make_point(100.0, 90.0)];
-        assert_eq!(estimate_remaining_seconds(&progress, 0.0), None);
-    }
 }

@@ -51,6 +51,7 @@ impl Scheduler {
                 .map(|worker| u64::from(worker.busy_thread_count))
                 .sum(),
             workers,
+            lost_workers: self.workers.list_losses(self.now),
             job,
             metrics: self.metrics,
         }
@@ -58,6 +59,7 @@ impl Scheduler {
 
     pub(super) fn run_maintenance(&mut self, ledger: &Ledger) {
         let interval = self.now - std::mem::replace(&mut self.maintained_at, self.now);
+        self.workers.expire_losses(self.now);
         let update_rate = |rate: &mut f64, sampled_count: &mut u64, count: u64| {
             let increase = count - std::mem::replace(sampled_count, count);
             *rate += 0.1 * (increase as f64 / interval.as_secs_f64() - *rate);

@@ -25,7 +25,13 @@ impl Scheduler {
         }
         let WorkerDescription { thread_count, process_id, .. } = description;
         self.pacing.inherit_pacing(pacing, self.now);
-        let worker = Worker { description, joined_at: self.now, last_message_at: self.now, pacing };
+        let worker = Worker {
+            description,
+            joined_at: self.now,
+            has_sent_goodbye: false,
+            last_message_at: self.now,
+            pacing,
+        };
         self.workers.insert_worker(connection, worker);
         if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
             active.description.objective = job.record.get_objective();
@@ -120,7 +126,12 @@ impl Scheduler {
             ToCoordinator::BlobStored(hash) => {
                 self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
             }
-            ToCoordinator::Goodbye => self.close_connection(connection, ledger),
+            ToCoordinator::Goodbye => {
+                if let Some(worker) = self.workers.get_worker_mut(connection) {
+                    worker.has_sent_goodbye = true;
+                }
+                self.close_connection(connection, ledger);
+            }
             ToCoordinator::OfferSolution { .. }
             | ToCoordinator::UnboundedRay(_)
             | ToCoordinator::PresolveFailed { .. } => {}
@@ -139,6 +150,9 @@ impl Scheduler {
         let description = &worker.description;
         tracing::debug!(name = description.name, ?departure, "a worker left");
         self.metrics.lost_worker_count += 1;
+        if !worker.has_sent_goodbye {
+            self.workers.record_loss(description, self.now);
+        }
         self.blobs.remove_worker(connection, description.cache_id);
         if let Some(active) = &mut self.job {
             active.presolve.handle_departure(connection, departure, &worker, self.now);
