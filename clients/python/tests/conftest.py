@@ -92,14 +92,18 @@ def small_model(tmp_path):
 
 
 @pytest.fixture
-def endless_model(tmp_path):
+def endless_rows():
     """A market split problem: solutions come at once, and no search proves the optimum."""
     generator = random.Random(1)
+    return [[generator.randrange(100) for _ in range(80)] for _ in range(9)]
+
+
+@pytest.fixture
+def endless_model(tmp_path, endless_rows):
     items = [f"item_{index}" for index in range(80)]
     slacks = [f"slack_{row}" for row in range(9)]
     lines = ["Minimize", " + ".join(slacks), "Subject To"]
-    for slack in slacks:
-        weights = [generator.randrange(100) for _ in items]
+    for slack, weights in zip(slacks, endless_rows, strict=True):
         terms = " + ".join(f"{weight} {item}" for weight, item in zip(weights, items, strict=True))
         lines.append(f"{terms} + {slack} = {sum(weights) // 2}")
     path = tmp_path / "endless.lp"

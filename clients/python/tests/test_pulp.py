@@ -1,16 +1,37 @@
+"""These tests run with PuLP 3 and with PuLP 4."""
+
 import pulp
 import pytest
 
 from shunter.pulp import Shunter
+from shunter.pulp_model import IS_PULP_4
+from shunter.solver import solve
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 
 
+def add_variable(problem, *arguments, **options):
+    return (problem.add_variable if IS_PULP_4 else pulp.LpVariable)(*arguments, **options)
+
+
+def solve_problem(problem, solver):
+    """Return the name that PuLP 4 has for the status."""
+    outcome = problem.solve(solver)
+    if IS_PULP_4:
+        assert outcome.best_bound == solver.result.job.bound
+        return outcome.status.name
+    return {
+        (pulp.LpStatusOptimal, pulp.LpSolutionOptimal): "Optimal",
+        (pulp.LpStatusOptimal, pulp.LpSolutionIntegerFeasible): "GapLimit",
+        (pulp.LpStatusInfeasible, pulp.LpSolutionInfeasible): "Infeasible",
+    }[outcome, problem.sol_status]
+
+
 def create_problem():
     problem = pulp.LpProblem("trains", pulp.LpMaximize)
-    express = pulp.LpVariable("express train", 0, None, pulp.LpInteger)
-    local = pulp.LpVariable("local", cat=pulp.LpBinary)
-    balance = pulp.LpVariable("balance")
+    express = add_variable(problem, "express train", 0, None, pulp.LpInteger)
+    local = add_variable(problem, "local", cat=pulp.LpBinary)
+    balance = add_variable(problem, "balance")
     problem += 10 * express + local - balance + 100
     problem += 5 * express + 3 * local <= 16
     problem += balance >= express - 4.5
@@ -21,11 +42,11 @@ def test_values_and_objective_constant(location):
     problem, variables = create_problem()
     solver = Shunter(msg=False, **location)
     assert solver.available()
-    assert problem.solve(solver) == pulp.LpStatusOptimal
-    assert problem.sol_status == pulp.LpSolutionOptimal
+    assert solve_problem(problem, solver) == "Optimal"
     assert [variable.value() for variable in variables] == pytest.approx([3, 0, -1.5])
     assert pulp.value(problem.objective) == pytest.approx(131.5)
     assert solver.result.job.bound == pytest.approx(131.5)
+    assert [row.slack for row in problem.constraints()] == pytest.approx([1, 0])
 
 
 def test_warm_start_and_relaxation(location):
@@ -44,20 +65,75 @@ def test_infeasible_problem_clears_the_values(location):
     problem, variables = create_problem()
     problem.solve(Shunter(msg=False, **location))
     problem += variables[0] >= 4
-    assert problem.solve(Shunter(msg=False, **location)) == pulp.LpStatusInfeasible
+    assert solve_problem(problem, Shunter(msg=False, **location)) == "Infeasible"
     assert variables[0].value() is None
 
 
 def test_problem_without_an_objective():
     problem = pulp.LpProblem("feasibility")
-    count = pulp.LpVariable("count", cat=pulp.LpInteger)
+    count = add_variable(problem, "count", cat=pulp.LpInteger)
     problem += 3 * count == -6
-    assert problem.solve(Shunter(msg=False, threads=1)) == pulp.LpStatusOptimal
+    assert solve_problem(problem, Shunter(msg=False, threads=1)) == "Optimal"
     assert count.value() == -2
 
 
-def test_sos_is_refused():
+@pytest.mark.parametrize(("set_type", "expected"), [(1, [0, 0, 2, 0]), (2, [0, 2, 2, 0])])
+def test_special_ordered_set(location, set_type, expected):
+    problem = pulp.LpProblem("sets", pulp.LpMaximize)
+    # Two of the names are MPS keywords, and the last variable occurs only in the set.
+    variables = [add_variable(problem, f"S{index}", 0, 2) for index in range(4)]
+    problem += 3 * variables[0] + variables[1] + 4 * variables[2]
+    weights = {variable: index + 1 for index, variable in enumerate(variables)}
+    if IS_PULP_4:
+        problem.add_sos_group(getattr(pulp._rustcore.SosKind, f"Sos{set_type}"), "set", weights)
+    else:
+        getattr(problem, f"sos{set_type}")["set"] = weights
+    assert solve_problem(problem, Shunter(msg=False, **location)) == "Optimal"
+    assert [variable.value() for variable in variables] == pytest.approx(expected)
+
+
+def test_absolute_gap_ends_an_endless_search(location, endless_rows):
+    problem = pulp.LpProblem("split")
+    items = [add_variable(problem, f"item{index}", cat=pulp.LpBinary) for index in range(80)]
+    slacks = [add_variable(problem, f"slack{index}", 0) for index in range(9)]
+    problem += pulp.lpSum(slacks)
+    for slack, weights in zip(slacks, endless_rows, strict=True):
+        problem += pulp.lpDot(weights, items) + slack == sum(weights) // 2
+    solver = Shunter(msg=False, gapAbs=2000, **location)
+    assert solve_problem(problem, solver) == "GapLimit"
+    assert 0 < pulp.value(problem.objective) - solver.result.job.bound <= 2000
+
+
+def test_kept_files_and_log(location, tmp_path, monkeypatch, capfd):
+    monkeypatch.chdir(tmp_path)
     problem, variables = create_problem()
-    problem.sos1["set"] = {variables[0]: 1, variables[1]: 2}
-    with pytest.raises(pulp.PulpSolverError, match="SOS"):
-        problem.solve(Shunter(msg=False))
+    problem += (1 / 3) * variables[0] <= 7, "OBJ"
+    problem.solve(Shunter(msg=False, keepFiles=True, logPath="solve.log", **location))
+    assert capfd.readouterr().err == ""
+    assert "131.5" in (tmp_path / "solve.log").read_text()
+    assert repr(1 / 3) in (tmp_path / "trains-pulp.mps").read_text()
+    assert solve("trains-pulp.mps", fix="trains-pulp.sol", **location).job.objective == 131.5
+
+
+def test_copy_keeps_the_cluster(shared_cluster):
+    solver = Shunter(msg=False, timeLimit=600, cluster=shared_cluster.file, name="copied").copy()
+    create_problem()[0].solve(solver)
+    options = shared_cluster.client.get_status(solver.result.job.job_id).fields["options"]
+    assert (options["name"], options["time_limit"]) == ("copied", 600)
+
+
+def test_conflict_relaxed_rows_and_change_penalty(location, tmp_path):
+    problem, variables = create_problem()
+    problem += variables[0] >= 4, "cover express"
+    problem.solve(Shunter(msg=False, conflict=tmp_path / "rows.txt", **location))
+    assert "cover_express" in (tmp_path / "rows.txt").read_text().split()
+    solver = Shunter(msg=False, relax_rows="cover_*=20", **location)
+    problem.solve(solver)
+    assert [row["name"] for row in solver.result.job.plan["violated_rows"]] == ["cover_express"]
+    assert pulp.value(problem.objective) == solver.result.job.plan["true_cost"] == 131.5
+
+    problem, variables = create_problem()
+    for variable in variables:
+        variable.setInitialValue(1)
+    problem.solve(Shunter(msg=False, warmStart=True, change_penalty=50, **location))
+    assert [variable.value() for variable in variables] == pytest.approx([1, 1, -3.5])

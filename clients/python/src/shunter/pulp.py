@@ -1,22 +1,35 @@
-"""The PuLP plugin: `problem.solve(shunter.pulp.Shunter())`."""
+"""The plugin for PuLP 3 and 4: `problem.solve(shunter.pulp.Shunter())`."""
 
+import copy
 import tempfile
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import pulp
 
 from .errors import ShunterError
-from .solver import find_binary, solve
-from .types import Result, StrPath
+from .pulp_model import IS_PULP_4, get_constraints, write_model
+from .solver import find_binary, get_stop_reason, solve
+from .types import Result, StrPath, encode_assignment
 
-# PuLP's own plugins report a reached gap as optimal. Here, only `sol_status` says "proven".
-STATUS_BY_STATE = {
-    "optimal": (pulp.LpStatusOptimal, pulp.LpSolutionOptimal),
-    "gap_limit": (pulp.LpStatusOptimal, pulp.LpSolutionIntegerFeasible),
-    "infeasible": (pulp.LpStatusInfeasible, pulp.LpSolutionInfeasible),
-    "unbounded": (pulp.LpStatusUnbounded, pulp.LpSolutionUnbounded),
-    "infeasible_or_unbounded": (pulp.LpStatusUndefined, pulp.LpSolutionNoSolutionFound),
+# The names of `status` and `sol_status`. PuLP 3's own plugins report a reached gap as optimal.
+PULP_3_STATUSES = {
+    "optimal": ("LpStatusOptimal", "LpSolutionOptimal"),
+    "gap_limit": ("LpStatusOptimal", "LpSolutionIntegerFeasible"),
+    "infeasible": ("LpStatusInfeasible", "LpSolutionInfeasible"),
+    "unbounded": ("LpStatusUnbounded", "LpSolutionUnbounded"),
+    "infeasible_or_unbounded": ("LpStatusUndefined", "LpSolutionNoSolutionFound"),
+}
+# The names of `LpSolveStatus` members.
+PULP_4_STATUSES = {
+    "optimal": "Optimal",
+    "gap_limit": "GapLimit",
+    "cutoff": "GapLimit",
+    "time_limit": "TimeLimit",
+    "cancelled": "Interrupted",
+    "infeasible": "Infeasible",
+    "unbounded": "Unbounded",
+    "infeasible_or_unbounded": "Undefined",
 }
 
 
@@ -37,21 +50,59 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         gapRel: float | None = None,
         warmStart: bool = False,
         cluster: StrPath | None = None,
+        gapAbs: float | None = None,
+        keepFiles: bool = False,
+        logPath: StrPath | None = None,
+        path: StrPath | None = None,
         **options: Any,
     ) -> None:
         super().__init__(mip=mip, msg=msg, timeLimit=timeLimit)
         self.warm_start = warmStart
-        self.solve_options = {"gap": gapRel, "cluster": cluster, **options}
+        self.keepFiles = keepFiles
+        self.solve_options: dict[str, Any] = {
+            "gap": gapRel,
+            "absolute_gap": gapAbs,
+            "cluster": cluster,
+            "log_file": logPath,
+            "executable": path,
+            **options,
+        }
         self.result: Result | None = None
 
     def available(self) -> bool:
-        return self.solve_options["cluster"] is not None or find_binary() is not None
+        options = self.solve_options
+        return options["cluster"] is not None or find_binary(options["executable"]) is not None
 
-    def actualSolve(self, lp: pulp.LpProblem) -> int:
+    def copy(self) -> Self:
+        solver = copy.copy(self)
+        solver.solve_options, solver.result = dict(self.solve_options), None
+        return solver
+
+    def actualSolve(self, lp: pulp.LpProblem) -> Any:
+        """Return the status code in PuLP 3, and an `LpSolveStats` in PuLP 4."""
+        start_clocks = pulp.apis.core.clocks() if IS_PULP_4 else None
+        result = self._solve_problem(lp)
+        has_solution = result.values is not None
+        reason = get_stop_reason(result.job, self.solve_options["absolute_gap"])
+        if IS_PULP_4:
+            status = pulp.LpSolveStatus[PULP_4_STATUSES.get(reason, "Stopped")]
+            bound = result.job.bound
+            return self.buildStats(lp, status, has_solution, start=start_clocks, best_bound=bound)
+        solution_status = (
+            "LpSolutionIntegerFeasible" if has_solution else "LpSolutionNoSolutionFound"
+        )
+        names = PULP_3_STATUSES.get(reason, ("LpStatusNotSolved", solution_status))
+        lp.assignStatus(*(getattr(pulp, name) for name in names))
+        return int(lp.status)
+
+    def _solve_problem(self, problem: pulp.LpProblem) -> Result:
+        """Solve `problem`, and set its values and slacks."""
         options = {"time_limit": self.timeLimit, "verbose": self.msg, **self.solve_options}
         with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
             model_file = Path(directory, "model.mps")
-            variables = write_model(lp, model_file, self.mip)
+            if self.keepFiles:
+                model_file = Path(f"{problem.name}-pulp.mps")
+            variables = write_model(problem, model_file, self.mip)
             start = {item.name: item.varValue for item in variables if item.varValue is not None}
             if self.warm_start and start:
                 options["start"] = start
@@ -64,23 +115,9 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
             raise pulp.PulpSolverError(f"job {job.job_id} failed: {job.detail}")
         for variable in variables:
             variable.varValue = None if values is None else values.get(variable.name, 0.0)
-        has_solution = values is not None
-        found = pulp.LpSolutionIntegerFeasible if has_solution else pulp.LpSolutionNoSolutionFound
-        lp.assignStatus(*STATUS_BY_STATE.get(job.status, (pulp.LpStatusNotSolved, found)))
-        return int(lp.status)
-
-
-def write_model(problem: pulp.LpProblem, model_file: Path, is_mip: bool) -> list[pulp.LpVariable]:
-    """Write `problem` as MPS, and return its variables."""
-    # PuLP's MPS writer would drop the sets silently.
-    if problem.sos1 or problem.sos2:
-        raise pulp.PulpSolverError("Shunter does not support SOS constraints")
-    problem.checkDuplicateVars()
-    variables = problem.writeMPS(str(model_file), mip=is_mip, with_objsense=True)
-    # It also omits the objective constant, on which the relative gap depends.
-    if problem.objective is not None and problem.objective.constant:
-        entry = (
-            f"    RHS  {problem.objective.name or 'OBJ'}  {-float(problem.objective.constant)!r}"
-        )
-        model_file.write_text(model_file.read_text().replace("\nRHS\n", f"\nRHS\n{entry}\n", 1))
-    return list(variables)
+        for constraint in get_constraints(problem).values():
+            constraint.slack = None if values is None else 0.0 - constraint.value()
+        if self.keepFiles and values is not None:
+            assignment = {variable.name: variable.varValue for variable in variables}
+            model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
+        return self.result

@@ -1,12 +1,17 @@
 """The Pyomo plugin: `import shunter.pyomo`, then `SolverFactory("shunter").solve(model)`."""
 
+import itertools
 import math
 import tempfile
+import time
+import warnings
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any, Self
 
 from pyomo.common.collections import Bunch
-from pyomo.core import Var
+from pyomo.common.tempfiles import TempfileManager
 from pyomo.opt import (
     Solution,
     SolutionStatus,
@@ -16,12 +21,14 @@ from pyomo.opt import (
     TerminationCondition,
 )
 
-from .solver import find_binary, solve
-from .types import Result
+from .pyomo_model import ModelFile
+from .solver import find_binary, get_stop_reason, solve
+from .types import JobState, Result, StrPath
 
 TERMINATION_BY_STATE = {
     "optimal": (SolverStatus.ok, TerminationCondition.optimal),
-    "gap_limit": (SolverStatus.ok, TerminationCondition.feasible),
+    # As with Pyomo's other MIP solvers, "optimal" means within the requested gap.
+    "gap_limit": (SolverStatus.ok, TerminationCondition.optimal),
     "counted": (SolverStatus.ok, TerminationCondition.other),
     "time_limit": (SolverStatus.aborted, TerminationCondition.maxTimeLimit),
     "cancelled": (SolverStatus.aborted, TerminationCondition.userInterrupt),
@@ -52,10 +59,13 @@ class Shunter:
         """Release nothing: Pyomo code uses solvers as context managers."""
 
     def available(self, exception_flag: bool = False) -> bool:
-        is_available = self.options.get("cluster") is not None or find_binary() is not None
+        is_available = self.options.get("cluster") is not None or self.executable() is not None
         if exception_flag and not is_available:
             raise RuntimeError("cannot find the shunter binary; add it to PATH, or set cluster")
         return is_available
+
+    def executable(self) -> str | None:
+        return find_binary(self.options.get("executable"))
 
     def warm_start_capable(self) -> bool:
         return True
@@ -69,40 +79,81 @@ class Shunter:
         warmstart: bool = False,
         timelimit: float | None = None,
         symbolic_solver_labels: bool = True,
+        keepfiles: bool = False,
+        logfile: StrPath | None = None,
+        report_timing: bool = False,
+        suffixes: Sequence[str] = (),
+        executable: StrPath | None = None,
         options: dict[str, Any] | None = None,
     ) -> SolverResults:
         """Solve `model`. Symbolic labels are the default, since starts are matched by name."""
-        solve_options = {"verbose": tee, "time_limit": timelimit, **self.options, **(options or {})}
-        with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
-            model_file = Path(directory, "model.lp")
-            io_options = {"symbolic_solver_labels": symbolic_solver_labels}
-            _, symbol_map_id = model.write(str(model_file), io_options=io_options)
-            symbol_map = model.solutions.symbol_map[symbol_map_id]
-            model.solutions.delete_symbol_map(symbol_map_id)
-            variables = {
-                name: component
-                for name, component in symbol_map.bySymbol.items()
-                if component.ctype is Var
-            }
+        solve_options: dict[str, Any] = {
+            "verbose": tee,
+            "time_limit": timelimit,
+            "log_file": logfile,
+        }
+        solve_options |= {**self.options, **(options or {})}
+        if executable is not None:
+            solve_options["executable"] = executable
+        if suffixes:
+            warnings.warn(f"Shunter returns no suffixes; ignoring {suffixes}", stacklevel=2)
+        with create_model_directory(keepfiles) as directory:
+            with time_step("to write file", report_timing):
+                has_symbolic_labels = symbolic_solver_labels or "relax_rows" in solve_options
+                model_file = ModelFile(model, Path(directory, "model.lp"), has_symbolic_labels)
+            variables = model_file.variables
             start = {name: item.value for name, item in variables.items() if item.value is not None}
             if warmstart and start:
                 solve_options["start"] = start
-            self.result = solve(model_file, **solve_options)
-        results = create_results(self.result, list(variables))
+            with time_step("for solver", report_timing):
+                self.result = solve_file(model_file, solve_options)
+        reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
+        results = create_results(self.result, reason, list(variables))
         # `load_from` finds the variables through this attribute.
-        results._smap = symbol_map
+        results._smap = model_file.symbol_map
         if load_solutions and self.result.values is not None:
-            model.solutions.load_from(results)
+            with time_step("for postsolve", report_timing):
+                model.solutions.load_from(results)
             results.solution.clear()
         return results
 
 
-def create_results(result: Result, variable_names: list[str]) -> SolverResults:
+def create_model_directory(is_kept: bool) -> AbstractContextManager[str]:
+    if not is_kept:
+        return tempfile.TemporaryDirectory(prefix="shunter-")
+    directory = tempfile.mkdtemp(prefix="shunter-", dir=TempfileManager.tempdir)
+    print(f"Solver problem files: {directory}")
+    return nullcontext(directory)
+
+
+@contextmanager
+def time_step(description: str, is_reported: bool) -> Iterator[None]:
+    start_seconds = time.perf_counter()
+    yield
+    if is_reported:
+        print(f"{time.perf_counter() - start_seconds:12.2f} seconds required {description}")
+
+
+def solve_file(model_file: ModelFile, options: dict[str, Any]) -> Result:
+    """Solve `model_file`. Rows have Pyomo's names in `options`, the result and the output files."""
+    if patterns := options.get("relax_rows"):
+        patterns = [patterns] if isinstance(patterns, str) else patterns
+        translations = map(model_file.translate_relaxation, patterns)
+        options = {**options, "relax_rows": list(itertools.chain.from_iterable(translations))}
+    result = solve(model_file.path, **options)
+    for row in result.job.plan["violated_rows"] if result.job.plan else []:
+        row["name"] = model_file.get_row_name(row["name"])
+    for path in filter(None, [options.get("conflict"), options.get("violations")]):
+        model_file.translate_row_file(path)
+    return result
+
+
+def create_results(result: Result, reason: JobState, variable_names: list[str]) -> SolverResults:
     job = result.job
     results = SolverResults()
     results.solver.name = Shunter.name
-    results.solver.status, results.solver.termination_condition = TERMINATION_BY_STATE[job.status]
-    results.solver.termination_message = job.detail or job.status
+    results.solver.status, results.solver.termination_condition = TERMINATION_BY_STATE[reason]
+    results.solver.termination_message = job.detail or reason
     results.solver.wallclock_time = job.elapsed_seconds
     is_maximization = job.fields["model"]["is_maximization"]
     lower, upper = (job.objective, job.bound) if is_maximization else (job.bound, job.objective)

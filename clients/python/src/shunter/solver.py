@@ -8,14 +8,18 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Mapping
+from contextlib import suppress
 from datetime import datetime
+from importlib.metadata import distributions
 from pathlib import Path
 from typing import Any, Unpack
 
 from .client import Client
-from .errors import ShunterError, create_error
+from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
+from .progress import SolverLog, open_log
 from .types import (
     JobOptions,
+    JobState,
     JobStatus,
     Result,
     StrPath,
@@ -33,6 +37,9 @@ def solve(
     threads: int | None = None,
     data_dir: StrPath | None = None,
     verbose: bool = False,
+    log_file: StrPath | None = None,
+    executable: StrPath | None = None,
+    absolute_gap: float | None = None,
     conflict: StrPath | None = None,
     violations: StrPath | None = None,
     **options: Unpack[JobOptions],
@@ -40,44 +47,83 @@ def solve(
     """Solve the model file `model`, and return the final status and the best solution.
 
     With `cluster`, the path of a `cluster.toml`, the job runs there, and KeyboardInterrupt leaves
-    it running. Otherwise it runs on this machine in the `shunter` binary (`SHUNTER_BINARY`, or
-    `PATH`), with `threads` threads, and is resumable if `data_dir` is given. `verbose` prints the
-    progress to stderr. `conflict` and `violations` are output files, as on the command line.
+    it running. Otherwise it runs on this machine in the binary that `find_binary(executable)`
+    returns, with `threads` threads, and is resumable if `data_dir` is given. `verbose` prints the
+    progress to stderr, and `log_file` saves it. `absolute_gap` and the output files `conflict` and
+    `violations` are as on the command line.
     """
     validate_option_names(options, JobOptions)
-    if cluster is None:
-        paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
-        return solve_locally(model, verbose, {**options, **paths, "threads": threads})
-    if threads is not None or data_dir is not None:
+    if absolute_gap is not None and not absolute_gap >= 0:
+        raise ShunterError("bad_input", f"absolute_gap is {absolute_gap}; expected at least 0")
+    if cluster is not None and (threads is not None or data_dir is not None):
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
-    client = Client(cluster)
-    job_id = client.submit_job(model, **options).job_id
-    if verbose:
-        for job in client.watch_job(job_id):
-            progress = f"objective {job.objective}, bound {job.bound}, {job.node_count} nodes"
-            print(f"job {job_id} {job.waiting_reason or job.status}: {progress}", file=sys.stderr)
-    result = client.wait_for_job(job_id)
-    client.write_row_files(result.job, conflict, violations)
+    with open_log(verbose, log_file) as log:
+        if cluster is None:
+            paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
+            local_options = {**options, **paths, "threads": threads, "absolute_gap": absolute_gap}
+            result = solve_locally(model, executable, log, local_options)
+        else:
+            client = Client(cluster)
+            job_id = client.submit_job(model, **options).job_id
+            result = follow_job(client, job_id, absolute_gap, log)
+            client.write_row_files(result.job, conflict, violations)
+        log.record_outcome(result.job)
     return result
 
 
-def find_binary() -> str | None:
-    """Return the path of the `shunter` binary, if there is one."""
-    return shutil.which(os.environ.get("SHUNTER_BINARY", "shunter"))
+def follow_job(client: Client, job_id: str, absolute_gap: float | None, log: SolverLog) -> Result:
+    for job in client.watch_job(job_id):
+        log.record_status(job)
+        if not job.is_finished and is_within_gap(job, absolute_gap):
+            # After a loss of quorum, the next status repeats the request.
+            with suppress(NoQuorumError, OutcomeUnknownError):
+                client.cancel_job(job_id)
+    return client.wait_for_job(job_id)
 
 
-def solve_locally(model: StrPath, verbose: bool, options: dict[str, Any]) -> Result:
-    binary = find_binary()
+def is_within_gap(job: JobStatus, absolute_gap: float | None) -> bool:
+    """Test a positive `absolute_gap`. At a gap of 0, a job ends by itself."""
+    if not absolute_gap or job.objective is None or job.bound is None:
+        return False
+    return abs(job.objective - job.bound) <= absolute_gap
+
+
+def get_stop_reason(job: JobStatus, absolute_gap: float | None) -> JobState:
+    """Return the status of `job`, or `gap_limit` if `absolute_gap` has cancelled it."""
+    is_gap_reached = job.status == "cancelled" and is_within_gap(job, absolute_gap)
+    return "gap_limit" if is_gap_reached else job.status
+
+
+def find_binary(executable: StrPath | None = None) -> str | None:
+    """Resolve `executable`, or else `SHUNTER_BINARY`, the wheel's binary, or the one in `PATH`."""
+    configured_path = executable or os.environ.get("SHUNTER_BINARY")
+    return shutil.which(os.fspath(configured_path or find_wheel_binary() or "shunter"))
+
+
+def find_wheel_binary() -> str | None:
+    """Find the installed script, which is not in `PATH` unless its environment is activated."""
+    files = (file for package in distributions(name="shunter") for file in package.files or [])
+    return next(
+        (shutil.which(str(file.locate())) for file in files if file.name == "shunter"), None
+    )
+
+
+def solve_locally(
+    model: StrPath, executable: StrPath | None, log: SolverLog, options: dict[str, Any]
+) -> Result:
+    binary = find_binary(executable)
     if binary is None:
-        message = "cannot find the shunter binary; add it to PATH, or set SHUNTER_BINARY"
-        raise ShunterError("bad_input", message)
+        hint = (
+            f"executable is {executable}" if executable else "add it to PATH, or set SHUNTER_BINARY"
+        )
+        raise ShunterError("bad_input", f"cannot find the shunter binary; {hint}")
     with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
         solution_file = Path(directory, "best.sol")
         options["data_dir"] = options["data_dir"] or Path(directory, "data")
         arguments = [binary, "solve", "--json", f"--solution={solution_file}"]
-        arguments += [] if verbose else ["--quiet"]
+        arguments += [] if log.streams else ["--quiet"]
         arguments += format_options(options, Path(directory))
-        job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)]))
+        job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log))
         if job.objective is None:
             return Result(job, None)
         return Result(job, parse_solution(solution_file.read_text(encoding="utf-8")))
@@ -102,16 +148,25 @@ def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[
     return arguments
 
 
-def run_command(arguments: list[str]) -> dict[str, Any]:
+def run_command(arguments: list[str], log: SolverLog) -> dict[str, Any]:
     """Run a `shunter --json` command, and return the object that it prints."""
-    with subprocess.Popen(arguments, stdout=subprocess.PIPE) as process:
+    # With the inherited stderr, a terminal gets the live line.
+    stderr = None if log.streams in ([], [sys.__stderr__]) else subprocess.PIPE
+    with (
+        tempfile.TemporaryFile() as output_file,
+        subprocess.Popen(arguments, stdout=output_file, stderr=stderr, encoding="utf-8") as process,
+    ):
         try:
-            output, _ = process.communicate()
+            for line in process.stderr or []:
+                log.write_line(line.rstrip("\n"))
+            process.wait()
         except BaseException:
             # The solver commits its open nodes before it exits.
             process.send_signal(signal.SIGTERM)
-            process.wait()
+            process.communicate()
             raise
+        output_file.seek(0)
+        output = output_file.read()
     if not output:
         raise ShunterError("failed", f"{arguments[0]} exited with code {process.returncode}")
     body: dict[str, Any] = json.loads(output)

@@ -1,0 +1,62 @@
+"""The solver log of `solve`."""
+
+import sys
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from typing import TextIO
+
+from .types import JobStatus, StrPath
+
+ROW_FORMAT = "{:>9} {:>14} {:>9} {:>14} {:>14} {:>8} {:>7}  {}"
+COLUMN_TITLES = ("Time", "Nodes", "Open", "Objective", "Bound", "Gap", "Threads", "Phase")
+
+
+class SolverLog:
+    """Writes lines to `streams`. Statuses get the columns of the command line's log."""
+
+    def __init__(self, streams: list[TextIO]) -> None:
+        self.streams = streams
+        self._has_header = False
+        self._start_outcome = "pending"
+
+    def write_line(self, line: str) -> None:
+        for stream in self.streams:
+            print(line, file=stream, flush=True)
+
+    def record_status(self, job: JobStatus) -> None:
+        start = job.fields["start"]
+        if start and start["outcome"] != self._start_outcome:
+            self._start_outcome = start["outcome"]
+            self.write_line(f"Start: {start['outcome']}: {start['message']}".removesuffix(": "))
+        if not self._has_header:
+            self._has_header = True
+            for warning in job.warnings:
+                self.write_line(f"warning: {warning}")
+            self.write_line(f"Job {job.job_id}\n{ROW_FORMAT.format(*COLUMN_TITLES)}")
+        cells = [
+            f"{job.elapsed_seconds:.1f}s",
+            f"{job.node_count:,}",
+            f"{job.open_node_count:,}",
+            format_optional(job.objective, ".12g"),
+            format_optional(job.bound, ".12g"),
+            format_optional(job.gap, ".3%"),
+            job.thread_count,
+            job.waiting_reason or job.phase,
+        ]
+        self.write_line(ROW_FORMAT.format(*cells))
+
+    def record_outcome(self, job: JobStatus) -> None:
+        self.write_line(f"Status: {job.status}" + (f" ({job.detail})" if job.detail else ""))
+
+
+def format_optional(value: float | None, format_spec: str) -> str:
+    return "-" if value is None else format(value, format_spec)
+
+
+@contextmanager
+def open_log(verbose: bool, log_file: StrPath | None) -> Iterator[SolverLog]:
+    with ExitStack() as stack:
+        streams = [sys.stderr] if verbose else []
+        if log_file is not None:
+            streams.append(stack.enter_context(open(log_file, "w", encoding="utf-8")))
+        yield SolverLog(streams)

@@ -1,0 +1,98 @@
+"""Writes a PuLP 3 or PuLP 4 problem as MPS.
+
+PuLP's own writer rounds to 13 digits, and omits special ordered sets and the objective constant.
+"""
+
+import math
+import warnings
+from collections.abc import Iterator
+from pathlib import Path
+
+import pulp
+
+IS_PULP_4 = hasattr(pulp, "LpSolveStats")
+ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
+
+# The type, 1 or 2, and the members with their weights.
+SpecialOrderedSet = tuple[int, list[tuple[pulp.LpVariable, float]]]
+
+
+def get_constraints(problem: pulp.LpProblem) -> dict[str, pulp.LpConstraint]:
+    if IS_PULP_4:
+        problem.checkDuplicateConstraints()
+        return {constraint.name: constraint for constraint in problem.constraints()}
+    # Only this deprecated mapping has the generated names of unnamed constraints.
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        return dict(problem.constraints.items())
+
+
+def list_sets(problem: pulp.LpProblem) -> list[SpecialOrderedSet]:
+    if IS_PULP_4:
+        variables = {variable.id: variable for variable in problem.variables()}
+        return [
+            (set_type, [(variables[variable_id], weight) for variable_id, weight in members])
+            for set_type, _, members in problem.toRustModel().sos_export()
+        ]
+    return [
+        (set_type, list(members.items()))
+        for set_type, sets in [(1, problem.sos1), (2, problem.sos2)]
+        for members in sets.values()
+    ]
+
+
+def write_model(problem: pulp.LpProblem, model_file: Path, is_mip: bool) -> list[pulp.LpVariable]:
+    """Write `problem`, or its relaxation unless `is_mip`, and return its variables."""
+    problem.checkDuplicateVars()
+    sets = list_sets(problem) if is_mip else []
+    used_variables = problem.exported_variables() if IS_PULP_4 else problem.variables()
+    set_variables = [variable for _, members in sets for variable, _ in members]
+    variables = list({item.name: item for item in [*used_variables, *set_variables]}.values())
+    with model_file.open("w", encoding="utf-8") as file:
+        file.writelines(f"{line}\n" for line in format_model(problem, variables, sets, is_mip))
+    return variables
+
+
+def format_model(
+    problem: pulp.LpProblem,
+    variables: list[pulp.LpVariable],
+    sets: list[SpecialOrderedSet],
+    is_mip: bool,
+) -> Iterator[str]:
+    constraints = get_constraints(problem)
+    objective_name = problem.objective.name or "OBJ"
+    while objective_name in constraints:
+        objective_name += "_"
+    rows = {objective_name: problem.objective, **constraints}
+    yield f"NAME {problem.name}"
+    yield "OBJSENSE\n MAX" if problem.sense == pulp.LpMaximize else "OBJSENSE\n MIN"
+    yield f"ROWS\n N {objective_name}"
+    yield from (f" {ROW_TYPES[row.sense]} {name}" for name, row in constraints.items())
+    yield "COLUMNS"
+    columns: dict[str, list[str]] = {variable.name: [] for variable in variables}
+    for name, row in rows.items():
+        for variable, coefficient in row.items():
+            columns[variable.name].append(f" {variable.name} {name} {float(coefficient)!r}")
+    for variable in variables:
+        lines = columns[variable.name] or [f" {variable.name} {objective_name} 0"]
+        if is_mip and variable.cat != pulp.LpContinuous:
+            lines = [" MARK 'MARKER' 'INTORG'", *lines, " MARK 'MARKER' 'INTEND'"]
+        yield from lines
+    yield "RHS"
+    yield from (
+        f" RHS {name} {-float(row.constant)!r}" for name, row in rows.items() if row.constant
+    )
+    yield "BOUNDS"
+    for variable in variables:
+        lower, upper = variable.lowBound, variable.upBound
+        if lower in (None, -math.inf):
+            yield f" MI BND {variable.name}"
+        else:
+            yield f" LO BND {variable.name} {float(lower)!r}"
+        if upper not in (None, math.inf):
+            yield f" UP BND {variable.name} {float(upper)!r}"
+    if sets:
+        yield "SOS"
+    for index, (set_type, members) in enumerate(sets):
+        yield f" S{set_type} sos-{index}"
+        yield from (f"    sos-{index} {item.name} {float(weight)!r}" for item, weight in members)
+    yield "ENDATA"

@@ -1,0 +1,25 @@
+import subprocess
+import sys
+import venv
+from pathlib import Path
+
+from shunter.solver import find_binary
+
+REPOSITORY = Path(__file__).parents[3]
+
+
+def test_wheel_solves_in_an_empty_environment(tmp_path, small_model):
+    subprocess.run([REPOSITORY / "scripts/build-wheel", tmp_path, find_binary()], check=True)
+    (wheel,) = tmp_path.glob("shunter-*-linux_*.whl")
+    venv.create(tmp_path / "venv", symlinks=True)
+    python = tmp_path / "venv/bin/python"
+    pip = [sys.executable, "-m", "pip", "--python", python]
+    subprocess.run([*pip, "install", "--no-index", wheel], check=True)
+
+    def run_without_path(*arguments):
+        return subprocess.check_output(arguments, env={"PATH": ""}, cwd=tmp_path, text=True)
+
+    code = "import shunter, sys; print(shunter.solve(sys.argv[1], threads=1).job.objective)"
+    assert run_without_path(python, "-c", code, small_model) == "18.0\n"
+    command = python.with_name("shunter")
+    assert "optimal" in run_without_path(command, "solve", small_model, "--threads=1")
