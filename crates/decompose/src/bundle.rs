@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use shunter_model::Problem;
-use shunter_task::RootRelaxation;
+use shunter_task::{RootRelaxation, Solution};
 
 use crate::{
     Partition,
@@ -59,9 +59,14 @@ impl Bundle {
         problem: &Problem,
         partition: Partition,
         relaxation: Option<&RootRelaxation>,
+        incumbent: Option<Solution>,
     ) -> Self {
         let (cuts, duals) = match relaxation {
-            Some(relaxation) => RootCuts::from_relaxation(problem, relaxation),
+            Some(relaxation) => RootCuts::from_relaxation(
+                problem,
+                relaxation,
+                incumbent.map(|known| known.objective),
+            ),
             None => (RootCuts::NONE, vec![0.0; problem.row_count()]),
         };
         let structure = Structure::new(problem, partition, cuts);

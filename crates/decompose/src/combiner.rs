@@ -390,7 +390,12 @@ impl Combiner {
             advanced.filter(|_| is_pass_complete && self.budget.get_task_limit(1) > 0)
         {
             let Structure { problem, partition, .. } = &*self.bundle.structure;
-            let bundle = Bundle::from_relaxation(problem, partition.clone(), Some(&relaxation));
+            let bundle = Bundle::from_relaxation(
+                problem,
+                partition.clone(),
+                Some(&relaxation),
+                self.job.get_incumbent(),
+            );
             self.replace_bundle(bundle, true);
         } else if is_duality_gap_left
             && self.budget.is_promising()
@@ -414,8 +419,12 @@ impl Combiner {
 
     /// Returns whether the cuts of `relaxation` would add more to hard blocks than their trees have.
     fn has_root_advanced(&self, relaxation: &RootRelaxation) -> bool {
-        let root_bound = crate::root_cuts::get_root_bound(relaxation);
+        let root_bound = relaxation.bound;
         let lead = self.estimates.bound - root_bound;
+        let limit = self.bundle.structure.cuts.objective_limit;
+        if self.bounding.best_bound >= limit {
+            return self.adopted_objective.is_finite() && self.adopted_objective > limit;
+        }
         self.estimates.closed_fraction < EASY_FRACTION
             && root_bound - self.bundle.structure.cuts.root_bound
                 > lead.max(MERGE_FRACTION * self.get_gap())

@@ -7,6 +7,9 @@ use shunter_model::{Problem, SparseVector};
 use shunter_task::RootRelaxation;
 
 const MIN_DUAL: f64 = 1e-6;
+/// The objective limit is this fraction above the incumbent. It bounds columns whose rays the rounding
+/// of the multipliers could make improving.
+const LIMIT_MARGIN: f64 = 1e-3;
 
 /// A row of the problem or a cut.
 #[derive(Clone, Copy)]
@@ -30,12 +33,22 @@ impl RootCuts {
     pub const NONE: Self =
         Self { rows: Vec::new(), objective_limit: f64::INFINITY, root_bound: f64::NEG_INFINITY };
 
-    /// Also returns the dual of each row of [`Self::iter_rows`].
-    pub fn from_relaxation(problem: &Problem, relaxation: &RootRelaxation) -> (Self, Vec<f64>) {
+    /// Also returns the dual of each row of [`Self::iter_rows`]. It takes no cuts whose objective limit
+    /// could keep the bound below `incumbent_objective`.
+    pub fn from_relaxation(
+        problem: &Problem,
+        relaxation: &RootRelaxation,
+        incumbent_objective: Option<f64>,
+    ) -> (Self, Vec<f64>) {
         let (mut rows, mut duals) = (Vec::new(), relaxation.duals[..problem.row_count()].to_vec());
         let extended = &relaxation.problem;
+        let objective_limit = incumbent_objective.map_or(relaxation.objective_limit, |objective| {
+            objective + LIMIT_MARGIN * objective.abs().max(1.0)
+        });
         for row in problem.row_count()..extended.row_count() {
-            if relaxation.duals[row].abs() > MIN_DUAL {
+            if relaxation.duals[row].abs() > MIN_DUAL
+                && objective_limit <= relaxation.objective_limit
+            {
                 let SparseVector { indices, values } = extended.get_row(row);
                 rows.push((
                     extended.row_lower[row],
@@ -46,16 +59,7 @@ impl RootCuts {
                 duals.push(relaxation.duals[row]);
             }
         }
-        let root_bound = get_root_bound(relaxation);
-        (
-            Self {
-                rows,
-                objective_limit: root_bound
-                    + 2.0 * (root_bound - problem.objective_offset).abs().max(1.0),
-                root_bound,
-            },
-            duals,
-        )
+        (Self { rows, objective_limit, root_bound: relaxation.bound }, duals)
     }
 
     /// Iterates over the rows of `problem`, and then over the cuts.
@@ -72,8 +76,4 @@ impl RootCuts {
         });
         (0..problem.row_count()).map(get_row).chain(cuts)
     }
-}
-
-pub(crate) fn get_root_bound(relaxation: &RootRelaxation) -> f64 {
-    relaxation.problem.compute_objective(&relaxation.values)
 }

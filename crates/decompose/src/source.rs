@@ -185,8 +185,12 @@ impl DecomposeSource {
             *has_links && (is_accurate || relaxation.round_count > 0 || age >= RELAXATION_TIMEOUT)
         });
         if relaxation.is_some() || !has_links {
-            let bundle =
-                Bundle::from_relaxation(&self.problem, partition.clone(), relaxation.as_deref());
+            let bundle = Bundle::from_relaxation(
+                &self.problem,
+                partition.clone(),
+                relaxation.as_deref(),
+                self.job.get_incumbent(),
+            );
             control.combiner = Some(Combiner::new(
                 self.job.clone(),
                 bundle,
@@ -197,7 +201,11 @@ impl DecomposeSource {
     }
 
     fn find_partition(&self) -> Detection {
-        let partition = self.given_partition.clone().or_else(|| detect_partition(&self.problem));
+        let partition = self
+            .given_partition
+            .clone()
+            .map(|partition| partition.absorb_linking_rows(&self.problem));
+        let partition = partition.or_else(|| detect_partition(&self.problem));
         let Some(partition) = partition.filter(|partition| partition.block_count > 0) else {
             return Detection::NoStructure;
         };

@@ -140,6 +140,8 @@ impl FirstOrderRoot {
             values: self.solver.get_primal_values().to_vec(),
             duals: self.solver.get_row_duals().to_vec(),
             round_count: self.get_round_count(),
+            bound: self.bound.get_value(),
+            objective_limit: self.objective_limit,
         }
     }
 

@@ -87,8 +87,11 @@ impl RelaxSource {
     fn is_finished(&self, root: &FirstOrderRoot) -> bool {
         let assignment = self.job.get_assignment();
         let job_bound = assignment.job_bound.max(self.job.get_bound());
-        root.is_separation_due()
-            && (root.has_stalled() || root.schedule.is_overtaken(job_bound, assignment.has_tree))
+        // The decomposition builds on these cuts, so its bound does not make them useless.
+
+        let is_overtaken =
+            assignment.has_tree && root.schedule.is_overtaken(job_bound, assignment.has_tree);
+        root.is_separation_due() && (root.has_stalled() || is_overtaken)
     }
 
     /// Continues from the published state, if there is one.

@@ -45,6 +45,8 @@ impl RootSnapshot {
             values: self.values.unpack_vector(),
             duals: self.row_duals.unpack_vector(),
             round_count: self.schedule.get_round_count(),
+            bound: self.bound,
+            objective_limit: self.objective_limit,
         }
     }
 

@@ -26,6 +26,10 @@ pub struct RootRelaxation {
     pub duals: Vec<f64>,
     /// The rounds of cuts so far.
     pub round_count: usize,
+    /// The best bound of those rounds, for decisions that prove nothing.
+    pub bound: f64,
+    /// The cuts are exact, and hold for the points up to this objective.
+    pub objective_limit: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -117,8 +117,15 @@ impl Cluster {
             fault_probability: 0.0,
             root_bound: f64::NEG_INFINITY,
             partition,
-            relaxation: RootRelaxation { problem: problem.clone(), values, duals, round_count: 1 }
-                .into(),
+            relaxation: RootRelaxation {
+                problem: problem.clone(),
+                values,
+                duals,
+                round_count: 1,
+                bound: lp.get_objective_value(),
+                objective_limit: f64::INFINITY,
+            }
+            .into(),
             processes: Vec::new(),
             combiner_index: 0,
             messages: Vec::new(),

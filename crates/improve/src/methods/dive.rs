@@ -61,6 +61,8 @@ pub(crate) fn find_dive_point(
             values: values.clone(),
             duals: duals.clone(),
             round_count: 0,
+            bound: f64::NEG_INFINITY,
+            objective_limit: f64::NEG_INFINITY,
         }
         .into(),
     );
