@@ -65,7 +65,14 @@ pub fn solve_relaxation(problem: &Problem) -> RootRelaxation {
     let mut solver = FirstOrderSolver::new(problem);
     solver.run(&RunOptions { iteration_limit: 5000, ..RunOptions::default() }, |_| {});
     let (values, duals) = (solver.get_primal_values().to_vec(), solver.get_row_duals().to_vec());
-    RootRelaxation { problem: problem.clone(), values, duals, round_count: 1 }
+    RootRelaxation {
+        problem: problem.clone(),
+        values,
+        duals,
+        round_count: 1,
+        bound: f64::NEG_INFINITY,
+        objective_limit: f64::INFINITY,
+    }
 }
 
 /// Its sub-MIPs find nothing, and it panics on an infeasible submission.

@@ -92,8 +92,9 @@ impl Budget {
             self.total_seconds - self.strongest_at_seconds > FORECAST_PASS_COUNT * pass_seconds;
         self.rating =
             if is_overdue && rating == Rating::ForecastStronger { Rating::Weaker } else { rating };
-        self.is_stagnant = self.recent_seconds
-            > (PROGRESS_PASS_COUNT * pass_seconds).max(0.5 * self.total_seconds);
+        self.is_stagnant = rating == Rating::Strongest
+            && self.recent_seconds
+                > (PROGRESS_PASS_COUNT * pass_seconds).max(0.5 * self.total_seconds);
     }
 
     pub fn get_task_limit(&self, thread_count: usize) -> usize {

@@ -142,7 +142,11 @@ impl BlockProof {
             time_limit_seconds =
                 time_limit_seconds.min(CHECKPOINT_SECONDS.max(part.time_limit_seconds));
         }
-        for (leaf_bound, subtree) in split_subtree(&tree.subtree, split_count) {
+        let subtrees = split_subtree(&tree.subtree, split_count);
+        if subtrees.len() > 2 {
+            time_limit_seconds = part.time_limit_seconds;
+        }
+        for (leaf_bound, subtree) in subtrees {
             self.parts.push(Part {
                 number: self.part_count,
                 region: Some(Region {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shunter_task::{Job, Recipient, TaskKind};
 use shunter_tree::LeafId;
 
 use crate::{
@@ -75,4 +76,8 @@ pub(crate) enum Message {
     Assign(Vec<Bytes>),
     Cancel(Vec<ContentHash>),
     Report(Report, Option<Box<TaskResult>>),
+}
+
+pub(crate) fn send_message(job: &Job, recipient: Recipient, message: &Message) {
+    job.send_message(TaskKind::Decompose, recipient, encode_value(message));
 }

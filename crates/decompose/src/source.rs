@@ -17,10 +17,10 @@ use shunter_task::{Job, PublishedState, Recipient, TaskContext, TaskKind, TaskSo
 use crate::{
     Partition,
     bundle::Bundle,
-    combiner::{Combiner, send_message},
+    combiner::Combiner,
     detect_partition,
     neighbourhood::TaskLimits,
-    protocol::{ContentHash, Message, Report, Request, Response, Task, TaskResult},
+    protocol::{ContentHash, Message, Report, Request, Response, Task, TaskResult, send_message},
     snapshot::{decode_partition, decode_snapshot},
     structure::Structure,
 };

@@ -1,0 +1,253 @@
+//! The state of the process that creates the tasks and combines their results.
+
+mod planning;
+mod tasks;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_relax::CertifiedBound;
+use shunter_task::{Job, TaskContext, TaskKind};
+use shunter_tree::get_optimality_tolerance;
+
+use self::{planning::SIGNIFICANT_FRACTION, tasks::Purpose};
+use crate::{
+    assembly::Assembly,
+    bounding::{Bounding, Estimates},
+    budget::{Budget, Rating},
+    bundle::Bundle,
+    dispatcher::Dispatcher,
+    evaluation::get_first_time_limit,
+    improvement::Improvement,
+    pricing::{Pricing, PricingState},
+    snapshot::{Snapshot, encode_state},
+    structure::Structure,
+};
+
+const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
+const PUBLICATION_INTERVAL: Duration = Duration::from_secs(8);
+/// A pass over the whole problem is followed by a pause of this many times its duration.
+const PAUSE_FACTOR: u32 = 10;
+/// Blocks of a typical size above this are tried only within the exploration share.
+const MAX_PROMISING_SIZE: f64 = 100_000.0;
+/// A smaller problem soon has a tree, which a sample should not slow down.
+const LARGE_ROW_COUNT: usize = 15_000;
+/// Stands in for the relative gap of a job without an incumbent.
+const DEFAULT_RELATIVE_GAP: f64 = 0.01;
+const SAVED_POINT_COUNT: usize = 6;
+
+pub(crate) struct Combiner {
+    job: Arc<Job>,
+    bundle: Bundle,
+    pricing: Pricing,
+    bounding: Bounding,
+    improvement: Improvement,
+    dispatcher: Dispatcher<Purpose>,
+    estimates: Estimates,
+    budget: Budget,
+    /// Whether a bound has exceeded that of the other kinds of tasks.
+    has_raised_bound: bool,
+    sequence_number: u64,
+    /// The objectives of the latest incumbent that was split, and of the latest submitted assembly.
+    adopted_objective: f64,
+    submitted_objective: f64,
+    has_unpublished_results: bool,
+    planned_at: Instant,
+    next_adoption_at: Instant,
+    next_poll_at: Instant,
+    next_publication_at: Instant,
+}
+
+impl Combiner {
+    /// `is_named` says that the modeller has chosen the blocks.
+    pub fn new(job: Arc<Job>, bundle: Bundle, is_named: bool, seed: u64) -> Self {
+        let sizes = bundle.structure.blocks.iter().map(|block| block.get_size());
+        let typical_size = sizes.clone().map(|size| size * size).sum::<f64>() / sizes.sum::<f64>();
+        let is_large = bundle.structure.problem.row_count() >= LARGE_ROW_COUNT
+            && !job.get_assignment().has_tree;
+        let rating = match typical_size {
+            MAX_PROMISING_SIZE.. => Rating::Weaker,
+            _ if is_large || is_named || bundle.centre.is_empty() => Rating::SampleStronger,
+            _ => Rating::ForecastStronger,
+        };
+        let budget = Budget::new(rating, get_first_time_limit(typical_size));
+        let bounding = Bounding::new(&bundle, job.get_assignment().cluster_thread_count);
+        Self::from_parts(job, bundle, PricingState::default(), bounding, budget, seed)
+    }
+
+    pub fn from_snapshot(
+        job: Arc<Job>,
+        structure: Arc<Structure>,
+        snapshot: Snapshot,
+        seed: u64,
+    ) -> Option<Self> {
+        let Snapshot { centre, points, pricing, bounding, budget } = snapshot;
+        let evaluation = &bounding.evaluation;
+        let link_counts = [centre.len(), evaluation.multipliers.len()];
+        if link_counts != [structure.links.len(); 2]
+            || [points.len(), evaluation.proofs.len()] != [structure.blocks.len(); 2]
+        {
+            return None;
+        }
+        let mut bundle = Bundle::new(structure, centre);
+        for (block, points) in points.iter().enumerate() {
+            points.iter().for_each(|bytes| _ = bundle.add_encoded_point(block, bytes));
+        }
+        Some(Self::from_parts(job, bundle, pricing, bounding, budget, seed))
+    }
+
+    fn from_parts(
+        job: Arc<Job>,
+        bundle: Bundle,
+        pricing: PricingState,
+        bounding: Bounding,
+        budget: Budget,
+        seed: u64,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            has_raised_bound: budget.is_promising() && bounding.best_bound.is_finite(),
+            job,
+            pricing: Pricing::new(&bundle.structure, pricing),
+            improvement: Improvement::new(
+                bundle.pools.len(),
+                Xoshiro256PlusPlus::seed_from_u64(seed),
+            ),
+            bundle,
+            bounding,
+            dispatcher: Dispatcher::new(),
+            estimates: Estimates::default(),
+            budget,
+            sequence_number: seed,
+            adopted_objective: f64::INFINITY,
+            submitted_objective: f64::INFINITY,
+            has_unpublished_results: true,
+            planned_at: now,
+            next_adoption_at: now,
+            next_poll_at: now,
+            next_publication_at: now,
+        }
+    }
+
+    pub fn get_structure(&self) -> &Arc<Structure> {
+        &self.bundle.structure
+    }
+
+    pub fn get_bound(&self) -> CertifiedBound {
+        CertifiedBound::from_remote_bound(self.bounding.best_bound)
+    }
+
+    /// Returns a positive estimate of the job's absolute gap.
+    fn get_gap(&self) -> f64 {
+        let bound = self.get_job_bound().max(self.bounding.best_bound);
+        let bound = if bound.is_finite() { bound } else { 0.0 };
+        let gap = self.adopted_objective.min(self.improvement.get_objective()) - bound;
+        let default_gap = DEFAULT_RELATIVE_GAP * bound.abs().max(self.bundle.structure.cost_scale);
+        gap.min(default_gap).max(get_optimality_tolerance(bound))
+    }
+
+    fn get_job_bound(&self) -> f64 {
+        self.job.get_bound().max(self.job.get_assignment().job_bound)
+    }
+
+    fn get_thread_count(&self) -> usize {
+        self.job.get_assignment().cluster_thread_count.max(1)
+    }
+
+    /// Returns when [`Self::run_step`] is due even without a message.
+    pub fn poll_timeout(&self) -> Instant {
+        let is_master_pending = self.is_pricing_useful() && self.pricing.is_master_pending();
+        let interval = if is_master_pending && self.budget.is_promising() {
+            Duration::ZERO
+        } else {
+            PLANNING_INTERVAL
+        };
+        self.planned_at + interval + self.budget.get_delay(self.get_thread_count())
+    }
+
+    /// Returns the values of the best assembly, if it improves on the incumbent and on earlier results.
+    pub fn take_solution(&mut self) -> Option<Vec<f64>> {
+        let best = self.improvement.best.as_ref()?;
+        let (known, gap) = (self.submitted_objective.min(self.adopted_objective), self.get_gap());
+        (best.objective + 0.1 * get_optimality_tolerance(best.objective) < known).then(|| {
+            self.submitted_objective = best.objective;
+            self.budget.record_gain(known - best.objective, gap);
+            best.collect_values(&self.bundle.structure)
+        })
+    }
+
+    /// Draws the conclusions from the results so far, and assigns further tasks.
+    pub fn run_step(&mut self, context: &dyn TaskContext) {
+        let now = Instant::now();
+        let limit = CertifiedBound::from_remote_bound(self.bundle.structure.cuts.objective_limit);
+        let bound = self.bounding.evaluation.compute_bound().min(limit);
+        if bound > self.get_bound() {
+            self.budget.record_gain(bound.get_value() - self.bounding.best_bound, self.get_gap());
+            self.has_raised_bound |=
+                bound.get_value() > self.get_job_bound() + SIGNIFICANT_FRACTION * self.get_gap();
+            self.bounding.best_bound = bound.get_value();
+            context.raise_bound(bound);
+        }
+        if now >= self.next_adoption_at {
+            self.adopt_incumbent();
+            self.next_adoption_at = now + PLANNING_INTERVAL.max(PAUSE_FACTOR * now.elapsed());
+        }
+        if now >= self.planned_at + PLANNING_INTERVAL {
+            self.update_plan(now);
+        }
+        if self.budget.get_task_limit(self.get_thread_count()) > 0 {
+            if self.is_pricing_useful() {
+                let gap = self.get_gap();
+                let gain = self.pricing.advance_round(&mut self.bundle, gap);
+                if gain > 0.0 && self.budget.is_promising() {
+                    context.record_gain(gain.min(gap));
+                }
+            }
+            self.assign_tasks(now);
+        }
+        if self.has_unpublished_results && now >= self.next_publication_at {
+            self.publish_state();
+            self.next_publication_at = now + PUBLICATION_INTERVAL;
+        }
+        self.budget.record_task(now.elapsed().as_secs_f64());
+    }
+
+    fn adopt_incumbent(&mut self) {
+        let incumbent =
+            self.job.get_incumbent().filter(|known| known.objective < self.adopted_objective);
+        let split = incumbent.and_then(|incumbent| {
+            self.adopted_objective = incumbent.objective;
+            Assembly::from_values(&mut self.bundle, &incumbent.values)
+        });
+        for assembly in split.into_iter().chain(Assembly::from_best_points(&self.bundle)) {
+            self.improvement.offer_assembly(assembly);
+        }
+    }
+
+    fn publish_state(&mut self) {
+        let bundle = &self.bundle;
+        let list_points = |block: usize| -> Vec<Bytes> {
+            bundle.pools[block].list_best_points(&bundle.get_block_centre(block), SAVED_POINT_COUNT)
+        };
+        let snapshot = Snapshot {
+            centre: bundle.centre.clone(),
+            points: (0..bundle.pools.len()).map(list_points).collect(),
+            pricing: self.pricing.state.clone(),
+            bounding: self.bounding.clone(),
+            budget: self.budget.clone(),
+        };
+        let payload = encode_state(&bundle.structure, &snapshot);
+        tracing::debug!(
+            byte_count = payload.len(),
+            bound = self.bounding.best_bound,
+            "decomposition state"
+        );
+        self.job.publish_state(TaskKind::Decompose, self.bounding.best_bound, payload);
+        self.has_unpublished_results = false;
+    }
+}

@@ -1,0 +1,239 @@
+//! The combiner's tasks: which one a process gets next, and where its result goes.
+
+use std::time::{Duration, Instant};
+
+use enum_map::{Enum, EnumMap};
+use shunter_task::{Job, Recipient, TaskContext};
+
+use super::Combiner;
+use crate::{
+    dispatcher::Dispatcher,
+    evaluation::ProofTarget,
+    improvement::{GroupTarget, MasterTarget},
+    protocol::{
+        ContentHash, Message, Report, Request, Response, Task, TaskResult, encode_value,
+        send_message,
+    },
+};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_TIME_LIMIT_SECONDS: f64 = 0.05;
+/// Relative to the weight of pricing.
+const SOLUTION_WEIGHT: f64 = 0.125;
+/// Searches of adjacent blocks never run out, but other kinds of tasks use further threads better.
+const MAX_GROUP_SHARE: f64 = 0.15;
+
+pub(super) enum Purpose {
+    Pricing { block: usize, round_count: usize },
+    Proof(ProofTarget),
+    Group(GroupTarget),
+    Master(MasterTarget),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Enum)]
+enum Kind {
+    Pricing,
+    Proof,
+    Group,
+    Master,
+}
+
+impl Purpose {
+    fn get_kind(&self) -> Kind {
+        match self {
+            Self::Pricing { .. } => Kind::Pricing,
+            Self::Proof(_) => Kind::Proof,
+            Self::Group(_) => Kind::Group,
+            Self::Master(_) => Kind::Master,
+        }
+    }
+}
+
+impl Combiner {
+    pub fn handle_report(&mut self, process_index: usize, report: &Report) {
+        if report.structure_hash == self.bundle.structure.structure_hash {
+            self.dispatcher.handle_report(process_index, report, Instant::now());
+        }
+    }
+
+    pub fn handle_result(&mut self, context: &dyn TaskContext, result: TaskResult) {
+        let TaskResult { task_id, seconds, is_preempted, response } = result;
+        let Some((purpose, is_expired)) = self.dispatcher.take_lease(task_id) else { return };
+        tracing::trace!(kind = ?purpose.get_kind(), seconds, is_preempted, is_expired, "result");
+        self.budget.record_task(seconds);
+        self.has_unpublished_results = true;
+        match (purpose, response) {
+            (Purpose::Pricing { block, round_count }, Response::Search(result)) => {
+                self.bounding.pricing_seconds += seconds;
+                self.pricing.handle_result(&mut self.bundle, block, result);
+                if !is_expired {
+                    self.pricing.finish_task(round_count);
+                }
+            }
+            (Purpose::Proof(target), Response::Proof(result)) => {
+                for bytes in &result.points {
+                    self.bundle.add_encoded_point(target.block, bytes);
+                }
+                let evaluation = &mut self.bounding.evaluation;
+                let had_result = evaluation.proofs[target.block].has_result;
+                let thread_count = self.job.get_assignment().cluster_thread_count;
+                evaluation.handle_result(target, result, is_preempted, thread_count);
+                if evaluation.proofs[target.block].has_result && !had_result {
+                    self.bounding.first_pass_seconds += seconds;
+                    self.record_expected_gain(context, target.block);
+                }
+            }
+            (Purpose::Group(target), Response::Search(result)) => {
+                self.improvement.handle_search_result(&mut self.bundle, target, result);
+            }
+            (Purpose::Master(target), Response::Master(values, is_optimal)) => {
+                let structure = &self.bundle.structure;
+                self.improvement.handle_master_result(
+                    structure,
+                    target,
+                    values.as_deref(),
+                    is_optimal,
+                );
+            }
+            _ => {}
+        }
+    }
+
+    /// The bound rises only at the end of a pass, so each block is credited with its part of the rise.
+    fn record_expected_gain(&self, context: &dyn TaskContext, block: usize) {
+        let proof = &self.bounding.evaluation.proofs[block];
+        let share = 1.0 / self.bundle.pools.len() as f64;
+        let value = self.bundle.compute_model_value(&self.bounding.evaluation.multipliers);
+        let gain = share * (value - self.get_job_bound()).min(self.get_gap())
+            - (proof.best_value - proof.get_bound());
+        if gain > 0.0 && self.budget.is_promising() {
+            context.record_gain(gain);
+        }
+    }
+
+    pub(super) fn assign_tasks(&mut self, now: Instant) {
+        let (own_index, structure_hash) =
+            (self.job.get_assignment().process_index, self.bundle.structure.structure_hash);
+        if self.budget.is_promising() && now >= self.next_poll_at {
+            self.next_poll_at = now + POLL_INTERVAL;
+            send_message(&self.job, Recipient::Others, &Message::Poll { structure_hash });
+        }
+        let mut task_limit = self.budget.get_task_limit(self.get_thread_count());
+        if self.are_blocks_hard() {
+            // Hard blocks need the cuts and the solutions of the other kinds of tasks.
+            task_limit = task_limit.min(self.get_thread_count().div_ceil(2));
+        }
+        let (mut counts, mut task_count) =
+            (EnumMap::default(), self.dispatcher.iter_purposes().count());
+        self.dispatcher.iter_purposes().for_each(|purpose| counts[purpose.get_kind()] += 1.0);
+        for (process_index, capacity) in self.dispatcher.list_capacities() {
+            let is_local = process_index == own_index;
+            let mut tasks = Vec::new();
+            while tasks.len() < capacity
+                && task_count < task_limit
+                && (is_local || self.budget.is_promising())
+                && let Some((purpose, request, seconds)) =
+                    self.select_request(&mut counts, is_local)
+            {
+                self.sequence_number = self.sequence_number.wrapping_add(1);
+                let (sequence_number, time_limit_seconds) =
+                    (self.sequence_number, seconds.max(MIN_TIME_LIMIT_SECONDS));
+                let task = encode_value(&Task {
+                    structure_hash,
+                    sequence_number,
+                    time_limit_seconds,
+                    request,
+                });
+                self.dispatcher.add_lease(
+                    ContentHash::from_bytes(&task),
+                    purpose,
+                    process_index,
+                    time_limit_seconds,
+                    now,
+                );
+                tasks.push(task);
+                task_count += 1;
+            }
+            if !tasks.is_empty() {
+                send_message(&self.job, Recipient::Process(process_index), &Message::Assign(tasks));
+            }
+        }
+    }
+
+    /// Creates a task of the kind with the fewest tasks per weight. A kind without work gets an infinite
+    /// entry in `counts`.
+    fn select_request(
+        &mut self,
+        counts: &mut EnumMap<Kind, f64>,
+        is_local: bool,
+    ) -> Option<(Purpose, Request, f64)> {
+        let open_fraction = match self.estimates.result_fraction {
+            1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 1.0),
+            _ => 1.0,
+        };
+        let compute_load = |(kind, count): (Kind, &f64)| {
+            let weight = match kind {
+                Kind::Pricing => 1.0,
+                Kind::Proof => open_fraction,
+                Kind::Group | Kind::Master => SOLUTION_WEIGHT,
+            };
+            (kind, (count + 0.1) / weight)
+        };
+        loop {
+            let loads = counts.iter().map(compute_load).filter(|(_, load)| load.is_finite());
+            let (kind, _) = loads.min_by(|left, right| left.1.total_cmp(&right.1))?;
+            let is_capped = kind == Kind::Group
+                && counts[kind] >= MAX_GROUP_SHARE * self.get_thread_count() as f64;
+            if !is_capped && let Some(request) = self.create_request(kind, is_local) {
+                counts[kind] += 1.0;
+                return Some(request);
+            }
+            counts[kind] = f64::INFINITY;
+        }
+    }
+
+    /// Also returns the time limit in seconds.
+    fn create_request(&mut self, kind: Kind, is_local: bool) -> Option<(Purpose, Request, f64)> {
+        match kind {
+            Kind::Proof => self.create_proof_request(),
+            _ if self.bundle.centre.is_empty() || !self.is_pricing_useful() => None,
+            // Heuristic solutions of hard blocks are too inaccurate to compare multipliers by.
+            Kind::Pricing if self.are_blocks_hard() => None,
+            Kind::Pricing => {
+                let (block, request, seconds) = self.pricing.create_request(&self.bundle)?;
+                let round_count = self.pricing.state.round_count;
+                Some((Purpose::Pricing { block, round_count }, Request::Search(request), seconds))
+            }
+            _ if !self.budget.is_promising() => None,
+            Kind::Group => {
+                let (target, request, seconds) = self.improvement.create_search(&self.bundle)?;
+                Some((Purpose::Group(target), Request::Search(request), seconds))
+            }
+            Kind::Master => {
+                // A master over all blocks is too large a message.
+                let is_partial = !is_local || !self.sequence_number.is_multiple_of(4);
+                let (target, request, seconds) =
+                    self.improvement.create_master(&self.bundle, is_partial)?;
+                Some((Purpose::Master(target), Request::Master(request), seconds))
+            }
+        }
+    }
+
+    fn create_proof_request(&mut self) -> Option<(Purpose, Request, f64)> {
+        let target = self.bounding.select_target()?;
+        let magnitude = self.get_job_bound().max(self.bounding.best_bound).abs();
+        let (request, seconds) =
+            self.bounding.evaluation.create_request(&self.bundle, target, magnitude);
+        Some((Purpose::Proof(target), Request::Proof(request), seconds))
+    }
+}
+
+pub(super) fn cancel_tasks(
+    job: &Job,
+    dispatcher: &mut Dispatcher<Purpose>,
+    is_obsolete: impl Fn(&Purpose) -> bool,
+) {
+    for (process_index, ids) in dispatcher.cancel_leases(is_obsolete) {
+        send_message(job, Recipient::Process(process_index), &Message::Cancel(ids));
+    }
+}
