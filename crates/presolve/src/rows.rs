@@ -144,9 +144,10 @@ impl WorkingProblem<'_> {
         if entries.is_empty() {
             return;
         }
-        let excess = -self.sum_finite_minimum_terms(row, -sign) - side + activity.bound_tolerance;
+        let excess = -self.sum_finite_minimum_terms(row, -sign) - side;
+        let weight = excess.value + activity.bound_tolerance;
         for (column, value) in entries {
-            self.set_coefficient(row, column, excess.value.copysign(value));
+            self.set_coefficient(row, column, weight.copysign(value));
         }
         let side = -self.sum_finite_minimum_terms(row, -sign) - excess;
         self.rows[row].error += side.error;
