@@ -48,6 +48,13 @@ struct ExchangeState {
     /// holds a reference.
     unsent_offers: Arc<Mutex<Vec<PortableRoot>>>,
     is_separation_due: bool,
+    /// When the latest cut loops were queued.
+    separated_at: Option<Instant>,
+    /// When they are repeated with other seeds, and how often they were since the last new root.
+    retry_at: Option<Instant>,
+    retry_count: u32,
+    /// The combiner's offers since the last new root.
+    offers: Vec<PortableRoot>,
     /// The latest published root, and its version.
     published: Option<PortableRoot>,
     version: u64,
@@ -126,12 +133,30 @@ impl ExchangeState {
                 self.restart_at = Some(Instant::now() + ADOPTION_DELAY);
             }
         }
-        if Arc::strong_count(&self.unsent_offers) == 1
-            && std::mem::take(&mut self.is_separation_due)
-        {
+        if self.poll_separation(Instant::now()) {
             self.schedule_separation(shared, job, &root);
         }
         Ok(())
+    }
+
+    /// Returns whether cut loops are due. After each fruitless generation, the pause doubles.
+    fn poll_separation(&mut self, now: Instant) -> bool {
+        if Arc::strong_count(&self.unsent_offers) > 1 {
+            return false;
+        }
+        if let Some(separated_at) = self.separated_at.take() {
+            self.retry_at =
+                Some(now + (now - separated_at) * 2_u32.saturating_pow(self.retry_count));
+        }
+        if std::mem::take(&mut self.is_separation_due) {
+            self.retry_count = 0;
+        } else if self.retry_at.is_some_and(|time| now >= time) {
+            self.retry_count += 1;
+        } else {
+            return false;
+        }
+        self.separated_at = Some(now);
+        true
     }
 
     fn schedule_separation(&self, shared: &Shared, job: &Job, root: &Arc<RootModel>) {
@@ -180,12 +205,13 @@ impl ExchangeState {
             self.tree_objective =
                 Some(self.tree_objective.map_or(weakest, |known| known.min(weakest)));
         }
-        let model = merge_roots(context, root, &offers)?;
+        self.offers.splice(..self.offers.len().saturating_sub(MAX_SEPARATOR_COUNT), offers);
+        let model = merge_roots(context, root, &self.offers)?;
         let merged = PortableRoot::from_model(shared, &model);
         let gain =
             self.published.as_ref().map(|published| compute_net_gain(shared, &merged, published));
         tracing::debug!(
-            offer_count = offers.len(),
+            offer_count = self.offers.len(),
             merged.lp_objective,
             merged.size,
             gain,
@@ -199,6 +225,7 @@ impl ExchangeState {
         }
         job.publish_state(TaskKind::Tree, merged.lp_objective, encode_root(&merged).into());
         self.published = Some(merged);
+        self.offers.clear();
         Ok(Some(model))
     }
 

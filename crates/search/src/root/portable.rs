@@ -122,7 +122,9 @@ pub(super) fn separate_root(
     let Relaxation { lp, domain, .. } = &root.relaxation;
     let lp_work = lp.get_iteration_count() as f64 * root.relaxation.get_iteration_work();
     let (input, mut relaxation) = if lp_work <= MAX_COLD_START_WORK {
-        let input = root.restrict_to_domain(domain, &context.shared.signals.is_finished)?;
+        let mut input = root.restrict_to_domain(domain, &context.shared.signals.is_finished)?;
+        // Cuts on top of cuts are stronger, and those of a new start are sparser and more diverse.
+        input.cuts.take_if(|_| context.random.random());
         let relaxation = input.create_relaxation();
         (input, relaxation)
     } else {
