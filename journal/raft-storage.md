@@ -66,6 +66,30 @@ repair to a commit" showed the cost: an append to a follower that had lost power
 after it was back. The timeout is now twice the duration of the previous append, from 2 to 60 s. The worst of the same
 2,000 seeds fell to 6.8 s, and that one is a recovery whose source lost power in the middle of the copy.
 
+## openraft's RPC deadlines
+
+openraft expects the transport to enforce `soft_ttl`, and sends no other heartbeat to a peer until the last one ends. We
+ignored it, so one lost heartbeat silenced the leader for 2 s, longer than an election timeout.
+`shunter-sim log --seeds 1500`, no violation in any:
+
+| Timeout of heartbeats and votes | Writes | Leader changes | Longest time from repair to commit |
+|---|---:|---:|---:|
+| 2 s or more, as before | 2,079,069 | 3,463 | 3.5 s |
+| `soft_ttl` (75 and 225 ms) | 2,051,380 | 3,427 | 2.8 s |
+| `soft_ttl`, or 4 times the peer's recent response time (chosen) | 2,060,372 | 3,471 | 3.1 s |
+
+The simulation hardly separates them. The fixed deadline was rejected by argument: a vote waits for an `fsync`, so disks
+that always need 225 ms would never elect a leader. Appends with entries get the same 75 ms from openraft, and keep
+the timeout above, since each expiry would repeat a blob transfer. Connecting keeps its 2 s.
+
+## openraft's storage suite
+
+`get_log_state` reported the snapshot's id as the purged id, which is right only at startup. The id is now kept in memory.
+A new record was not needed: openraft purges only after the snapshot is stored, and the file holds the entries after
+it. Next, the suite found that a snapshot at exactly the purged id counted as disconnected and dropped the later entries;
+a running replica cannot reach that state. `transfer_snapshot` passes a snapshot without the network, which in our design
+carries the state blob first, so the suite's stores share one blob store.
+
 ## Deferred syncs for temporary directories
 
 A trace of `solve` on a small model showed 15 syncs, at 3 to 5 ms each while other programs used the disk.

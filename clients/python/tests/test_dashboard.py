@@ -7,7 +7,7 @@ import signal
 import pytest
 from conftest import TIMEOUT_SECONDS, Cluster
 from openapi_spec_validator import validate
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Error, expect, sync_playwright
 from test_replanning import SHORT_MODEL
 
 MARKUP_NAME = '<img src=x onerror="document.title=1">&amp;'
@@ -119,20 +119,26 @@ def test_figures_return_after_the_serving_replica_is_killed(page, cluster, endle
 def test_link_to_another_replica_keeps_the_token_and_the_job(page, cluster, small_model):
     for name in ["first", "second"]:
         solve_job(cluster, small_model, name=name)
-    open_dashboard(page, cluster)
-    page.click("#job-row-1 a")
-    # A script's request fails like this if the user has not accepted the replica's certificate.
-    page.route(
-        "**/v1/dashboard*",
-        lambda route: route.abort() if page.url.startswith(cluster.urls[0]) else route.continue_(),
-    )
-    cluster.signal_nodes([0], signal.SIGKILL)
-    link = page.locator(f"#banner a[href='{cluster.urls[1]}/']")
-    expect(link).to_be_visible()
-    assert cluster.token not in page.content()
-    link.click()
-    expect(page).to_have_url(f"{cluster.urls[1]}/#job=1&page=1")
-    expect(page.locator("#job-name")).to_have_text("first")
+    # Unlike the fixture's page, this one shows the browser's certificate warnings.
+    page = page.context.browser.new_page()
+    page.set_default_timeout(1000 * TIMEOUT_SECONDS)
+    with pytest.raises(Error, match="ERR_CERT_AUTHORITY_INVALID"):
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}&job=1")
+
+    def accept_certificate(replica_index):
+        page.click("#details-button")
+        page.click("#proceed-link")
+        expect(page.locator("#job-name")).to_have_text("first")
+        assert page.url == f"{cluster.urls[replica_index]}/#job=1"
+        assert cluster.token not in page.content()
+
+    accept_certificate(0)
+    cluster.signal_nodes([0], signal.SIGSTOP)
+    page.click(f"#banner a[href='{cluster.urls[1]}/']")
+    accept_certificate(1)
+    cluster.signal_nodes([0], signal.SIGCONT)
+    cluster.signal_nodes([1], signal.SIGKILL)
+    expect(page.locator("#failover")).to_contain_text(cluster.urls[0].removeprefix("https://"))
 
 
 def test_killed_worker_is_shown_and_a_stopped_one_is_not(page, tmp_path):
