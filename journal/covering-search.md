@@ -99,3 +99,30 @@ it comes in about a quarter of the runs. Times to the proven optimum did not imp
 | air05, 4 seeds | 0.52 s | 0.69 s |
 
 Sweeping the rows in blocks of 64 or 512 neighbours, for the cache, did not change the 5 ns an entry.
+
+## Belief propagation
+
+Wedelin's heuristic gains nothing after about 10 s on a day, so more cores were of no use to it. These experiments use one day
+of `generate rail --variables 400000` (4,222 x 24,668 without dominated rows) on one core. Figures are the change from the same
+start, whose relaxation lies 5.45% lower. Repeats differ by 0.15 points.
+
+| Method, without the capacity rows | One run from nothing | Runs fused for 20 to 40 s |
+|---|---:|---:|
+| Simulated annealing with swap moves, dual-based penalties and adaptive row weights, best of 48 settings | +0.24% in 20 s | -0.09% |
+| Wedelin, pressure 0.3 to 0.5 | +0.11% | -1.21% |
+| With an anchor that accepts losses | | -1.40% |
+| And 4 or 8 anchors that attract each other, or a discount by the frequency of a column | | -1.31 to -1.52% |
+| One anchor, pressure 0.55 to 0.6 | -0.16% | -1.53% |
+| Sum-product at a temperature of 0.05 typical costs | +1.65% | |
+| The same with messages raised to the power 0.7 | -1.03% | -1.64%, from 10 runs |
+
+- **Wrong guess,** again: that annealing only needed a fast implementation. 80,000 sweeps end 1.4 points behind.
+- The earlier sum-product failed because consecutive trains share their duties, so the rows count the same evidence several
+  times. The exponent allows for that. It falls with the square root of the column length, which is a guess from two models.
+- Temperatures of 0.02 and 0.08 lose 0.3 to 0.7 points; on `partition` 0.02 is best. The bandit gets two.
+- At a finite temperature, a capacity row can have a plain multiplier. With those rows, 25 s gave -0.42% for the former
+  Wedelin settings, -0.81% for the new ones and -1.15% for belief propagation.
+- On `partition`, a run leaves 0 to 1 rows violated, against 311 for Wedelin. On `outsourcing` both leave hundreds, unless the
+  discount is 0.1. On `hiring` it has to be below 0.01. So the discount now follows the share of a run that fusion accepts.
+- On `ds` every setting leaves 100 or more of the 656 rows violated, or returns the start.
+- In a whole schedule that was polished for 2,300 core-seconds, a day gains only 0.03 to 0.09% (Wedelin: nothing).

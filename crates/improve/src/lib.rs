@@ -7,6 +7,8 @@
 //! - Every point that is shared is feasible in the presolved problem, whatever a message contains.
 //! - No message is acknowledged, and no process waits for one.
 
+mod alternation;
+mod challenger;
 mod exchange;
 mod lineage;
 mod message;

@@ -7,13 +7,20 @@ use crossbeam_queue::SegQueue;
 use parking_lot::Mutex;
 use shunter_lns::{Move, MoveMerger, WorkingPoint};
 
-use crate::strategy::{StrategyIndex, StrategyTable, StrategyWeights, Usage};
+use crate::strategy::{StrategyIndex, StrategyTable, Usage};
 
 /// The result of one search.
 pub(crate) struct Proposal {
     pub step: Move,
-    /// The strategy that is credited with the gain, and the time that it took.
-    pub attempt: Option<(StrategyIndex, Duration)>,
+    pub attempt: Option<Attempt>,
+}
+
+/// The search that is credited with the gain of a proposal.
+pub(crate) struct Attempt {
+    pub index: StrategyIndex,
+    pub duration: Duration,
+    /// A higher gain cannot be repeated, and so says no more about the strategy.
+    pub max_gain: f64,
 }
 
 /// The mutable state of a [`Lineage`].
@@ -26,7 +33,7 @@ pub(crate) struct LineageState {
 
 pub(crate) struct Lineage {
     point: ArcSwap<WorkingPoint>,
-    weights: ArcSwap<StrategyWeights>,
+    strategies: ArcSwap<StrategyTable>,
     /// Each thread merges after it proposes, so the length stays near the number of threads.
     proposals: SegQueue<Proposal>,
     state: Mutex<LineageState>,
@@ -36,7 +43,7 @@ impl Lineage {
     pub fn new(point: WorkingPoint, strategies: StrategyTable) -> Self {
         Self {
             point: ArcSwap::from_pointee(point.clone()),
-            weights: ArcSwap::from_pointee(strategies.compute_weights()),
+            strategies: ArcSwap::from_pointee(strategies.clone()),
             proposals: SegQueue::new(),
             state: Mutex::new(LineageState {
                 merger: MoveMerger::new(point),
@@ -54,8 +61,8 @@ impl Lineage {
         self.point.load().get_objective()
     }
 
-    pub fn get_weights(&self) -> Arc<StrategyWeights> {
-        self.weights.load_full()
+    pub fn get_strategies(&self) -> Arc<StrategyTable> {
+        self.strategies.load_full()
     }
 
     /// Merges `proposal`, or leaves it to the thread that is merging.
@@ -75,7 +82,7 @@ impl Lineage {
         if point.get_version() != self.point.load().get_version() {
             self.point.store(point.clone().into());
         }
-        self.weights.store(state.strategies.compute_weights().into());
+        self.strategies.store(state.strategies.clone().into());
         Some(result)
     }
 
@@ -83,8 +90,9 @@ impl Lineage {
         let proposals = std::iter::from_fn(|| self.proposals.pop()).take(self.proposals.len());
         for Proposal { step, attempt } in proposals {
             let gain = state.merger.merge_move(&step);
-            if let Some((index, duration)) = attempt {
-                let (gain, seconds) = (gain.unwrap_or(0.0).max(0.0), duration.as_secs_f64());
+            if let Some(Attempt { index, duration, max_gain }) = attempt {
+                let (gain, seconds) =
+                    (gain.unwrap_or(0.0).min(max_gain).max(0.0), duration.as_secs_f64());
                 state.strategies.record_usage(index, Usage { attempt_count: 1, gain, seconds });
             }
             if let (Some(_), Some(moves)) = (gain, &mut state.unsent_moves) {

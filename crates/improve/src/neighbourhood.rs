@@ -1,6 +1,6 @@
 //! Selects and searches one neighbourhood of a lineage.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{
@@ -10,15 +10,19 @@ use shunter_lns::{
 use shunter_task::{Solution, TaskContext};
 
 use crate::{
-    lineage::{Lineage, Proposal},
+    alternation::alternate_sides,
+    lineage::{Attempt, Lineage, Proposal},
     methods::{Method, dive_near_start, search_choices, solve_sub_mip},
     population::Population,
+    region_context::RegionContext,
     restart::restart_region,
     strategy::{Selection, Strategy},
 };
 
 /// The result of a smaller neighbourhood rarely meets a conflicting move.
 const MIN_REBASED_SIZE: usize = 16_000;
+
+const MAX_CREDITED_GAP_SHARE: f64 = 0.1;
 
 /// The immutable inputs of a search.
 #[derive(Clone, Copy)]
@@ -27,7 +31,7 @@ pub(crate) struct NeighbourhoodSearch<'a> {
     pub guide: &'a Guide,
     /// Other solutions, for recombination.
     pub donors: &'a [Solution],
-    /// Receives the solutions of restarts. Without it there are none.
+    /// Receives the solutions of restarts. Without it, no method runs a nested search.
     pub population: Option<&'a Population>,
 }
 
@@ -42,27 +46,68 @@ impl NeighbourhoodSearch<'_> {
         let is_allowed = |strategy: &Strategy| {
             let is_smallest = strategy.method == Method::SubMip && strategy.index.1 == 0;
             (is_smallest || strategy.expected_seconds <= max_seconds)
-                && (strategy.method != Method::Restart || self.population.is_some())
+                && (!strategy.method.is_nested() || self.population.is_some())
                 && (strategy.selection != Selection::PopulationDifference
                     || !self.donors.is_empty())
         };
-        let strategy = lineage.get_weights().choose_strategy(is_allowed, context.get_random());
+        let table = lineage.get_strategies();
+        let strategy = table.choose_strategy(table.get_age(), is_allowed, context.get_random());
         let Some(strategy) = strategy else { return };
         let (started_at, start) = (Instant::now(), lineage.get_point());
-        let mut step = self.find_move(context, &start, strategy).unwrap_or_default();
+        let mut step = self.find_move(context, lineage, &start, strategy).unwrap_or_default();
         let found_gain = start.estimate_gain(&step);
         if strategy.size >= MIN_REBASED_SIZE && !step.0.is_empty() {
             step = rebase_move(&start, step, &lineage.get_point(), context.get_random());
         }
         let (Strategy { method, selection, size, .. }, duration) = (strategy, started_at.elapsed());
         let (gain, seconds) = (start.estimate_gain(&step), duration.as_secs_f64());
-        tracing::trace!(?method, ?selection, size, found_gain, gain, seconds, "neighbourhood");
-        lineage.submit_proposal(Proposal { step, attempt: Some((strategy.index, duration)) });
+        let is_main = self.population.is_some();
+        tracing::trace!(
+            ?method,
+            ?selection,
+            size,
+            found_gain,
+            gain,
+            seconds,
+            is_main,
+            "neighbourhood"
+        );
+        let remaining_gap = self
+            .guide
+            .objective
+            .map(|bound| start.get_objective() - gain - bound)
+            .filter(|&gap| gap > 0.0);
+        let max_gain = MAX_CREDITED_GAP_SHARE * remaining_gap.unwrap_or(f64::INFINITY);
+        lineage.submit_proposal(Proposal {
+            step,
+            attempt: Some(Attempt { index: strategy.index, duration, max_gain }),
+        });
+    }
+
+    /// Improves the `lineage` of a subproblem for `duration`, or until its objective is below `target`.
+    pub fn run_nested_search(
+        &self,
+        parent: &mut dyn TaskContext,
+        lineage: &Lineage,
+        duration: Duration,
+        target: f64,
+    ) {
+        let (problem, deadline) =
+            (&lineage.get_point().get_problem().clone(), Instant::now() + duration);
+        // The last attempt may take as long again.
+        let context = &mut RegionContext { parent, problem, deadline: deadline + duration };
+        while lineage.get_objective() >= target
+            && Instant::now() < deadline
+            && !context.should_stop()
+        {
+            self.improve_lineage(context, lineage, 0.25 * duration.as_secs_f64());
+        }
     }
 
     fn find_move(
         &self,
         context: &mut dyn TaskContext,
+        lineage: &Lineage,
         point: &WorkingPoint,
         strategy: Strategy,
     ) -> Option<Move> {
@@ -78,16 +123,32 @@ impl NeighbourhoodSearch<'_> {
             Method::SubMip => solve_sub_mip(context, subproblem, strategy)?,
             Method::Choice(method) => search_choices(context, subproblem, method, effort)?,
             Method::Dive => dive_near_start(context, subproblem, &create_relaxation(), effort)?,
+            Method::Alternation => alternate_sides(
+                context,
+                subproblem,
+                create_relaxation(),
+                effort,
+                &lineage.get_strategies(),
+            )?,
             Method::Restart => {
                 let population = self.population?;
-                let [fused, other] =
-                    restart_region(context, subproblem, create_relaxation(), effort, population)?;
+                let [fused, other] = restart_region(
+                    context,
+                    subproblem,
+                    create_relaxation(),
+                    effort,
+                    &lineage.get_strategies(),
+                )?;
                 let mut donor = point.get_values().to_vec();
-                if subproblem.problem.compute_objective(&other) > 0.0 {
-                    subproblem.scatter_values(&other, &mut donor);
+                subproblem.scatter_values(&other, &mut donor);
+                if !point.is_similar_to(&donor) {
+                    let has_won = subproblem.problem.compute_objective(&other) < 0.0;
+                    let values = if has_won { point.get_values() } else { &donor };
+                    population.add_donor(Solution {
+                        objective: point.get_objective(),
+                        values: values.into(),
+                    });
                 }
-                population
-                    .add_donor(Solution { objective: point.get_objective(), values: donor.into() });
                 fused
             }
         };

@@ -1,9 +1,5 @@
-//! The solutions of a process other than the incumbent.
-//!
-//! A candidate, such as a new dive, cannot be compared with an incumbent that has been improved for
-//! minutes. So one candidate at a time becomes the challenger: a lineage of its own, whose effort
-//! doubles for as long as it is projected to pass the incumbent. At each doubling the incumbent takes
-//! its better parts. Candidates and former challengers remain as donors for recombination.
+//! The solutions of a process other than the incumbent: donors for recombination, and one challenger
+//! at a time. The incumbent takes the better parts of each of them.
 
 use std::sync::Arc;
 
@@ -11,39 +7,40 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_queue::ArrayQueue;
 use parking_lot::Mutex;
 use rand::Rng;
-use shunter_lns::{RowStructure, WorkingPoint, find_fusion_move};
-use shunter_model::Problem;
+use shunter_lns::{Guide, RowStructure, WorkingPoint, find_fusion_move};
 use shunter_task::{Job, Recipient, Solution, TaskKind};
 
 use crate::{
-    exchange::is_better,
+    challenger::{Challenger, project_objective},
     lineage::{Lineage, Proposal},
     message::ImproveMessage,
-    strategy::StrategyTable,
 };
 
 const MAX_DONOR_COUNT: usize = 8;
-/// The thread-seconds before the first evaluation of a challenger, for each matrix entry.
-const FIRST_EFFORT_PER_NONZERO: f64 = 5e-6;
-/// A challenger is projected to gain this multiple of what the last doubling of its effort gained.
-const PROJECTION_FACTOR: f64 = 4.0;
-/// The share of the time for a challenger that started better than all before it, and for any other.
-const CHALLENGER_SHARES: (f64, f64) = (0.8, 0.15);
+/// The share of the time for a candidate that is better than all before it,
+const BEST_CANDIDATE_SHARE: f64 = 0.75;
+/// and for any other challenger.
+const CHALLENGER_SHARE: f64 = 0.3;
+/// The next priced challenger waits for this multiple of the effort of the main lineage so far.
+const PRICING_EFFORT_GROWTH: f64 = 2.0;
 
-struct Challenger {
-    lineage: Arc<Lineage>,
-    time_share: f64,
-}
+/// It starts if that effort closed less than this share of the gap,
+const STALLED_GAP_SHARE: f64 = 0.15;
+/// and amounts to these thread-seconds for each matrix entry.
+const MIN_PRICING_EFFORT: f64 = 2e-4;
 
 #[derive(Default)]
 struct Schedule {
     /// The best candidate that has not been a challenger.
-    next_candidate: Option<Solution>,
-    /// The lowest objective at which a candidate became a lineage.
+    next_candidate: Option<WorkingPoint>,
+    /// The lowest objective of a candidate.
     best_start_objective: Option<f64>,
-    /// The challenger's objective at its last evaluation, and its thread-seconds at the next.
-    evaluated_objective: f64,
-    next_evaluation_seconds: f64,
+    /// The challenger's objective at its start and at its last evaluation.
+    challenger_objectives: [f64; 2],
+    /// The thread-seconds of the main lineage from which a priced challenger is due.
+    next_pricing_seconds: f64,
+    /// The objective of the main lineage when one was last due.
+    pricing_objective: Option<f64>,
 }
 
 pub(crate) struct Population {
@@ -53,17 +50,15 @@ pub(crate) struct Population {
     /// The improved solutions that other processes sent.
     immigrants: ArrayQueue<Solution>,
     schedule: Mutex<Schedule>,
-    strategies: ArcSwap<StrategyTable>,
 }
 
 impl Population {
-    pub fn new(structure: &RowStructure) -> Self {
+    pub fn new() -> Self {
         Self {
             donors: ArcSwap::default(),
             challenger: ArcSwapOption::empty(),
             immigrants: ArrayQueue::new(MAX_DONOR_COUNT),
             schedule: Mutex::default(),
-            strategies: ArcSwap::from_pointee(StrategyTable::new(structure)),
         }
     }
 
@@ -71,105 +66,12 @@ impl Population {
         self.donors.load_full()
     }
 
-    /// Returns the challenger, with the probability of its share of the time.
-    pub fn choose_challenger(&self, random: &mut impl Rng) -> Option<Arc<Lineage>> {
-        let challenger = self.challenger.load_full()?;
-        random.random_bool(challenger.time_share).then(|| challenger.lineage.clone())
+    pub fn get_challenger(&self) -> Option<Arc<Challenger>> {
+        self.challenger.load_full()
     }
 
     pub fn add_immigrant(&self, point: &WorkingPoint) {
         self.immigrants.force_push(convert_to_solution(point));
-    }
-
-    /// Takes in new solutions, and evaluates or replaces the challenger when that is due.
-    pub fn update_members(
-        &self,
-        (problem, job): (&Problem, &Job),
-        main: &Lineage,
-        random: &mut impl Rng,
-    ) {
-        let Some(mut schedule) = self.schedule.try_lock() else { return };
-        if let Some(immigrant) = self.immigrants.pop() {
-            fuse_solution(main, &immigrant.values, random);
-            self.add_donor(immigrant);
-        }
-        for candidate in job.take_candidates() {
-            tracing::debug!(
-                objective = candidate.objective,
-                main = main.get_objective(),
-                "candidate"
-            );
-            if !is_better(main.get_objective(), candidate.objective) {
-                schedule.best_start_objective = Some(candidate.objective);
-            } else if schedule
-                .next_candidate
-                .as_ref()
-                .is_none_or(|next| candidate.objective < next.objective)
-            {
-                schedule.next_candidate = Some(candidate.clone());
-            }
-            fuse_solution(main, &candidate.values, random);
-            self.add_donor(candidate);
-        }
-        if let Some(challenger) = self.challenger.load_full() {
-            self.evaluate_challenger(&mut schedule, job, &challenger.lineage, main, random);
-        } else if let Some(candidate) = schedule.next_candidate.take() {
-            let point = WorkingPoint::new(problem, candidate.values.to_vec());
-            if !point.is_feasible() {
-                return;
-            }
-            let is_within_gap =
-                candidate.objective - main.get_objective() < main.get_objective() - job.get_bound();
-            let is_best =
-                schedule.best_start_objective.is_none_or(|best| candidate.objective < best);
-            if is_best {
-                schedule.best_start_objective = Some(candidate.objective);
-            }
-            let time_share =
-                if is_best && is_within_gap { CHALLENGER_SHARES.0 } else { CHALLENGER_SHARES.1 };
-            schedule.evaluated_objective = point.get_objective();
-            schedule.next_evaluation_seconds =
-                FIRST_EFFORT_PER_NONZERO * problem.nonzero_count() as f64;
-            let lineage = Lineage::new(point, self.create_strategy_table()).into();
-            self.challenger.store(Some(Challenger { lineage, time_share }.into()));
-        }
-    }
-
-    fn evaluate_challenger(
-        &self,
-        schedule: &mut Schedule,
-        job: &Job,
-        challenger: &Lineage,
-        main: &Lineage,
-        random: &mut impl Rng,
-    ) {
-        let (point, seconds) = (challenger.get_point(), challenger.get_weights().total_seconds);
-        let (objective, main_objective) = (point.get_objective(), main.get_objective());
-        let has_won = objective < main_objective;
-        if !has_won && seconds < schedule.next_evaluation_seconds {
-            return;
-        }
-        fuse_solution(main, point.get_values(), random);
-        let projection = project_objective(schedule.evaluated_objective, objective);
-        tracing::debug!(objective, projection, main_objective, seconds, "challenger");
-        (schedule.evaluated_objective, schedule.next_evaluation_seconds) =
-            (objective, 2.0 * seconds);
-        if !has_won && projection < main_objective {
-            return;
-        }
-        self.challenger.store(None);
-        self.record_strategies(challenger);
-        self.add_donor(convert_to_solution(&point));
-        let assignment = job.get_assignment();
-        let message = ImproveMessage::from_solution(point.get_values());
-        if !assignment.is_combiner[TaskKind::Improve] {
-            // As a move, so large a change would conflict with whatever is merged meanwhile.
-            message.send_to(job, Recipient::Combiner);
-        }
-        let peer_index = random.random_range(0..assignment.process_count.max(1));
-        if peer_index != assignment.process_index {
-            message.send_to(job, Recipient::Process(peer_index));
-        }
     }
 
     /// Replaces the oldest donor.
@@ -180,26 +82,147 @@ impl Population {
         });
     }
 
-    /// Returns a table that knows what has paid on earlier new solutions.
-    pub fn create_strategy_table(&self) -> StrategyTable {
-        StrategyTable::clone(&self.strategies.load())
+    /// Takes in new solutions, and evaluates or replaces the challenger when that is due.
+    pub fn update_members(
+        &self,
+        job: &Job,
+        main: &Lineage,
+        (guide, structure): (&Guide, &RowStructure),
+        random: &mut impl Rng,
+    ) {
+        let Some(schedule) = &mut self.schedule.try_lock() else { return };
+        if let Some(immigrant) = self.immigrants.pop() {
+            fuse_solution(main, &immigrant.values, random);
+            self.add_donor(immigrant);
+        }
+        for candidate in job.take_candidates() {
+            self.add_candidate(schedule, job, main, candidate, random);
+        }
+        let main_seconds = main.get_strategies().get_total_seconds();
+        if let Some(challenger) = self.get_challenger() {
+            self.evaluate_challenger(schedule, job, &challenger, main, random);
+        } else if let Some(point) = schedule.next_candidate.take() {
+            if is_within_gap(point.get_objective(), job, main) {
+                self.set_challenger(
+                    schedule,
+                    Challenger::new(point, main, CHALLENGER_SHARE, false),
+                );
+            }
+        } else if main_seconds > schedule.next_pricing_seconds {
+            schedule.next_pricing_seconds = PRICING_EFFORT_GROWTH * main_seconds;
+            let start = main.get_point();
+            let (objective, gap) = (start.get_objective(), start.get_objective() - job.get_bound());
+            let previous = schedule.pricing_objective.replace(objective);
+            if previous.is_some_and(|previous| previous - objective < STALLED_GAP_SHARE * gap)
+                && main_seconds > MIN_PRICING_EFFORT * start.get_problem().nonzero_count() as f64
+                && let Some(priced) = guide.price_linking_rows(start.get_problem(), structure)
+            {
+                let point = WorkingPoint::new(&priced, start.get_values().to_vec());
+                self.set_challenger(schedule, Challenger::new(point, main, CHALLENGER_SHARE, true));
+            }
+        }
     }
 
-    /// Adds the attempts of `lineage` to what [`Self::create_strategy_table`] knows.
-    pub fn record_strategies(&self, lineage: &Lineage) {
-        let usages = lineage.try_update(|state| state.strategies.take_usage()).unwrap_or_default();
-        self.strategies.rcu(|table| {
-            let mut table = StrategyTable::clone(table);
-            usages.iter().for_each(|&(index, usage)| table.record_usage(index, usage));
-            table.take_usage();
-            table
-        });
+    fn add_candidate(
+        &self,
+        schedule: &mut Schedule,
+        job: &Job,
+        main: &Lineage,
+        candidate: Solution,
+        random: &mut impl Rng,
+    ) {
+        let (objective, current) = (candidate.objective, main.get_point());
+        tracing::debug!(objective, main_objective = current.get_objective(), "candidate");
+        let is_best = schedule.best_start_objective.is_none_or(|best| objective < best);
+        if is_best {
+            schedule.best_start_objective = Some(objective);
+        }
+        let point = WorkingPoint::new(current.get_problem(), candidate.values.to_vec());
+        let is_new =
+            objective > current.get_objective() && !current.is_similar_to(&candidate.values);
+        fuse_solution(main, &candidate.values, random);
+        if !is_new || !point.is_feasible() {
+            if is_best {
+                self.challenger.store(None);
+            }
+            return;
+        }
+        self.add_donor(candidate);
+        if is_best && is_within_gap(objective, job, main) {
+            self.set_challenger(
+                schedule,
+                Challenger::new(point, main, BEST_CANDIDATE_SHARE, false),
+            );
+        } else if schedule
+            .next_candidate
+            .as_ref()
+            .is_none_or(|next| objective < next.get_objective())
+        {
+            schedule.next_candidate = Some(point);
+        }
+    }
+
+    fn set_challenger(&self, schedule: &mut Schedule, challenger: Challenger) {
+        schedule.challenger_objectives = [challenger.lineage.get_objective(); 2];
+        if let Some(previous) = self.challenger.swap(Some(challenger.into())) {
+            self.add_donor(convert_to_solution(&previous.lineage.get_point()));
+        }
+    }
+
+    fn evaluate_challenger(
+        &self,
+        schedule: &mut Schedule,
+        job: &Job,
+        challenger: &Challenger,
+        main: &Lineage,
+        random: &mut impl Rng,
+    ) {
+        let (point, current) = (challenger.lineage.get_point(), main.get_point());
+        let (objective, main_objective) = (point.get_objective(), current.get_objective());
+        let has_won = !challenger.is_priced && objective < main_objective;
+        if !has_won && !challenger.take_evaluation() {
+            return;
+        }
+        let [start_objective, previous_objective] = schedule.challenger_objectives;
+        schedule.challenger_objectives[1] = objective;
+        let projection = project_objective(previous_objective, objective);
+        tracing::debug!(objective, projection, main_objective, challenger.is_priced, "challenger");
+        fuse_solution(main, point.get_values(), random);
+        if challenger.is_priced {
+            if previous_objective - objective <= 0.5 * (start_objective - previous_objective) {
+                let point = WorkingPoint::new(current.get_problem(), point.get_values().to_vec());
+                self.set_challenger(
+                    schedule,
+                    Challenger::new(point, main, BEST_CANDIDATE_SHARE, false),
+                );
+            }
+        } else if has_won || projection >= main_objective {
+            self.challenger.store(None);
+            self.add_donor(convert_to_solution(if has_won { &current } else { &point }));
+            send_solution(job, &point, random);
+        } else if !challenger.is_isolated() {
+            self.add_donor(convert_to_solution(&current));
+        }
     }
 }
 
-/// Estimates the final objective of a search from its objectives before and after a doubling of effort.
-pub(crate) fn project_objective(previous: f64, current: f64) -> f64 {
-    current - PROJECTION_FACTOR * (previous - current)
+/// Returns whether `objective` is closer to the incumbent than the bound is.
+fn is_within_gap(objective: f64, job: &Job, main: &Lineage) -> bool {
+    objective - main.get_objective() < main.get_objective() - job.get_bound()
+}
+
+/// Sends `point` to the combiner and to a random process. As a move, so large a change would conflict
+/// with whatever is merged meanwhile.
+fn send_solution(job: &Job, point: &WorkingPoint, random: &mut impl Rng) {
+    let (assignment, message) =
+        (job.get_assignment(), ImproveMessage::from_solution(point.get_values()));
+    if !assignment.is_combiner[TaskKind::Improve] {
+        message.send_to(job, Recipient::Combiner);
+    }
+    let peer_index = random.random_range(0..assignment.process_count.max(1));
+    if peer_index != assignment.process_index {
+        message.send_to(job, Recipient::Process(peer_index));
+    }
 }
 
 fn convert_to_solution(point: &WorkingPoint) -> Solution {
@@ -219,7 +242,7 @@ mod tests {
     use rand_xoshiro::Xoshiro256PlusPlus;
 
     use super::*;
-    use crate::testing::*;
+    use crate::{strategy::StrategyTable, testing::*};
 
     #[test]
     fn costlier_candidate_gives_up_its_better_parts_and_becomes_a_donor() {
@@ -229,9 +252,10 @@ mod tests {
         let point =
             WorkingPoint::new(&problem, create_solution(&problem, |task| task < 6).values.to_vec());
         let (main, population) =
-            (Lineage::new(point, StrategyTable::new(&structure)), Population::new(&structure));
+            (Lineage::new(point, StrategyTable::new(&structure)), Population::new());
         job.offer_candidate(create_solution(&problem, |task| task > 7));
-        population.update_members((&problem, &job), &main, random);
+        let guide = Guide::from_point(&problem, vec![0.0; 20]);
+        population.update_members(&job, &main, (&guide, &structure), random);
         let expected = create_solution(&problem, |task| !(6..=7).contains(&task));
         assert_eq!(main.get_point().get_values(), &expected.values[..]);
         assert_eq!(population.get_donors().len(), 1);

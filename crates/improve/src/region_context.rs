@@ -7,7 +7,7 @@ use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 use shunter_task::{SubMip, SubMipResult, Submission, TaskContext};
 
-/// One thread of `parent`. No solution, bound or gain of `problem` reaches the job.
+///  No solution, bound or gain of `problem` reaches the job.
 pub(crate) struct RegionContext<'a> {
     pub parent: &'a mut dyn TaskContext,
     pub problem: &'a Problem,
@@ -37,7 +37,7 @@ impl TaskContext for RegionContext<'_> {
         self.parent.solve_sub_mip(&SubMip { deadline, ..*sub_mip })
     }
 
-    fn reserve_threads(&self, _thread_count: usize) -> usize {
-        1
+    fn reserve_threads(&self, thread_count: usize) -> usize {
+        self.parent.reserve_threads(thread_count)
     }
 }

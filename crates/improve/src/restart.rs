@@ -9,11 +9,8 @@ use shunter_lns::{Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, Wor
 use shunter_task::{Solution, TaskContext};
 
 use crate::{
-    lineage::Lineage,
-    methods::find_dive_point,
-    neighbourhood::NeighbourhoodSearch,
-    population::{Population, project_objective},
-    region_context::RegionContext,
+    challenger::project_objective, lineage::Lineage, methods::find_dive_point,
+    neighbourhood::NeighbourhoodSearch, strategy::StrategyTable,
 };
 
 /// See [`find_dive_point`].
@@ -28,7 +25,7 @@ pub(crate) fn restart_region(
     subproblem: &Subproblem,
     relaxation: GuidedRelaxation,
     effort: f64,
-    population: &Population,
+    strategies: &StrategyTable,
 ) -> Option<[Vec<f64>; 2]> {
     let (Subproblem { problem, start_values, .. }, started_at) = (subproblem, Instant::now());
     let bias = *BIASES.choose(context.get_random())?;
@@ -38,7 +35,7 @@ pub(crate) fn restart_region(
     let values = match is_feasible {
         true => {
             let guide = Guide::new(&relaxation.problem, relaxation.values, &relaxation.duals);
-            improve_point(context, subproblem, (point, &guide), dive_time, population)
+            improve_point(context, subproblem, (point, &guide), dive_time, strategies)
         }
         false => point.get_values().to_vec(),
     };
@@ -64,25 +61,22 @@ fn improve_point(
     Subproblem { problem, start_values, .. }: &Subproblem,
     (point, guide): (WorkingPoint, &Guide),
     dive_time: Duration,
-    population: &Population,
+    strategies: &StrategyTable,
 ) -> Vec<f64> {
     let structure = &RowStructure::new(problem);
     let donors = &[Solution { objective: 0.0, values: start_values[..].into() }];
-    let search = NeighbourhoodSearch { structure, guide, donors, population: None };
-    let lineage = Lineage::new(point, population.create_strategy_table());
+
+    let lineage = Lineage::new(point, strategies.fork_table());
     for index in 0..MAX_PERIOD_COUNT {
+        let donors = &donors[..usize::from(index > 0)];
+        let search = NeighbourhoodSearch { structure, guide, donors, population: None };
         let period = dive_time.mul_f64(FIRST_PERIOD_SHARE) * (1 << index);
-        let (previous_objective, deadline) = (lineage.get_objective(), Instant::now() + period);
-        // The last attempt of a period may take as long again.
-        let context = &mut RegionContext { parent: context, problem, deadline: deadline + period };
-        while lineage.get_objective() >= 0.0 && Instant::now() < deadline && !context.should_stop()
-        {
-            search.improve_lineage(context, &lineage, 0.5 * period.as_secs_f64());
-        }
-        if project_objective(previous_objective, lineage.get_objective()) >= 0.0 {
+        let previous_objective = lineage.get_objective();
+        search.run_nested_search(context, &lineage, period, 0.0);
+        if index > 0 && project_objective(previous_objective, lineage.get_objective()) >= 0.0 {
             break;
         }
     }
-    population.record_strategies(&lineage);
+
     lineage.get_point().get_values().to_vec()
 }

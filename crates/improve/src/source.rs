@@ -25,6 +25,9 @@ use crate::{
 /// While an exchange is expected, one task of the process keeps to attempts of this duration.
 const SHORT_ATTEMPT_SECONDS: f64 = 0.1;
 
+/// Half of the tasks keep to attempts of this share of the age of the source.
+const MEDIUM_AGE_SHARE: f64 = 0.05;
+
 /// The source of [`TaskKind::Improve`] in one process.
 pub struct ImproveSource {
     problem: Problem,
@@ -39,7 +42,9 @@ pub struct ImproveSource {
     relaxation: Mutex<Weak<RootRelaxation>>,
     /// The bits of the objective of an incumbent that is infeasible in the presolved problem.
     unusable_objective: AtomicU64,
-    short_attempt_count: AtomicUsize,
+    /// The running attempts that are limited to a short duration, to a medium one, and not at all.
+    attempt_counts: [AtomicUsize; 3],
+    created_at: Instant,
 }
 
 impl ImproveSource {
@@ -50,13 +55,14 @@ impl ImproveSource {
             problem: problem.clone(),
             job,
             main: ArcSwapOption::empty(),
-            population: Population::new(&structure),
+            population: Population::new(),
             structure,
             exchange: Mutex::new(Exchange::new(Instant::now())),
             guide: ArcSwapOption::empty(),
             relaxation: Mutex::default(),
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
-            short_attempt_count: AtomicUsize::new(0),
+            attempt_counts: Default::default(),
+            created_at: Instant::now(),
         }
     }
 
@@ -105,6 +111,43 @@ impl ImproveSource {
         }
     }
 
+    /// Searches a neighbourhood of the challenger if that is due, and otherwise one of `main`.
+    fn run_attempt(
+        &self,
+        context: &mut dyn TaskContext,
+        main: &Lineage,
+        guide: &Guide,
+        max_seconds: f64,
+    ) {
+        let (challenger, donors) = (self.population.get_challenger(), self.population.get_donors());
+        let mut search = NeighbourhoodSearch {
+            structure: &self.structure,
+            guide,
+            donors: &donors,
+            population: None,
+        };
+        let (due_challenger, started_at) = (
+            challenger.as_ref().filter(|challenger| challenger.is_due_for_attempt()),
+            Instant::now(),
+        );
+        if let Some(challenger) = due_challenger {
+            if challenger.is_isolated() {
+                search.donors = &[];
+            }
+            search.improve_lineage(
+                context,
+                &challenger.lineage,
+                max_seconds.min(0.1 * challenger.get_effort_seconds()),
+            );
+        } else {
+            search.population = Some(&self.population);
+            search.improve_lineage(context, main, max_seconds);
+        }
+        if let Some(challenger) = &challenger {
+            challenger.record_attempt(started_at.elapsed(), due_challenger.is_some());
+        }
+    }
+
     /// Returns whether moves of other processes may arrive, or `main` is ahead of the incumbent.
     fn is_exchange_expected(&self, main: &Lineage) -> bool {
         let assignment = self.job.get_assignment();
@@ -128,21 +171,30 @@ impl TaskSource for ImproveSource {
     fn run_task(&self, context: &mut dyn TaskContext) {
         let Some(main) = self.get_main_lineage() else { return };
         self.synchronize_lineage(context, &main);
-        let inputs = (&self.problem, &*self.job);
-        self.population.update_members(inputs, &main, context.get_random());
-        let challenger = self.population.choose_challenger(context.get_random());
-        let (guide, donors) = (self.get_guide(), self.population.get_donors());
-        let search = NeighbourhoodSearch {
-            structure: &self.structure,
-            guide: &guide,
-            donors: &donors,
-            population: challenger.is_none().then_some(&self.population),
+        let guide = &*self.get_guide();
+        self.population.update_members(
+            &self.job,
+            &main,
+            (guide, &self.structure),
+            context.get_random(),
+        );
+        let running_count =
+            self.attempt_counts.iter().map(|count| count.load(Relaxed)).sum::<usize>();
+        let class = match self.attempt_counts.each_ref().map(|count| count.load(Relaxed)) {
+            [0, ..] if self.is_exchange_expected(&main) => 0,
+            [.., long_count] if 2 * long_count > running_count => 1,
+            _ => 2,
         };
-        let is_short = self.is_exchange_expected(&main)
-            && self.short_attempt_count.compare_exchange(0, 1, Relaxed, Relaxed).is_ok();
-        let max_seconds = if is_short { SHORT_ATTEMPT_SECONDS } else { f64::INFINITY };
-        search.improve_lineage(context, challenger.as_ref().unwrap_or(&main), max_seconds);
-        self.short_attempt_count.fetch_sub(usize::from(is_short), Relaxed);
+        let age_limit =
+            SHORT_ATTEMPT_SECONDS + MEDIUM_AGE_SHARE * self.created_at.elapsed().as_secs_f64();
+        self.attempt_counts[class].fetch_add(1, Relaxed);
+        self.run_attempt(
+            context,
+            &main,
+            guide,
+            [SHORT_ATTEMPT_SECONDS, age_limit, f64::INFINITY][class],
+        );
+        self.attempt_counts[class].fetch_sub(1, Relaxed);
         self.synchronize_lineage(context, &main);
     }
 }

@@ -1,10 +1,10 @@
 //! A bandit that chooses the method, the selection rule and the size of the next neighbourhood from
 //! the gain per second of earlier ones.
 //!
-//! Each combination of method and selection rule has a series of levels. Each level doubles the size,
-//! and with it the work limit. The next level opens when the smaller ones stop gaining more than it.
+//! Each combination of method and selection rule has a series of levels. Each level multiplies the size,
+//! and with it the work limit. The longest attempt grows with the age of the search, up to minutes.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
@@ -22,10 +22,19 @@ const PRIOR_SHARE: f64 = 0.002;
 const MAX_AGE_SHARE: f64 = 0.4;
 /// within these limits.
 const ATTEMPT_SECONDS_LIMITS: (f64, f64) = (1.0, 600.0);
-/// Raises the prior of a level before its first attempt. Gains on flows start abruptly at some size.
-const UNTRIED_FACTOR: f64 = 1.7;
-/// Further entries do not excuse a longer duration in the prior.
-const MAX_EASY_SIZE: usize = 64_000;
+/// The rate of that prior, relative to the mean.
+const PRIOR_RATE: f64 = 0.3;
+const ADJACENT_WEIGHT: f64 = 0.25;
+/// Each family of methods gets this much time regardless of its gains, relative to the time by gains.
+const FAMILY_SHARE: f64 = 0.25;
+/// The factor on that time for a level before its first attempt. Gains on flows start abruptly at
+/// the size that spans the planning period.
+const UNTRIED_FACTOR: f64 = 12.0;
+/// A sub-MIP that takes longer for each entry up to `MAX_EASY_SIZE` gets less of that time.
+const EASY_SECONDS_PER_ENTRY: f64 = 5e-6;
+const MAX_EASY_SIZE: usize = 32_000;
+/// The weight of the gains that a forked table inherits.
+const FORKED_SECONDS: f64 = 2.0;
 const LEVEL_COUNT: usize = 12;
 const CHOICE_METHODS: [ChoiceMethod; 3] = [
     ChoiceMethod::Wedelin,
@@ -98,25 +107,6 @@ pub(crate) struct StrategyTable {
     created_at: Instant,
 }
 
-/// The open strategies of a table, each with the share of the time that it is to get.
-pub(crate) struct StrategyWeights {
-    shares: Vec<(Strategy, f64)>,
-    pub total_seconds: f64,
-}
-
-impl StrategyWeights {
-    pub fn choose_strategy(
-        &self,
-        is_allowed: impl Fn(&Strategy) -> bool,
-        random: &mut impl Rng,
-    ) -> Option<Strategy> {
-        let get_weight = |(strategy, share): &(Strategy, f64)| {
-            if is_allowed(strategy) { share / strategy.expected_seconds } else { 0.0 }
-        };
-        self.shares.choose_weighted(random, get_weight).ok().map(|entry| entry.0)
-    }
-}
-
 impl StrategyTable {
     pub fn new(structure: &RowStructure) -> Self {
         let mut series = vec![
@@ -132,6 +122,10 @@ impl StrategyTable {
         add_series(Method::SubMip, structure.list_class_sets());
         add_series(Method::Dive, structure.list_dive_class_sets());
         add_series(Method::Restart, vec![ClassSet::ALL]);
+        add_series(
+            Method::Alternation,
+            Vec::from_iter(structure.has_common_links().then_some(ClassSet::ALL)),
+        );
         for method in CHOICE_METHODS {
             add_series(Method::Choice(method), Vec::from_iter(structure.get_choice_classes()));
         }
@@ -147,46 +141,132 @@ impl StrategyTable {
         }
     }
 
-    /// Gives each open strategy a share of the time that grows with the cube of its rate of gain.
-    pub fn compute_weights(&self) -> StrategyWeights {
+    /// Returns a table for another lineage, which knows the durations and soon forgets the gains.
+    pub fn fork_table(&self) -> Self {
+        let mut table = self.clone();
+        table.discount_records(FORKED_SECONDS / self.sum_usage().seconds.max(FORKED_SECONDS));
+        table.statistics.total_seconds = 0.0;
+        table
+    }
+
+    pub fn get_age(&self) -> Duration {
+        self.created_at.elapsed()
+    }
+
+    /// Returns the thread-seconds of all attempts.
+    pub fn get_total_seconds(&self) -> f64 {
+        self.statistics.total_seconds
+    }
+
+    /// Divides one part of the time by the square of the rate of gain, and the rest by fixed shares.
+    pub fn choose_strategy(
+        &self,
+        age: Duration,
+        is_allowed: impl Fn(&Strategy) -> bool,
+        random: &mut impl Rng,
+    ) -> Option<Strategy> {
+        let total = self.sum_usage();
+        let strategies = (0..self.series.len())
+            .flat_map(|index| self.list_open_levels(index, age))
+            .filter(is_allowed);
+        let weigh_strategy = |strategy: Strategy| {
+            (
+                strategy,
+                self.estimate_rate(&strategy, total).powi(2),
+                self.get_exploration_weight(&strategy),
+            )
+        };
+        let candidates: Vec<_> = strategies.map(weigh_strategy).collect();
+        let (mut rate_sum, mut exploration_sums) = (0.0, [0.0; Method::FAMILY_COUNT]);
+        for (strategy, rate, weight) in &candidates {
+            rate_sum += rate;
+            exploration_sums[strategy.method.get_family_index()] += weight;
+        }
+
+        let get_probability = |(strategy, rate, weight): &(Strategy, f64, f64)| {
+            let exploration =
+                FAMILY_SHARE * weight / exploration_sums[strategy.method.get_family_index()];
+            let is_untried = matches!(strategy.method, Method::Dive | Method::Restart)
+                && self.get_usage(strategy.index).attempt_count == 0;
+            (rate / rate_sum + exploration * if is_untried { UNTRIED_FACTOR } else { 1.0 })
+                / strategy.expected_seconds
+        };
+        candidates.choose_weighted(random, get_probability).ok().map(|entry| entry.0)
+    }
+
+    /// Returns the levels of a series up to the first that is untried or would take too long.
+    fn list_open_levels(
+        &self,
+        series_index: usize,
+        age: Duration,
+    ) -> impl Iterator<Item = Strategy> {
+        let ((method, selection), records) =
+            (self.series[series_index], &self.statistics.records[series_index]);
+        let max_seconds = (MAX_AGE_SHARE * age.as_secs_f64())
+            .clamp(ATTEMPT_SECONDS_LIMITS.0, ATTEMPT_SECONDS_LIMITS.1);
+        let tried_count =
+            records.iter().take_while(|record| record.usage.attempt_count > 0).count();
+        let sizes =
+            method.list_sizes(selection, self.entry_count).take(LEVEL_COUNT.min(tried_count + 1));
+        let strategies = sizes.enumerate().map(move |(level, size)| {
+            let expected_seconds = match level {
+                _ if level < tried_count => records[level].mean_seconds,
+                0 => method.estimate_seconds(size),
+                _ => (1 + method.get_size_growth()) as f64 * records[level - 1].mean_seconds,
+            };
+            Strategy { method, selection, size, index: (series_index, level), expected_seconds }
+        });
+        strategies.filter(move |strategy| {
+            (strategy.index.1 == 0 && !method.is_nested())
+                || strategy.expected_seconds <= max_seconds
+        })
+    }
+
+    fn get_usage(&self, (series_index, level): StrategyIndex) -> Usage {
+        self.statistics.records[series_index]
+            .get(level)
+            .map(|record| record.usage)
+            .unwrap_or_default()
+    }
+
+    /// Returns the rate of gain relative to that of `total`. Gains are rare, so adjacent levels count too.
+    fn estimate_rate(&self, strategy: &Strategy, total: Usage) -> f64 {
+        let (series_index, level) = strategy.index;
+        let mut seconds =
+            strategy.expected_seconds.max(PRIOR_SHARE * (total.seconds + MIN_MEMORY_SECONDS));
+        let (mut gain, mean_rate) =
+            (PRIOR_RATE * seconds, (total.gain + 1e-9) / (total.seconds + 1e-9));
+        for (level, weight) in
+            [(level.wrapping_sub(1), ADJACENT_WEIGHT), (level, 1.0), (level + 1, ADJACENT_WEIGHT)]
+        {
+            let usage = self.get_usage((series_index, level));
+            gain += weight * usage.gain / mean_rate;
+            seconds += weight * usage.seconds;
+        }
+        gain / seconds
+    }
+
+    fn get_exploration_weight(&self, strategy: &Strategy) -> f64 {
+        let easy_seconds =
+            EASY_SECONDS_PER_ENTRY * strategy.size.min(self.entry_count).min(MAX_EASY_SIZE) as f64;
+        match strategy.method {
+            Method::SubMip => (easy_seconds / strategy.expected_seconds).min(1.0).sqrt(),
+
+            _ => 1.0,
+        }
+    }
+
+    fn sum_usage(&self) -> Usage {
         let mut total = Usage::default();
         self.statistics.records.iter().flatten().for_each(|record| total.add_usage(record.usage));
-        let gain_rate = (total.gain + 1e-9) / (total.seconds + 1e-9);
-        let max_seconds = (MAX_AGE_SHARE * self.created_at.elapsed().as_secs_f64())
-            .clamp(ATTEMPT_SECONDS_LIMITS.0, ATTEMPT_SECONDS_LIMITS.1);
-        let mut shares = Vec::new();
-        for (series_index, &(method, selection)) in self.series.iter().enumerate() {
-            let records = &self.statistics.records[series_index];
-            let mut expected_seconds = 0.0;
-            for (level, size) in method.list_sizes(self.entry_count).take(LEVEL_COUNT).enumerate() {
-                let Record { usage, mean_seconds } =
-                    records.get(level).copied().unwrap_or_default();
-                expected_seconds = match usage.attempt_count {
-                    0 => f64::max(3.0 * expected_seconds, 1e-6 * size as f64),
-                    _ => mean_seconds,
-                };
-                if level > 0 && expected_seconds > max_seconds {
-                    break;
-                }
-                let prior_seconds =
-                    expected_seconds.max(PRIOR_SHARE * (total.seconds + MIN_MEMORY_SECONDS));
-                let prior_gain = prior_seconds
-                    * method.get_prior_rate(
-                        expected_seconds
-                            / size.min(self.entry_count / 4).clamp(1, MAX_EASY_SIZE) as f64,
-                    );
-                let prior_gain =
-                    prior_gain * if usage.attempt_count == 0 { UNTRIED_FACTOR } else { 1.0 };
-                let rate = (usage.gain / gain_rate + prior_gain) / (usage.seconds + prior_seconds);
-                let index = (series_index, level);
-                let strategy = Strategy { method, selection, size, index, expected_seconds };
-                shares.push((strategy, rate.powi(3)));
-                if usage.attempt_count == 0 {
-                    break;
-                }
-            }
+        total
+    }
+
+    fn discount_records(&mut self, retention: f64) {
+        for record in self.statistics.records.iter_mut().flatten() {
+            record.usage.gain *= retention;
+            record.usage.seconds *= retention;
         }
-        StrategyWeights { shares, total_seconds: self.statistics.total_seconds }
     }
 
     /// Ignores an index that is out of range.
@@ -195,15 +275,10 @@ impl StrategyTable {
             return;
         }
         self.unreported[series_index][level].add_usage(usage);
-        let StrategyStatistics { records, total_seconds } = &mut self.statistics;
-        *total_seconds += usage.seconds;
-        let retention =
-            (-usage.seconds / (MIN_MEMORY_SECONDS + MEMORY_SHARE * *total_seconds)).exp();
-        for record in records.iter_mut().flatten() {
-            record.usage.gain *= retention;
-            record.usage.seconds *= retention;
-        }
-        let records = &mut records[series_index];
+        self.statistics.total_seconds += usage.seconds;
+        let memory_seconds = MIN_MEMORY_SECONDS + MEMORY_SHARE * self.statistics.total_seconds;
+        self.discount_records((-usage.seconds / memory_seconds).exp());
+        let records = &mut self.statistics.records[series_index];
         records.resize(records.len().max(level + 1), Record::default());
         let (record, attempt_count) = (&mut records[level], usage.attempt_count as f64);
         record.usage.add_usage(usage);
@@ -230,5 +305,51 @@ impl StrategyTable {
         if statistics.records.len() == self.series.len() {
             self.statistics = statistics;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use rand::SeedableRng;
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+    use crate::testing::build_assignment_problem;
+
+    /// Returns the attempts of a table of the age `age`, in which each takes a microsecond per entry.
+    fn simulate_attempts(age: Duration, get_rate: impl Fn(&Strategy) -> f64) -> Vec<Strategy> {
+        let mut table = StrategyTable::new(&RowStructure::new(&build_assignment_problem(100_000)));
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+        let run_attempt = |_| {
+            let strategy = table.choose_strategy(age, |_| true, random).unwrap();
+            let seconds = 1e-6 * strategy.size as f64;
+            table.record_usage(
+                strategy.index,
+                Usage { attempt_count: 1, gain: seconds * get_rate(&strategy), seconds },
+            );
+            strategy
+        };
+        (0..5000).map(run_attempt).collect()
+    }
+
+    #[test]
+    fn only_series_that_gains_gets_a_third_of_the_time() {
+        let is_gaining = |strategy: &Strategy| strategy.index.0 == 0;
+        let attempts = simulate_attempts(Duration::ZERO, |strategy| is_gaining(strategy).into());
+        let gaining_size: usize =
+            attempts.iter().copied().filter(is_gaining).map(|attempt| attempt.size).sum();
+        assert!(3 * gaining_size > attempts.iter().map(|attempt| attempt.size).sum());
+    }
+
+    #[test]
+    fn sizes_grow_with_the_age_when_nothing_gains() {
+        let find_largest_size = |seconds| {
+            simulate_attempts(Duration::from_secs(seconds), |_| 0.0)
+                .iter()
+                .map(|attempt| attempt.size)
+                .max()
+        };
+        assert_eq!([0, 600].map(find_largest_size), [Some(768_000), Some(12_288_000)]);
     }
 }

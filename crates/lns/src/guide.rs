@@ -1,6 +1,10 @@
 //! What a relaxation says about where a point can improve.
 
+use std::ops::Range;
+
 use shunter_model::Problem;
+
+use crate::RowStructure;
 
 /// An approximate solution of the relaxation. Nothing relies on its accuracy.
 pub struct Guide {
@@ -11,6 +15,10 @@ pub struct Guide {
     pub(crate) reduced_costs: Vec<f64>,
     /// A reduced cost that is typical of the columns that the relaxation does not use.
     pub(crate) price_scale: f64,
+    /// The objective of `values`, if they solve a relaxation.
+    pub objective: Option<f64>,
+    /// Most neighbourhoods start at one of these columns, if the point uses any.
+    pub(crate) focus_columns: Range<usize>,
 }
 
 impl Guide {
@@ -24,6 +32,8 @@ impl Guide {
         let total: f64 = reduced_costs.iter().map(|cost| cost.abs()).sum();
         let price_scale = total / reduced_costs.len().max(1) as f64 + 1e-9;
         Self {
+            focus_columns: 0..0,
+            objective: Some(problem.compute_objective(&values)),
             relaxation: problem.clone(),
             values,
             duals: duals.to_vec(),
@@ -32,12 +42,46 @@ impl Guide {
         }
     }
 
+    pub fn with_focus(self, focus_columns: Range<usize>) -> Self {
+        Self { focus_columns, ..self }
+    }
+
     pub fn get_values(&self) -> &[f64] {
         &self.values
     }
 
+    /// Returns `problem` with the duals of its long inequality rows as costs, if any has a dual and no
+    /// slack column. The rows remain. A search on it releases a scarce resource where that gains less than
+    /// its price, so that a distant part can use it, which no single neighbourhood could arrange.
+    pub fn price_linking_rows(
+        &self,
+        problem: &Problem,
+        structure: &RowStructure,
+    ) -> Option<Problem> {
+        let (mut objective, mut objective_offset) =
+            (problem.objective.to_vec(), problem.objective_offset);
+        for (row, &dual) in self.duals[..problem.row_count()].iter().enumerate() {
+            let (entries, lower, upper) =
+                (problem.get_row(row), problem.row_lower[row], problem.row_upper[row]);
+            let side = if dual > 0.0 { lower } else { upper };
+            if entries.len() > structure.max_row_length
+                && lower < upper
+                && side.is_finite()
+                && !structure.singleton_columns.contains_key(&row)
+            {
+                entries.iter().for_each(|(column, value)| objective[column] -= dual * value);
+                objective_offset += dual * side;
+            }
+        }
+        (objective != *problem.objective).then(|| Problem {
+            objective: objective.into(),
+            objective_offset,
+            ..problem.clone()
+        })
+    }
+
     /// Returns a guide that prefers the columns of `values` and cheap columns.
     pub fn from_point(problem: &Problem, values: Vec<f64>) -> Self {
-        Self::new(problem, values, &vec![0.0; problem.row_count()])
+        Self { objective: None, ..Self::new(problem, values, &vec![0.0; problem.row_count()]) }
     }
 }

@@ -11,6 +11,7 @@
 
 mod closure;
 mod difference;
+mod elastic;
 mod fusion;
 mod guide;
 mod merging;
@@ -23,6 +24,7 @@ mod structure;
 mod subproblem;
 
 pub use difference::select_difference;
+pub use elastic::VirtualSwitches;
 pub use fusion::{Fusion, find_fusion_move, rebase_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;

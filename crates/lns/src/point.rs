@@ -12,6 +12,7 @@ use crate::parts::split_move;
 pub(crate) const TOLERANCE: f64 = 1e-7;
 /// A longer row, such as the capacity of a fleet, rarely needs the changes in it to apply together.
 const MAX_LOCAL_ROW_LENGTH: usize = 300;
+const MIN_SIMILAR_SHARE: f64 = 0.92;
 
 /// A sparse change to a point, as `(column, change)`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,6 +67,21 @@ impl WorkingPoint {
         point
     }
 
+    pub fn get_problem(&self) -> &Problem {
+        &self.problem
+    }
+
+    /// Returns whether `values` agree with nearly all nonzero integer values of the point.
+    pub fn is_similar_to(&self, values: &[f64]) -> bool {
+        let used_columns = || {
+            (0..values.len())
+                .filter(|&column| self.problem.is_integer[column] && self.values[column] != 0.0)
+        };
+        let equal_count =
+            used_columns().filter(|&column| self.values[column] == values[column]).count();
+        equal_count as f64 > MIN_SIMILAR_SHARE * used_columns().count() as f64
+    }
+
     pub fn get_values(&self) -> &[f64] {
         &self.values
     }
@@ -80,6 +96,11 @@ impl WorkingPoint {
 
     pub fn is_feasible(&self) -> bool {
         self.violated_rows.is_empty()
+    }
+
+    pub fn compute_largest_violation(&self) -> f64 {
+        let rows = self.activities.iter().enumerate();
+        rows.map(|(row, &activity)| self.measure_violation(row, activity)).fold(0.0, f64::max)
     }
 
     pub fn violated_row_count(&self) -> usize {

@@ -8,11 +8,12 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use fixedbitset::FixedBitSet;
 use ordered_float::OrderedFloat;
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 
 use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 
-const SEED_SAMPLE_COUNT: usize = 12;
+const MAX_SEED_SAMPLE_COUNT: f64 = 100.0;
+const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
 
 /// The lengths of the columns in the shortest-path search.
@@ -124,20 +125,39 @@ impl<R: Rng> Growth<'_, R> {
             }
             return;
         }
+        let used_columns =
+            self.guide.focus_columns.clone().filter(|&column| self.point.values[column] != 0.0);
+        if self.random.random_bool(FOCUS_PROBABILITY)
+            && let Some(column) = used_columns.choose(self.random)
+        {
+            // Its row may be in none of the classes that the search crosses.
+            for (other, _) in
+                problem.get_column(column).iter().flat_map(|(row, _)| problem.get_row(row).iter())
+            {
+                if self.has_crossed_row(other) {
+                    self.visit_column(other, 0.0);
+                }
+            }
+            return;
+        }
         // The best of a sample leans toward the parts that lose most against the relaxation.
-        let sample_count = self.random.random_range(1..=SEED_SAMPLE_COUNT);
+        let sample_count = MAX_SEED_SAMPLE_COUNT.powf(self.random.random()) as usize;
         let mut best = (f64::NEG_INFINITY, 0);
         for _ in 0..sample_count {
             let column = self.random.random_range(0..problem.column_count());
             let distance = (self.point.values[column] - self.guide.values[column]).abs();
             let loss =
                 distance * (self.guide.reduced_costs[column].abs() + 0.05 * self.guide.price_scale);
-            let is_in_classes = |(row, _)| self.structure.is_in_classes(row, self.region.classes);
-            if loss > best.0 && problem.get_column(column).iter().any(is_in_classes) {
+            if loss > best.0 && self.has_crossed_row(column) {
                 best = (loss, column);
             }
         }
         self.cross_column(best.1, 0.0);
+    }
+
+    fn has_crossed_row(&self, column: usize) -> bool {
+        let mut entries = self.point.problem.get_column(column).iter();
+        entries.any(|(row, _)| self.structure.is_in_classes(row, self.region.classes))
     }
 
     fn is_used(&self, column: usize) -> bool {

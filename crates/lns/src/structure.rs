@@ -20,6 +20,7 @@ const LINK_ROWS: u8 = 8;
 pub struct ClassSet(u8);
 
 impl ClassSet {
+    pub(crate) const LINKS: Self = Self(LINK_ROWS);
     pub const ALL: Self = Self((1 << CLASS_COUNT) - 1);
 }
 
@@ -91,6 +92,10 @@ impl RowStructure {
     /// Returns the class of the covering, partitioning and packing rows, if those are common.
     pub fn get_choice_classes(&self) -> Option<ClassSet> {
         self.is_common(CHOICE_ROWS).then_some(ClassSet(CHOICE_ROWS))
+    }
+
+    pub fn has_common_links(&self) -> bool {
+        self.is_common(LINK_ROWS)
     }
 
     pub fn get_entry_count(&self) -> usize {

@@ -104,16 +104,25 @@ impl Subproblem {
 
     /// Returns the median cost of the integer columns that the start uses, among those with a cost.
     pub fn compute_typical_cost(&self) -> f64 {
+        let mut costs = self.list_used_costs();
+        costs.sort_unstable_by(f64::total_cmp);
+        costs.get(costs.len() / 2).copied().unwrap_or(0.0)
+    }
+
+    /// Returns the mean of the same costs.
+    pub fn compute_mean_cost(&self) -> f64 {
+        let costs = self.list_used_costs();
+        costs.iter().sum::<f64>() / costs.len().max(1) as f64
+    }
+
+    fn list_used_costs(&self) -> Vec<f64> {
         let Problem { objective, is_integer, column_lower, .. } = &self.problem;
         let is_used = |&column: &usize| {
             is_integer[column]
                 && objective[column] != 0.0
                 && self.start_values[column] > column_lower[column]
         };
-        let mut costs: Vec<_> =
-            (0..self.columns.len()).filter(is_used).map(|column| objective[column].abs()).collect();
-        costs.sort_unstable_by(f64::total_cmp);
-        costs.get(costs.len() / 2).copied().unwrap_or(0.0)
+        (0..self.columns.len()).filter(is_used).map(|column| objective[column].abs()).collect()
     }
 
     /// Writes `values`, a solution of [`Self::problem`], into a vector with the columns of the model.

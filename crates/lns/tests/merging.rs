@@ -77,3 +77,15 @@ fn arbitrary_moves_keep_the_point_feasible_and_its_objective_exact() {
     }
     assert!(merged_count > 100, "only {merged_count} moves applied");
 }
+
+#[test]
+fn rebased_move_replaces_a_weaker_conflict_and_keeps_other_changes() {
+    let (start, mut current) = (create_point(), create_point());
+    current.apply_move(&switch_tasks(&[(0, 1), (1, 2), (2, 1)]));
+    let (step, random) =
+        (switch_tasks(&[(0, 2), (1, 1), (3, 1)]), &mut Xoshiro256PlusPlus::seed_from_u64(0));
+    current.apply_move(&rebase_move(&start, step, &current, random));
+    let used_columns =
+        Vec::from_iter((0..12).filter(|&column| current.get_values()[column] == 1.0));
+    assert_eq!(used_columns, [2, 5, 7, 10]);
+}

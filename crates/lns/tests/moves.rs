@@ -68,3 +68,27 @@ fn the_relaxation_of_a_subproblem_has_the_cuts_on_its_columns() {
     assert_eq!((values, duals), (vec![0.3, 0.7], vec![2.0, 4.0, 5.0]));
     assert_eq!((problem.get_row(2).indices, problem.row_upper[2]), (&[1][..], 0.0));
 }
+
+#[test]
+fn difference_has_only_the_columns_in_which_a_target_differs() {
+    let (point, mut random) =
+        (create_point([1.0, 0.0, 1.0, 0.0, 1.0, 0.0]), Xoshiro256PlusPlus::seed_from_u64(0));
+    let targets: [&[f64]; 2] = [&[0.0, 1.0, 1.0, 0.0, 1.0, 0.0], &[1.0, 0.0, 1.0, 0.0, 0.5, 0.5]];
+    let columns =
+        select_difference(&point, &targets, &RowStructure::new(&build_problem()), 100, &mut random);
+    assert_eq!(columns, [0, 1, 4, 5]);
+}
+
+#[test]
+fn virtual_switch_replaces_a_real_one_at_its_cost() {
+    assert!(VirtualSwitches::new(&build_problem()).is_none());
+    let mut builder = create_builder();
+    let flow = builder.add_column(0.0, 0.0, 5.0, true);
+    builder.add_row(f64::NEG_INFINITY, 0.0, [(1, -5.0), (flow, 1.0)]);
+    builder.add_row(1.0, 5.0, [(flow, 1.0)]);
+    let problem = builder.build();
+    let elastic = VirtualSwitches::new(&problem).unwrap().extend_problem(&problem, 7.0);
+    let verify_point =
+        |switch| elastic.verify_solution(&mut [1.0, 0.0, 1.0, 0.0, 1.0, 0.0, 5.0, switch]).ok();
+    assert_eq!([0.0, 1.0].map(verify_point), [None, Some(37.0)]);
+}

@@ -26,6 +26,9 @@ const SUBMISSION_INTERVAL_FACTOR: u32 = 5;
 const RESEND_DELAY: Duration = Duration::from_millis(1500);
 /// If no incumbent at all follows a move for this long, there is no working combiner.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
+const NEGLIGIBLE_VIOLATION: f64 = 5e-10;
+/// A move of this size has too many conflicts to be replayed, so fusion recovers it.
+const MIN_FUSED_ENTRY_COUNT: usize = 100;
 const MAX_PENDING_COUNT: usize = 4096;
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(2);
 /// One exchange merges the moves with the highest gain, up to this many entries. Early in a large
@@ -74,7 +77,7 @@ impl Exchange {
             if is_combiner {
                 self.pending_moves.clear();
             }
-            self.absorb_incumbent(job, &mut state.merger, is_combiner, context.get_random());
+            self.absorb_incumbent(job, &mut state.merger, is_combiner, now, context.get_random());
             self.resend_lost_moves(job, now);
             if now >= self.next_statistics_at && assignment.process_count > 1 {
                 self.next_statistics_at = now + STATISTICS_INTERVAL;
@@ -89,6 +92,7 @@ impl Exchange {
             && (is_combiner || now >= *self.waiting_since.get_or_insert(now) + MERGE_TIMEOUT)
         {
             self.submit_point(context, &point, now);
+            adopt_refinement(job, lineage, &point);
         }
         solutions.iter().flatten().filter_map(|entries| decode_solution(problem, entries)).collect()
     }
@@ -101,7 +105,8 @@ impl Exchange {
             }
             Submission::Rejected | Submission::BelowBound => self.is_rejected = true,
         }
-        self.next_submission_at = now + SUBMISSION_INTERVAL_FACTOR * started_at.elapsed();
+        self.next_submission_at =
+            now + (SUBMISSION_INTERVAL_FACTOR * started_at.elapsed()).min(RESEND_DELAY);
     }
 
     fn send_moves(&mut self, job: &Job, moves: Vec<Move>, now: Instant) {
@@ -118,6 +123,7 @@ impl Exchange {
         job: &Job,
         merger: &mut MoveMerger,
         is_combiner: bool,
+        now: Instant,
         random: &mut impl Rng,
     ) {
         let Some(incumbent) = job.get_incumbent() else { return };
@@ -142,7 +148,15 @@ impl Exchange {
                 merger.set_values(previous.get_values());
             }
         } else {
+            let has_large_move =
+                self.pending_moves.iter().any(|(_, step)| step.0.len() >= MIN_FUSED_ENTRY_COUNT);
             self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
+            if has_large_move {
+                let step = find_fusion_move(merger.get_point(), previous.get_values(), random);
+                if merger.merge_move(&step).is_some() {
+                    self.send_moves(job, vec![step], now);
+                }
+            }
         }
     }
 
@@ -150,6 +164,24 @@ impl Exchange {
         let is_lost = |(sent_at, _): &mut (Instant, Move)| now >= *sent_at + RESEND_DELAY;
         let lost_moves = self.pending_moves.extract_if(.., is_lost).map(|entry| entry.1).collect();
         self.send_moves(job, lost_moves, now);
+    }
+}
+
+/// The verifier solves an LP for each point that uses the feasibility tolerance. Continuing from its
+/// result, with the moves since `submitted`, keeps that from recurring.
+fn adopt_refinement(job: &Job, lineage: &Lineage, submitted: &WorkingPoint) {
+    let violation = submitted.compute_largest_violation();
+    let Some(incumbent) = job.get_incumbent().filter(|_| violation > NEGLIGIBLE_VIOLATION) else {
+        return;
+    };
+    let refined = WorkingPoint::new(submitted.get_problem(), incumbent.values.to_vec());
+    if refined.compute_largest_violation() < violation {
+        lineage.try_update(|LineageState { merger, .. }| {
+            let step =
+                Move::from_difference(submitted.get_values(), merger.get_point().get_values());
+            merger.set_values(refined.get_values());
+            merger.merge_move(&step);
+        });
     }
 }
 

@@ -1,12 +1,12 @@
 //! Searches a neighbourhood by rounding its relaxation.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
-use shunter_construct::{DiveStart, repair_start, run_dive};
+use shunter_construct::{DiveStart, dive_and_repair};
 use shunter_first_order::RoundingSchedule;
 use shunter_lns::{Fusion, GuidedRelaxation, Subproblem};
-use shunter_task::{Job, RootRelaxation, TaskContext};
+use shunter_task::{Job, RootRelaxation, Solution, TaskContext};
 
 use super::add_bias;
 use crate::region_context::RegionContext;
@@ -19,8 +19,9 @@ const SCHEDULE: RoundingSchedule = RoundingSchedule {
     epoch_length: 30,
     epoch_limit: 400,
 };
+const TIME_LIMIT_PER_NONZERO: Duration = Duration::from_micros(120);
 /// See [`find_dive_point`].
-const BIASES: [f64; 3] = [0.03, 0.1, 0.3];
+const BIASES: [f64; 3] = [0.015, 0.05, 0.15];
 
 /// Rounds the relaxation with a bias toward the start, and fuses the result into the start.
 pub(crate) fn dive_near_start(
@@ -36,8 +37,8 @@ pub(crate) fn dive_near_start(
     Some(fusion.get_values().to_vec())
 }
 
-/// Returns a point that is feasible or violates few rows. `bias` is the cost of leaving a bound at which
-/// the start has a column, in typical costs. `effort` multiplies the iterations.
+/// Returns a feasible point. `bias` is the cost of leaving a bound at which the start has a column, in
+/// typical costs. `effort` multiplies the iterations.
 pub(crate) fn find_dive_point(
     context: &mut dyn TaskContext,
     subproblem: &Subproblem,
@@ -45,15 +46,10 @@ pub(crate) fn find_dive_point(
     bias: f64,
     effort: f64,
 ) -> Option<Vec<f64>> {
-    let (Subproblem { problem, start_values, .. }, started_at) = (subproblem, Instant::now());
+    let Subproblem { problem, start_values, .. } = subproblem;
     let relaxation = &add_bias(relaxation, start_values, bias * subproblem.compute_typical_cost());
     let epoch_length = (effort * SCHEDULE.epoch_length as f64) as usize;
     let schedule = RoundingSchedule { epoch_length, ..SCHEDULE };
-    let mut target =
-        run_dive(context, problem, DiveStart { relaxation, values, duals }, schedule, 1)?;
-    if problem.verify_solution(&mut target).is_ok() {
-        return Some(target);
-    }
     let job = Job::new(1, true, |_| {});
     job.set_relaxation(
         RootRelaxation {
@@ -66,7 +62,19 @@ pub(crate) fn find_dive_point(
         }
         .into(),
     );
-    let deadline = Instant::now() + started_at.elapsed();
-    repair_start(&mut RegionContext { parent: context, problem, deadline }, &job, problem, &target);
-    Some(job.take_candidates().pop().map_or(target, |solution| solution.values.to_vec()))
+    let deadline =
+        Instant::now() + TIME_LIMIT_PER_NONZERO.mul_f64(effort * relaxation.nonzero_count() as f64);
+    dive_and_repair(
+        &mut RegionContext { parent: context, problem, deadline },
+        &job,
+        problem,
+        DiveStart { relaxation, values, duals },
+        schedule,
+    );
+    context.reserve_threads(1);
+    // If the deadline came before their exact solve, the continuous columns have single precision.
+    let is_exact = |solution: &Solution| {
+        Instant::now() < deadline || problem.compute_largest_violation(&solution.values) < 1e-10
+    };
+    job.take_candidates().pop().filter(is_exact).map(|solution| solution.values.to_vec())
 }

@@ -13,9 +13,9 @@ pub(crate) use self::{
     sub_mip::solve_sub_mip,
 };
 
+use crate::strategy::Selection;
+
 const FIRST_CHOICE_SIZE: usize = 40_000;
-/// A sub-MIP that takes longer for each matrix entry is no longer solved near its root.
-const EASY_SECONDS_PER_ENTRY: f64 = 5e-6;
 /// The largest size is about this multiple of the whole problem.
 const MAX_SIZE_RATIO: usize = 16;
 
@@ -28,28 +28,62 @@ pub(crate) enum Method {
     Dive,
     /// A dive without that bias, and a nested search from its result.
     Restart,
+    /// A nested search that may violate link rows at a rising price.
+    Alternation,
 }
 
 impl Method {
-    /// Returns the rate of gain to expect without evidence, relative to the mean of all strategies.
-    pub fn get_prior_rate(self, seconds_per_entry: f64) -> f64 {
+    pub const FAMILY_COUNT: usize = 5;
+
+    pub fn get_family_index(self) -> usize {
         match self {
-            Self::SubMip => (EASY_SECONDS_PER_ENTRY / seconds_per_entry).min(1.0).sqrt(),
-            Self::Restart => 2.0,
-            _ => 1.2,
+            Self::SubMip => 0,
+            Self::Choice(_) => 1,
+            Self::Dive => 2,
+            Self::Restart => 3,
+            Self::Alternation => 4,
+        }
+    }
+
+    pub fn is_nested(self) -> bool {
+        matches!(self, Self::Restart | Self::Alternation)
+    }
+
+    /// Returns the duration to expect before the first attempt.
+    pub fn estimate_seconds(self, size: usize) -> f64 {
+        size as f64
+            * match self {
+                Self::SubMip | Self::Choice(_) => 1e-6,
+                Self::Dive => 1e-5,
+                Self::Restart => 1e-5,
+                Self::Alternation => 1e-4,
+            }
+    }
+
+    pub fn get_size_growth(self) -> usize {
+        match self {
+            Self::SubMip | Self::Choice(_) => 2,
+            Self::Dive | Self::Restart | Self::Alternation => 4,
         }
     }
 
     /// Returns the ascending sizes, in matrix entries, for a problem that has `entry_count`.
-    pub fn list_sizes(self, entry_count: usize) -> impl Iterator<Item = usize> {
-        let (first_size, growth) = match self {
-            Self::SubMip => (1000, 2),
-            Self::Choice(_) => (FIRST_CHOICE_SIZE, 2),
-            Self::Dive => (12_000, 4),
-            Self::Restart => (48_000, 4),
+    pub fn list_sizes(
+        self,
+        selection: Selection,
+        entry_count: usize,
+    ) -> impl Iterator<Item = usize> {
+        let first_size = match self {
+            Self::SubMip => 1000,
+            Self::Choice(_) => FIRST_CHOICE_SIZE,
+            Self::Dive => 12_000,
+            // A part of this difference holds few of its cycles.
+            Self::Restart if selection == Selection::RelaxationDifference => entry_count / 2 + 1,
+            Self::Restart | Self::Alternation => 48_000,
         };
-        let get_next =
-            move |&size: &usize| (size < MAX_SIZE_RATIO * entry_count).then(|| growth * size);
+        let get_next = move |&size: &usize| {
+            (size < MAX_SIZE_RATIO * entry_count).then(|| self.get_size_growth() * size)
+        };
         std::iter::successors(Some(first_size), get_next)
     }
 
