@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use shunter_model::Problem;
 use shunter_task::{Job, TaskContext};
 
-use crate::chain::ChainStructure;
+use crate::{chain::ChainStructure, nearest_point::NearestPoint};
 
 /// A dive gains nothing from more threads (`journal/first-order.md`).
 pub const MAX_THREAD_COUNT: usize = 10;
@@ -26,6 +26,8 @@ pub struct Attempt<'a> {
     pub job: &'a Job,
     pub problem: &'a Problem,
     pub structure: &'a ChainStructure,
+    /// Receives the points of failed repairs.
+    pub nearest_point: Option<&'a NearestPoint>,
     /// Multiplies the work limits. It is 1 for the first attempts of a method.
     pub effort: f64,
     /// Whether any incumbent makes the attempt obsolete.
@@ -50,6 +52,7 @@ impl<'a> Attempt<'a> {
             job,
             problem,
             structure,
+            nearest_point: None,
             effort: 1.0,
             stall_timeout: Duration::MAX,
             ends_at_incumbent: false,

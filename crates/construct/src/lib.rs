@@ -9,6 +9,7 @@ mod budgets;
 mod chain;
 mod completion;
 mod dive;
+mod nearest_point;
 mod polishing;
 mod portfolio;
 mod propagation;

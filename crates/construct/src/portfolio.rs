@@ -2,8 +2,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+/// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
+const QUICK_DIVE_GAP: f64 = 0.15;
 /// The first rounds of cuts make a dive some percent better.
-const FIRST_CAREFUL_ROUND: usize = 6;
+const FIRST_CAREFUL_ROUND: usize = 5;
 /// The next careful dive waits for this many times the age of the job at the start of the last,
 const AGE_GROWTH: f64 = 1.5;
 /// and for this many beside a tree, which has dives of its own.
@@ -26,13 +28,16 @@ pub enum Method {
     CarefulDive,
     /// Dives without the objective, which leaves slack in the rows that the optimum fills.
     FeasibilityDive,
+    /// Continues the repair that came nearest to a solution.
+    Continuation,
 }
 
 impl Method {
     /// The methods that look for a first solution, with their shares of the time.
-    const FIRST: [(Self, f64); 5] = [
+    const FIRST: [(Self, f64); 6] = [
         (Self::QuickDive, 3.0),
         (Self::FeasibilityDive, 3.0),
+        (Self::Continuation, 2.0),
         (Self::Rounding, 1.0),
         (Self::Origin, 0.5),
         (Self::Propagation, 0.5),
@@ -53,10 +58,15 @@ pub struct JobStatus {
     /// Whether this process dives once there is an incumbent.
     pub is_diver: bool,
     pub has_tree: bool,
+    /// The relative gap, if there is an incumbent.
+    pub gap: f64,
+    /// The violated rows of the point that a continuation would repair.
+    pub violation_count: Option<usize>,
     /// The dive that this process starts first, and that therefore gets most of its threads.
     pub first_dive: Method,
     /// Whether the relaxation is still expected soon.
     pub is_early: bool,
+    pub are_cuts_expected: bool,
     pub age: Duration,
 }
 
@@ -87,7 +97,7 @@ struct Record {
 }
 
 pub struct Portfolio<State> {
-    records: [Record; 6],
+    records: [Record; 7],
     /// The age at the start of the last careful dive.
     last_careful_dive: Option<Duration>,
     interrupted: VecDeque<(Method, State)>,
@@ -108,6 +118,8 @@ impl<State> Portfolio<State> {
                 + usize::from(!self.interrupted.is_empty() || self.choose_method(status).is_some())
         } else if status.is_early {
             EARLY_ATTEMPT_COUNT
+        } else if status.round_count.is_none() {
+            attempt_limit.div_ceil(2).max(EARLY_ATTEMPT_COUNT + 1)
         } else {
             // The first dives do not wait for the attempts that started before the relaxation.
             let is_untried = |method: Method| {
@@ -159,16 +171,26 @@ impl<State> Portfolio<State> {
             let record = &self.records[method as usize];
             let running_seconds = record.running_count as f64 * (1.0 + status.age.as_secs_f64());
             // A method that stays far from feasibility gets less time.
-            let distance = (record.fewest_violations.unwrap_or(0) + NEAR_VIOLATION_COUNT) as f64;
+            let count = if method == Method::Continuation {
+                status.violation_count
+            } else {
+                record.fewest_violations
+            };
+            let distance = (count.unwrap_or(0) + NEAR_VIOLATION_COUNT) as f64;
             let delay = if method == status.first_dive { 0.0 } else { 1e-6 };
             (record.seconds + running_seconds + delay) * distance.sqrt() / share
         };
         // The margins of a feasibility dive come from the relaxation.
         let can_run_alone = |method: Method| match method {
-            Method::FeasibilityDive => !status.is_early,
+            Method::FeasibilityDive => {
+                !status.is_early && self.records[method as usize].running_count == 0
+            }
             _ => !method.follows_objective(),
         };
         (Method::FIRST.iter())
+            .filter(|(method, _)| {
+                *method != Method::Continuation || status.violation_count.is_some()
+            })
             .filter(|(method, _)| status.round_count.is_some() || can_run_alone(*method))
             .min_by(|first, second| get_usage(first).total_cmp(&get_usage(second)))
             .map(|&(method, _)| method)
@@ -178,11 +200,14 @@ impl<State> Portfolio<State> {
         let round_count = status.round_count.filter(|_| status.is_diver)?;
         let [quick, careful] =
             [Method::QuickDive, Method::CarefulDive].map(|method| self.records[method as usize]);
-        if quick.running_count + quick.finished_count == 0 {
+        if status.gap > QUICK_DIVE_GAP && quick.running_count + quick.finished_count == 0 {
             return Some(Method::QuickDive);
         }
         let is_due = match self.last_careful_dive {
-            None => quick.finished_count > 0 || round_count >= FIRST_CAREFUL_ROUND,
+            None => {
+                round_count >= FIRST_CAREFUL_ROUND
+                    || (quick.running_count == 0 && !status.are_cuts_expected)
+            }
             Some(age) if status.has_tree => status.age > age.mul_f64(AGE_GROWTH_WITH_TREE),
             Some(age) => status.age > age.mul_f64(AGE_GROWTH),
         };

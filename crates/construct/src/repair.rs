@@ -12,6 +12,7 @@ use shunter_task::SubMip;
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
     chain::{ChainRepair, Prices, SearchTeam},
+    nearest_point::NearestPoint,
 };
 
 /// The chains stall after this many passes over the matrix without progress, plus `MIN_STALL_WORK`.
@@ -22,8 +23,10 @@ const MIN_STALL_ROUND_COUNT: usize = 12;
 const FEW_ROW_COUNT: usize = 12;
 /// Progress means that at most this share of the violated rows remains.
 const PROGRESS_SHARE: f64 = 0.8;
-/// A point with more violated rows gets no sub-MIPs.
+/// A point with more violated rows gets no sub-MIPs,
 const MAX_SUB_MIP_ROW_COUNT: usize = 20;
+/// unless they have continuous columns, and are at most one in this many.
+const ROWS_PER_CONTINUOUS_VIOLATION: usize = 25;
 /// The matrix entries of the smallest sub-MIP. Each level doubles them and the penalty.
 const SMALLEST_SIZE: usize = 2000;
 /// The level rises after this many failures in a row.
@@ -40,10 +43,10 @@ impl Attempt<'_> {
         let mut previous_count = usize::MAX;
         loop {
             let started_at = Instant::now();
-            values = self.repair_by_chains(values, prices);
+            let is_continuous = self.repair_by_chains(&mut values, prices);
             let mut point = WorkingPoint::new(self.problem, values);
             let chain_count = point.violated_row_count();
-            if (1..=MAX_SUB_MIP_ROW_COUNT).contains(&chain_count) && !self.should_stop() {
+            if chain_count > 0 && (chain_count <= MAX_SUB_MIP_ROW_COUNT || is_continuous) {
                 self.repair_by_sub_mips(
                     &mut point,
                     started_at.elapsed().min(self.stall_timeout) / 2,
@@ -53,20 +56,27 @@ impl Attempt<'_> {
             tracing::debug!(chain_count, count, time = ?started_at.elapsed(), "repair");
             self.fewest_violations = self.fewest_violations.min(count);
             values = point.get_values().to_vec();
+            let nearest_count = self.nearest_point.and_then(NearestPoint::get_violation_count);
+            let is_behind = nearest_count.is_some_and(|nearest| count > 3 * nearest);
             if count == 0 {
                 return self.submit_point(values, prices);
-            } else if count >= previous_count.min(chain_count) {
+            } else if is_behind
+                || count >= chain_count
+                || count as f64 > PROGRESS_SHARE * previous_count as f64
+            {
+                self.nearest_point.inspect(|nearest| nearest.offer_point(count, &values));
                 return None;
             }
             previous_count = count;
         }
     }
 
-    /// Returns the point with the fewest violated rows.
-    fn repair_by_chains(&mut self, mut values: Vec<f64>, prices: &Prices) -> Vec<f64> {
+    /// Leaves the point with the fewest violated rows in `values`. Returns whether many of the last
+    /// ones have continuous columns, which a sub-MIP handles better.
+    fn repair_by_chains(&mut self, values: &mut [f64], prices: &Prices) -> bool {
         let (problem, seed) = (self.problem, self.context.get_random().random());
         let mut repair = ChainRepair::new(
-            SearchTeam::new(problem, self.structure, values.clone(), seed),
+            SearchTeam::new(problem, self.structure, values.to_vec(), seed),
             prices,
         );
         let stall_work =
@@ -97,7 +107,10 @@ impl Attempt<'_> {
             }
         }
         self.context.reserve_threads(1);
-        values
+        let rows = repair.get_violated_rows();
+        3 * rows.iter().filter(|&&row| self.structure.has_continuous[row as usize]).count()
+            > rows.len()
+            && rows.len() < problem.row_count() / ROWS_PER_CONTINUOUS_VIOLATION
     }
 
     /// Ends when all sub-MIPs have failed for `timeout`.

@@ -18,6 +18,8 @@ const EARLY_COLUMNS_PER_UNSETTLED: usize = 20;
 /// After a repair, the next one waits for this share of its unsettled columns.
 const EARLY_REPAIR_SHARE: f64 = 0.6;
 const LATE_REPAIR_SHARE: f64 = 0.35;
+/// A dive ends once its rounding has stalled this often.
+const MAX_STALL_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
 pub struct DiveSettings {
@@ -57,7 +59,7 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
     margin_share: 0.0,
     repairs_early: false,
     columns_per_unsettled: 1000,
-    gain_per_epoch: 0.001,
+    gain_per_epoch: 0.0005,
 };
 /// Holds each column at the plan's value, so the plan changes only where that is needed or pays.
 pub const START_DIVE: DiveSettings = DiveSettings {
@@ -91,6 +93,7 @@ pub struct RepairedDive {
     settings: DiveSettings,
     /// The next repair waits for at most this many unsettled columns.
     unsettled_limit: usize,
+    stall_count: usize,
     /// The objective of the best solution so far.
     objective: Option<f64>,
 }
@@ -122,6 +125,7 @@ impl RepairedDive {
             rounding: start.create_rounding(attempt.context, tight_model, settings.schedule),
             settings,
             unsettled_limit: model.column_count() / EARLY_COLUMNS_PER_UNSETTLED,
+            stall_count: 0,
             objective: None,
         }
     }
@@ -159,7 +163,8 @@ impl RepairedDive {
                     return None;
                 }
             }
-            if count == 0 || !self.rounding.resume_phases() {
+            self.stall_count += usize::from(count > self.unsettled_limit);
+            if count == 0 || self.stall_count == MAX_STALL_COUNT || !self.rounding.resume_phases() {
                 return self.objective;
             }
             let share = if is_final { LATE_REPAIR_SHARE } else { EARLY_REPAIR_SHARE };

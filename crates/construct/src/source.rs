@@ -13,6 +13,7 @@ use crate::{
     attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, get_first_thread_limit},
     chain::ChainStructure,
     dive::DiveStart,
+    nearest_point::NearestPoint,
     portfolio::{JobStatus, Method, Outcome, Plan, Portfolio},
     repaired_dive::{CAREFUL_DIVE, QUICK_DIVE, RepairedDive},
 };
@@ -21,8 +22,13 @@ use crate::{
 const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.0, 0.05];
 const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
 const CAREFUL_MARGIN_SHARES: [f64; 3] = [0.003, 0.01, 0.0];
+/// A margin costs about its own share of the objective.
+const MAX_IMPROVING_MARGIN_SHARE: f64 = 0.01;
 /// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
-const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_micros(1);
+const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
+const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
+/// The first careful dive waits this many times as long for its rounds of cuts.
+const CUT_TIMEOUT_FACTOR: u32 = 20;
 /// Once there is an incumbent, this many processes dive, and the combiner.
 const DIVER_COUNT: usize = 4;
 
@@ -31,6 +37,7 @@ pub struct ConstructionSource {
     problem: Problem,
     job: Arc<Job>,
     structure: ChainStructure,
+    nearest_point: NearestPoint,
     portfolio: Mutex<Portfolio<RepairedDive>>,
     created_at: Instant,
 }
@@ -41,6 +48,7 @@ impl ConstructionSource {
             problem: problem.clone(),
             job,
             structure: ChainStructure::new(problem),
+            nearest_point: NearestPoint::default(),
             portfolio: Mutex::default(),
             created_at: Instant::now(),
         }
@@ -49,14 +57,21 @@ impl ConstructionSource {
     fn get_status(&self) -> JobStatus {
         let assignment = self.job.get_assignment();
         let age = self.created_at.elapsed();
-        let is_young = age < RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
+        let timeout =
+            MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
+        let (is_young, objective) =
+            (age < timeout, self.job.get_incumbent().map(|best| best.objective));
         let round_count = self.job.get_relaxation().map(|root| root.round_count);
         let round_count = round_count.filter(|&count| count > 0 || !is_young);
         JobStatus {
-            has_incumbent: self.job.get_incumbent().is_some(),
+            has_incumbent: objective.is_some(),
+            gap: objective
+                .map_or(0.0, |value| (value - self.job.get_bound()) / (value.abs() + 1e-9)),
+            are_cuts_expected: age < CUT_TIMEOUT_FACTOR * timeout,
             round_count,
             is_early: is_young && round_count.is_none(),
             first_dive: [Method::QuickDive, Method::FeasibilityDive][assignment.process_index % 2],
+            violation_count: self.nearest_point.get_violation_count(),
             has_tree: assignment.has_tree,
             is_diver: assignment.is_combiner[TaskKind::Construct]
                 || assignment.process_index < DIVER_COUNT,
@@ -82,7 +97,10 @@ impl TaskSource for ConstructionSource {
         let _span = tracing::debug_span!("construction", ?method).entered();
         let max_thread_count = MAX_THREAD_COUNT.min(problem.nonzero_count() / NONZEROS_PER_THREAD);
         let thread_limit = match method {
-            Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => max_thread_count,
+            Method::QuickDive
+            | Method::CarefulDive
+            | Method::FeasibilityDive
+            | Method::Continuation => max_thread_count,
             Method::Propagation => 1,
             _ => (job.thread_count / 6).min(max_thread_count),
         };
@@ -91,6 +109,7 @@ impl TaskSource for ConstructionSource {
             effort,
             ends_at_incumbent,
             thread_limit,
+            nearest_point: Some(&self.nearest_point),
             ..Attempt::new(context, job, problem, structure)
         };
         let objective = run_method(&mut attempt, &mut plan);
@@ -113,6 +132,11 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
             return plan.state.as_mut()?.find_solution(attempt);
         }
         Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
+        Method::Continuation => {
+            let values;
+            (values, attempt.effort) = attempt.nearest_point?.start_repair()?;
+            values
+        }
         Method::Origin => vec![0.0; problem.column_count()],
         Method::Propagation => return attempt.fix_and_propagate(variant),
     };
@@ -131,6 +155,9 @@ fn create_dive(attempt: &mut Attempt, method: Method, variant: usize) -> Option<
         settings.gain_per_epoch = 0.0;
     }
     settings.gain_per_epoch /= attempt.effort;
+    if attempt.job.get_incumbent().is_some() {
+        settings.margin_share = settings.margin_share.min(MAX_IMPROVING_MARGIN_SHARE);
+    }
     let factor = attempt.effort.sqrt();
     let schedule = &mut settings.schedule;
     for count in

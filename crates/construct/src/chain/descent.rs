@@ -2,7 +2,7 @@
 
 use rand::seq::SliceRandom;
 
-use super::{Prices, SearchTeam, costs::MoveCosts, search::ChainOptions};
+use super::{Prices, SearchTeam, costs::MoveCosts, search::ChainOptions, structure::RowOrder};
 
 /// A column this far from its value in the relaxation is tried in that direction.
 const MIN_DISAGREEMENT: f64 = 0.3;
@@ -33,6 +33,7 @@ pub fn improve_point(
 ) {
     let options = ChainOptions {
         work_limit,
+        order: RowOrder::ContinuousFirst,
         expansion_limit: 1,
         move_length: 0.01,
         bucket_width: 0.1,

@@ -11,6 +11,7 @@ use super::{
     Prices, SearchTeam,
     costs::MoveCosts,
     search::{ChainOptions, ChainSearch, ColumnMove, MIN_GAIN},
+    structure::RowOrder,
 };
 
 /// The work of a round, in passes over the matrix, and the factor up to its maximum.
@@ -23,6 +24,9 @@ const FIRST_COST_WEIGHT: f32 = 0.3;
 const COST_DECAY: f32 = 0.8;
 const PROGRESS_SHARE: f64 = 0.9;
 const WEIGHT_INCREMENT: f32 = 0.25;
+/// The first weight of a row with a continuous column, which is cheaper to repair than the others.
+const CONTINUOUS_ROW_WEIGHT: f32 = 0.15;
+const ORDERS: [RowOrder; 3] = [RowOrder::FlowsLast, RowOrder::Oldest, RowOrder::ContinuousFirst];
 const MOVE_LENGTHS: [f32; 3] = [0.004, 0.02, 0.1];
 const BUCKET_WIDTHS: [f32; 3] = [0.03, 0.1, 0.4];
 const EXPANSION_LIMITS: [u32; 3] = [1, 2, 8];
@@ -36,7 +40,9 @@ pub struct ChainRepair<'a> {
 }
 
 impl<'a> ChainRepair<'a> {
-    pub fn new(team: SearchTeam<'a>, prices: &'a Prices) -> Self {
+    pub fn new(mut team: SearchTeam<'a>, prices: &'a Prices) -> Self {
+        let states = team.searches[0].point.rows.iter_mut().zip(&team.structure.has_continuous);
+        states.filter(|pair| *pair.1).for_each(|(row, _)| row.weight = CONTINUOUS_ROW_WEIGHT);
         let rows = 0..team.problem.row_count() as u32;
         let violated_rows =
             rows.filter(|&row| team.get_point().is_violated(row as usize)).collect();
@@ -87,6 +93,7 @@ impl<'a> ChainRepair<'a> {
             }
             let options = ChainOptions {
                 work_limit,
+                order: *ORDERS.choose(random).expect("there is an order"),
                 expansion_limit: *EXPANSION_LIMITS.choose(random).expect("there is a limit"),
                 move_length: *MOVE_LENGTHS.choose(random).expect("there is a length"),
                 bucket_width: *BUCKET_WIDTHS.choose(random).expect("there is a width"),

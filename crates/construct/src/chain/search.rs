@@ -14,7 +14,7 @@ use shunter_model::Problem;
 use super::{
     costs::MoveCosts,
     point::WeightedPoint,
-    structure::{ChainStructure, MAX_CANDIDATE_COUNT},
+    structure::{ChainStructure, MAX_CANDIDATE_COUNT, RowOrder},
 };
 
 /// A row is expanded again, beyond the limit, by a node whose violation is lower by this much.
@@ -36,6 +36,7 @@ pub struct ChainOptions<'a> {
     pub expansion_limit: u32,
     /// The mean length of a move, in violated rows.
     pub move_length: f32,
+    pub order: RowOrder,
     pub costs: MoveCosts<'a>,
     /// A typical cost counts as this many violated rows of weight 1.
     pub cost_weight: f32,
@@ -225,7 +226,7 @@ impl<'a> ChainSearch<'a> {
 
     /// Expands the current node, unless earlier ones make it redundant.
     fn expand_node(&mut self, index: u32, options: &ChainOptions) {
-        let (rows, ranks) = (&self.point.rows, &self.structure.ranks);
+        let rows = &self.point.rows;
         let hash_row = |&row: &u32| {
             let hash = FxBuildHasher.hash_one((row, rows[row as usize].activity.to_bits()));
             hash.wrapping_mul(hash | 1)
@@ -234,8 +235,7 @@ impl<'a> ChainSearch<'a> {
         if self.open_rows.len() > MAX_OPEN_ROW_COUNT || !self.signatures.insert(signature) {
             return;
         }
-        let newest_first = self.open_rows.iter().copied().rev();
-        let Some(row) = newest_first.min_by_key(|&row| ranks[row as usize]) else { return };
+        let Some(row) = self.structure.select_row(&self.open_rows, options.order) else { return };
         let (level, state) = (self.nodes[index as usize].level, &rows[row as usize]);
         let key = (row, state.activity > state.upper);
         let (count, lowest_level) = self.expansions.entry(key).or_insert((0, level));

@@ -8,9 +8,19 @@ pub const MAX_CANDIDATE_COUNT: usize = 200;
 /// and this many of its shortest ones, which include any slack column.
 const SHORT_COLUMN_COUNT: usize = 6;
 
-/// A chain repairs its open rows in this order, so that it fails early.
+/// Which of its open rows a chain repairs next. Long rows always come last.
+#[derive(Clone, Copy, Debug)]
+pub enum RowOrder {
+    /// The newest row of the lowest rank, so that a path through a network fails early.
+    FlowsLast,
+    /// Keeps few rows open along an alternating path.
+    Oldest,
+    /// The oldest row with a continuous column.
+    ContinuousFirst,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RowRank {
+enum RowRank {
     Local,
     /// An equation with both signs, which usually passes a violation on.
     Flow,
@@ -18,11 +28,13 @@ pub enum RowRank {
 }
 
 pub struct ChainStructure {
-    pub(super) ranks: Vec<RowRank>,
+    ranks: Vec<RowRank>,
     /// By long row, the positions of its shortest columns.
     pub(super) short_positions: FxHashMap<usize, Vec<usize>>,
     /// The integer columns, and those with a unit coefficient in an equation with integer data.
     is_integral: Vec<bool>,
+    /// By row, whether it has any other column.
+    pub has_continuous: Vec<bool>,
 }
 
 impl ChainStructure {
@@ -43,7 +55,24 @@ impl ChainStructure {
             if is_flow { RowRank::Flow } else { RowRank::Local }
         };
         let ranks = (0..problem.row_count()).map(rank_row).collect();
-        Self { ranks, short_positions, is_integral: find_integral_columns(problem) }
+        let is_integral = find_integral_columns(problem);
+        let has_continuous = (0..problem.row_count())
+            .map(|row| problem.get_row(row).iter().any(|entry| !is_integral[entry.0]))
+            .collect();
+        Self { ranks, short_positions, is_integral, has_continuous }
+    }
+
+    #[inline]
+    pub(super) fn select_row(&self, open_rows: &[u32], order: RowOrder) -> Option<u32> {
+        let (rows, get_rank) = (open_rows.iter().copied(), |row: u32| self.ranks[row as usize]);
+        let is_long = |row: u32| get_rank(row) == RowRank::Long;
+        match order {
+            RowOrder::FlowsLast => rows.rev().min_by_key(|&row| get_rank(row)),
+            RowOrder::Oldest => rows.min_by_key(|&row| is_long(row)),
+            RowOrder::ContinuousFirst => rows.min_by_key(|&row| {
+                (is_long(row), !self.has_continuous[row as usize], get_rank(row))
+            }),
+        }
     }
 
     /// Returns a start for a repair. Continuous flows are rounded too, so that the imbalances of a

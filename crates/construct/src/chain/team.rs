@@ -15,7 +15,7 @@ use super::{
 
 pub struct SearchTeam<'a> {
     pub problem: &'a Problem,
-    structure: &'a ChainStructure,
+    pub structure: &'a ChainStructure,
     /// One for each thread. Between calls they have the same point and weights.
     pub searches: Vec<ChainSearch<'a>>,
     /// The visits of matrix entries so far.

@@ -9,6 +9,7 @@ mod engine;
 mod penalty;
 mod phase;
 mod region;
+mod scaling;
 mod switches;
 
 use shunter_model::Problem;

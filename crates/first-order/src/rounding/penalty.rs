@@ -7,10 +7,12 @@ use shunter_model::Problem;
 /// power of the range, up to `MAX_RANGE`.
 const RANGE_EXPONENT: f64 = -1.6;
 /// Such a column outside all knapsack rows is a flow, which tends to be integral once the others are.
-const FLOW_SHARE: f64 = 0.005;
+const FLOW_SHARE: f64 = 0.004;
 /// The penalty of a switch grows with this power of the excess capacity of its row.
-const LEVERAGE_EXPONENT: f32 = 0.6;
+const LEVERAGE_EXPONENT: f32 = 0.45;
 const MAX_KNAPSACK_LENGTH: usize = 100;
+/// The decisions account for at least this share of all costs, even if other columns carry them.
+const MIN_COST_SHARE: f64 = 0.1;
 const MAX_RANGE: f64 = 30.0;
 const INTEGRALITY_TOLERANCE: f64 = 0.05;
 /// The tolerance of a column shrinks if its coefficient exceeds a continuous one's by this factor.
@@ -28,12 +30,12 @@ const THRESHOLD_SPREAD: f32 = 0.27;
 /// At this weight, the spread has grown halfway to its maximum.
 const SPREAD_WEIGHT: f32 = 1.6;
 /// The pull fades near the threshold, by this exponent, to at least `MIN_FORCE` of the weight.
-const FORCE_EXPONENT: f32 = 0.2;
+const FORCE_EXPONENT: f32 = 0.15;
 const MIN_FORCE: f32 = 0.25;
 /// A column that stays this close to an integer, above this weight, for about this many epochs, is
 /// pulled away from it for as long. No random threshold would reach it.
 const REVERSAL_DISTANCE: f32 = 0.1;
-const REVERSAL_WEIGHT: f32 = 4.0;
+const REVERSAL_WEIGHT: f32 = 3.0;
 const REVERSAL_EPOCH_COUNT: f32 = 12.0;
 
 /// All weights are multiples of the column's `unit`.
@@ -206,5 +208,7 @@ pub fn estimate_cost_scale(model: &Problem, values: &[f64]) -> f64 {
         let weight = (values[column].abs().min(1.0) + 0.01) / get_range(model, column);
         (cost, usage) = (cost + weight * model.objective[column].abs(), usage + weight);
     }
+    let terms = model.objective.iter().zip(values).map(|(cost, value)| (cost * value).abs());
+    let cost = (MIN_COST_SHARE * terms.sum::<f64>()).max(cost);
     if cost > 0.0 { cost / usage } else { 1.0 }
 }

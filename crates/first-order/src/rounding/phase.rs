@@ -9,12 +9,12 @@ use super::{
     engine::{Engine, Variable},
     penalty::{Penalty, estimate_cost_scale, list_row_shapes},
     region::{Restriction, RoundedPoint},
+    scaling::estimate_magnitudes,
     switches::Switches,
 };
 use crate::{
     evaluation::compute_dot,
     executor::Executor,
-    preconditioner::{self, Preconditioner},
     sliced_matrix::{LANE_COUNT, NO_VECTOR, PART_SIZE},
 };
 
@@ -73,14 +73,14 @@ pub struct PhaseState {
 impl PhaseState {
     pub fn new(request: RoundingRequest) -> Self {
         let RoundingRequest { model, relaxation, values, duals, .. } = request;
-        let preconditioner = Preconditioner::new(relaxation);
-        let create_variables = |values: &[f64], side: &preconditioner::Side| {
+        let (column_magnitudes, row_magnitudes) = estimate_magnitudes(model, relaxation);
+        let create_variables = |values: &[f64], magnitudes: &[f64]| {
             let create_variable = |(&value, &magnitude): (&f64, &f64)| Variable {
                 value: value as f32,
                 initial_magnitude: magnitude as f32,
                 magnitude: magnitude as f32,
             };
-            values.iter().zip(&side.magnitudes).map(create_variable).collect()
+            values.iter().zip(magnitudes).map(create_variable).collect()
         };
         let (cost_scale, shapes) = (estimate_cost_scale(model, values), list_row_shapes(model));
         let create_penalty = |column| Penalty::new(model, column, cost_scale, &shapes);
@@ -95,8 +95,8 @@ impl PhaseState {
             schedule: request.schedule,
             warm_up_epoch: 0,
             executor: Executor::default(),
-            columns: create_variables(values, &preconditioner.columns),
-            rows: create_variables(duals, &preconditioner.rows),
+            columns: create_variables(values, &column_magnitudes),
+            rows: create_variables(duals, &row_magnitudes),
             penalties,
             switches,
             restriction: Restriction::keep_all(relaxation),
@@ -104,7 +104,7 @@ impl PhaseState {
             phase_start_epoch: 0,
             positions: vec![NO_VECTOR; values.len()],
             cost_scale,
-            primal_weight: preconditioner.estimate_primal_weight(relaxation),
+            primal_weight: cost_scale,
             reference_weight: None,
             stiffness: 1.0,
             epoch: 0,
@@ -127,7 +127,8 @@ impl PhaseState {
 
     pub fn round_iterate(&self) -> RoundedPoint {
         let values = self.columns.iter().map(|variable| variable.value);
-        RoundedPoint::new(&self.model, values, &self.penalties)
+        let magnitudes = self.columns.iter().map(|variable| f64::from(variable.initial_magnitude));
+        RoundedPoint::new(&self.model, values, &self.penalties, magnitudes.collect())
     }
 
     /// Adds the columns under pressure to `is_free`. The duals have moved without regard to the fixed
@@ -258,7 +259,9 @@ impl PhaseState {
         while self.warm_up_epoch < warm_up_epoch_count {
             self.executor.set_thread_count(request_threads()?);
             self.warm_up_epoch += 1;
-            engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, 1.0);
+            // Undamped corrections make the primal weight drift without limit in a long warm-up.
+            let damping = (2.0 / self.warm_up_epoch as f64).powi(2).min(1.0);
+            engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, damping);
         }
         Some(())
     }

@@ -2,13 +2,13 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{Array, Problem, ProblemBuilder};
 
 use super::penalty::Penalty;
 use crate::evaluation::compute_dot;
 
-/// A row holds if it is violated by less than this change of one of its continuous columns, absolute
-/// and relative. Those columns are solved exactly afterwards.
+/// A row holds if it is violated by less than this change of one of its continuous columns, relative
+/// to its magnitude and to its value. Those columns are solved exactly afterwards.
 const CONTINUOUS_TOLERANCE: (f64, f64) = (0.02, 1e-4);
 /// A longer row links distant parts of the problem.
 const MAX_ROW_LENGTH: usize = 400;
@@ -17,6 +17,8 @@ const MAX_ROW_LENGTH: usize = 400;
 #[derive(Clone, Debug)]
 pub struct RoundedPoint {
     model: Problem,
+    /// By column, how far it moves when an integer column moves by 1.
+    magnitudes: Array<f64>,
     pub values: Vec<f64>,
     pub fractional_columns: Vec<usize>,
     /// The rows with an integer column that are violated by more than the noise of the iterate.
@@ -30,6 +32,7 @@ impl RoundedPoint {
         model: &Problem,
         iterate: impl Iterator<Item = f32>,
         penalties: &[Penalty],
+        magnitudes: Array<f64>,
     ) -> Self {
         let (mut values, mut fractional_columns, mut integers) = (vec![], vec![], vec![]);
         for (column, (value, penalty)) in iterate.zip(penalties).enumerate() {
@@ -44,8 +47,15 @@ impl RoundedPoint {
             }
             values.push(value);
         }
-        let violated_rows = list_violated_rows(model, &values);
-        Self { model: model.clone(), values, fractional_columns, violated_rows, integers }
+        let violated_rows = list_violated_rows(model, &values, &magnitudes);
+        Self {
+            model: model.clone(),
+            magnitudes,
+            values,
+            fractional_columns,
+            violated_rows,
+            integers,
+        }
     }
 
     /// Counts the fractional columns, and a share of the violated rows, which mostly have one.
@@ -59,8 +69,16 @@ impl RoundedPoint {
         for (&column, &integer) in self.fractional_columns.iter().zip(&self.integers) {
             values[column] = integer;
         }
-        let (model, violated_rows) = (self.model.clone(), list_violated_rows(&self.model, &values));
-        Self { model, values, violated_rows, fractional_columns: vec![], integers: vec![] }
+        let (model, violated_rows) =
+            (self.model.clone(), list_violated_rows(&self.model, &values, &self.magnitudes));
+        Self {
+            model,
+            magnitudes: self.magnitudes.clone(),
+            values,
+            violated_rows,
+            fractional_columns: vec![],
+            integers: vec![],
+        }
     }
 
     /// Marks the fractional columns, those of the violated rows, and the nearest others up to
@@ -101,13 +119,14 @@ impl RoundedPoint {
     }
 }
 
-fn list_violated_rows(problem: &Problem, values: &[f64]) -> Vec<usize> {
+fn list_violated_rows(problem: &Problem, values: &[f64], magnitudes: &[f64]) -> Vec<usize> {
     let is_violated = |&row: &usize| {
         let entries = problem.get_row(row);
         let activity = compute_dot(entries, values);
         let violation = (problem.row_lower[row] - activity).max(activity - problem.row_upper[row]);
         let is_noise = |(column, value): (usize, f64)| {
-            let change = CONTINUOUS_TOLERANCE.0 + CONTINUOUS_TOLERANCE.1 * values[column].abs();
+            let change = CONTINUOUS_TOLERANCE.0 * magnitudes[column]
+                + CONTINUOUS_TOLERANCE.1 * values[column].abs();
             !problem.is_integer[column] && violation <= change * value.abs()
         };
         violation > 1e-7
