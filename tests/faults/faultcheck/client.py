@@ -79,8 +79,7 @@ def encode_body(kind: str, request: JsonObject) -> tuple[str | None, str]:
         "options": json.dumps(request["options"]),
         "model": format_model(request["model"]),
     }
-    if "start" in request:
-        fields["start"] = request["start"]
+    fields |= {name: request[name] for name in ("start", "decomposition") if name in request}
     parts = [
         f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{name}"'
         + ('; filename="model.mps"' if name == "model" else "")

@@ -13,6 +13,7 @@ from typing import IO
 
 from .client import CommandClient, HttpClient, read_credentials
 from .history import Recorder
+from .log_events import LOG_FILTER
 from .network import LOOPBACK, Network
 
 EXIT_TIMEOUT_SECONDS = 60.0
@@ -39,7 +40,11 @@ class Node:
         # The process inherits Python's ignored SIGXFSZ, so that `limit_file_size` fails its writes.
         # Its log goes through a pipe, which that limit does not affect.
         self.process = subprocess.Popen(
-            self.command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, restore_signals=False
+            self.command,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env={"SHUNTER_LOG": LOG_FILTER, **os.environ},
+            restore_signals=False,
         )
         threading.Thread(target=self._copy_log, args=[self.process.stdout], daemon=True).start()
 

@@ -1,4 +1,4 @@
-"""Models above 4,000 rows and 50,000 nonzeros, which take the solver's large-model path.
+"""Models above 4,000 rows and 50,000 nonzeros, whose jobs run all tasks from the start.
 
 | Family | Model | Reference |
 |---|---|---|
@@ -42,6 +42,8 @@ class LargeModel:
     solution: str
     objective: float
     is_optimal: bool
+    #: The text of a `.dec` file that its jobs are submitted with.
+    decomposition: str | None = None
 
     def describe(self) -> JsonObject:
         return {"path": str(self.path), "answer": self.objective if self.is_optimal else None}

@@ -13,6 +13,7 @@ from .client_pool import LivenessError
 from .cluster import LocalCluster
 from .history import Recorder
 from .large_models import create_large_models
+from .medium_models import MODEL_SHAPES, create_medium_model
 from .replica_faults import ReplicaFaults
 from .worker_faults import WorkerFaults
 from .workload import Workload, WorkloadOptions
@@ -37,6 +38,7 @@ class RunOptions:
     worker_thread_counts: tuple[int, ...] = ()
     large_model_count: int = 0
     large_model_scale: int = 1
+    has_medium_models: bool = False
     is_soak: bool = False
 
 
@@ -73,6 +75,9 @@ def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
     large_models = create_large_models(
         binary, directory, seed, options.large_model_count, options.large_model_scale
     )
+    if options.has_medium_models:
+        shape_indices = range(len(MODEL_SHAPES))
+        large_models += [create_medium_model(directory, seed, index) for index in shape_indices]
     with ExitStack() as stack:
         recorder = stack.enter_context(closing(Recorder(directory / "history.jsonl")))
         cluster = LocalCluster(binary, directory / "cluster", recorder)
@@ -98,10 +103,10 @@ def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
 
 
 def choose_thread_counts(options: RunOptions) -> list[int]:
-    """Only a worker with several threads takes the large-model path below 20,000 rows."""
+    """Cuts are pooled only while the connected workers have at least 4 threads in all."""
     if options.worker_thread_counts:
         return list(options.worker_thread_counts)
-    if options.large_model_count:
+    if options.large_model_count or options.has_medium_models:
         return random.Random(options.seed).choice([[2, 2, 2], [3, 2], [2, 2, 1]])
     return random.Random(options.seed).choice([[2, 1, 1], [2, 2], [3, 1]])
 

@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--threads", type=int, nargs="+", default=[], help="one count per worker")
     run.add_argument("--large-models", action="store_true", help="add jobs of over 4,000 rows")
     run.add_argument("--large-scale", type=int, default=1, help="multiplies their size")
+    run.add_argument("--medium-models", action="store_true", help="add jobs with cuts and blocks")
     run.add_argument("--keep", action="store_true", help="also keep the files of passed runs")
     soak = commands.add_parser("soak", help="run one cluster for long, and check its resources")
     record = commands.add_parser("record", help="load an existing cluster and record the history")
@@ -110,6 +111,7 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> tuple[int, Report]:
         worker_thread_counts=tuple(arguments.threads),
         large_model_count=int(arguments.large_models),
         large_model_scale=arguments.large_scale,
+        has_medium_models=arguments.medium_models,
     )
     try:
         record_local_run(options)

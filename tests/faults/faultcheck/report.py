@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .checks import Violation, check_history
 from .history import History, read_history
+from .log_events import count_log_events
 from .resources import Trend, check_trends, list_trends, read_samples
 
 AUDIT_CHECKER = Path(__file__).resolve().parents[2] / "audit" / "check_audit.py"
@@ -83,7 +84,7 @@ def check_run(directory: Path, audit_sample_size: int | None) -> Report:
     history = read_history(directory)
     report = check_audits(sorted(directory.glob("audit-*.jsonl")), audit_sample_size)
     report.violations += check_history(history)
-    report.counts += count_coverage(history)
+    report.counts += count_coverage(history) + count_log_events(directory / "cluster")
     if (directory / RESOURCE_FILE_NAME).exists():
         report.trends = list(list_trends(read_samples(directory / RESOURCE_FILE_NAME)))
         report.violations += check_trends(report.trends)

@@ -2,8 +2,8 @@
 
 Two clients each own one long job at a time, so that one job runs while the other is queued. Each
 adapts its model size until a job takes `job_search_seconds` of thread time, on any machine and
-build. A third owner submits the large models in turn, if there are any. The other clients read,
-update, cancel, resume, submit and delete.
+build. A third owner submits the large and medium models in turn, if any. The other clients
+read, update, cancel, resume, submit and delete.
 """
 
 import math
@@ -197,6 +197,8 @@ class Workload(ClientPool):
     def _create_large_request(self, generator: random.Random, model: LargeModel) -> JsonObject:
         """A start or a cutoff at the reference lets the workers fix the most variables."""
         request = self._create_request(model, audit=True, seed=generator.randrange(1000))
+        if model.decomposition:
+            request["decomposition"] = model.decomposition
         match generator.choice(["plain", "plain", "plain", "start", "cutoff", "gap"]):
             case "start":
                 request["start"] = model.solution

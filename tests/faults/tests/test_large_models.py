@@ -162,3 +162,7 @@ def test_large_job_must_find_a_solution(tmp_path, objective):
     recorder.close()
     (expectation,) = read_history(tmp_path).expectations
     assert expectation.is_met == (objective is not None)
+
+
+def test_bound_must_not_pass_the_objective(model_path):
+    assert list_violated_promises(model_path, [create_read(1, objective=13, bound=13.5)]) == {"P3"}

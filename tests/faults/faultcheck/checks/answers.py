@@ -48,6 +48,7 @@ def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condi
         yield "P3", sign * bound >= best_profit - tolerance, f"the bound must admit {reference}"
     gap = None
     if objective is not None and bound is not None:
+        yield "P3", sign * bound >= sign * objective, "the bound must not pass the objective"
         gap = abs(objective - bound) / max(abs(objective), 1e-10)
         is_consistent = status["gap"] is not None and math.isclose(gap, status["gap"])
         yield "status", is_consistent, f"the gap must be {gap}"

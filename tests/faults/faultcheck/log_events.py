@@ -1,0 +1,29 @@
+"""Counts events in the nodes' logs, which show the solver's paths that a run exercised."""
+
+import re
+from collections import Counter
+from pathlib import Path
+
+#: The value of SHUNTER_LOG that includes all events below.
+LOG_FILTER = (
+    "info,shunter_search::root::exchange=debug,shunter_worker::root_states=debug,"
+    "shunter_decompose=debug"
+)
+EVENT_PATTERNS = {
+    "pooled roots": r"merged roots",
+    "tree restarts": r"restarting the tree",
+    "decomposition evaluations": r"new evaluation",
+    "committed tree states": r"root state kind=Tree .*is_taken=true",
+    "committed relaxation states": r"root state kind=Relax .*is_taken=true",
+    "committed decomposition states": r"root state kind=Decompose .*is_taken=true",
+    "refused root states": r"root state .*is_taken=false",
+}
+
+
+def count_log_events(cluster_directory: Path) -> Counter[str]:
+    counts = Counter[str]()
+    for path in cluster_directory.glob("*.log"):
+        text = path.read_text(errors="replace")
+        for name, pattern in EVENT_PATTERNS.items():
+            counts[f"log {name}"] += len(re.findall(pattern, text))
+    return counts
