@@ -24,10 +24,10 @@ impl WorkingProblem<'_> {
             return;
         }
         let state = &mut self.columns[column];
-        (state.lower, state.upper, state.is_dirty) = (lower, upper, true);
+        (state.lower, state.upper, self.is_column_dirty[column]) = (lower, upper, true);
         self.change_count += 1;
         for &(row, _) in &state.entries {
-            self.rows[row as usize].is_dirty = true;
+            self.is_row_dirty[row as usize] = true;
         }
     }
 

@@ -45,7 +45,8 @@ impl WorkingProblem<'_> {
     pub fn reduce_dirty_columns(&mut self) {
         for column in 0..self.columns.len() {
             let state = &mut self.columns[column];
-            if !std::mem::take(&mut state.is_dirty) || !self.is_column_active[column] {
+            if !std::mem::take(&mut self.is_column_dirty[column]) || !self.is_column_active[column]
+            {
                 continue;
             }
             self.work += state.entries.len() as u64;

@@ -50,8 +50,8 @@ impl WorkingProblem<'_> {
         let (lower, upper) = ((state.lower - 1e-7).ceil(), (state.upper + 1e-7).floor());
         if lower <= upper {
             (state.kind, state.lower, state.upper) = (Kind::ImpliedInteger, lower + 0.0, upper);
-            state.is_dirty = true;
-            state.entries.iter().for_each(|entry| self.rows[entry.0 as usize].is_dirty = true);
+            self.is_column_dirty[column] = true;
+            state.entries.iter().for_each(|entry| self.is_row_dirty[entry.0 as usize] = true);
             self.change_count += 1;
         }
     }

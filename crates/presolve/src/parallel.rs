@@ -144,6 +144,6 @@ impl WorkingProblem<'_> {
         let state = &mut self.columns[kept];
         (state.lower, state.upper) = (lower.get_lower_bound(), upper.get_upper_bound());
         state.kind = if state.kind == Kind::Integer { Kind::Integer } else { Kind::Continuous };
-        state.is_dirty = true;
+        self.is_column_dirty[kept] = true;
     }
 }

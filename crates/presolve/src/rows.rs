@@ -33,7 +33,7 @@ pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<
 impl WorkingProblem<'_> {
     pub fn reduce_dirty_rows(&mut self, work_limit: u64) -> Outcome {
         for row in 0..self.rows.len() {
-            if self.is_row_active[row] && std::mem::take(&mut self.rows[row].is_dirty) {
+            if std::mem::take(&mut self.is_row_dirty[row]) && self.is_row_active[row] {
                 self.reduce_row(row)?;
                 if self.should_stop(work_limit) {
                     break;

@@ -42,7 +42,7 @@ impl WorkingProblem<'_> {
         let implications = self.run_phases()?;
         // The search applies no tolerance to a row of integers, so its sides have to include it.
         for row in self.list_active_rows() {
-            if self.rows[row].is_dirty {
+            if self.is_row_dirty[row] {
                 self.normalize_integer_row(row)?;
             }
         }

@@ -167,7 +167,7 @@ impl WorkingProblem<'_> {
             let (other, ratio) = (other as usize, Number::from(value) / equality.coefficient);
             let state = &mut self.columns[other];
             state.cost = subtract_with_cancellation(state.cost, ratio * cost).value;
-            state.is_dirty = true;
+            self.is_column_dirty[other] = true;
             if kind == Kind::Integer {
                 // Nothing else enforces the integrality of `column` from here on.
                 state.kind = Kind::Integer;

@@ -44,7 +44,6 @@ pub struct Column {
     pub is_sensitive: bool,
     /// The number of entries in active rows.
     pub length: u32,
-    pub is_dirty: bool,
     /// Ascending. Entries of removed rows remain until `compact_entries`.
     pub entries: Vec<Entry>,
 }
@@ -74,7 +73,6 @@ impl Column {
             kind,
             is_sensitive,
             length: entries.len() as u32,
-            is_dirty: true,
             entries,
         })
     }
@@ -114,14 +112,13 @@ pub struct Row {
     pub error: f64,
     /// The number of entries in active columns.
     pub length: u32,
-    pub is_dirty: bool,
     /// Ascending. Entries of removed columns remain until `compact_entries`.
     pub entries: Vec<Entry>,
 }
 
 impl Row {
     fn new(lower: f64, upper: f64) -> Self {
-        Self { lower, upper, error: 0.0, length: 0, is_dirty: true, entries: Vec::new() }
+        Self { lower, upper, error: 0.0, length: 0, entries: Vec::new() }
     }
 
     /// Subtracts `from_lower` and `from_upper` from the sides.
@@ -149,6 +146,9 @@ pub struct WorkingProblem<'a> {
     pub rows: Vec<Row>,
     pub is_column_active: Vec<bool>,
     pub is_row_active: Vec<bool>,
+    /// Whether the column or row has changed since it was last reduced.
+    pub is_column_dirty: Vec<bool>,
+    pub is_row_dirty: Vec<bool>,
     pub objective_offset: Number,
     /// Whether a column with a cost was fixed at a value that may have been rounded outward. The
     /// objective of an exact solution then differs slightly from that of its reduced point.
@@ -232,6 +232,8 @@ impl<'a> WorkingProblem<'a> {
             mode,
             initial_values,
             is_column_active: vec![true; columns.len()],
+            is_column_dirty: vec![true; columns.len()],
+            is_row_dirty: vec![true; rows.len()],
             is_row_active: vec![true; rows.len()],
             nonzero_count: rows.iter().map(|row| u64::from(row.length)).sum(),
             columns,
@@ -324,7 +326,7 @@ impl<'a> WorkingProblem<'a> {
         let entries = std::mem::take(&mut self.rows[row].entries);
         for (column, _) in iterate_active(&entries, &self.is_column_active) {
             self.columns[column].length -= 1;
-            self.columns[column].is_dirty = true;
+            self.is_column_dirty[column] = true;
         }
     }
 
@@ -337,13 +339,13 @@ impl<'a> WorkingProblem<'a> {
         self.objective_offset = self.objective_offset + value * self.columns[column].cost;
         let entries = std::mem::take(&mut self.columns[column].entries);
         for (row, coefficient) in iterate_active(&entries, &self.is_row_active) {
+            self.is_row_dirty[row] = true;
             let row = &mut self.rows[row];
             if value != Number::default() {
                 let term = value * coefficient;
                 row.shift_sides(term, term);
             }
             row.length -= 1;
-            row.is_dirty = true;
         }
     }
 
@@ -362,10 +364,10 @@ impl<'a> WorkingProblem<'a> {
         if lower == f64::NEG_INFINITY && upper == f64::INFINITY {
             return self.remove_row(row);
         }
-        (state.lower, state.upper, state.is_dirty) = (lower, upper, true);
+        (state.lower, state.upper, self.is_row_dirty[row]) = (lower, upper, true);
         self.change_count += 1;
         for &(column, _) in &state.entries {
-            self.columns[column as usize].is_dirty = true;
+            self.is_column_dirty[column as usize] = true;
         }
     }
 
@@ -374,7 +376,7 @@ impl<'a> WorkingProblem<'a> {
         let (row_state, column_state) = (&mut self.rows[row], &mut self.columns[column]);
         set_entry(&mut row_state.entries, &mut row_state.length, column, value);
         set_entry(&mut column_state.entries, &mut column_state.length, row, value);
-        (row_state.is_dirty, column_state.is_dirty) = (true, true);
+        (self.is_row_dirty[row], self.is_column_dirty[column]) = (true, true);
     }
 }
 
