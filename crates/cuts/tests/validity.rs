@@ -95,16 +95,16 @@ fn generate_large_coefficient_problem(seed: u64) -> Problem {
 
 /// Returns a fixed-charge network with supplies, external arcs, shared switches and open arcs.
 fn generate_network_problem(seed: u64) -> Problem {
-    const NODE_COUNT: usize = 5;
+    const VERTEX_COUNT: usize = 5;
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let (mut builder, mut nodes) = (ProblemBuilder::default(), vec![Vec::new(); NODE_COUNT]);
+    let (mut builder, mut nodes) = (ProblemBuilder::default(), vec![Vec::new(); VERTEX_COUNT]);
     for upper in [1.0, 1.0, 1.0, 1.0, 2.0] {
         builder.add_column(f64::from(rng.random_range(5..30)), 0.0, upper, true);
     }
     for arc in 0..10 {
         let flow = builder.add_column(f64::from(rng.random_range(0..4)), 0.0, INFINITY, false);
-        let head = arc % NODE_COUNT;
-        let tail = rng.random_range(0..=arc.min(NODE_COUNT - 1));
+        let head = arc % VERTEX_COUNT;
+        let tail = rng.random_range(0..=arc.min(VERTEX_COUNT - 1));
         nodes[head].push((flow, if tail == head { 1.5 } else { 1.0 }));
         nodes[tail].extend((tail != head).then_some((flow, -1.0)));
         let (first, capacity) = (rng.random_range(0..5), [6.0, 40.0][rng.random_range(0..2)]);
