@@ -23,8 +23,20 @@ add their error to the row, which is widened by it at the end.
 
 With at most 5 decimal places, a row's violation at an integer or decimal point is 0 or far above 1e-6. Only rows with more
 places ("rounded data") can need the tolerance at the points that a modeller means. Those rows carry it into derived
-bounds and cuts, and are never a pivot for other rows. The limit of this design: a point that uses the tolerance of a
-*short* decimal row with continuous columns is covered by each deduction from one row, but not through a chain of substitutions.
+bounds and cuts, and are never a pivot for other rows.
+
+That was not enough. With sides moved by 1e-10 to 1e-4, presolve called 152 of 30,000 models infeasible that the check
+accepts, mostly through the tolerance of a bound times a large coefficient. So columns can be *sensitive*, and then all
+their rows count as rounded.
+
+| Rule for sensitive columns | Result |
+|---|---|
+| All continuous columns of a problem with up to 5,000 nonzeros and any fraction; all of them to confirm infeasibility | Presolve is wrong on 0 of the 30,000. Padded beyond that size, 11 of about 1,300 nearly feasible models were still called infeasible or got a worse optimum. |
+| Also columns in a row with a rounded side, or with coefficients that differ 500-fold | 3 of the 1,300 infeasible. `traininstance6` and `radiationm18-12-05` kept twice their rows. |
+| The 500-fold rule only on fractional data (chosen) | It does not apply to integer data, such as that of those two models. |
+
+The limit that remains: in a larger model, presolve eliminates continuous columns that are not sensitive, and the search does not
+know the tolerance that they had. Only a point that needs that tolerance, and is not exactly feasible, can be lost.
 
 ## What each part gains
 
@@ -39,10 +51,11 @@ Scaling small rows up was removed, because it tightened their tolerance. The LP 
 
 ## Cost
 
-Of 116 public models, 106 presolve to the same size. Eight keep up to 3% more rows or columns; `milo-v12-6-r2-40-1` keeps 12% more
+Before the sensitive columns: of 116 public models, 106 presolve to the same size. Eight keep up to 3% more rows or columns; `milo-v12-6-r2-40-1` keeps 12% more
 rows and `supportcase26` 9%. The gap that root cuts close, summed over the tuning models, went from 1,374 to 1,378 points.
 
 ## Wrong guesses
 
 - A row of one continuous column looked safe to turn into a bound. With a coefficient below 1 that tightens its tolerance.
 - Coefficient tightening preserves a row's violation, unless a continuous column is beyond a rounded bound such as 1.333333.
+  The new coefficient now includes that tolerance. Subtracting it from the side as well cut off tight points.

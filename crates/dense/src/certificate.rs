@@ -115,7 +115,8 @@ impl Certificate {
     /// Returns how far a point that uses the tolerance of rounded rows can lie below the last bound.
     #[inline(always)]
     pub fn compute_objective_gain(&self, model: &LocalModel) -> f64 {
-        model.objective_unit * self.sum_tolerances(model, |tolerance| tolerance.for_bound)
+        model.bound_gain
+            + model.objective_unit * self.sum_tolerances(model, |tolerance| tolerance.for_bound)
     }
 
     #[inline(always)]

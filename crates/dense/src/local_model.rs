@@ -123,6 +123,8 @@ pub struct LocalModel {
     pub tolerances: Vec<LocalTolerance>,
     /// Whether any row has a tolerance.
     pub has_tolerance: bool,
+    /// See [`RoundedRows::bound_gain`].
+    pub bound_gain: f64,
     /// Row-major, each row padded like `costs`. No entry exceeds 1 in absolute value.
     pub matrix: ColumnValues,
     /// No cost exceeds 1 in absolute value.
@@ -170,6 +172,7 @@ impl LocalModel {
         self.nominal_sides.clear();
         self.tolerances.clear();
         self.has_tolerance = false;
+        self.bound_gain = rounded_rows.bound_gain;
         self.matrix.0.clear();
         (0..problem.row_count())
             .try_for_each(|row| self.append_row(problem, row, rounded_rows, bounds))

@@ -327,7 +327,8 @@ impl NodeSolver {
                     } else if !is_optimal && tolerance == CANDIDATE_PRIMAL_TOLERANCE {
                         break;
                     } else if !is_optimal || has_drifted(frame, model, bound, threshold) {
-                        return NodeOutcome::Failed(bound);
+                        let gain = self.certificate.compute_objective_gain(model);
+                        return NodeOutcome::Failed(bound.cover_tolerance(gain, threshold));
                     } else if let Some(outcome) =
                         self.split_node(simd, frame, model, bound, threshold)
                     {

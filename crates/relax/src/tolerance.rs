@@ -1,7 +1,7 @@
 //! The feasibility tolerance as certificates have to cover it (`docs/guarantees.md`).
 
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, is_integer};
-use shunter_propagate::RowTolerance;
+use shunter_propagate::{RowTolerance, find_sensitive_columns};
 
 use crate::CertifiedBound;
 
@@ -46,13 +46,20 @@ pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
 pub struct RoundedRows {
     /// Empty if no row has rounded data.
     tolerances: std::sync::Arc<[f64]>,
+    /// What the objective gains directly from the bound tolerance of the sensitive columns.
+    pub bound_gain: f64,
 }
 
 impl RoundedRows {
     pub fn new(problem: &Problem) -> Self {
         let rows = RowTolerance::compute_all(problem);
         let count = rows.iter().rposition(|row| row.has_rounded_data).map_or(0, |row| row + 1);
-        Self { tolerances: rows[..count].iter().map(|row| row.get_carried_value()).collect() }
+        let costs = problem.objective.iter().zip(find_sensitive_columns(problem));
+        let cost_weight: f64 = costs.filter(|entry| entry.1).map(|entry| entry.0.abs()).sum();
+        Self {
+            bound_gain: FEASIBILITY_TOLERANCE * cost_weight,
+            tolerances: rows[..count].iter().map(|row| row.get_carried_value()).collect(),
+        }
     }
 
     #[inline]
@@ -62,7 +69,9 @@ impl RoundedRows {
 
     /// Returns how far a point that uses these tolerances can lie below the bound of `row_duals`.
     pub fn compute_objective_gain(&self, row_duals: &[f64]) -> f64 {
-        self.tolerances.iter().zip(row_duals).map(|(tolerance, dual)| tolerance * dual.abs()).sum()
+        let gains =
+            self.tolerances.iter().zip(row_duals).map(|(tolerance, dual)| tolerance * dual.abs());
+        self.bound_gain + gains.sum::<f64>()
     }
 }
 
