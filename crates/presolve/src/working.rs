@@ -314,6 +314,7 @@ impl<'a> WorkingProblem<'a> {
     ) {
         self.rows.push(Row::new(lower, upper));
         self.is_row_active.push(true);
+        self.is_row_dirty.push(true);
         self.original_rows.push(self.original_rows[source]);
         entries
             .for_each(|(column, value)| self.set_coefficient(self.rows.len() - 1, column, value));
