@@ -17,25 +17,27 @@ pub fn has_row_tolerance(problem: &Problem, row: usize) -> bool {
 
 /// Returns `problem` with each side and bound that has a tolerance moved outward by `amount`.
 pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
-    let shift_values = |values: &[f64], shift: f64, has_tolerance: &dyn Fn(usize) -> bool| {
-        let values = values.iter().enumerate();
-        // Above 1e10, `shift` is less than the rounding error that the check also allows.
-        let shift_value = |value: f64| match value + shift {
-            shifted if shifted != value || value.is_infinite() || amount < 5e-7 => shifted,
-            _ if shift > 0.0 => value.next_up(),
-            _ => value.next_down(),
-        };
-        values
-            .map(|(index, &value)| if has_tolerance(index) { shift_value(value) } else { value })
+    let shift_bounds = |bounds: &[f64], shift: f64| {
+        let entries = bounds.iter().zip(&*problem.is_integer);
+        entries
+            .map(|(&bound, &is_integer)| if is_integer { bound } else { bound + shift })
             .collect()
     };
-    let is_continuous = |column: usize| !problem.is_integer[column];
-    let has_tolerance = |row: usize| has_row_tolerance(problem, row);
+    let shift_sides = |sides: &[f64], shift: f64| {
+        let shift_side = |(row, &side): (usize, &f64)| match side + shift {
+            _ if side.is_infinite() || !has_row_tolerance(problem, row) => side,
+            shifted if shifted != side || amount < FARKAS_TOLERANCE => shifted,
+            // Above 1e10, `shift` is less than the rounding error that the check also allows.
+            _ if shift > 0.0 => side.next_up(),
+            _ => side.next_down(),
+        };
+        sides.iter().enumerate().map(shift_side).collect()
+    };
     Problem {
-        column_lower: shift_values(&problem.column_lower, -amount, &is_continuous),
-        column_upper: shift_values(&problem.column_upper, amount, &is_continuous),
-        row_lower: shift_values(&problem.row_lower, -amount, &has_tolerance),
-        row_upper: shift_values(&problem.row_upper, amount, &has_tolerance),
+        column_lower: shift_bounds(&problem.column_lower, -amount),
+        column_upper: shift_bounds(&problem.column_upper, amount),
+        row_lower: shift_sides(&problem.row_lower, -amount),
+        row_upper: shift_sides(&problem.row_upper, amount),
         ..problem.clone()
     }
 }

@@ -29,7 +29,10 @@ pub(crate) fn resolve_undercut(
     {
         return Some((objective, values));
     }
-    if problem.nonzero_count() <= MAX_EXACT_NONZERO_COUNT {
+    // Refusing the only solution would end the job as infeasible.
+    if problem.nonzero_count() <= MAX_EXACT_NONZERO_COUNT
+        || shared.lock_state().incumbent_objective.is_none()
+    {
         let (fixed, should_stop) = (fix_integer_columns(problem, &values), || stop.load(Relaxed));
         match solve_exactly(&fixed, &should_stop) {
             ExactResult::Optimal(mut values) => {
