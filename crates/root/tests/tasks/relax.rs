@@ -61,6 +61,45 @@ fn rounds_raise_the_bound_and_never_pass_the_optimum() {
 }
 
 #[test]
+fn cuts_of_several_regions_keep_the_optimum_and_close_most_of_the_gap() {
+    let blocks = Vec::from_iter(
+        (0..20)
+            .map(generate_packing_problem)
+            .map(|block| (solve_by_enumeration(&block).into_optimum().unwrap().values, block)),
+    );
+    let (mut builder, mut witness) = (ProblemBuilder::default(), Vec::new());
+    for (values, block) in blocks.iter().cycle().take(700) {
+        block.objective.iter().for_each(|&cost| _ = builder.add_column(cost, 0.0, 1.0, true));
+        for row in 0..block.row_count() {
+            let entries =
+                block.get_row(row).iter().map(|(column, value)| (witness.len() + column, value));
+            builder.add_row(block.row_lower[row], block.row_upper[row], entries);
+        }
+        witness.extend(values);
+    }
+    let presolved = presolve_problem(&builder.build()).unwrap();
+    assert!(presolved.problem.row_count() > 4000, "the problem fits one region");
+    let (mut process, optimum) =
+        (Process::new(&presolved, true), presolved.problem.compute_objective(&witness));
+    process.run_tasks(1);
+    let first_gap = optimum - process.context.bound.get();
+    while optimum - process.context.bound.get() > 0.4 * first_gap {
+        assert_eq!(process.relax.get_demand(), 1, "the rounds have stalled");
+        process.run_tasks(1);
+        let relaxation = &process.job.get_relaxation().unwrap().problem;
+        for row in 0..relaxation.row_count() {
+            let terms =
+                relaxation.get_row(row).iter().map(|(column, value)| value * witness[column]);
+            assert!(
+                terms.sum::<f64>() <= relaxation.row_upper[row] + 1e-9,
+                "row {row} excludes the optimum"
+            );
+        }
+    }
+    assert!(process.context.bound.get() <= optimum);
+}
+
+#[test]
 fn follower_decodes_a_state_and_continues_it_as_the_combiner() {
     let presolved = generate_presolved(RAIL_ARGUMENTS);
     let ((problem, state), mut process) =
