@@ -10,9 +10,10 @@ use shunter_model::{Problem, SparseMatrix, SparseVector};
 use crate::evaluation::{Point, fill_values, sum_over};
 use crate::executor::Executor;
 
-/// A variable that did not move counts as having moved this share of its magnitude in a dive, and
-/// twice as much in the relaxation, where new cuts move other variables in each round.
+/// A variable that did not move counts as having moved this share of its magnitude.
 pub const MOVEMENT_FLOOR: f64 = 0.3;
+/// The same once the rows have changed, because new cuts move other variables in each round.
+const WARM_MOVEMENT_FLOOR: f64 = 0.6;
 
 /// A magnitude stays within this factor of its initial value.
 pub const ADAPTATION_RANGE: f64 = 3e3;
@@ -77,7 +78,7 @@ impl Side {
 
     /// Moves each magnitude halfway, geometrically, to its share of the movement from `old` to `new`.
     /// The overall size of the movement is left to the primal weight.
-    fn adapt(&mut self, executor: &Executor, old: &[f64], new: &[f64]) {
+    fn adapt(&mut self, executor: &Executor, old: &[f64], new: &[f64], floor: f64) {
         let [moved, expected] = sum_over(executor, &mut self.magnitudes, |k, magnitude| {
             [new[k] - old[k], *magnitude].map(|distance| distance * distance / self.steps[k])
         });
@@ -88,7 +89,7 @@ impl Side {
         let decayed = if self.movement.is_finite() { MOVEMENT_DECAY * self.movement } else { 0.0 };
         self.movement = unit.max(decayed);
         sum_over(executor, &mut self.magnitudes, |k, magnitude| {
-            let (ratio, floor) = ((new[k] - old[k]) / (unit * *magnitude), 2.0 * MOVEMENT_FLOOR);
+            let ratio = (new[k] - old[k]) / (unit * *magnitude);
             let factor = ((ratio * ratio + floor * floor) / (1.0 + floor * floor)).sqrt().sqrt();
             let initial = self.initial_magnitudes[k];
             *magnitude =
@@ -102,13 +103,14 @@ impl Side {
 pub struct Preconditioner {
     pub columns: Side,
     pub rows: Side,
+    movement_floor: f64,
 }
 
 impl Preconditioner {
     pub fn new(problem: &Problem) -> Self {
         let rows = Side::new(&problem.rows, |_| 1.0);
         let columns = Side::new(&problem.columns, |row| rows.magnitudes[row]);
-        let mut preconditioner = Self { columns, rows };
+        let mut preconditioner = Self { columns, rows, movement_floor: MOVEMENT_FLOOR };
         preconditioner.compute_steps(&Executor::default(), problem);
         preconditioner
     }
@@ -119,8 +121,8 @@ impl Preconditioner {
     }
 
     pub fn adapt(&mut self, executor: &Executor, problem: &Problem, old: &Point, new: &Point) {
-        self.columns.adapt(executor, &old.primal, &new.primal);
-        self.rows.adapt(executor, &old.duals, &new.duals);
+        self.columns.adapt(executor, &old.primal, &new.primal, self.movement_floor);
+        self.rows.adapt(executor, &old.duals, &new.duals, self.movement_floor);
         self.compute_steps(executor, problem);
     }
 
@@ -132,6 +134,7 @@ impl Preconditioner {
         problem: &Problem,
         old_rows: &[Option<usize>],
     ) {
+        self.movement_floor = WARM_MOVEMENT_FLOOR;
         let mut magnitudes = vec![0.0; old_rows.len()];
         fill_values(executor, &mut magnitudes, |row| match old_rows[row] {
             Some(old_row) => self.rows.initial_magnitudes[old_row],

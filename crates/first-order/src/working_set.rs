@@ -57,7 +57,7 @@ impl Screening<'_> {
 
     /// Returns a new set if one is due. `error` is the fixed-point error within `current`.
     pub fn propose_working_set(&self, current: &WorkingSet, error: f64) -> Option<WorkingSet> {
-        let Preconditioner { columns, rows } = self.preconditioner;
+        let Preconditioner { columns, rows, .. } = self.preconditioner;
         let set = WorkingSet {
             columns: self.select_vectors(columns, rows, |column| self.get_column_margin(column)),
             rows: self.select_vectors(rows, columns, |row| self.get_row_margin(row)),
@@ -87,7 +87,7 @@ impl Screening<'_> {
 
     /// Returns what the vectors outside `set` add to the fixed-point error.
     pub fn measure_omitted_error(&self, set: &WorkingSet) -> f64 {
-        let Preconditioner { columns, rows } = self.preconditioner;
+        let Preconditioner { columns, rows, .. } = self.preconditioner;
         let column_error =
             self.sum_errors(&set.columns, columns, |column| self.get_column_margin(column));
         let row_error = self.sum_errors(&set.rows, rows, |row| self.get_row_margin(row));
