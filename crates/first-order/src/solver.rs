@@ -21,7 +21,9 @@ const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
 
 /// Certification runs on one thread, so it waits until the iteration count has grown by this share.
 const CERTIFICATION_GROWTH: f64 = 0.15;
-/// That count includes at most this many iterations of earlier runs.
+/// It also waits one batch for each thread that it stalls, up to this many.
+const MAX_CERTIFICATION_BATCHES: u64 = 7;
+/// The iteration count includes at most this many iterations of earlier runs.
 const WARM_ITERATION_LIMIT: u64 = 20_000;
 
 /// A warm start counts as having run for this long, so that its first epochs are not tiny.
@@ -282,7 +284,7 @@ impl FirstOrderSolver {
             let count = used_count + first_iteration.min(WARM_ITERATION_LIMIT);
             used_count
                 + (CERTIFICATION_GROWTH * count as f64) as u64
-                + BATCH_SIZE * (1 + options.thread_count as u64)
+                + BATCH_SIZE * (1 + options.thread_count as u64).min(MAX_CERTIFICATION_BATCHES)
         };
         let mut next_certification = schedule_certification(0);
         let mut is_interrupted = false;
