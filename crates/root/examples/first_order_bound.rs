@@ -103,23 +103,5 @@ fn main() -> Result<(), Box<dyn Error>> {
             relaxation.problem.nonzero_count(),
         );
     }
-    use shunter_first_order::*;
-    let r = job.get_relaxation().unwrap();
-    let p = &r.problem;
-    let mut s = FirstOrderSolver::new(p);
-    s.set_iterate(&r.values, &r.duals);
-    let run = |s: &mut FirstOrderSolver, n: u64| { s.run(&RunOptions { thread_count, iteration_limit: n, tolerance: 0.0, should_stop: None }, |_| {}); s.certify().get_value() };
-    let base = run(&mut s, 20000);
-    let control = run(&mut s.clone(), 3000) - base;
-    let x = s.get_primal_values().to_vec();
-    let mut c: Vec<usize> = (0..x.len()).filter(|&j| p.is_integer[j]).collect();
-    let key = |j: usize| (x[j] - x[j].round()).abs() * (1.0 + p.objective[j].abs()) * (1.0 + x[j].abs()).sqrt();
-    c.sort_by(|&a, &b| key(b).total_cmp(&key(a)));
-    let (t, mut out) = (Instant::now(), vec![]);
-    for &j in &c[..6] {
-        let g = [(p.column_lower[j], x[j].floor()), (x[j].ceil(), p.column_upper[j])].map(|(l, u)| { let mut s = s.clone(); s.set_column_bounds(j, l, u); (run(&mut s, 300) - base, run(&mut s, 2700) - base) });
-        out.push(format!("x={:.1}: {:.0}/{:.0}", x[j], g[0].0.min(g[1].0), g[0].1.min(g[1].1)));
-    }
-    println!("{path} base {base:.0} control {control:.0} child {:.1?} {out:?}", t.elapsed() / 12);
     Ok(())
 }
