@@ -6,6 +6,7 @@
 
 use std::{
     cell::Cell,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -46,7 +47,8 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     let thread_count = shared.thread_count.min(THREAD_LIMIT);
     let work = problem.nonzero_count() * THREAD_LIMIT / thread_count;
     let deadline = Instant::now() + BASE_DURATION + DURATION_PER_NONZERO.mul_f64(work as f64);
-    let should_stop = || context.should_stop() || Instant::now() > deadline;
+    // A preemption would close the root without the rows.
+    let should_stop = || shared.signals.is_finished.load(Relaxed) || Instant::now() > deadline;
     if let Some(Conflict { rows, is_certified }) =
         find_conflict(problem, thread_count, &should_stop)
     {
