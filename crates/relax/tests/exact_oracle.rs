@@ -51,10 +51,10 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             let objective = simplex.get_objective_value();
             target = target.min(objective - 1e-6f64.max(1e-9 * objective.abs()));
             // If a ray does not cover the tolerance, one row takes the violation of all its rows.
-            assert!(
-                optimum == f64::INFINITY || is_within_tolerance(&simplex),
-                "seed {seed}: infeasible point"
-            );
+            if !is_within_tolerance(&simplex) {
+                assert_eq!(optimum, f64::INFINITY, "seed {seed}: infeasible point");
+                inexact_seeds.push((seed, status, optimum, certificate.bound));
+            }
         }
         if !simplex.certify(target).bound.reaches(target)
             || (is_unbounded && status != LpStatus::Unbounded)

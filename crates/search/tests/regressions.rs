@@ -87,3 +87,15 @@ fn contradicting_residues_of_free_integers_are_infeasible() {
 fn integer_bounds_of_2e9_are_not_enumerated() {
     assert_optimum(&read_problem("large_integer_bounds.lp"), 0.0, 1e-9);
 }
+
+/// With an idle thread, the dense engine passes on the leaf that it gave up on before its task ends.
+#[test]
+fn shared_unsolvable_leaf_goes_to_the_general_engine() {
+    let problem = read_problem("shared_unsolvable_leaf.lp");
+    for seed in 0..200 {
+        let result =
+            solve(&problem, &SolveOptions { thread_count: 2, seed, ..SolveOptions::default() });
+        assert_eq!(result.status, SolveStatus::Optimal, "seed {seed}");
+        assert!((result.objective.unwrap() + 20_902.06).abs() < 1e-3, "{result:?}");
+    }
+}

@@ -14,7 +14,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_defects::Defect;
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_task::TaskKind;
-use shunter_tree::{Exploration, Statistics, Subtree, SubtreeNode, TaskId};
+use shunter_tree::{Exploration, Hint, Statistics, Subtree, SubtreeNode, TaskId};
 
 use super::{
     Shared,
@@ -61,6 +61,8 @@ pub(crate) struct ThreadContext<'a> {
     pub random: Xoshiro256PlusPlus,
     /// Maps submitted solutions to the presolved columns. `None` is the identity.
     pub columns: Option<Arc<Restriction>>,
+    /// Set while another engine can take the leaves that the running one gives up on.
+    pub fallback_hint: Option<Hint>,
     /// What the thread's gains are credited to.
     pub kind: TaskKind,
     /// A heuristic seeks every improvement, even if the gap lets the tree ignore it.
@@ -92,6 +94,7 @@ impl<'a> ThreadContext<'a> {
             shared,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             columns: None,
+            fallback_hint: None,
             kind: TaskKind::Tree,
             is_in_heuristic: false,
             job_started_at: None,
@@ -116,6 +119,14 @@ impl<'a> ThreadContext<'a> {
     /// Returns the work charged since the current task, job or heuristic began.
     pub fn get_work(&self) -> f64 {
         self.work
+    }
+
+    /// Gives each unsolvable leaf the [`Self::fallback_hint`] instead, if there is one.
+    pub fn redirect_unsolvable_leaves(&self, exploration: &mut Exploration) {
+        let leaves = exploration.open_leaves.iter_mut();
+        for leaf in leaves.filter(|leaf| leaf.is_unsolvable && self.fallback_hint.is_some()) {
+            (leaf.hint, leaf.is_unsolvable) = (self.fallback_hint.clone(), false);
+        }
     }
 
     /// Takes back the count of a node that the engine postponed without evaluating it.
@@ -251,6 +262,7 @@ impl SearchContext for ThreadContext<'_> {
     }
 
     fn share_work(&mut self, mut exploration: Exploration, mut retained_index: usize) {
+        self.redirect_unsolvable_leaves(&mut exploration);
         let task = self.task.as_mut().expect("only a task is asked to share");
         if shunter_defects::is_enabled(Defect::DropStolenNode) {
             (exploration, retained_index) = (close_other_leaves(&exploration, retained_index), 0);

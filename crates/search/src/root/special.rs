@@ -67,10 +67,10 @@ impl<Engine: NodeEngine> TaskEngine for EngineWithFallback<Engine> {
                 .get_or_insert_with(create_engine)
                 .explore_task(context, path, hint);
         }
+        context.fallback_hint = Some(Arc::new(NeedsDispatcher));
         let mut exploration = self.special.explore_task(context, path, hint);
-        for leaf in exploration.open_leaves.iter_mut().filter(|leaf| leaf.is_unsolvable) {
-            (leaf.hint, leaf.is_unsolvable) = (Some(Arc::new(NeedsDispatcher) as Hint), false);
-        }
+        context.redirect_unsolvable_leaves(&mut exploration);
+        context.fallback_hint = None;
         exploration
     }
 }
