@@ -29,7 +29,7 @@ pub(super) fn select_without_lp(
     let problem = &input.presolved.problem;
     if let Some(formulation) = super::knapsack::select_engine(context, input) {
         return Some(formulation);
-    } else if has_huge_bound(problem) {
+    } else if !is_precision_sufficient(problem) {
         return None;
     } else if is_suitable_without_cuts(problem) {
         // The sparse root decides whether a problem without a finite bound is unbounded.
@@ -52,6 +52,16 @@ pub(super) fn select_without_lp(
     let work_limit = if is_sub_mip { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
     (attempt_proof(context, problem, work_limit)? == CertifiedBound::INFEASIBLE)
         .then(|| create_dense_formulation(problem, input, None))
+}
+
+/// Times a large coefficient, the tolerance of a continuous bound decides feasibility, and single
+/// precision cannot resolve it.
+fn is_precision_sufficient(problem: &Problem) -> bool {
+    let has_large_coefficient = |column: usize| {
+        !problem.is_integer[column]
+            && problem.get_column(column).values.iter().any(|value| value.abs() > 1e5)
+    };
+    !has_huge_bound(problem) && !(0..problem.column_count()).any(has_large_coefficient)
 }
 
 /// The rounding error of a dense certificate grows with the bounds, until no tie can be closed. The
@@ -92,7 +102,7 @@ pub(super) fn select_after_lp(
     root: &Arc<RootModel>,
 ) -> Option<Formulation> {
     let problem = root.relaxation.lp.get_problem();
-    (is_suitable(problem) && !has_huge_bound(problem))
+    (is_suitable(problem) && is_precision_sufficient(problem))
         .then(|| start_dense_search(context, problem, input, Some(root)))
 }
 
