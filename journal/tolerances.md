@@ -54,6 +54,12 @@ Scaling small rows up was removed, because it tightened their tolerance. The LP 
 Before the sensitive columns: of 116 public models, 106 presolve to the same size. Eight keep up to 3% more rows or columns; `milo-v12-6-r2-40-1` keeps 12% more
 rows and `supportcase26` 9%. The gap that root cuts close, summed over the tuning models, went from 1,374 to 1,378 points.
 
+## Strict inequalities
+
+Once every proof covered the tolerance, `rocI-4-11` ended as optimal at -6020303, below its known optimum of -6020203. The check
+accepts that point: the model separates `<= 0.15` from `>= 0.150001`. Refusing every point that needs the tolerance would lose the intended
+solutions of rounded data. So only models with a side of that form refuse them, and only once they have a solution.
+
 ## Wrong guesses
 
 - A row of one continuous column looked safe to turn into a bound. With a coefficient below 1 that tightens its tolerance.

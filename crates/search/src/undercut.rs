@@ -22,6 +22,9 @@ pub(crate) fn resolve_undercut(
     values: Vec<f64>,
 ) -> Option<(f64, Vec<f64>)> {
     let (problem, stop) = (&shared.original, &shared.signals.is_finished);
+    if shared.settings.sub_mip_depth == 0 && breaks_strict_inequality(shared, objective, &values) {
+        return None;
+    }
     let (root_bound, leaf_bound) = get_bounds(shared);
     if shared.settings.sub_mip_depth > 0
         || !is_bound_undercut(leaf_bound, objective)
@@ -58,6 +61,38 @@ pub(crate) fn resolve_undercut(
     let is_accurate = problem.compute_largest_violation(&values) <= NEGLIGIBLE_VIOLATION;
     let bound = if is_accurate { root_bound } else { leaf_bound };
     (!is_bound_undercut(bound, objective)).then_some((objective, values))
+}
+
+/// Returns whether `side` is a short decimal plus or minus 1e-6, such as 0.150001. That is how a
+/// modeller writes a strict inequality.
+fn is_strict_side(side: f64) -> bool {
+    let thousandths = 1e3 * side;
+    ((thousandths - thousandths.round()).abs() - 1e-3).abs() < 1e-6
+}
+
+/// Returns whether the point improves on the incumbent only through the tolerance, in a model whose
+/// strict inequalities that tolerance would undo.
+fn breaks_strict_inequality(shared: &Shared, objective: f64, values: &[f64]) -> bool {
+    /// A smaller violation may be a rounding error, so it is decided in exact arithmetic.
+    const CLEAR_VIOLATION: f64 = 9e-8;
+    let (problem, stop) = (&shared.original, &shared.signals.is_finished);
+    let is_improving = shared.lock_state().incumbent_objective.is_some_and(|best| objective < best);
+    if !is_improving
+        || !problem.is_integer.contains(&false)
+        || !problem.row_lower.iter().chain(&*problem.row_upper).any(|&side| is_strict_side(side))
+        || problem.compute_largest_violation(values) <= NEGLIGIBLE_VIOLATION
+    {
+        return false;
+    }
+    let refined = refine_solution(problem, values, stop);
+    let violation =
+        problem.compute_largest_violation(refined.as_ref().map_or(values, |solution| &solution.1));
+    let is_exactly_infeasible = || {
+        solve_exactly(&fix_integer_columns(problem, values), &|| stop.load(Relaxed))
+            == ExactResult::Infeasible
+    };
+    violation > CLEAR_VIOLATION && problem.nonzero_count() > MAX_EXACT_NONZERO_COUNT
+        || violation > NEGLIGIBLE_VIOLATION && is_exactly_infeasible()
 }
 
 /// Returns the bound of the root and that of this pool's leaves. The job's bound lies between them,

@@ -23,3 +23,16 @@ fn optimum_is_that_of_the_decimal_data() {
         assert!((objective - expected).abs() <= 1e-6, "{name}: {objective}, expected {expected}");
     }
 }
+
+#[test]
+fn tolerance_does_not_undo_a_strict_inequality() {
+    let mut builder = shunter_model::ProblemBuilder::default();
+    let [first, second] = [(); 2].map(|()| builder.add_column(0.0, 0.0, 1.0, false));
+    let [is_near, is_far] = [-2.0, -3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
+    builder.add_row(f64::NEG_INFINITY, 1.15, [(first, 1.0), (second, -1.0), (is_near, 1.0)]);
+    builder.add_row(-1.849999, f64::INFINITY, [(first, 1.0), (second, -1.0), (is_far, -2.0)]);
+    let options =
+        SolveOptions { start_solution: Some(vec![Some(0.0); 4]), ..SolveOptions::default() };
+    let result = solve(&builder.build(), &options);
+    assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-3.0)));
+}
