@@ -20,11 +20,14 @@ const MAX_DEGREE: usize = 2000;
 /// A level is stable if the next one lowers the entropy of the cluster sizes by less than this.
 const STABLE_ENTROPY_LOSS: f64 = 0.1;
 const CHANCE_ENTROPY_LOSS: f64 = 0.3;
-const FRAGMENT_DENSITY_FACTOR: f64 = 2.0;
+const FRAGMENT_DENSITY_FACTOR: f64 = 1.5;
+const FRAGMENT_WEIGHT_FACTOR: f64 = 2.5;
 /// In vertices. Cuts describe smaller blocks as well, and larger ones are too hard without a natural
 /// boundary.
 const MIN_TYPICAL_SIZE: f64 = 100.0;
 const MAX_UNSTABLE_SIZE: f64 = 20_000.0;
+/// An error in the multiplier of an equation with unbounded columns can make a block unbounded.
+const RAY_LINK_WEIGHT: f32 = 3.0;
 /// The entropy of two clusters with 80% and 20% of the vertices.
 const MIN_ENTROPY: f64 = 0.5;
 /// Components with this entropy, that of 8 equal ones, are not divided further.
@@ -92,15 +95,24 @@ fn find_stable_clustering(graph: &Graph) -> Option<Clustering> {
     best.map(|(_, clustering)| merge_fragments(graph, merge_fragments(graph, clustering)))
 }
 
-/// Merges each cluster with far more links per vertex than the average into its closest neighbour.
+/// Merges each cluster with its closest neighbour if they have unusually many links, in all or per vertex.
 fn merge_fragments(graph: &Graph, clustering: Clustering) -> Clustering {
     let (quotient, sizes) = (graph.contract_clusters(&clustering), &clustering.sizes);
     let density = quotient.sum_weights() / sizes.iter().sum::<f64>();
+    let find_closest = |cluster| {
+        quotient
+            .iter_edges(cluster)
+            .max_by(|left, right| left.1.total_cmp(&right.1))
+            .map(|(other, weight)| (f64::from(weight), cluster, other))
+    };
+    let mut pairs: Vec<_> = (0..sizes.len()).filter_map(find_closest).collect();
+    pairs.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let median_weight = pairs.get(pairs.len() / 2).map_or(0.0, |pair| pair.0);
     let mut sets = DisjointSets::new(sizes.len());
-    for (cluster, size) in sizes.iter().enumerate() {
-        let closest = quotient.iter_edges(cluster).max_by(|left, right| left.1.total_cmp(&right.1));
-        if let Some((other, weight)) = closest
-            && f64::from(weight) > FRAGMENT_DENSITY_FACTOR * density * size
+    for (weight, cluster, other) in pairs {
+        if weight
+            > (FRAGMENT_DENSITY_FACTOR * density * sizes[cluster])
+                .min(FRAGMENT_WEIGHT_FACTOR * (median_weight + 1.0))
         {
             sets.merge_sets(cluster, other);
         }
@@ -198,11 +210,14 @@ impl Clustering {
 }
 
 /// An undirected graph with both directions of each edge.
+#[derive(Default)]
 struct Graph {
     starts: Vec<usize>,
     neighbours: Vec<u32>,
     weights: Vec<f32>,
     row_count: usize,
+    /// Marks the equations and the unbounded columns. It is empty in a quotient graph.
+    is_ray_prone: Vec<bool>,
 }
 
 impl Graph {
@@ -216,8 +231,13 @@ impl Graph {
         let vertices = 0..row_count + problem.column_count();
         let degrees: Vec<u32> =
             vertices.clone().map(|vertex| get_vector(vertex).0.len() as u32).collect();
-        let mut graph =
-            Self { starts: vec![0], neighbours: Vec::new(), weights: Vec::new(), row_count };
+        let is_equation =
+            (0..row_count).map(|row| (problem.row_upper[row] - problem.row_lower[row]).is_finite());
+        let is_unbounded = (0..problem.column_count()).map(|column| {
+            (problem.column_upper[column] - problem.column_lower[column]).is_infinite()
+        });
+        let is_ray_prone = is_equation.chain(is_unbounded).collect();
+        let mut graph = Self { starts: vec![0], row_count, is_ray_prone, ..Self::default() };
         for vertex in vertices {
             let (indices, offset) = get_vector(vertex);
             for neighbour in indices.iter().map(|index| index + offset) {
@@ -267,7 +287,11 @@ impl Graph {
         self.build_quotient(
             clustering,
             |vertex| degrees[vertex] > 0,
-            |vertex, other, _| 1.0 / f32::from(degrees[vertex].max(degrees[other])),
+            |vertex, other, _| {
+                let is_ray_prone = self.is_ray_prone[vertex] && self.is_ray_prone[other];
+                (if is_ray_prone { RAY_LINK_WEIGHT } else { 1.0 })
+                    / f32::from(degrees[vertex].max(degrees[other]))
+            },
         )
     }
 
@@ -284,8 +308,7 @@ impl Graph {
             .collect();
         boundary.sort_unstable();
         let mut boundary = boundary.into_iter().peekable();
-        let mut quotient =
-            Self { starts: vec![0], neighbours: Vec::new(), weights: Vec::new(), row_count: 0 };
+        let mut quotient = Self { starts: vec![0], ..Self::default() };
         let mut sums = WeightSums::new(clustering.sizes.len());
         for cluster in 0..clustering.sizes.len() as u32 {
             while let Some((_, vertex)) = boundary.next_if(|&(label, _)| label == cluster) {

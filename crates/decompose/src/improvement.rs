@@ -77,6 +77,10 @@ impl Improvement {
         if self.get_objective() < self.reference_objective - STAGNATION_GAP_FRACTION * gap {
             (self.reference_objective, self.search_count) = (self.get_objective(), 0);
         }
+        self.is_stagnant()
+    }
+
+    pub fn is_stagnant(&self) -> bool {
         self.search_count > STAGNATION_SEARCH_COUNT * self.attempt_counts.len()
     }
 
@@ -141,7 +145,8 @@ impl Improvement {
     pub fn create_search(&mut self, bundle: &Bundle) -> Option<(GroupTarget, SearchRequest, f64)> {
         let (structure, base) = (&*bundle.structure, self.best.clone()?);
         let block_count = self.random.random_range(1..=MAX_GROUP_SIZE);
-        let blocks = self.select_blocks(bundle, &base, block_count);
+        let mut blocks = self.select_blocks(bundle, &base, block_count);
+        blocks.truncate(1 + self.attempt_counts[blocks[0]] as usize);
         let is_priced = self.random.random_bool(0.5);
         let is_dropped =
             |link: usize| is_priced && structure.links[link].blocks.len() > MAX_NARROW_BLOCK_COUNT;

@@ -65,14 +65,15 @@ impl Structure {
     }
 
     /// Shrinks the multipliers that give a master column a cost that improves toward an infinite bound.
+    /// An implied bound is too far away to be of use.
     fn repair_master_costs(&self, multipliers: &mut [f64]) -> bool {
         let master = &self.master;
         let (mut local, mut has_changed) = (master.gather_multipliers(multipliers), false);
-        for column in 0..master.columns.len() {
+        for (column, &source) in master.columns.iter().enumerate() {
             let (cost, error) = master.compute_column_cost(column, &local);
-            let sign = if cost < error && master.problem.column_upper[column].is_infinite() {
+            let sign = if cost < error && self.problem.column_upper[source].is_infinite() {
                 1.0
-            } else if cost > -error && master.problem.column_lower[column].is_infinite() {
+            } else if cost > -error && self.problem.column_lower[source].is_infinite() {
                 -1.0
             } else {
                 continue;

@@ -37,7 +37,7 @@ impl Combiner {
     }
 
     /// Returns by how much further pricing and a new evaluation are expected to raise the bound.
-    fn forecast_multiplier_gain(&self) -> f64 {
+    pub(super) fn forecast_multiplier_gain(&self) -> f64 {
         self.estimates.multiplier_gain + FORECAST_ROUND_COUNT * self.pricing.state.round_gain
     }
 
@@ -45,9 +45,9 @@ impl Combiner {
         self.estimates.closed_fraction < EASY_FRACTION * self.estimates.result_fraction
     }
 
-    fn is_sample_stronger(&self) -> bool {
+    fn is_sample_above(&self, other_bound: f64) -> bool {
         let Estimates { bound, multiplier_gain, is_tractable, .. } = self.estimates;
-        let lead = bound + multiplier_gain - self.get_job_bound();
+        let lead = bound + multiplier_gain - other_bound;
         self.bounding.is_sampling() && is_tractable && lead > SIGNIFICANT_FRACTION * self.get_gap()
     }
 
@@ -55,13 +55,20 @@ impl Combiner {
         let (gap, job_bound) = (self.get_gap(), self.get_job_bound());
         let tree_gain = if self.estimates.is_tractable { TREE_GAIN_FRACTION * gap } else { 0.0 };
         let forecast = self.estimates.bound + self.forecast_multiplier_gain() + tree_gain;
+        // The gain over a root that is still rising can be repeated on its later cuts.
+        let has_newer_root = !self.job.get_assignment().has_tree
+            && self.job.get_relaxation().is_some_and(|root| self.has_root_advanced(&root));
+        let reference_bound =
+            if has_newer_root { self.bundle.structure.cuts.root_bound } else { job_bound };
         if self.has_raised_bound
             && self.bounding.best_bound >= job_bound - SIGNIFICANT_FRACTION * gap
         {
             Rating::Strongest
-        } else if self.is_sample_stronger() {
+        } else if self.is_sample_above(reference_bound) {
             Rating::SampleStronger
-        } else if forecast > job_bound + SIGNIFICANT_FRACTION * gap {
+        } else if forecast > job_bound + SIGNIFICANT_FRACTION * gap
+            || (has_newer_root && self.estimates.is_tractable)
+        {
             Rating::ForecastStronger
         } else {
             Rating::Weaker
@@ -93,7 +100,7 @@ impl Combiner {
             && !self.bounding.is_sampling()
             && estimates.open_gap + self.forecast_multiplier_gain() < MERGE_FRACTION * gap;
         let advanced = relaxation.filter(|relaxation| self.has_root_advanced(relaxation));
-        let is_sample_passed = self.is_sample_stronger() && advanced.is_none();
+        let is_sample_passed = self.is_sample_above(job_bound) && advanced.is_none();
         if is_pass_complete || is_sample_passed {
             self.budget.set_rating(rating, estimates.pass_seconds);
         }

@@ -171,10 +171,15 @@ impl Combiner {
             1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 1.0),
             _ => 1.0,
         };
+        let is_stagnant = self.improvement.is_stagnant();
+        let dual_gap = self.estimates.open_gap + self.forecast_multiplier_gain();
+        let is_primal_gap_dominant = !is_stagnant && 3.0 * dual_gap < self.get_gap();
         let compute_load = |(kind, count): (Kind, &f64)| {
             let weight = match kind {
                 Kind::Pricing => 1.0,
                 Kind::Proof => open_fraction,
+                Kind::Group if is_primal_gap_dominant => 2.0,
+                Kind::Master if is_primal_gap_dominant => 0.5,
                 Kind::Group | Kind::Master => SOLUTION_WEIGHT,
             };
             (kind, (count + 0.1) / weight)
@@ -183,6 +188,7 @@ impl Combiner {
             let loads = counts.iter().map(compute_load).filter(|(_, load)| load.is_finite());
             let (kind, _) = loads.min_by(|left, right| left.1.total_cmp(&right.1))?;
             let is_capped = kind == Kind::Group
+                && !is_primal_gap_dominant
                 && counts[kind] >= MAX_GROUP_SHARE * self.get_thread_count() as f64;
             if !is_capped && let Some(request) = self.create_request(kind, is_local) {
                 counts[kind] += 1.0;
