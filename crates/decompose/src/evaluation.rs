@@ -23,8 +23,12 @@ const CHECKPOINT_SECONDS: f64 = 12.0;
 /// A part that reaches this limit keeps its bound. An unbounded block does so at once.
 const MAX_TIME_LIMIT_SECONDS: f64 = 3600.0;
 /// Each part repeats the root of its block, so it has at least this many leaves.
-const MIN_LEAF_COUNT: usize = 4;
-const MAX_SPLIT_COUNT: usize = 4;
+const MIN_LEAF_COUNT: usize = 2;
+const MAX_SPLIT_COUNT: usize = 6;
+/// A task with fewer new nodes has spent most of its time on the root.
+const MIN_NODE_COUNT: usize = 32;
+/// A block whose tree has more nodes is tractable.
+const TRACTABLE_NODE_COUNT: usize = 4;
 
 /// The leaves of a block that one task searches.
 #[derive(Clone, Serialize, Deserialize)]
@@ -127,7 +131,7 @@ impl BlockProof {
     ) {
         let bound = part.bound.max(result.bound);
         self.is_tractable |= (result.remainder.iter())
-            .all(|region| region.tree.subtree.nodes().len() > MIN_LEAF_COUNT);
+            .all(|region| region.tree.subtree.nodes().len() > TRACTABLE_NODE_COUNT);
         let Some(Region { tree, scaling }) =
             result.remainder.filter(|_| part.time_limit_seconds < MAX_TIME_LIMIT_SECONDS)
         else {
@@ -138,12 +142,14 @@ impl BlockProof {
         self.closed_bound = self.closed_bound.min(convert_bound(tree.cutoff));
         let previous_size = part.region.map_or(1, |region| region.tree.subtree.nodes().len());
         let mut time_limit_seconds = time_factor * part.time_limit_seconds;
-        if tree.subtree.nodes().len().abs_diff(previous_size) > 8 * MIN_LEAF_COUNT {
+        if tree.subtree.nodes().len().abs_diff(previous_size) > MIN_NODE_COUNT {
             time_limit_seconds =
                 time_limit_seconds.min(CHECKPOINT_SECONDS.max(part.time_limit_seconds));
         }
-        let subtrees = split_subtree(&tree.subtree, split_count);
-        if subtrees.len() > 2 {
+        let has_changed = tree.subtree.nodes().len() != previous_size;
+        let subtrees = split_subtree(&tree.subtree, if has_changed { split_count } else { 1 });
+        // While threads are free, a short limit leads to the next split sooner.
+        if subtrees.len() > 1 {
             time_limit_seconds = part.time_limit_seconds;
         }
         for (leaf_bound, subtree) in subtrees {
