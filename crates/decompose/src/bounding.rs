@@ -34,6 +34,8 @@ pub(crate) struct Bounding {
     pass_seconds: f64,
     /// Whether the evaluation only repeats its predecessor with tighter tolerances.
     is_repetition: bool,
+    /// The best multipliers of a complete pass, and the generation of the latest such pass.
+    anchor: Option<(Vec<f64>, u64)>,
 }
 
 /// Uncertified figures, for decisions only.
@@ -65,6 +67,7 @@ impl Bounding {
             first_pass_seconds: 0.0,
             pass_seconds: 0.0,
             is_repetition: false,
+            anchor: None,
         }
     }
 
@@ -147,6 +150,32 @@ impl Bounding {
         value + gain * total_size / sample_size
     }
 
+    /// Heuristic pricing overrates multipliers. Once for each complete pass, this returns those of an
+    /// earlier pass if they have turned out better.
+    pub fn check_multipliers(&mut self, bundle: &Bundle) -> Option<Vec<f64>> {
+        let Evaluation { generation, ref multipliers, .. } = self.evaluation;
+        if self.is_sampling() {
+            return None;
+        }
+        let (anchor, checked_generation) =
+            self.anchor.get_or_insert_with(|| (multipliers.clone(), generation));
+        if std::mem::replace(checked_generation, generation) == generation {
+            None
+        } else if bundle.compute_model_value(anchor) > bundle.compute_model_value(multipliers) {
+            Some(anchor.clone())
+        } else {
+            anchor.clone_from(multipliers);
+            None
+        }
+    }
+
+    /// Starts an evaluation for the new partition of `bundle`.
+    pub fn change_partition(&mut self, bundle: &Bundle) {
+        self.start_evaluation(bundle);
+        self.evaluation.release_all_parts();
+        self.anchor = None;
+    }
+
     /// Returns whether the centre should replace the multipliers of the evaluation.
     pub fn is_evaluation_due(&self, estimates: &Estimates, gap: f64, is_converged: bool) -> bool {
         let Estimates { result_fraction, multiplier_gain, open_gap, .. } = *estimates;
@@ -168,7 +197,6 @@ impl Bounding {
                 && effort * multiplier_gain > JOB_GAP_FRACTION * gap)
     }
 
-    /// `bundle` can belong to a new partition.
     pub fn start_evaluation(&mut self, bundle: &Bundle) {
         let previous = &self.evaluation;
         let open_count = previous.proofs.iter().filter(|proof| !proof.is_closed()).count();

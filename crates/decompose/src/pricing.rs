@@ -32,6 +32,7 @@ const REFERENCE_COUNT: usize = 5;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PricingState {
     step_fraction: f64,
+    max_step_fraction: f64,
     size: NeighbourhoodSize,
     /// A moving average of the gain per round.
     pub round_gain: f64,
@@ -41,7 +42,13 @@ pub(crate) struct PricingState {
 impl Default for PricingState {
     fn default() -> Self {
         let size = NeighbourhoodSize::default();
-        Self { step_fraction: INITIAL_STEP_FRACTION, size, round_gain: 0.0, round_count: 0 }
+        Self {
+            step_fraction: INITIAL_STEP_FRACTION,
+            max_step_fraction: STEP_FRACTION_RANGE.1,
+            size,
+            round_gain: 0.0,
+            round_count: 0,
+        }
     }
 }
 
@@ -98,6 +105,15 @@ impl Pricing {
         self.is_converged = self.is_converged
             && bundle.compute_model_value(&bundle.centre)
                 >= self.converged_value - MIN_GAIN_FRACTION * gap;
+    }
+
+    /// Abandons the round, and lowers the limit of the step size.
+    pub fn restart_with_shorter_steps(&mut self) {
+        let state = &mut self.state;
+        state.scale_step(0.25);
+        (state.max_step_fraction, state.round_gain) = (2.0 * state.step_fraction, 0.0);
+        state.round_count += 1;
+        (self.round, self.is_converged) = (None, false);
     }
 
     /// Ends a complete round, and works on the master of the next one. `gap` is that of the job.
@@ -221,7 +237,7 @@ impl Pricing {
 
 impl PricingState {
     fn scale_step(&mut self, factor: f64) {
-        let (min_fraction, max_fraction) = STEP_FRACTION_RANGE;
-        self.step_fraction = (factor * self.step_fraction).clamp(min_fraction, max_fraction);
+        self.step_fraction =
+            (factor * self.step_fraction).clamp(STEP_FRACTION_RANGE.0, self.max_step_fraction);
     }
 }

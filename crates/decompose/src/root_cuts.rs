@@ -27,11 +27,16 @@ pub(crate) struct RootCuts {
     pub objective_limit: f64,
     /// The bound of their relaxation, for decisions only.
     pub root_bound: f64,
+    pub round_count: usize,
 }
 
 impl RootCuts {
-    pub const NONE: Self =
-        Self { rows: Vec::new(), objective_limit: f64::INFINITY, root_bound: f64::NEG_INFINITY };
+    pub const NONE: Self = Self {
+        rows: Vec::new(),
+        objective_limit: f64::INFINITY,
+        root_bound: f64::NEG_INFINITY,
+        round_count: 0,
+    };
 
     /// Also returns the dual of each row of [`Self::iter_rows`]. It takes no cuts whose objective limit
     /// could keep the bound below `incumbent_objective`.
@@ -59,7 +64,15 @@ impl RootCuts {
                 duals.push(relaxation.duals[row]);
             }
         }
-        (Self { rows, objective_limit, root_bound: relaxation.bound }, duals)
+        (
+            Self {
+                rows,
+                objective_limit,
+                root_bound: relaxation.bound,
+                round_count: relaxation.round_count,
+            },
+            duals,
+        )
     }
 
     /// Iterates over the rows of `problem`, and then over the cuts.

@@ -29,10 +29,8 @@ use crate::{
 const MAILBOX_INTERVAL: Duration = Duration::from_millis(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const SUBMISSION_INTERVAL: Duration = Duration::from_millis(300);
-/// The first multipliers come from a relaxation whose objective is this close to the job's bound, or
-/// from any relaxation after the timeout.
-const RELAXATION_TOLERANCE: f64 = 0.005;
-const RELAXATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The first multipliers wait this long for the end of the root's first round.
+const RELAXATION_TIMEOUT: Duration = Duration::from_secs(10);
 const RELAXATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// See the module documentation.
@@ -178,11 +176,8 @@ impl DecomposeSource {
         }
         let Detection::Found { partition, has_links } = &control.detection else { return };
         let relaxation = self.job.get_relaxation().filter(|relaxation| {
-            let objective = relaxation.problem.compute_objective(&relaxation.values);
-            let is_accurate =
-                (objective - self.job.get_bound()).abs() <= RELAXATION_TOLERANCE * objective.abs();
             let age = control.first_relaxation_at.get_or_insert_with(Instant::now).elapsed();
-            *has_links && (is_accurate || relaxation.round_count > 0 || age >= RELAXATION_TIMEOUT)
+            *has_links && (relaxation.round_count > 0 || age >= RELAXATION_TIMEOUT)
         });
         if relaxation.is_some() || !has_links {
             let bundle = Bundle::from_relaxation(

@@ -35,6 +35,9 @@ pub(crate) struct GainTracker {
     thread_seconds: ByKind<f64>,
     node_count: f64,
     bound: Option<f64>,
+    /// Whether the decomposition has the best root bound.
+    is_block_bound: bool,
+    relaxation_bound: Option<f64>,
     objective: Option<f64>,
     /// The times of the first and of the latest decay.
     times: Option<(Duration, Duration)>,
@@ -46,6 +49,9 @@ impl GainTracker {
         for (kind, usage) in report.usage {
             self.thread_seconds[kind] += f64::from(usage.thread_seconds);
             self.record_gain(kind, usage.gain);
+            if kind == TaskKind::Relax {
+                self.record_relaxation_bound(usage.bound);
+            }
             self.record_bound(kind, usage.bound);
         }
     }
@@ -56,12 +62,30 @@ impl GainTracker {
         self.record_bound(TaskKind::Tree, bound);
     }
 
+    /// Block bounds build on the root's cuts, so a rise close below them is worth a part of it.
+    fn record_relaxation_bound(&mut self, bound: f64) {
+        if bound.is_finite()
+            && self.relaxation_bound.is_none_or(|previous| bound > previous)
+            && let Some(previous) = self.relaxation_bound.replace(bound)
+            && self.is_block_bound
+            && self
+                .bound
+                .zip(self.objective)
+                .is_some_and(|(best, objective)| bound < best && best - bound < objective - best)
+        {
+            self.record_gain(TaskKind::Relax, 0.5 * (bound - previous));
+        }
+    }
+
     fn record_bound(&mut self, kind: TaskKind, bound: f64) {
         if bound.is_finite()
             && self.bound.is_none_or(|previous| bound > previous)
             && let Some(previous) = self.bound.replace(bound)
         {
             self.record_gain(kind, bound - previous);
+            if kind != TaskKind::Tree {
+                self.is_block_bound = kind == TaskKind::Decompose;
+            }
         }
     }
 

@@ -52,6 +52,9 @@ pub(crate) struct Combiner {
     budget: Budget,
     /// Whether a bound has exceeded that of the other kinds of tasks.
     has_raised_bound: bool,
+    is_waiting_for_root: bool,
+    /// The latest round of root cuts, and when it was first seen.
+    cut_round: (usize, Instant),
     sequence_number: u64,
     /// The objectives of the latest incumbent that was split, and of the latest submitted assembly.
     adopted_objective: f64,
@@ -123,6 +126,8 @@ impl Combiner {
             dispatcher: Dispatcher::new(),
             estimates: Estimates::default(),
             budget,
+            is_waiting_for_root: false,
+            cut_round: (0, now),
             sequence_number: seed,
             adopted_objective: f64::INFINITY,
             submitted_objective: f64::INFINITY,
@@ -200,7 +205,7 @@ impl Combiner {
         if now >= self.planned_at + PLANNING_INTERVAL {
             self.update_plan(now);
         }
-        if self.budget.get_task_limit(self.get_thread_count()) > 0 {
+        if self.budget.get_task_limit(self.get_thread_count()) > 0 && !self.is_waiting_for_root {
             if self.is_pricing_useful() {
                 let gap = self.get_gap();
                 let gain = self.pricing.advance_round(&mut self.bundle, gap);

@@ -1,6 +1,6 @@
 //! The combiner's decisions: its rating, and when the multipliers, the cuts or the blocks are replaced.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shunter_task::RootRelaxation;
 
@@ -26,7 +26,10 @@ pub(super) const SIGNIFICANT_FRACTION: f64 = 0.02;
 /// Blocks are merged once trees and multipliers can close less than this fraction of the gap.
 const MERGE_FRACTION: f64 = 0.2;
 /// Blocks count as easy if this fraction of their size is closed.
-const EASY_FRACTION: f64 = 0.4;
+const EASY_FRACTION: f64 = 0.7;
+/// Hard blocks wait for this many rounds of root cuts, unless a round takes longer than the timeout.
+const MIN_CUT_ROUND_COUNT: usize = 12;
+const CUT_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Combiner {
     /// Pricing from poor points is slow, so it precedes the first pass only if the sample is too weak.
@@ -55,20 +58,13 @@ impl Combiner {
         let (gap, job_bound) = (self.get_gap(), self.get_job_bound());
         let tree_gain = if self.estimates.is_tractable { TREE_GAIN_FRACTION * gap } else { 0.0 };
         let forecast = self.estimates.bound + self.forecast_multiplier_gain() + tree_gain;
-        // The gain over a root that is still rising can be repeated on its later cuts.
-        let has_newer_root = !self.job.get_assignment().has_tree
-            && self.job.get_relaxation().is_some_and(|root| self.has_root_advanced(&root));
-        let reference_bound =
-            if has_newer_root { self.bundle.structure.cuts.root_bound } else { job_bound };
         if self.has_raised_bound
             && self.bounding.best_bound >= job_bound - SIGNIFICANT_FRACTION * gap
         {
             Rating::Strongest
-        } else if self.is_sample_above(reference_bound) {
+        } else if self.is_sample_above(job_bound) {
             Rating::SampleStronger
-        } else if forecast > job_bound + SIGNIFICANT_FRACTION * gap
-            || (has_newer_root && self.estimates.is_tractable)
-        {
+        } else if forecast > job_bound + SIGNIFICANT_FRACTION * gap {
             Rating::ForecastStronger
         } else {
             Rating::Weaker
@@ -99,13 +95,22 @@ impl Combiner {
             && is_pass_complete
             && !self.bounding.is_sampling()
             && estimates.open_gap + self.forecast_multiplier_gain() < MERGE_FRACTION * gap;
-        let advanced = relaxation.filter(|relaxation| self.has_root_advanced(relaxation));
+        let is_root_ready = self.update_waiting(relaxation.as_deref(), now);
+        if self.is_waiting_for_root {
+            return;
+        }
+        if is_pass_complete && let Some(anchor) = self.bounding.check_multipliers(&self.bundle) {
+            self.bundle.centre = anchor;
+            self.pricing.restart_with_shorter_steps();
+        }
+        let advanced =
+            relaxation.filter(|relaxation| is_root_ready || self.has_root_advanced(relaxation));
         let is_sample_passed = self.is_sample_above(job_bound) && advanced.is_none();
-        if is_pass_complete || is_sample_passed {
+        if (is_pass_complete || is_sample_passed) && !is_root_ready {
             self.budget.set_rating(rating, estimates.pass_seconds);
         }
-        if let Some(relaxation) =
-            advanced.filter(|_| is_pass_complete && self.budget.get_task_limit(1) > 0)
+        if let Some(relaxation) = advanced
+            .filter(|_| (is_pass_complete || is_root_ready) && self.budget.get_task_limit(1) > 0)
         {
             let Structure { problem, partition, .. } = &*self.bundle.structure;
             let bundle = Bundle::from_relaxation(
@@ -135,6 +140,31 @@ impl Combiner {
         );
     }
 
+    /// A pass over hard blocks at the duals of an early root would soon be overtaken, and a sample can
+    /// fail only because of those duals. Returns whether the root is ready for another sample.
+    fn update_waiting(&mut self, relaxation: Option<&RootRelaxation>, now: Instant) -> bool {
+        let round_count = relaxation.map_or(0, |relaxation| relaxation.round_count);
+        if round_count != self.cut_round.0 {
+            self.cut_round = (round_count, now);
+        }
+        let Estimates { result_fraction, is_tractable, .. } = self.estimates;
+        let used_count = self.bundle.structure.cuts.round_count;
+        let required_count =
+            if !self.bounding.is_sampling() || !is_tractable || used_count >= MIN_CUT_ROUND_COUNT {
+                0
+            } else if result_fraction >= 0.5 && self.are_blocks_hard() {
+                MIN_CUT_ROUND_COUNT
+            } else if result_fraction == 1.0 && !self.is_sample_above(self.get_job_bound()) {
+                3 * used_count + 1
+            } else {
+                0
+            };
+        self.is_waiting_for_root = round_count < required_count
+            && now < self.cut_round.1 + CUT_ROUND_TIMEOUT
+            && !self.job.get_assignment().has_tree;
+        required_count > 0 && round_count >= required_count
+    }
+
     /// Returns whether the cuts of `relaxation` would add more to hard blocks than their trees have.
     fn has_root_advanced(&self, relaxation: &RootRelaxation) -> bool {
         let root_bound = relaxation.bound;
@@ -143,9 +173,9 @@ impl Combiner {
         if self.bounding.best_bound >= limit {
             return self.adopted_objective.is_finite() && self.adopted_objective > limit;
         }
-        self.estimates.closed_fraction < EASY_FRACTION
+        (self.are_blocks_hard() || lead + self.estimates.multiplier_gain < 0.0)
             && root_bound - self.bundle.structure.cuts.root_bound
-                > lead.max(MERGE_FRACTION * self.get_gap())
+                > (0.5 * lead).max(MERGE_FRACTION * self.get_gap())
             && (lead < 0.0 || !self.bundle.structure.links.is_empty())
     }
 
@@ -165,8 +195,7 @@ impl Combiner {
             bounding = Bounding::new(&bundle, self.get_thread_count());
             bounding.best_bound = self.bounding.best_bound;
         } else {
-            bounding.start_evaluation(&bundle);
-            bounding.evaluation.release_all_parts();
+            bounding.change_partition(&bundle);
         }
         *self = Self::from_parts(
             self.job.clone(),

@@ -120,8 +120,9 @@ impl Combiner {
         }
         let mut task_limit = self.budget.get_task_limit(self.get_thread_count());
         if self.are_blocks_hard() {
-            // Hard blocks need the cuts and the solutions of the other kinds of tasks.
-            task_limit = task_limit.min(self.get_thread_count().div_ceil(2));
+            // Hard blocks need the cuts and the solutions of the other kinds of tasks. A third of
+            // the tasks is queued, so this leaves them a third of the threads.
+            task_limit = task_limit.min(self.get_thread_count());
         }
         let (mut counts, mut task_count) =
             (EnumMap::default(), self.dispatcher.iter_purposes().count());

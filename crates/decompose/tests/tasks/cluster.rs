@@ -121,7 +121,7 @@ impl Cluster {
                 problem: problem.clone(),
                 values,
                 duals,
-                round_count: 1,
+                round_count: 100,
                 bound: lp.get_objective_value(),
                 objective_limit: f64::INFINITY,
             }
