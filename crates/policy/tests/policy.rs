@@ -84,13 +84,15 @@ fn a_new_policy_confirms_the_roles_that_the_processes_hold() {
 #[test]
 fn weight_follows_the_gain_and_keeps_a_minimum() {
     let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
-    report.usage[Decompose] = Usage { gain: 5.0, ..report.usage[Improve] };
+    report.usage[Construct] = Usage { gain: 5.0, ..report.usage[Improve] };
     // A bound below that of the job is no gain.
     report.usage[Relax] = Usage { bound: 800.0, ..report.usage[Improve] };
     fixture.run_steps(30, &[(0, report)]);
-    assert!(fixture.get_weight(Decompose) > 5.0 * fixture.get_weight(Improve));
+    assert!(fixture.get_weight(Construct) > 5.0 * fixture.get_weight(Improve));
     assert!((0.01..0.1).contains(&fixture.get_weight(Relax)));
-    (report.usage[Decompose].gain, report.usage[Improve].gain) = (0.0, 5.0);
+    (report.usage[Construct].gain, report.usage[Improve].gain) = (0.0, 5.0);
     fixture.run_steps(30, &[(0, report)]);
-    assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Decompose));
+    assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Construct));
+    // The decomposition limits its own demand.
+    assert!(fixture.get_weight(Decompose) > fixture.get_weight(Improve));
 }

@@ -124,6 +124,10 @@ impl Combiner {
             // the tasks is queued, so this leaves them a third of the threads.
             task_limit = task_limit.min(self.get_thread_count());
         }
+        if self.job.get_assignment().has_tree && !self.bundle.centre.is_empty() {
+            // With links, only the tree is sure to end the job.
+            task_limit = task_limit.min(self.get_thread_count().div_ceil(3));
+        }
         let (mut counts, mut task_count) =
             (EnumMap::default(), self.dispatcher.iter_purposes().count());
         self.dispatcher.iter_purposes().for_each(|purpose| counts[purpose.get_kind()] += 1.0);
