@@ -149,7 +149,8 @@ impl BlockProof {
         let has_changed = tree.subtree.nodes().len() != previous_size;
         let subtrees = split_subtree(&tree.subtree, if has_changed { split_count } else { 1 });
         // While threads are free, a short limit leads to the next split sooner.
-        if subtrees.len() > 1 {
+        if subtrees.len() > 1 || (previous_size == 1 && tree.subtree.nodes().len() > MIN_NODE_COUNT)
+        {
             time_limit_seconds = part.time_limit_seconds;
         }
         for (leaf_bound, subtree) in subtrees {
@@ -338,7 +339,10 @@ impl Evaluation {
         is_preempted: bool,
         thread_count: usize,
     ) {
-        let part_count: usize = self.proofs.iter().map(|proof| proof.parts.len()).sum();
+        // The blocks without a result are expected to leave as many parts as the others.
+        let searched = self.proofs.iter().filter(|proof| proof.has_result);
+        let part_count = searched.clone().map(|proof| proof.parts.len()).sum::<usize>() + 1;
+        let part_count = part_count * self.proofs.len() / (searched.count() + 1);
         let split_count = thread_count.div_ceil(part_count.max(1)).clamp(1, MAX_SPLIT_COUNT);
         let index = self.find_part(target);
         let proof = &mut self.proofs[target.block];

@@ -175,7 +175,7 @@ impl Combiner {
         }
         (self.are_blocks_hard() || lead + self.estimates.multiplier_gain < 0.0)
             && root_bound - self.bundle.structure.cuts.root_bound
-                > (0.5 * lead).max(MERGE_FRACTION * self.get_gap())
+                > (0.7 * lead).max(MERGE_FRACTION * self.get_gap())
             && (lead < 0.0 || !self.bundle.structure.links.is_empty())
     }
 

@@ -120,9 +120,10 @@ impl Combiner {
         }
         let mut task_limit = self.budget.get_task_limit(self.get_thread_count());
         if self.are_blocks_hard() {
-            // Hard blocks need the cuts and the solutions of the other kinds of tasks. A third of
-            // the tasks is queued, so this leaves them a third of the threads.
-            task_limit = task_limit.min(self.get_thread_count());
+            // Hard blocks need the cuts and the solutions of other kinds of tasks, and their trees gain
+            // most in the first pass. A third of the tasks is queued.
+            let divisor = if self.estimates.result_fraction < 1.0 { 1 } else { 2 };
+            task_limit = task_limit.min(self.get_thread_count().div_ceil(divisor));
         }
         if self.job.get_assignment().has_tree && !self.bundle.centre.is_empty() {
             // With links, only the tree is sure to end the job.
@@ -178,12 +179,12 @@ impl Combiner {
         };
         let is_stagnant = self.improvement.is_stagnant();
         let dual_gap = self.estimates.open_gap + self.forecast_multiplier_gain();
-        let is_primal_gap_dominant = !is_stagnant && 3.0 * dual_gap < self.get_gap();
+        let is_primal_gap_dominant = !is_stagnant && dual_gap < 0.6 * self.get_gap();
         let compute_load = |(kind, count): (Kind, &f64)| {
             let weight = match kind {
                 Kind::Pricing => 1.0,
                 Kind::Proof => open_fraction,
-                Kind::Group if is_primal_gap_dominant => 2.0,
+                Kind::Group if is_primal_gap_dominant => 1.5,
                 Kind::Master if is_primal_gap_dominant => 0.5,
                 Kind::Group | Kind::Master => SOLUTION_WEIGHT,
             };
