@@ -1,5 +1,7 @@
 # From a first-order solution to a schedule
 
+[construction.md](construction.md) continues this entry, and replaces several of its constants and its repair.
+
 ## Problem
 
 The dive that fixed columns in batches ([large-models.md](large-models.md)) ended 30% above the bound

@@ -58,7 +58,7 @@ impl Completion<'_> {
 
     /// Returns the best values of the continuous columns for the integer columns of `values`.
     pub fn solve_continuous_columns(&mut self, values: &[f64]) -> Option<Vec<f64>> {
-        let model = self.model;
+        let model = Some(self.model).filter(|_| !self.context.should_stop())?;
         self.solve_restricted(model, values, &|column| model.is_integer[column], self.dive_time)
     }
 

@@ -20,6 +20,7 @@ impl Attempt<'_> {
     /// Submits `values` and their improvements, and offers the last to the population. Returns its
     /// objective, or `None` if the verifier accepts none.
     pub fn submit_point(&mut self, mut values: Vec<f64>, prices: &Prices) -> Option<f64> {
+        self.ends_at_incumbent = false;
         let mut best = self.verify_point(&values);
         if let Some(improved) =
             best.as_ref().and_then(|start| self.descend_by_chains(start, prices))
@@ -67,9 +68,10 @@ impl Attempt<'_> {
 
     fn verify_point(&mut self, values: &[f64]) -> Option<Solution> {
         match self.context.submit_solution(values) {
-            Submission::Feasible { objective } => {
-                Some(Solution { objective, values: values.into() })
-            }
+            Submission::Feasible { .. } => Some(Solution {
+                objective: self.problem.compute_objective(values),
+                values: values.into(),
+            }),
             Submission::Rejected | Submission::BelowBound => None,
         }
     }

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 /// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
 const QUICK_DIVE_GAP: f64 = 0.15;
+const MAX_QUICK_DIVE_COUNT: usize = 3;
 /// The first rounds of cuts make a dive some percent better.
 const FIRST_CAREFUL_ROUND: usize = 5;
 /// The next careful dive waits for this many times the age of the job at the start of the last,
@@ -74,6 +75,8 @@ pub struct Plan<State> {
     pub method: Method,
     /// The number of earlier attempts of the method.
     pub index: usize,
+    /// The dives with the objective that have ended without a solution.
+    pub failed_dive_count: usize,
     pub effort: f64,
     /// That of the interrupted attempt which this one continues.
     pub state: Option<State>,
@@ -100,12 +103,18 @@ pub struct Portfolio<State> {
     records: [Record; 7],
     /// The age at the start of the last careful dive.
     last_careful_dive: Option<Duration>,
+    failed_dive_count: usize,
     interrupted: VecDeque<(Method, State)>,
 }
 
 impl<State> Default for Portfolio<State> {
     fn default() -> Self {
-        Self { records: Default::default(), last_careful_dive: None, interrupted: VecDeque::new() }
+        Self {
+            records: Default::default(),
+            last_careful_dive: None,
+            failed_dive_count: 0,
+            interrupted: VecDeque::new(),
+        }
     }
 }
 
@@ -142,7 +151,13 @@ impl<State> Portfolio<State> {
         let record = &mut self.records[method as usize];
         let index = record.running_count + record.finished_count;
         record.running_count += 1;
-        Some(Plan { method, index, effort: record.level.exp2(), state })
+        Some(Plan {
+            method,
+            index,
+            failed_dive_count: self.failed_dive_count,
+            effort: record.level.exp2(),
+            state,
+        })
     }
 
     pub fn finish_attempt(&mut self, method: Method, duration: Duration, outcome: Outcome<State>) {
@@ -155,6 +170,9 @@ impl<State> Portfolio<State> {
                 let step = 1.0 / (ATTEMPTS_PER_DOUBLING * record.running_count as f64);
                 record.level = (record.level + step).min(MAX_LEVEL);
                 record.finished_count += 1;
+                self.failed_dive_count += usize::from(
+                    count > 0 && matches!(method, Method::QuickDive | Method::CarefulDive),
+                );
                 record.fewest_violations =
                     Some(record.fewest_violations.unwrap_or(count).min(count));
             }
@@ -200,7 +218,11 @@ impl<State> Portfolio<State> {
         let round_count = status.round_count.filter(|_| status.is_diver)?;
         let [quick, careful] =
             [Method::QuickDive, Method::CarefulDive].map(|method| self.records[method as usize]);
-        if status.gap > QUICK_DIVE_GAP && quick.running_count + quick.finished_count == 0 {
+        if status.gap > QUICK_DIVE_GAP
+            && quick.running_count == 0
+            && quick.fewest_violations != Some(0)
+            && quick.finished_count < MAX_QUICK_DIVE_COUNT
+        {
             return Some(Method::QuickDive);
         }
         let is_due = match self.last_careful_dive {

@@ -12,6 +12,7 @@ use shunter_task::SubMip;
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
     chain::{ChainRepair, Prices, SearchTeam},
+    completion::Completion,
     nearest_point::NearestPoint,
 };
 
@@ -21,6 +22,8 @@ const MIN_STALL_WORK: f64 = 4e6;
 const MIN_STALL_ROUND_COUNT: usize = 12;
 /// With fewer violated rows, they wait longer in proportion.
 const FEW_ROW_COUNT: usize = 12;
+/// First attempts use the first. Large ones suit long paths, and small ones continuous flows.
+const WEIGHT_INCREMENTS: [f32; 3] = [0.25, 0.05, 2.0];
 /// Progress means that at most this share of the violated rows remains.
 const PROGRESS_SHARE: f64 = 0.8;
 /// A point with more violated rows gets no sub-MIPs,
@@ -39,14 +42,19 @@ impl Attempt<'_> {
             Some(root) => Prices::new(&root.problem, &root.duals, values),
             None => Prices::new(self.problem, &vec![0.0; self.problem.row_count()], values),
         };
-        let mut values = self.structure.round_point(self.problem, values);
+        let start = self.structure.round_point(self.problem, values);
+        let mut values = start.clone();
         let mut previous_count = usize::MAX;
         loop {
             let started_at = Instant::now();
-            let is_continuous = self.repair_by_chains(&mut values, prices);
+            let has_continuous = self.repair_by_chains(&mut values, prices);
             let mut point = WorkingPoint::new(self.problem, values);
             let chain_count = point.violated_row_count();
-            if chain_count > 0 && (chain_count <= MAX_SUB_MIP_ROW_COUNT || is_continuous) {
+            if chain_count > 0
+                && (chain_count <= MAX_SUB_MIP_ROW_COUNT
+                    || (has_continuous
+                        && chain_count < self.problem.row_count() / ROWS_PER_CONTINUOUS_VIOLATION))
+            {
                 self.repair_by_sub_mips(
                     &mut point,
                     started_at.elapsed().min(self.stall_timeout) / 2,
@@ -65,7 +73,12 @@ impl Attempt<'_> {
                 || count as f64 > PROGRESS_SHARE * previous_count as f64
             {
                 self.nearest_point.inspect(|nearest| nearest.offer_point(count, &values));
-                return None;
+                // Chains cannot solve an LP, so the integer columns of the start may be feasible.
+                let (model, dive_time) = (self.problem, self.started_at.elapsed() / 2);
+                let mut completion = Completion { context: self.context, model, dive_time };
+                let values =
+                    has_continuous.then(|| completion.solve_continuous_columns(&start))??;
+                return self.submit_point(values, prices);
             }
             previous_count = count;
         }
@@ -75,10 +88,12 @@ impl Attempt<'_> {
     /// ones have continuous columns, which a sub-MIP handles better.
     fn repair_by_chains(&mut self, values: &mut [f64], prices: &Prices) -> bool {
         let (problem, seed) = (self.problem, self.context.get_random().random());
-        let mut repair = ChainRepair::new(
-            SearchTeam::new(problem, self.structure, values.to_vec(), seed),
-            prices,
-        );
+        let increments =
+            if self.effort > 1.0 { &WEIGHT_INCREMENTS[..] } else { &WEIGHT_INCREMENTS[..1] };
+        let increment =
+            *increments.choose(self.context.get_random()).expect("there is an increment");
+        let team = SearchTeam::new(problem, self.structure, values.to_vec(), seed);
+        let mut repair = ChainRepair::new(team, prices, increment);
         let stall_work =
             self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * problem.nonzero_count() as f64);
         let useful_count = problem.nonzero_count() / NONZEROS_PER_THREAD;
@@ -110,7 +125,6 @@ impl Attempt<'_> {
         let rows = repair.get_violated_rows();
         3 * rows.iter().filter(|&&row| self.structure.has_continuous[row as usize]).count()
             > rows.len()
-            && rows.len() < problem.row_count() / ROWS_PER_CONTINUOUS_VIOLATION
     }
 
     /// Ends when all sub-MIPs have failed for `timeout`.

@@ -20,6 +20,8 @@ const EARLY_REPAIR_SHARE: f64 = 0.6;
 const LATE_REPAIR_SHARE: f64 = 0.35;
 /// A dive ends once its rounding has stalled this often.
 const MAX_STALL_COUNT: usize = 3;
+const MAX_UNIMPROVED_REPAIR_COUNT: usize = 2;
+const MIN_UNIMPROVED_ROW_COUNT: usize = 15;
 
 #[derive(Clone, Copy)]
 pub struct DiveSettings {
@@ -94,6 +96,8 @@ pub struct RepairedDive {
     /// The next repair waits for at most this many unsettled columns.
     unsettled_limit: usize,
     stall_count: usize,
+    /// The repairs in a row that left many violated rows, and hardly fewer than the earlier ones.
+    unimproved_repair_count: usize,
     /// The objective of the best solution so far.
     objective: Option<f64>,
 }
@@ -126,8 +130,15 @@ impl RepairedDive {
             settings,
             unsettled_limit: model.column_count() / EARLY_COLUMNS_PER_UNSETTLED,
             stall_count: 0,
+            unimproved_repair_count: 0,
             objective: None,
         }
+    }
+
+    /// Returns whether the violations do not fall with the unsettled columns. They then stem from a
+    /// relaxation that had not converged, and the pulls keep it from converging.
+    pub fn has_infeasible_start(&self) -> bool {
+        self.unimproved_repair_count >= MAX_UNIMPROVED_REPAIR_COUNT
     }
 
     /// While the job has no incumbent, repairs early points too: a repair is quicker for most models,
@@ -155,7 +166,12 @@ impl RepairedDive {
                     true => started_at.elapsed() / 2,
                     false => attempt.started_at.elapsed() / 4,
                 };
+                let previous_count = attempt.fewest_violations;
                 let objective = attempt.repair_point(&point.round_columns().values[..column_count]);
+                let is_unimproved = attempt.fewest_violations
+                    > (previous_count * 3 / 4).max(MIN_UNIMPROVED_ROW_COUNT);
+                self.unimproved_repair_count =
+                    if is_unimproved { self.unimproved_repair_count + 1 } else { 0 };
                 self.objective = objective.into_iter().chain(self.objective).reduce(f64::min);
                 if is_final && objective.is_some() {
                     return self.objective;
@@ -164,7 +180,11 @@ impl RepairedDive {
                 }
             }
             self.stall_count += usize::from(count > self.unsettled_limit);
-            if count == 0 || self.stall_count == MAX_STALL_COUNT || !self.rounding.resume_phases() {
+            if count == 0
+                || self.has_infeasible_start()
+                || self.stall_count == MAX_STALL_COUNT
+                || !self.rounding.resume_phases()
+            {
                 return self.objective;
             }
             let share = if is_final { LATE_REPAIR_SHARE } else { EARLY_REPAIR_SHARE };

@@ -21,9 +21,9 @@ use crate::{
 /// The variants of each dive take turns with these margins.
 const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.0, 0.05];
 const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
-const CAREFUL_MARGIN_SHARES: [f64; 3] = [0.003, 0.01, 0.0];
-/// A margin costs about its own share of the objective.
-const MAX_IMPROVING_MARGIN_SHARE: f64 = 0.01;
+/// By the number of failed dives. A margin costs about half its own share of the objective.
+const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
+const LONG_WARM_UP_FACTOR: usize = 4;
 /// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
 const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
@@ -116,7 +116,8 @@ impl TaskSource for ConstructionSource {
         tracing::debug!(effort, objective, time = ?attempt.started_at.elapsed(), "end");
         let outcome = match objective {
             None if attempt.should_stop() => Outcome::Interrupted(plan.state),
-            _ => Outcome::Finished(attempt.fewest_violations),
+            None => Outcome::Finished(attempt.fewest_violations.max(1)),
+            Some(_) => Outcome::Finished(0),
         };
         self.portfolio.lock().finish_attempt(method, attempt.started_at.elapsed(), outcome);
     }
@@ -128,7 +129,14 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
     let variant = plan.index + attempt.job.get_assignment().process_index / 2;
     let values = match plan.method {
         Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => {
-            plan.state = plan.state.take().or_else(|| create_dive(attempt, plan.method, variant));
+            plan.state = plan.state.take().or_else(|| create_dive(attempt, plan, variant, 1));
+            let dive = plan.state.as_mut()?;
+            let objective = dive.find_solution(attempt);
+            if objective.is_some() || !dive.has_infeasible_start() {
+                return objective;
+            }
+            (plan.state, attempt.fewest_violations) = (None, problem.row_count());
+            plan.state = create_dive(attempt, plan, variant, LONG_WARM_UP_FACTOR);
             return plan.state.as_mut()?.find_solution(attempt);
         }
         Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
@@ -143,23 +151,28 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
     attempt.repair_point(&values)
 }
 
-fn create_dive(attempt: &mut Attempt, method: Method, variant: usize) -> Option<RepairedDive> {
+fn create_dive(
+    attempt: &mut Attempt,
+    plan: &Plan<RepairedDive>,
+    variant: usize,
+    warm_up_factor: usize,
+) -> Option<RepairedDive> {
+    let Plan { method, failed_dive_count, .. } = *plan;
     let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
-    let (mut settings, margin_shares) = match method {
-        Method::CarefulDive => (CAREFUL_DIVE, CAREFUL_MARGIN_SHARES),
-        Method::QuickDive => (QUICK_DIVE, QUICK_MARGIN_SHARES),
-        _ => (QUICK_DIVE, FEASIBILITY_MARGIN_SHARES),
+    let mut settings = if method == Method::CarefulDive { CAREFUL_DIVE } else { QUICK_DIVE };
+    let (shares, index) = match method {
+        Method::FeasibilityDive => (&FEASIBILITY_MARGIN_SHARES[..], variant),
+        _ if attempt.job.get_incumbent().is_none() => (&QUICK_MARGIN_SHARES[..], variant),
+        _ => (&IMPROVING_MARGIN_SHARES[..], failed_dive_count),
     };
-    settings.margin_share = margin_shares[variant % margin_shares.len()];
+    settings.margin_share = shares[index % shares.len()];
     if attempt.job.get_assignment().has_tree {
         settings.gain_per_epoch = 0.0;
     }
     settings.gain_per_epoch /= attempt.effort;
-    if attempt.job.get_incumbent().is_some() {
-        settings.margin_share = settings.margin_share.min(MAX_IMPROVING_MARGIN_SHARE);
-    }
     let factor = attempt.effort.sqrt();
     let schedule = &mut settings.schedule;
+    schedule.warm_up_epoch_count *= warm_up_factor;
     for count in
         [&mut schedule.epoch_length, &mut schedule.epoch_limit, &mut schedule.warm_up_epoch_count]
     {
@@ -205,8 +218,13 @@ mod tests {
         let (structure, mut context) =
             (ChainStructure::new(&problem), TestContext::new(&problem, &job));
         let attempt = &mut Attempt::new(&mut context, &job, &problem, &structure);
-        let plan =
-            &mut Plan { method: Method::FeasibilityDive, index: 0, effort: 1.0, state: None };
+        let plan = &mut Plan {
+            method: Method::FeasibilityDive,
+            index: 0,
+            failed_dive_count: 0,
+            effort: 1.0,
+            state: None,
+        };
         assert!(run_method(attempt, plan).is_some());
     }
 }

@@ -22,8 +22,8 @@ const MIN_SEARCH_WORK: usize = 300;
 const FIRST_COST_WEIGHT: f32 = 0.3;
 /// Its factor after a round that leaves more than `PROGRESS_SHARE` of the violated rows.
 const COST_DECAY: f32 = 0.8;
+const BLOCKED_COST_DECAY: f32 = 0.3;
 const PROGRESS_SHARE: f64 = 0.9;
-const WEIGHT_INCREMENT: f32 = 0.25;
 /// The first weight of a row with a continuous column, which is cheaper to repair than the others.
 const CONTINUOUS_ROW_WEIGHT: f32 = 0.15;
 const ORDERS: [RowOrder; 3] = [RowOrder::FlowsLast, RowOrder::Oldest, RowOrder::ContinuousFirst];
@@ -36,17 +36,19 @@ pub struct ChainRepair<'a> {
     team: SearchTeam<'a>,
     prices: &'a Prices,
     cost_weight: f32,
+    /// What a failed search adds to the weight of its row.
+    weight_increment: f32,
     violated_rows: Vec<u32>,
 }
 
 impl<'a> ChainRepair<'a> {
-    pub fn new(mut team: SearchTeam<'a>, prices: &'a Prices) -> Self {
+    pub fn new(mut team: SearchTeam<'a>, prices: &'a Prices, weight_increment: f32) -> Self {
         let states = team.searches[0].point.rows.iter_mut().zip(&team.structure.has_continuous);
         states.filter(|pair| *pair.1).for_each(|(row, _)| row.weight = CONTINUOUS_ROW_WEIGHT);
         let rows = 0..team.problem.row_count() as u32;
         let violated_rows =
             rows.filter(|&row| team.get_point().is_violated(row as usize)).collect();
-        Self { team, prices, cost_weight: FIRST_COST_WEIGHT, violated_rows }
+        Self { team, prices, weight_increment, cost_weight: FIRST_COST_WEIGHT, violated_rows }
     }
 
     pub fn get_values(&self) -> &[f64] {
@@ -79,16 +81,21 @@ impl<'a> ChainRepair<'a> {
         self.violated_rows.sort_unstable();
         self.violated_rows.dedup();
         if self.violated_rows.len() as f64 > PROGRESS_SHARE * previous_count as f64 {
-            self.cost_weight *= COST_DECAY;
+            // Among many rows, no progress at all means that the costs forbid every chain.
+            let is_blocked = 100 * previous_count.saturating_sub(self.violated_rows.len()) + 1000
+                < previous_count;
+            self.cost_weight *= if is_blocked { BLOCKED_COST_DECAY } else { COST_DECAY };
         }
     }
 
     fn search_rows(&mut self, work_limit: usize, thread_count: usize) -> Vec<ColumnMove> {
         let Self { violated_rows: ref rows, prices, cost_weight, .. } = *self;
+        // One dense column can take each search far past its own limit.
+        let round_limit = 2 * work_limit * rows.len();
         let failed_rows = Mutex::new(Vec::new());
         let find_chain = |search: &mut ChainSearch, index: usize| {
             let (row, random) = (rows[index % rows.len()], &mut search.random);
-            if !search.point.is_violated(row as usize) {
+            if !search.point.is_violated(row as usize) || search.work > round_limit {
                 return Vec::new();
             }
             let options = ChainOptions {
@@ -111,7 +118,7 @@ impl<'a> ChainRepair<'a> {
         let moves = self.team.run_searches(thread_count, search_count, -0.5 * MIN_GAIN, find_chain);
         for row in failed_rows.into_inner() {
             for search in &mut self.team.searches {
-                search.point.rows[row].weight += WEIGHT_INCREMENT;
+                search.point.rows[row].weight += self.weight_increment;
             }
         }
         moves

@@ -25,6 +25,7 @@ const MAX_NODE_COUNT: usize = 1_000_000;
 /// In typical costs. A search for an improvement drops a node with a higher estimate.
 const MAX_INTERMEDIATE_COST: f32 = 0.25;
 const MIN_COST_DECREASE: f32 = 1e-3;
+const DENSE_WORK_FACTOR: usize = 4;
 const MAX_OPEN_ROW_COUNT: usize = 64;
 
 /// The settings of one search.
@@ -266,6 +267,13 @@ impl<'a> ChainSearch<'a> {
             };
             self.work += 1;
             if value == bound || self.directions[column] == -direction {
+                continue;
+            }
+            // A dense column is tried so rarely that it takes a small share of the work.
+            let length = DENSE_WORK_FACTOR * problem.get_column(column).len();
+            if length > options.work_limit
+                && self.random.random_range(0..length) > options.work_limit
+            {
                 continue;
             }
             let (mut step, mut unit_step) = ((shortfall / coefficient).abs(), 1.0);

@@ -7,6 +7,8 @@ use shunter_model::{Problem, is_integer};
 pub const MAX_CANDIDATE_COUNT: usize = 200;
 /// and this many of its shortest ones, which include any slack column.
 const SHORT_COLUMN_COUNT: usize = 6;
+/// A continuous value this close to an integer is rounded.
+const NOISE: f64 = 1e-4;
 
 /// Which of its open rows a chain repairs next. Long rows always come last.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +81,8 @@ impl ChainStructure {
     /// network are whole units, which cancel in pairs.
     pub fn round_point(&self, problem: &Problem, values: &[f64]) -> Vec<f64> {
         let round_value = |(column, &value): (usize, &f64)| {
-            let value = if self.is_integral[column] { value.round() } else { value };
+            let is_integral = self.is_integral[column] || (value - value.round()).abs() < NOISE;
+            let value = if is_integral { value.round() } else { value };
             value.max(problem.column_lower[column]).min(problem.column_upper[column])
         };
         values.iter().enumerate().map(round_value).collect()

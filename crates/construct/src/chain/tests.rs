@@ -7,7 +7,8 @@ use crate::testing::{build_circulation_problem, solve_relaxation};
 fn repair_origin(problem: &Problem, round_limit: usize, thread_count: usize) -> Vec<f64> {
     let (structure, values) = (ChainStructure::new(problem), vec![0.0; problem.column_count()]);
     let prices = Prices::new(problem, &vec![0.0; problem.row_count()], &values);
-    let mut repair = ChainRepair::new(SearchTeam::new(problem, &structure, values, 1), &prices);
+    let mut repair =
+        ChainRepair::new(SearchTeam::new(problem, &structure, values, 1), &prices, 0.25);
     (0..round_limit).for_each(|round| repair.run_round(1 + round % thread_count));
     repair.get_values().to_vec()
 }

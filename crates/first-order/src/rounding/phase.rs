@@ -21,7 +21,7 @@ use crate::{
 /// A thread has too little to do between two barriers with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 50_000;
 const WARM_UP_EPOCH_LENGTH: usize = 80;
-/// The epochs of a phase. The first one also lasts while the level rises, and is twice as long after.
+/// The epochs of a phase. The first one also lasts while the level rises.
 const MIN_EPOCH_COUNT: usize = 8;
 const MAX_EPOCH_COUNT: usize = 25;
 const MAX_LEVEL: f32 = 1.5;
@@ -259,9 +259,7 @@ impl PhaseState {
         while self.warm_up_epoch < warm_up_epoch_count {
             self.executor.set_thread_count(request_threads()?);
             self.warm_up_epoch += 1;
-            // Undamped corrections make the primal weight drift without limit in a long warm-up.
-            let damping = (2.0 / self.warm_up_epoch as f64).powi(2).min(1.0);
-            engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, damping);
+            engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, 1.0);
         }
         Some(())
     }
