@@ -73,7 +73,7 @@ fn is_strict_side(side: f64) -> bool {
 /// Returns whether the point improves on the incumbent only through the tolerance, in a model whose
 /// strict inequalities that tolerance would undo.
 fn breaks_strict_inequality(shared: &Shared, objective: f64, values: &[f64]) -> bool {
-    /// A smaller violation may be a rounding error, so it is decided in exact arithmetic.
+    /// A smaller violation of a refined point may be a rounding error.
     const CLEAR_VIOLATION: f64 = 9e-8;
     let (problem, stop) = (&shared.original, &shared.signals.is_finished);
     let is_improving = shared.lock_state().incumbent_objective.is_some_and(|best| objective < best);
@@ -87,12 +87,12 @@ fn breaks_strict_inequality(shared: &Shared, objective: f64, values: &[f64]) -> 
     let refined = refine_solution(problem, values, stop);
     let violation =
         problem.compute_largest_violation(refined.as_ref().map_or(values, |solution| &solution.1));
-    let is_exactly_infeasible = || {
-        solve_exactly(&fix_integer_columns(problem, values), &|| stop.load(Relaxed))
-            == ExactResult::Infeasible
-    };
-    violation > CLEAR_VIOLATION && problem.nonzero_count() > MAX_EXACT_NONZERO_COUNT
-        || violation > NEGLIGIBLE_VIOLATION && is_exactly_infeasible()
+    violation > NEGLIGIBLE_VIOLATION
+        && match solve_exactly(&fix_integer_columns(problem, values), &|| stop.load(Relaxed)) {
+            ExactResult::Infeasible => true,
+            ExactResult::Interrupted => violation > CLEAR_VIOLATION,
+            ExactResult::Optimal(_) | ExactResult::Unbounded(_) => false,
+        }
 }
 
 /// Returns the bound of the root and that of this pool's leaves. The job's bound lies between them,
