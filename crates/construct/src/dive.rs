@@ -1,19 +1,28 @@
-//! Turns a first-order solution into a point: penalties round the integer columns, and exact solves
-//! decide the last of them and the continuous ones.
+//! Rounds a first-order solution by penalties, and hands its points to the repair.
 
 use std::time::Instant;
 
 use rand::Rng;
-use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
+use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule, estimate_cost_scale};
 use shunter_model::Problem;
-use shunter_task::TaskContext;
+use shunter_task::{Job, Solution, TaskContext};
 
-use crate::completion::Completion;
+use crate::{
+    attempt::Attempt,
+    budgets::{add_margins, find_budgets},
+    chain::ChainStructure,
+    dive_variants::{CAREFUL_DIVE, DiveSettings},
+};
 
-/// The first sub-MIP gets at most this many unsettled columns, and each later one a third as many.
-const FIRST_UNSETTLED_LIMIT: usize = 100;
-/// A rounding that stalls with more unsettled columns gets no sub-MIP.
-const REGION_UNSETTLED_LIMIT: usize = 300;
+/// An early repair waits until at most one in this many columns is unsettled.
+const EARLY_COLUMNS_PER_UNSETTLED: usize = 20;
+/// After a repair, the next one waits for this share of its unsettled columns.
+const EARLY_REPAIR_SHARE: f64 = 0.6;
+const LATE_REPAIR_SHARE: f64 = 0.35;
+/// A dive ends once its rounding has stalled this often.
+const MAX_STALL_COUNT: usize = 3;
+const MAX_UNIMPROVED_REPAIR_COUNT: usize = 2;
+const MIN_UNIMPROVED_ROW_COUNT: usize = 15;
 
 /// An iterate of the first-order solver.
 pub struct DiveStart<'a> {
@@ -23,45 +32,126 @@ pub struct DiveStart<'a> {
     pub duals: &'a [f64],
 }
 
-impl DiveStart<'_> {
-    pub(crate) fn create_rounding(
-        self,
-        context: &mut dyn TaskContext,
-        model: &Problem,
-        schedule: RoundingSchedule,
-    ) -> Rounding {
-        let (Self { relaxation, values, duals }, seed) = (self, context.get_random().random());
-        Rounding::new(RoundingRequest { model, relaxation, values, duals, schedule, seed })
-    }
-}
-
-/// Returns a point that is feasible or violates few rows, or `None` on a stop request.
-pub fn run_dive(
+/// Dives on `problem`, repairs the point, submits it and offers it to the population of `job`. Returns
+/// whether that gave a solution.
+pub fn dive_and_repair(
     context: &mut dyn TaskContext,
-    model: &Problem,
+    job: &Job,
+    problem: &Problem,
     start: DiveStart,
     schedule: RoundingSchedule,
-    thread_count: usize,
-) -> Option<Vec<f64>> {
-    let started_at = Instant::now();
-    let mut rounding = start.create_rounding(context, model, schedule);
-    let (mut unsettled_limit, mut previous_count) = (FIRST_UNSETTLED_LIMIT, REGION_UNSETTLED_LIMIT);
-    let values = loop {
-        let request_threads =
-            |count: usize| (!context.should_stop()).then(|| count.min(thread_count));
-        let point = rounding.run_phases(unsettled_limit, &request_threads)?;
-        let (count, time) = (point.get_unsettled_count(), started_at.elapsed());
-        tracing::trace!(count, ?time, "unsettled columns");
-        let mut completion = Completion { context, model, dive_time: time };
-        if (1..previous_count).contains(&count)
-            && let Some(values) = completion.solve_region(point)
-        {
-            break values;
+) -> bool {
+    let structure = &ChainStructure::new(problem);
+    let attempt = &mut Attempt::new(context, job, problem, structure);
+    let settings = DiveSettings { schedule, gain_per_epoch: 0.0, ..CAREFUL_DIVE };
+    RepairedDive::new(attempt, problem, start, settings).find_solution(attempt).is_some()
+}
+
+pub struct RepairedDive {
+    rounding: Rounding,
+    settings: DiveSettings,
+    /// The next repair waits for at most this many unsettled columns.
+    unsettled_limit: usize,
+    stall_count: usize,
+    /// The repairs in a row that left many violated rows, and hardly fewer than the earlier ones.
+    unimproved_repair_count: usize,
+    /// The objective of the best solution so far.
+    objective: Option<f64>,
+}
+
+impl RepairedDive {
+    /// `model` has the rows of the attempt's problem.
+    pub fn new(
+        attempt: &mut Attempt,
+        model: &Problem,
+        start: DiveStart,
+        settings: DiveSettings,
+    ) -> Self {
+        let root = attempt.job.get_relaxation().filter(|_| settings.margin_share > 0.0);
+        let budgets = root.map_or(Vec::new(), |root| find_budgets(model, &root.values));
+        let typical_cost = estimate_cost_scale(model, start.values);
+        let tighten = |problem: &Problem| match budgets.is_empty() {
+            true => problem.clone(),
+            false => add_margins(problem, &budgets, settings.margin_share, typical_cost),
+        };
+        let tight_model = &tighten(model);
+        let relaxation = &if start.relaxation == model {
+            tight_model.clone()
+        } else {
+            tighten(start.relaxation)
+        };
+        let values = &[start.values, &vec![0.0; budgets.len()]].concat();
+        let (duals, schedule, seed) =
+            (start.duals, settings.schedule, attempt.context.get_random().random());
+        let request =
+            RoundingRequest { model: tight_model, relaxation, values, duals, schedule, seed };
+        Self {
+            rounding: Rounding::new(request),
+            settings,
+            unsettled_limit: model.column_count() / EARLY_COLUMNS_PER_UNSETTLED,
+            stall_count: 0,
+            unimproved_repair_count: 0,
+            objective: None,
         }
-        if count == 0 || count > unsettled_limit {
-            break completion.solve_dependent_columns(point.round_columns());
+    }
+
+    /// Returns whether the violations do not fall with the unsettled columns. They then stem from a
+    /// relaxation that had not converged, and the pulls keep it from converging.
+    pub fn has_infeasible_start(&self) -> bool {
+        self.unimproved_repair_count >= MAX_UNIMPROVED_REPAIR_COUNT
+    }
+
+    /// While the job has no incumbent, repairs early points too: a repair is quicker for most models,
+    /// and the dive for the others. Returns the objective. After a stop request it returns `None`, and
+    /// another call continues.
+    pub fn find_solution(&mut self, attempt: &mut Attempt) -> Option<f64> {
+        let column_count = attempt.problem.column_count();
+        let final_limit = column_count / self.settings.columns_per_unsettled;
+        loop {
+            let request_threads = |useful_count| {
+                if let Some(Solution { objective, .. }) = attempt.job.get_incumbent() {
+                    let gap = (objective - attempt.job.get_bound()).min(objective.abs());
+                    attempt.context.record_gain(self.settings.gain_per_epoch * gap);
+                }
+                attempt.request_threads(useful_count)
+            };
+            let started_at = Instant::now();
+            let point = self.rounding.run_phases(self.unsettled_limit, &request_threads)?;
+            let count = point.get_unsettled_count();
+            let is_final = count <= final_limit || count > self.unsettled_limit;
+            if is_final || attempt.job.get_incumbent().is_none() && self.settings.repairs_early {
+                tracing::debug!(count, time = ?attempt.started_at.elapsed(), "unsettled columns");
+                // The dive would take about this long again to give the repair an easier point.
+                attempt.stall_timeout = match count > 0 && count <= self.unsettled_limit {
+                    true => started_at.elapsed() / 4,
+                    false => attempt.started_at.elapsed() / 4,
+                };
+                let previous_count = attempt.fewest_violations;
+                let objective = attempt.repair_point(&point.round_columns().values[..column_count]);
+                let is_unimproved = attempt.fewest_violations
+                    > (previous_count * 3 / 4).max(MIN_UNIMPROVED_ROW_COUNT);
+                self.unimproved_repair_count =
+                    if is_unimproved { self.unimproved_repair_count + 1 } else { 0 };
+                self.objective = objective.into_iter().chain(self.objective).reduce(f64::min);
+                if (is_final || attempt.ends_at_incumbent) && objective.is_some() {
+                    return self.objective;
+                } else if is_final && attempt.should_stop() {
+                    return None;
+                }
+            }
+            self.stall_count += usize::from(count > self.unsettled_limit);
+            if count == 0
+                || self.has_infeasible_start()
+                || self.stall_count == MAX_STALL_COUNT
+                || !self.rounding.resume_phases()
+            {
+                return self.objective;
+            }
+            let share = if is_final { LATE_REPAIR_SHARE } else { EARLY_REPAIR_SHARE };
+            self.unsettled_limit = (share * count as f64) as usize;
+            if !is_final {
+                self.unsettled_limit = self.unsettled_limit.max(final_limit);
+            }
         }
-        (unsettled_limit, previous_count) = (count / 3, count);
-    };
-    (!context.should_stop()).then_some(values)
+    }
 }

@@ -9,19 +9,18 @@ mod budgets;
 mod chain;
 mod completion;
 mod dive;
+mod dive_variants;
 mod nearest_point;
 mod polishing;
 mod portfolio;
 mod propagation;
 mod repair;
-mod repaired_dive;
 mod source;
 mod start;
 #[cfg(test)]
 mod testing;
 
-pub use dive::{DiveStart, run_dive};
+pub use dive::{DiveStart, dive_and_repair};
 pub use propagation::{FirstConflict, FixingRule, count_locks, fix_integer_columns};
-pub use repaired_dive::dive_and_repair;
 pub use source::ConstructionSource;
 pub use start::repair_start;

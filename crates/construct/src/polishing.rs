@@ -6,13 +6,15 @@ use shunter_task::{Solution, Submission};
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
     chain::{Prices, SearchTeam, improve_point, list_first_moves},
-    completion::Completion,
 };
 
 /// The work limit of each search, for each pass of the descent.
-const DESCENT_WORK_LIMITS: [usize; 4] = [300, 600, 1500, 4000];
-/// The descent ends after a pass that closes less of the gap.
+const DESCENT_WORK_LIMITS: [usize; 6] = [300, 1200, 4000, 4000, 12_000, 12_000];
+/// The descent ends after a pass that closes less of the gap,
 const MIN_GAP_SHARE: f64 = 0.025;
+/// unless the relative gap is above this, and the searches may have been too short for any move.
+const LARGE_GAP: f64 = 0.4;
+const SHORT_WORK_LIMIT: usize = 2000;
 /// The work between two polls for a stop request.
 const BATCH_WORK: usize = 8_000_000;
 
@@ -20,7 +22,7 @@ impl Attempt<'_> {
     /// Submits `values` and their improvements, and offers the last to the population. Returns its
     /// objective, or `None` if the verifier accepts none.
     pub fn submit_point(&mut self, mut values: Vec<f64>, prices: &Prices) -> Option<f64> {
-        self.ends_at_incumbent = false;
+        let ends_at_incumbent = std::mem::take(&mut self.ends_at_incumbent);
         let mut best = self.verify_point(&values);
         if let Some(improved) =
             best.as_ref().and_then(|start| self.descend_by_chains(start, prices))
@@ -28,14 +30,9 @@ impl Attempt<'_> {
             values = improved.values.to_vec();
             best = Some(improved);
         }
-        if self.problem.is_integer.contains(&false) {
-            let (model, dive_time) = (self.problem, self.started_at.elapsed() / 4);
-            self.context.reserve_threads(1);
-            let mut completion = Completion { context: self.context, model, dive_time };
-            let optimized = completion.solve_continuous_columns(&values);
-            best = optimized.and_then(|values| self.verify_point(&values)).or(best);
-        }
-        let best = best?;
+        let optimized = self.solve_continuous_columns(&values);
+        self.ends_at_incumbent = ends_at_incumbent;
+        let best = optimized.and_then(|values| self.verify_point(&values)).or(best)?;
         let objective = best.objective;
         self.job.offer_candidate(best);
         Some(objective)
@@ -59,7 +56,8 @@ impl Attempt<'_> {
             if gain > 0.0 {
                 (best, objective) = (self.verify_point(values).or(best), objective - gain);
             }
-            if gain <= MIN_GAP_SHARE * gap.max(0.0) {
+            let is_too_short = work_limit < SHORT_WORK_LIMIT && gap > LARGE_GAP * objective.abs();
+            if gain <= MIN_GAP_SHARE * gap.max(0.0) && !(is_too_short && root.is_some()) {
                 break;
             }
         }

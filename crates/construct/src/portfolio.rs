@@ -236,3 +236,45 @@ impl<State> Portfolio<State> {
         (is_due && careful.running_count == 0).then_some(Method::CarefulDive)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STATUS: JobStatus = JobStatus {
+        has_incumbent: true,
+        round_count: Some(FIRST_CAREFUL_ROUND),
+        is_diver: true,
+        has_tree: false,
+        gap: 0.05,
+        violation_count: None,
+        first_dive: Method::QuickDive,
+        is_early: false,
+        are_cuts_expected: true,
+        age: Duration::from_secs(10),
+    };
+
+    #[test]
+    fn an_interrupted_dive_continues_and_the_next_one_waits_and_is_slower() {
+        let mut portfolio = Portfolio::default();
+        let method = portfolio.start_attempt(STATUS).unwrap().method;
+        assert_eq!(method, Method::CarefulDive);
+        portfolio.finish_attempt(method, Duration::ZERO, Outcome::Interrupted(Some("state")));
+        assert_eq!(portfolio.start_attempt(STATUS).unwrap().state, Some("state"));
+        portfolio.finish_attempt(method, Duration::ZERO, Outcome::Finished(3));
+        assert_eq!(portfolio.get_demand(STATUS, 8), 0);
+        let later = JobStatus { age: 2 * STATUS.age, ..STATUS };
+        assert_eq!(portfolio.get_demand(JobStatus { has_tree: true, ..later }, 8), 0);
+        let plan = portfolio.start_attempt(later).unwrap();
+        assert!(plan.effort > 1.0 && plan.failed_dive_count == 1);
+    }
+
+    #[test]
+    fn different_methods_run_side_by_side_without_an_incumbent() {
+        let (mut portfolio, status) =
+            (Portfolio::<()>::default(), JobStatus { has_incumbent: false, ..STATUS });
+        let mut methods = [(); 5].map(|()| portfolio.start_attempt(status).unwrap().method as u8);
+        methods.sort_unstable();
+        assert!(methods.is_sorted_by(|first, second| first < second), "{methods:?}");
+    }
+}

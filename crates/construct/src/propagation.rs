@@ -7,7 +7,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::Problem;
 use shunter_propagate::Domain;
 
-use crate::{attempt::Attempt, completion::Completion};
+use crate::attempt::Attempt;
 
 /// Long rows can make the fixings quadratic. After this timeout the repair takes over.
 const MIN_TIMEOUT: Duration = Duration::from_millis(300);
@@ -123,9 +123,7 @@ impl Attempt<'_> {
         let bounds = domain.get_lower().iter().zip(domain.get_upper());
         let mut values: Vec<_> = bounds.map(|(&lower, &upper)| 0f64.clamp(lower, upper)).collect();
         if conflict.is_none() && !is_late() {
-            let mut completion =
-                Completion { context: self.context, model: problem, dive_time: timeout };
-            values = completion.solve_continuous_columns(&values).unwrap_or(values);
+            values = self.solve_continuous_columns(&values).unwrap_or(values);
         }
         self.repair_point(&values)
     }

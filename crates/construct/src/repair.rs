@@ -12,7 +12,6 @@ use shunter_task::SubMip;
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
     chain::{ChainRepair, Prices, SearchTeam},
-    completion::Completion,
     nearest_point::NearestPoint,
 };
 
@@ -74,10 +73,7 @@ impl Attempt<'_> {
             {
                 self.nearest_point.inspect(|nearest| nearest.offer_point(count, &values));
                 // Chains cannot solve an LP, so the integer columns of the start may be feasible.
-                let (model, dive_time) = (self.problem, self.started_at.elapsed() / 2);
-                let mut completion = Completion { context: self.context, model, dive_time };
-                let values =
-                    has_continuous.then(|| completion.solve_continuous_columns(&start))??;
+                let values = has_continuous.then(|| self.solve_continuous_columns(&start))??;
                 return self.submit_point(values, prices);
             }
             previous_count = count;

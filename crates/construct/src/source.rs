@@ -12,17 +12,13 @@ use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 use crate::{
     attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, get_first_thread_limit},
     chain::ChainStructure,
-    dive::DiveStart,
+    dive::RepairedDive,
+    dive_variants::create_dive,
     nearest_point::NearestPoint,
     portfolio::{JobStatus, Method, Outcome, Plan, Portfolio},
-    repaired_dive::{CAREFUL_DIVE, QUICK_DIVE, RepairedDive},
 };
 
-/// The variants of each dive take turns with these margins.
-const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.0, 0.05];
-const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
-/// By the number of failed dives. A margin costs about half its own share of the objective.
-const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
+/// For the second dive after [`RepairedDive::has_infeasible_start`].
 const LONG_WARM_UP_FACTOR: usize = 4;
 /// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
 const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
@@ -123,7 +119,7 @@ impl TaskSource for ConstructionSource {
     }
 }
 
-/// Returns the objective of the solution that `method` finds. A dive continues `dive` or creates it.
+/// Returns the objective of the solution that `plan` finds. A dive leaves its state in `plan`.
 fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f64> {
     let problem = attempt.problem;
     let variant = plan.index + attempt.job.get_assignment().process_index / 2;
@@ -149,45 +145,6 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
         Method::Propagation => return attempt.fix_and_propagate(variant),
     };
     attempt.repair_point(&values)
-}
-
-fn create_dive(
-    attempt: &mut Attempt,
-    plan: &Plan<RepairedDive>,
-    variant: usize,
-    warm_up_factor: usize,
-) -> Option<RepairedDive> {
-    let Plan { method, failed_dive_count, .. } = *plan;
-    let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
-    let mut settings = if method == Method::CarefulDive { CAREFUL_DIVE } else { QUICK_DIVE };
-    let (shares, index) = match method {
-        Method::FeasibilityDive => (&FEASIBILITY_MARGIN_SHARES[..], variant),
-        _ if attempt.job.get_incumbent().is_none() => (&QUICK_MARGIN_SHARES[..], variant),
-        _ => (&IMPROVING_MARGIN_SHARES[..], failed_dive_count),
-    };
-    settings.margin_share = shares[index % shares.len()];
-    if attempt.job.get_assignment().has_tree {
-        settings.gain_per_epoch = 0.0;
-    }
-    settings.gain_per_epoch /= attempt.effort;
-    let factor = attempt.effort.sqrt();
-    let schedule = &mut settings.schedule;
-    schedule.warm_up_epoch_count *= warm_up_factor;
-    for count in
-        [&mut schedule.epoch_length, &mut schedule.epoch_limit, &mut schedule.warm_up_epoch_count]
-    {
-        *count = (*count as f64 * factor) as usize;
-    }
-    schedule.level_growth = schedule.level_growth.powf(factor.recip() as f32);
-    if method == Method::FeasibilityDive {
-        let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
-        let relaxation = &Problem { objective: values.clone().into(), ..problem.clone() };
-        let start = DiveStart { relaxation, values, duals };
-        return Some(RepairedDive::new(attempt, relaxation, start, settings));
-    }
-    let root = root?;
-    let start = DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals };
-    Some(RepairedDive::new(attempt, problem, start, settings))
 }
 
 #[cfg(test)]

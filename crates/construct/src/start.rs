@@ -6,8 +6,8 @@ use shunter_task::{Job, TaskContext};
 use crate::{
     attempt::Attempt,
     chain::ChainStructure,
-    dive::DiveStart,
-    repaired_dive::{RepairedDive, START_DIVE},
+    dive::{DiveStart, RepairedDive},
+    dive_variants::START_DIVE,
 };
 
 /// Repairs `values`, submits the result and offers it to the population of `job`. The values are
@@ -28,4 +28,31 @@ pub fn repair_start(
     RepairedDive::new(&mut attempt, problem, start, START_DIVE)
         .find_solution(&mut attempt)
         .is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TestContext, build_circulation_problem};
+
+    fn repair_values(problem: &Problem, values: &[f64]) -> Vec<f64> {
+        let job = Job::new(1, true, |_| {});
+        assert!(repair_start(&mut TestContext::new(problem, &job), &job, problem, values));
+        job.take_candidates().pop().unwrap().values.to_vec()
+    }
+
+    #[test]
+    fn completes_an_empty_plan_and_keeps_most_of_a_damaged_one() {
+        let problem = build_circulation_problem(4);
+        let mut plan = repair_values(&problem, &vec![0.0; problem.column_count()]);
+        plan[..24].fill(0.0);
+        assert!(problem.verify_solution(&mut plan.clone()).is_err());
+        let repaired = repair_values(&problem, &plan);
+        let changed_count = plan.iter().zip(&repaired).filter(|(old, new)| old != new).count();
+        assert!(
+            changed_count < plan.len() / 4,
+            "{changed_count} of {} columns changed",
+            plan.len()
+        );
+    }
 }

@@ -1,0 +1,108 @@
+//! The settings of each kind of dive, and how they vary from one attempt to the next.
+
+use shunter_first_order::RoundingSchedule;
+use shunter_model::Problem;
+
+use crate::{
+    attempt::Attempt,
+    dive::{DiveStart, RepairedDive},
+    portfolio::{Method, Plan},
+};
+
+/// The variants of each dive take turns with these margins.
+const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.0, 0.05];
+const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
+/// By the number of failed dives. A margin costs about half its own share of the objective.
+const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
+
+#[derive(Clone, Copy)]
+pub struct DiveSettings {
+    pub schedule: RoundingSchedule,
+    /// The share of each budget that the dive leaves to the repair.
+    pub margin_share: f64,
+    pub repairs_early: bool,
+    /// The dive ends with a solution once one in this many columns is unsettled.
+    pub columns_per_unsettled: usize,
+    /// The fraction of the gap that an epoch is expected to close. Without this credit, the policy
+    /// would take the threads of a dive before it has any result.
+    pub gain_per_epoch: f64,
+}
+
+pub const QUICK_DIVE: DiveSettings = DiveSettings {
+    schedule: RoundingSchedule {
+        warm_up_epoch_count: 6,
+        warm_up_pull: 0.0,
+        first_level: 0.1,
+        level_growth: 1.1,
+        epoch_length: 22,
+        epoch_limit: 600,
+    },
+    margin_share: 0.0,
+    repairs_early: true,
+    columns_per_unsettled: 200,
+    gain_per_epoch: 0.005,
+};
+pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
+    schedule: RoundingSchedule {
+        first_level: 0.02,
+        level_growth: 1.03,
+        epoch_length: 35,
+        epoch_limit: 900,
+        ..QUICK_DIVE.schedule
+    },
+    margin_share: 0.0,
+    repairs_early: false,
+    columns_per_unsettled: 1000,
+    gain_per_epoch: 0.0005,
+};
+/// Holds each column at the plan's value, so the plan changes only where that is needed or pays.
+pub const START_DIVE: DiveSettings = DiveSettings {
+    schedule: RoundingSchedule {
+        warm_up_epoch_count: 8,
+        warm_up_pull: 3.0,
+        first_level: 0.4,
+        level_growth: 1.05,
+        ..QUICK_DIVE.schedule
+    },
+    ..QUICK_DIVE
+};
+
+/// Returns `None` if the dive needs a relaxation and the job has none.
+pub fn create_dive(
+    attempt: &mut Attempt,
+    plan: &Plan<RepairedDive>,
+    variant: usize,
+    warm_up_factor: usize,
+) -> Option<RepairedDive> {
+    let Plan { method, failed_dive_count, .. } = *plan;
+    let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
+    let mut settings = if method == Method::CarefulDive { CAREFUL_DIVE } else { QUICK_DIVE };
+    let (shares, index) = match method {
+        Method::FeasibilityDive => (&FEASIBILITY_MARGIN_SHARES[..], variant),
+        _ if attempt.job.get_incumbent().is_none() => (&QUICK_MARGIN_SHARES[..], variant),
+        _ => (&IMPROVING_MARGIN_SHARES[..], failed_dive_count),
+    };
+    settings.margin_share = shares[index % shares.len()];
+    if attempt.job.get_assignment().has_tree {
+        settings.gain_per_epoch = 0.0;
+    }
+    settings.gain_per_epoch /= attempt.effort * (1 + failed_dive_count) as f64;
+    let factor = attempt.effort.sqrt();
+    let schedule = &mut settings.schedule;
+    schedule.warm_up_epoch_count *= warm_up_factor;
+    for count in
+        [&mut schedule.epoch_length, &mut schedule.epoch_limit, &mut schedule.warm_up_epoch_count]
+    {
+        *count = (*count as f64 * factor) as usize;
+    }
+    schedule.level_growth = schedule.level_growth.powf(factor.recip() as f32);
+    if method == Method::FeasibilityDive {
+        let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
+        let relaxation = &Problem { objective: values.clone().into(), ..problem.clone() };
+        let start = DiveStart { relaxation, values, duals };
+        return Some(RepairedDive::new(attempt, relaxation, start, settings));
+    }
+    let root = root?;
+    let start = DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals };
+    Some(RepairedDive::new(attempt, problem, start, settings))
+}
