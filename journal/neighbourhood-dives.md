@@ -30,6 +30,37 @@ end 49,000 above the relaxation.
 ## Dividing the time
 
 The first table gave work by estimated microseconds, and forgot a record only when it succeeded. It
-left the large sizes almost untried. The present one counts seconds, forgets all records at one rate
+left the large sizes almost untried. The second one counts seconds, forgets all records at one rate
 (over 15% of the time so far), and gives an unused record the mean rate, so that each is tried again.
 A size opens after two attempts of the size below, so an attempt of 20 s does not come first.
+
+That table failed once the sizes were open-ended:
+
+| Rule | Failure at full size |
+|---|---|
+| The work limit follows the size | Sub-MIPs of one kind took 0.3 s up to 512,000 entries and over 60 s at the next size. They held all four threads for half of a run |
+| Optimistic priors for dives and restarts | Best at 20,000 variables. On `generate rail`, failed attempts of 25 to 95 s took half of the time, and message passing got 2% |
+| Full credit for a gain | One dive from the all-hired solution gained 165 million, and its size took all threads for 90 s |
+
+Now a sub-MIP ends at five times the mean of its kind, each family of methods has a fixed share for exploration, a credit
+is at most a tenth of the remaining gap, and half of the threads keep to short attempts.
+
+## Gains on flows start abruptly
+
+Single runs on one core, on models of 20,000 variables, from the planted solution. On `hiring`, sub-MIPs on flow rows gained 0 to
+43 a second up to 4,000 entries, 1,945 at 8,000 and 32,915 at 16,000, where a region first spans the week. A rule that opens
+a size only if the smaller one pays never gets there. In 12 of 16 runs on `hiring` and `outsourcing` the largest single gain was a
+dive on the flows, and in the others such a sub-MIP.
+
+| Change | Result |
+|---|---|
+| Selecting the columns that differ from the relaxation, which form closed cycles | 10,000 to 14,000 a second on the two models at full size, among the best kinds. Kept |
+| A separate search for cycles | Not built: the repair of each dive already descends along them |
+| Exact slack rows in sub-MIPs, instead of prices | No difference at 20,000 variables. On the joined model, priced sub-MIPs kept proposing moves that lost. Kept |
+| A work limit of 0.4 or 3 times the present one | Within the noise |
+| Ejection chains instead of a sub-MIP for the last columns of a dive | `consist` at 50,000 variables: gaps of 12.9 and 13.7% against 15.9 and 16.3%. Elsewhere equal. Kept |
+| Big-M coefficients reduced to the usual flow, in the dive's relaxation only | 32 runs on four models, all within the range of the others. Removed |
+| Random costs of 0.1 to 10% of a typical cost that fall to zero, with all moves accepted (annealing and plateau moves) | `outsourcing` 4.6% against 2.3%, `hiring` 3.2 to 3.8% against 1.8 to 3.1%, the others equal. Removed |
+
+A profile of the small sub-MIPs is flat: selection took 10 to 17%, building the subproblem 3 to 4% and allocation 7 to 11%, and most
+of the rest is presolve. Bit sets and one sort replaced the hash tables; the gain of that was not measured alone.

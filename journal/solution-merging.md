@@ -10,7 +10,7 @@ The figures are single runs of `generate rail --variables 400000 --seed 1001` on
 machines: three replicas and an 8-thread worker on the first, and 16 one-thread workers on the others.
 Runs of one build differ by about 0.2 points of gap.
 
-## Design
+## First design, in the leader
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -81,3 +81,22 @@ at 157 s. The leader used 0.27 cores and sent 86 MB of vectors in 108 s. In the 
 37,400 parts arrived and 2,600 were merged, because every worker finds the same easy gains. Later about
 two in three were merged. A merge therefore takes the batches with the highest gain first, and stops after
 50,000 entries.
+
+## On a worker
+
+The leader needed solver code and a copy of the presolved model, and each process kept a second merger behind a lock that
+all its threads shared. Now one type merges for the threads of a process, and the combiner runs it for all processes. The
+extra hop is hidden, because a process applies its own moves at once and replays them on each incumbent.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Threads | Snapshots, a queue, and whichever thread finds the merger free | A thread that only merges: a one-thread process has none to spare |
+| Own gains under a new incumbent | Replay the moves; fusion only if one has 100 entries or more | Fusion alone: it ties together two moves that share a parking arc |
+| No answer from the combiner | Send again after 1.5 s, and submit the whole point after 3 s | Sending again only when an incumbent arrives: none does if the last move was lost |
+
+- The test with several processes in memory found that moves must stay pending after a submission: if another process commits
+  the same objective first, the submitter never sees that incumbent.
+- On `hiring` the incumbent stood still for 100 s while the lineage improved. A dive had left single-precision noise of 1e-8,
+  so the verifier solved an LP of the whole model for each submission. The lineage now continues from the refined point.
+
+The trial above has become the challenger of [population.md](population.md).

@@ -8,7 +8,7 @@
 //! - No message is acknowledged, and no process waits for one.
 
 mod alternation;
-mod challenger;
+
 mod exchange;
 mod lineage;
 mod message;

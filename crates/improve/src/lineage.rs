@@ -36,6 +36,8 @@ pub(crate) struct Lineage {
     strategies: ArcSwap<StrategyTable>,
     /// Each thread merges after it proposes, so the length stays near the number of threads.
     proposals: SegQueue<Proposal>,
+    /// The attempts of other processes.
+    usages: SegQueue<(StrategyIndex, Usage)>,
     state: Mutex<LineageState>,
 }
 
@@ -45,6 +47,7 @@ impl Lineage {
             point: ArcSwap::from_pointee(point.clone()),
             strategies: ArcSwap::from_pointee(strategies.clone()),
             proposals: SegQueue::new(),
+            usages: SegQueue::new(),
             state: Mutex::new(LineageState {
                 merger: MoveMerger::new(point),
                 strategies,
@@ -71,6 +74,13 @@ impl Lineage {
         while !self.proposals.is_empty() && self.try_update(|_| ()).is_some() {}
     }
 
+    /// As [`Self::submit_proposal`], for the moves and attempts of another process.
+    pub fn submit_report(&self, moves: Vec<Move>, usages: Vec<(StrategyIndex, Usage)>) {
+        moves.into_iter().for_each(|step| self.proposals.push(Proposal { step, attempt: None }));
+        usages.into_iter().for_each(|usage| self.usages.push(usage));
+        self.try_update(|_| ());
+    }
+
     /// Merges the queued proposals, calls `update` and publishes the result. Returns `None` at once
     /// if another thread holds the state.
     pub fn try_update<T>(&self, update: impl FnOnce(&mut LineageState) -> T) -> Option<T> {
@@ -87,6 +97,9 @@ impl Lineage {
     }
 
     fn merge_proposals(&self, state: &mut LineageState) {
+        while let Some((index, usage)) = self.usages.pop() {
+            state.strategies.record_usage(index, usage);
+        }
         let proposals = std::iter::from_fn(|| self.proposals.pop()).take(self.proposals.len());
         for Proposal { step, attempt } in proposals {
             let gain = state.merger.merge_move(&step);

@@ -1,13 +1,16 @@
 //! Selects and searches one neighbourhood of a lineage.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{
     Guide, GuidedRelaxation, Move, Region, RowStructure, Shape, Subproblem, WorkingPoint,
     rebase_move, select_columns, select_difference,
 };
-use shunter_task::{Solution, TaskContext};
+use shunter_task::TaskContext;
 
 use crate::{
     alternation::alternate_sides,
@@ -30,7 +33,7 @@ pub(crate) struct NeighbourhoodSearch<'a> {
     pub structure: &'a RowStructure,
     pub guide: &'a Guide,
     /// Other solutions, for recombination.
-    pub donors: &'a [Solution],
+    pub donors: &'a [Arc<[f64]>],
     /// Receives the solutions of restarts. Without it, no method runs a nested search.
     pub population: Option<&'a Population>,
 }
@@ -144,10 +147,7 @@ impl NeighbourhoodSearch<'_> {
                 if !point.is_similar_to(&donor) {
                     let has_won = subproblem.problem.compute_objective(&other) < 0.0;
                     let values = if has_won { point.get_values() } else { &donor };
-                    population.add_donor(Solution {
-                        objective: point.get_objective(),
-                        values: values.into(),
-                    });
+                    population.add_donor(values);
                 }
                 fused
             }
@@ -171,7 +171,7 @@ impl NeighbourhoodSearch<'_> {
             Selection::PopulationDifference => {
                 let donor_count = random.random_range(1..=self.donors.len());
                 let donors = self.donors.choose_multiple(random, donor_count);
-                donors.map(|donor| &donor.values[..]).collect()
+                donors.map(|donor| &donor[..]).collect()
             }
         };
         select_difference(point, &targets, self.structure, size, random)

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 use shunter_lns::{Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, WorkingPoint};
-use shunter_task::{Solution, TaskContext};
+use shunter_task::TaskContext;
 
 use crate::{
-    challenger::project_objective, lineage::Lineage, methods::find_dive_point,
-    neighbourhood::NeighbourhoodSearch, strategy::StrategyTable,
+    lineage::Lineage, methods::find_dive_point, neighbourhood::NeighbourhoodSearch,
+    population::project_objective, strategy::StrategyTable,
 };
 
 /// See [`find_dive_point`].
@@ -64,7 +64,7 @@ fn improve_point(
     strategies: &StrategyTable,
 ) -> Vec<f64> {
     let structure = &RowStructure::new(problem);
-    let donors = &[Solution { objective: 0.0, values: start_values[..].into() }];
+    let donors = &[start_values[..].into()];
 
     let lineage = Lineage::new(point, strategies.fork_table());
     for index in 0..MAX_PERIOD_COUNT {

@@ -18,7 +18,7 @@ use crate::{
     exchange::{Exchange, is_better},
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
-    population::Population,
+    population::{Population, Update, get_group},
     strategy::StrategyTable,
 };
 
@@ -101,13 +101,8 @@ impl ImproveSource {
 
     fn synchronize_lineage(&self, context: &mut dyn TaskContext, main: &Lineage) {
         if let Some(mut exchange) = self.exchange.try_lock() {
-            let immigrants = exchange.synchronize_lineage(
-                context,
-                (&self.problem, &self.job),
-                main,
-                Instant::now(),
-            );
-            immigrants.iter().for_each(|point| self.population.add_immigrant(point));
+            let messages = exchange.synchronize_lineage(context, &self.job, main, Instant::now());
+            messages.into_iter().for_each(|message| self.population.queue_message(message));
         }
     }
 
@@ -131,14 +126,18 @@ impl ImproveSource {
             Instant::now(),
         );
         if let Some(challenger) = due_challenger {
-            if challenger.is_isolated() {
-                search.donors = &[];
-            }
+            let incumbent = self
+                .job
+                .get_incumbent()
+                .filter(|_| !challenger.is_isolated())
+                .map(|best| best.values);
+            search.donors = incumbent.as_slice();
             search.improve_lineage(
                 context,
                 &challenger.lineage,
                 max_seconds.min(0.1 * challenger.get_effort_seconds()),
             );
+            context.record_gain(challenger.take_uncredited_gain());
         } else {
             search.population = Some(&self.population);
             search.improve_lineage(context, main, max_seconds);
@@ -152,7 +151,9 @@ impl ImproveSource {
     fn is_exchange_expected(&self, main: &Lineage) -> bool {
         let assignment = self.job.get_assignment();
         let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
-        (assignment.is_combiner[TaskKind::Improve] && assignment.process_count > 1)
+        let is_head =
+            get_group(assignment, assignment.process_index).start == assignment.process_index;
+        ((is_head || assignment.is_combiner[TaskKind::Improve]) && assignment.process_count > 1)
             || self.job.get_incumbent().is_some_and(is_ahead)
     }
 }
@@ -172,12 +173,18 @@ impl TaskSource for ImproveSource {
         let Some(main) = self.get_main_lineage() else { return };
         self.synchronize_lineage(context, &main);
         let guide = &*self.get_guide();
-        self.population.update_members(
-            &self.job,
-            &main,
-            (guide, &self.structure),
-            context.get_random(),
-        );
+        let Self { population, job, problem, structure, .. } = self;
+        Update {
+            population,
+            job,
+            main: &main,
+            problem,
+            structure,
+            guide,
+            now: Instant::now(),
+            random: context.get_random(),
+        }
+        .update_population();
         let running_count =
             self.attempt_counts.iter().map(|count| count.load(Relaxed)).sum::<usize>();
         let class = match self.attempt_counts.each_ref().map(|count| count.load(Relaxed)) {

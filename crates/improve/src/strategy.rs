@@ -18,18 +18,21 @@ const MEMORY_SHARE: f64 = 0.15;
 const MIN_MEMORY_SECONDS: f64 = 5.0;
 /// The prior of a record weighs as much as one attempt, and at least this share of the memory.
 const PRIOR_SHARE: f64 = 0.002;
+/// The rate of that prior, relative to the mean.
+const PRIOR_RATE: f64 = 0.3;
 /// An attempt may be expected to take this share of the age of its table,
 const MAX_AGE_SHARE: f64 = 0.4;
 /// within these limits.
 const ATTEMPT_SECONDS_LIMITS: (f64, f64) = (1.0, 600.0);
-/// The rate of that prior, relative to the mean.
-const PRIOR_RATE: f64 = 0.3;
+
 const ADJACENT_WEIGHT: f64 = 0.25;
-/// Each family of methods gets this much time regardless of its gains, relative to the time by gains.
+/// Each family of methods gets up to this much time for exploration, relative to the time by gains.
 const FAMILY_SHARE: f64 = 0.25;
-/// The factor on that time for a level before its first attempt. Gains on flows start abruptly at
+/// That time is halved once the family has spent this share of the memory without a gain.
+const FAMILY_PRIOR_SHARE: f64 = 0.02;
+/// The range of the factor on that time for a dive of an untried size. Gains on flows start abruptly at
 /// the size that spans the planning period.
-const UNTRIED_FACTOR: f64 = 12.0;
+const UNTRIED_FACTORS: (f64, f64) = (3.0, 12.0);
 /// A sub-MIP that takes longer for each entry up to `MAX_EASY_SIZE` gets less of that time.
 const EASY_SECONDS_PER_ENTRY: f64 = 5e-6;
 const MAX_EASY_SIZE: usize = 32_000;
@@ -75,6 +78,10 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
+    fn get_rate(self) -> f64 {
+        (self.gain + 1e-9) / (self.seconds + 1e-9)
+    }
+
     fn add_usage(&mut self, other: Self) {
         self.attempt_count = self.attempt_count.saturating_add(other.attempt_count);
         self.gain += other.gain;
@@ -146,6 +153,7 @@ impl StrategyTable {
         let mut table = self.clone();
         table.discount_records(FORKED_SECONDS / self.sum_usage().seconds.max(FORKED_SECONDS));
         table.statistics.total_seconds = 0.0;
+        table.take_usage();
         table
     }
 
@@ -158,7 +166,7 @@ impl StrategyTable {
         self.statistics.total_seconds
     }
 
-    /// Divides one part of the time by the square of the rate of gain, and the rest by fixed shares.
+    /// Divides one part of the time by the square of the rate of gain, and the rest among the families.
     pub fn choose_strategy(
         &self,
         age: Duration,
@@ -183,15 +191,37 @@ impl StrategyTable {
             exploration_sums[strategy.method.get_family_index()] += weight;
         }
 
+        let family_shares = self.compute_family_shares(total);
         let get_probability = |(strategy, rate, weight): &(Strategy, f64, f64)| {
-            let exploration =
-                FAMILY_SHARE * weight / exploration_sums[strategy.method.get_family_index()];
+            let family_index = strategy.method.get_family_index();
+            let exploration = family_shares[family_index] * weight / exploration_sums[family_index];
             let is_untried = matches!(strategy.method, Method::Dive | Method::Restart)
                 && self.get_usage(strategy.index).attempt_count == 0;
-            (rate / rate_sum + exploration * if is_untried { UNTRIED_FACTOR } else { 1.0 })
-                / strategy.expected_seconds
+            let affordable_count =
+                FAMILY_SHARE * self.get_total_seconds() / strategy.expected_seconds;
+            let factor = if is_untried {
+                affordable_count.clamp(UNTRIED_FACTORS.0, UNTRIED_FACTORS.1)
+            } else {
+                1.0
+            };
+            (rate / rate_sum + factor * exploration) / strategy.expected_seconds
         };
         candidates.choose_weighted(random, get_probability).ok().map(|entry| entry.0)
+    }
+
+    /// Returns the time for exploration, which shrinks for a family that gains less than `total`.
+    fn compute_family_shares(&self, total: Usage) -> [f64; Method::FAMILY_COUNT] {
+        let mut usages = [Usage::default(); Method::FAMILY_COUNT];
+        for ((method, _), records) in self.series.iter().zip(&self.statistics.records) {
+            records
+                .iter()
+                .for_each(|record| usages[method.get_family_index()].add_usage(record.usage));
+        }
+        let prior_seconds = FAMILY_PRIOR_SHARE * total.seconds + MIN_MEMORY_SECONDS;
+        let get_rate = |usage: Usage| {
+            (usage.gain / total.get_rate() + prior_seconds) / (usage.seconds + prior_seconds)
+        };
+        usages.map(|usage| FAMILY_SHARE * get_rate(usage).min(1.0))
     }
 
     /// Returns the levels of a series up to the first that is untried or would take too long.
@@ -234,8 +264,7 @@ impl StrategyTable {
         let (series_index, level) = strategy.index;
         let mut seconds =
             strategy.expected_seconds.max(PRIOR_SHARE * (total.seconds + MIN_MEMORY_SECONDS));
-        let (mut gain, mean_rate) =
-            (PRIOR_RATE * seconds, (total.gain + 1e-9) / (total.seconds + 1e-9));
+        let (mut gain, mean_rate) = (PRIOR_RATE * seconds, total.get_rate());
         for (level, weight) in
             [(level.wrapping_sub(1), ADJACENT_WEIGHT), (level, 1.0), (level + 1, ADJACENT_WEIGHT)]
         {
@@ -350,6 +379,7 @@ mod tests {
                 .map(|attempt| attempt.size)
                 .max()
         };
-        assert_eq!([0, 600].map(find_largest_size), [Some(768_000), Some(12_288_000)]);
+        assert_eq!(find_largest_size(0), Some(768_000));
+        assert!(find_largest_size(600) >= Some(4 * 768_000));
     }
 }

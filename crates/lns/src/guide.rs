@@ -67,7 +67,7 @@ impl Guide {
             if entries.len() > structure.max_row_length
                 && lower < upper
                 && side.is_finite()
-                && !structure.singleton_columns.contains_key(&row)
+                && !structure.auxiliary_columns.contains_key(&row)
             {
                 entries.iter().for_each(|(column, value)| objective[column] -= dual * value);
                 objective_offset += dual * side;

@@ -12,7 +12,9 @@ use rand::{Rng, seq::IteratorRandom};
 
 use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 
-const MAX_SEED_SAMPLE_COUNT: f64 = 100.0;
+const MAX_SEED_SAMPLE_COUNT: f64 = 3000.0;
+/// So often, a neighbourhood admits columns of any reduced cost.
+const UNPRICED_PROBABILITY: f64 = 0.15;
 const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
 
@@ -70,7 +72,7 @@ pub fn select_columns(
         guide,
         structure,
         region,
-        price_limit: if is_repairing {
+        price_limit: if is_repairing || random.random_bool(UNPRICED_PROBABILITY) {
             f64::INFINITY
         } else {
             guide.price_scale * random.random_range(1.0..4.0)
@@ -99,7 +101,7 @@ pub fn select_columns(
             break;
         }
     }
-    structure.add_singleton_columns(
+    structure.add_auxiliary_columns(
         &point.problem,
         growth.free_columns.ones().map(|column| column as u32).collect(),
     )
@@ -141,7 +143,11 @@ impl<R: Rng> Growth<'_, R> {
             return;
         }
         // The best of a sample leans toward the parts that lose most against the relaxation.
-        let sample_count = MAX_SEED_SAMPLE_COUNT.powf(self.random.random()) as usize;
+        let sample_count = MAX_SEED_SAMPLE_COUNT.powf(if self.size == 0 {
+            self.random.random()
+        } else {
+            0.3 * self.random.random::<f64>()
+        }) as usize;
         let mut best = (f64::NEG_INFINITY, 0);
         for _ in 0..sample_count {
             let column = self.random.random_range(0..problem.column_count());

@@ -4,6 +4,7 @@
 //! qualifications. Each uses its own kind of row, so a search through some classes of rows stays
 //! inside a submodel, where a neighbourhood of a given size reaches much further.
 
+use petgraph::unionfind::UnionFind;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::Problem;
 
@@ -14,6 +15,8 @@ const CHOICE_ROWS: u8 = 1;
 const CAPACITY_ROWS: u8 = 2;
 const FLOW_ROWS: u8 = 4;
 const LINK_ROWS: u8 = 8;
+const MAX_AUXILIARY_GROUP_SIZE: usize = 8;
+const MAX_AUXILIARY_COUNT_PER_ROW: usize = 32;
 
 /// A set of row classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,8 +32,8 @@ pub struct RowStructure {
     class_bits: Vec<u8>,
     pub(crate) max_row_length: usize,
     pub(crate) entry_count: usize,
-    /// By row, the columns that have no other entry.
-    pub(crate) singleton_columns: FxHashMap<usize, Vec<u32>>,
+    /// See [`find_auxiliary_columns`].
+    pub(crate) auxiliary_columns: FxHashMap<usize, Vec<u32>>,
 }
 
 impl RowStructure {
@@ -58,13 +61,8 @@ impl RowStructure {
             }
         };
         let class_bits = (0..problem.row_count()).map(classify_row).collect();
-        let mut singleton_columns = FxHashMap::<usize, Vec<u32>>::default();
-        for column in 0..problem.column_count() {
-            if let &[row] = problem.get_column(column).indices {
-                singleton_columns.entry(row as usize).or_default().push(column as u32);
-            }
-        }
-        Self { class_bits, max_row_length, entry_count: problem.nonzero_count(), singleton_columns }
+        let auxiliary_columns = find_auxiliary_columns(problem, max_row_length);
+        Self { class_bits, max_row_length, entry_count: problem.nonzero_count(), auxiliary_columns }
     }
 
     /// Returns the sets worth searching: each common class alone, all but one class, and all.
@@ -102,8 +100,8 @@ impl RowStructure {
         self.entry_count
     }
 
-    /// Returns, in ascending order, `columns` and the singleton columns of their rows.
-    pub(crate) fn add_singleton_columns(
+    /// Returns, in ascending order, `columns` and the auxiliary columns of their rows.
+    pub(crate) fn add_auxiliary_columns(
         &self,
         problem: &Problem,
         mut columns: Vec<u32>,
@@ -111,7 +109,7 @@ impl RowStructure {
         let list_rows = |&column: &u32| problem.get_column(column as usize).indices;
         let rows: FxHashSet<_> = columns.iter().flat_map(list_rows).collect();
         for row in rows.into_iter().map(|&row| row as usize) {
-            columns.extend(self.singleton_columns.get(&row).into_iter().flatten());
+            columns.extend(self.auxiliary_columns.get(&row).into_iter().flatten());
         }
         columns.sort_unstable();
         columns.dedup();
@@ -127,4 +125,37 @@ impl RowStructure {
     pub(crate) fn is_in_classes(&self, row: usize, classes: ClassSet) -> bool {
         self.class_bits[row] & classes.0 != 0
     }
+}
+
+/// Returns, by row, the columns that are free whenever another column of the row is: those with no other
+/// entry, and for a long row the small groups that no short row leads to, such as staff and its overtime.
+fn find_auxiliary_columns(problem: &Problem, max_row_length: usize) -> FxHashMap<usize, Vec<u32>> {
+    let list_columns = |row| problem.get_row(row).indices;
+    let (short_rows, long_rows): (Vec<_>, Vec<_>) =
+        (0..problem.row_count()).partition(|&row| list_columns(row).len() <= max_row_length);
+    let mut components = UnionFind::<u32>::new(problem.column_count());
+    short_rows
+        .into_iter()
+        .flat_map(|row| list_columns(row).windows(2))
+        .for_each(|pair| _ = components.union(pair[0], pair[1]));
+    let (labels, mut groups) = (components.into_labeling(), FxHashMap::<u32, Vec<u32>>::default());
+    (0..).zip(&labels).for_each(|(column, &label)| groups.entry(label).or_default().push(column));
+    let mut auxiliary_columns = FxHashMap::<usize, Vec<u32>>::default();
+    for row in long_rows {
+        let row_groups = list_columns(row).iter().map(|&column| &groups[&labels[column as usize]]);
+        let columns: Vec<_> = row_groups
+            .filter(|group| group.len() <= MAX_AUXILIARY_GROUP_SIZE)
+            .flatten()
+            .copied()
+            .collect();
+        if (1..=MAX_AUXILIARY_COUNT_PER_ROW).contains(&columns.len()) {
+            auxiliary_columns.insert(row, columns);
+        }
+    }
+    for column in 0..problem.column_count() {
+        if let &[row] = problem.get_column(column).indices {
+            auxiliary_columns.entry(row as usize).or_default().push(column as u32);
+        }
+    }
+    auxiliary_columns
 }

@@ -92,3 +92,24 @@ fn virtual_switch_replaces_a_real_one_at_its_cost() {
         |switch| elastic.verify_solution(&mut [1.0, 0.0, 1.0, 0.0, 1.0, 0.0, 5.0, switch]).ok();
     assert_eq!([0.0, 1.0].map(verify_point), [None, Some(37.0)]);
 }
+
+#[test]
+fn columns_behind_a_long_row_are_free_with_its_other_columns() {
+    let (mut builder, mut hours) = (ProblemBuilder::default(), Vec::new());
+    let [staff, overtime] = [9.0, 2.0].map(|cost| builder.add_column(cost, 0.0, 99.0, true));
+    builder.add_row(f64::NEG_INFINITY, 0.0, [(staff, -1.0), (overtime, 1.0)]);
+    hours.extend((0..200).map(|_| (builder.add_column(-3.0, 0.0, 1.0, true), 1.0)));
+    hours.windows(2).for_each(|pair| _ = builder.add_row(0.0, 1.0, pair.to_vec()));
+    builder.add_row(
+        f64::NEG_INFINITY,
+        0.0,
+        hours.into_iter().chain([(staff, -5.0), (overtime, -1.0)]),
+    );
+    let (problem, random) = (builder.build(), &mut Xoshiro256PlusPlus::seed_from_u64(0));
+    let target = Vec::from_iter((0..202).map(|column| f64::from(column == 50)));
+    let point = WorkingPoint::new(&problem, vec![0.0; 202]);
+    assert_eq!(
+        select_difference(&point, &[&target], &RowStructure::new(&problem), 9, random),
+        [0, 1, 50]
+    );
+}

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use shunter_lns::{Move, MoveMerger, WorkingPoint, find_fusion_move};
-use shunter_model::Problem;
+
 use shunter_task::{Job, Recipient, Submission, TaskContext, TaskKind};
 
 use crate::{
     lineage::{Lineage, LineageState},
-    message::{ImproveMessage, decode_solution, take_messages},
+    message::{ImproveMessage, PopulationMessage, take_messages},
 };
 
 #[cfg(test)]
@@ -60,17 +60,17 @@ impl Exchange {
         }
     }
 
-    /// Exchanges moves, incumbents and statistics. Returns the solutions that other processes sent.
+    /// Exchanges moves, incumbents and statistics. Returns the messages for the population.
     pub fn synchronize_lineage(
         &mut self,
         context: &mut dyn TaskContext,
-        (problem, job): (&Problem, &Job),
+        job: &Job,
         lineage: &Lineage,
         now: Instant,
-    ) -> Vec<WorkingPoint> {
+    ) -> Vec<PopulationMessage> {
         let assignment = job.get_assignment();
         let is_combiner = assignment.is_combiner[TaskKind::Improve] || assignment.process_count < 2;
-        let solutions = lineage.try_update(|state| {
+        let messages = lineage.try_update(|state| {
             let unsent_moves =
                 std::mem::replace(&mut state.unsent_moves, (!is_combiner).then(Vec::new));
             self.send_moves(job, unsent_moves.unwrap_or_default(), now);
@@ -94,7 +94,7 @@ impl Exchange {
             self.submit_point(context, &point, now);
             adopt_refinement(job, lineage, &point);
         }
-        solutions.iter().flatten().filter_map(|entries| decode_solution(problem, entries)).collect()
+        messages.unwrap_or_default()
     }
 
     fn submit_point(&mut self, context: &mut dyn TaskContext, point: &WorkingPoint, now: Instant) {
@@ -194,16 +194,16 @@ fn send_statistics(job: &Job, state: &mut LineageState, is_combiner: bool) {
     }
 }
 
-/// Returns the entries of the solutions among the messages.
+/// Returns the messages for the population.
 fn receive_messages(
     job: &Job,
     state: &mut LineageState,
     is_combiner: bool,
-) -> Vec<Vec<(u32, f64)>> {
-    let (mut moves, mut solutions) = (Vec::new(), Vec::new());
+) -> Vec<PopulationMessage> {
+    let (mut moves, mut others) = (Vec::new(), Vec::new());
     for message in take_messages(job) {
         match message {
-            ImproveMessage::Solution(entries) => solutions.push(entries),
+            ImproveMessage::Population(message) => others.push(message),
             ImproveMessage::Moves(steps) if is_combiner => {
                 let point = state.merger.get_point();
                 moves.extend(steps.into_iter().map(|step| (point.estimate_gain(&step), step)));
@@ -229,7 +229,7 @@ fn receive_messages(
             break;
         }
     }
-    solutions
+    others
 }
 
 pub(crate) fn is_better(objective: f64, other: f64) -> bool {

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_lns::RowStructure;
+use shunter_model::Problem;
 use shunter_task::{Assignment, JobEvent, Message, Solution};
 
 use super::*;
@@ -94,7 +95,7 @@ impl Cluster {
             return;
         };
         let context = &mut TestContext::new(&self.problem, job, self.random.random());
-        exchange.synchronize_lineage(context, (&self.problem, job), lineage, self.now);
+        exchange.synchronize_lineage(context, job, lineage, self.now);
         if let Some(best) =
             job.get_incumbent().filter(|best| best.objective < self.committed.objective)
         {
@@ -174,11 +175,9 @@ fn malformed_messages_change_nothing() {
     let job = &cluster.processes[1].job;
     let entries =
         [vec![(u32::MAX, 1.0)], vec![(0, f64::NAN)], vec![(0, -1.0)], vec![(1, 1.0), (0, -1.0)]];
-    ImproveMessage::Moves(entries.iter().cloned().map(Move).collect())
+    ImproveMessage::Moves(entries.into_iter().map(Move).collect())
         .send_to(job, Recipient::Combiner);
-    entries
-        .into_iter()
-        .for_each(|entries| ImproveMessage::Solution(entries).send_to(job, Recipient::Others));
+
     job.send_message(TaskKind::Improve, Recipient::Others, vec![200; 3].into());
     cluster.improve_task(2, 7);
     cluster.run_ticks(8);

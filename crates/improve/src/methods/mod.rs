@@ -55,7 +55,7 @@ impl Method {
             * match self {
                 Self::SubMip | Self::Choice(_) => 1e-6,
                 Self::Dive => 1e-5,
-                Self::Restart => 1e-5,
+                Self::Restart => 2e-5,
                 Self::Alternation => 1e-4,
             }
     }

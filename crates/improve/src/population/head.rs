@@ -1,0 +1,222 @@
+//! Selects the challenger of a group, and decides for how long it is searched.
+//!
+//! A candidate, such as a new dive, cannot be compared with an incumbent that has been improved for
+//! minutes. So its effort doubles for as long as it is projected to pass the incumbent, or is better
+//! than all earlier challengers were at the same effort.
+
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use rand::Rng;
+use shunter_lns::WorkingPoint;
+use shunter_task::{Recipient, TaskKind};
+
+use super::{Challenger, ChallengerTerms, Update, project_objective};
+use crate::message::{PackedPoint, PopulationMessage};
+
+/// The share of the time for a candidate that is better than all before it,
+const BEST_CANDIDATE_SHARE: f64 = 0.75;
+/// and for any other challenger.
+const CHALLENGER_SHARE: f64 = 0.2;
+/// Such a candidate replaces the challenger if its lead is this share of what that has gained.
+const REPLACEMENT_LEAD_SHARE: f64 = 0.25;
+/// A priced challenger starts if doubling the effort closed less than this share of the gap,
+const STALLED_GAP_SHARE: f64 = 0.04;
+/// and the effort amounts to these thread-seconds for each matrix entry.
+const MIN_PRICING_EFFORT: f64 = 2e-4;
+const MIN_BROADCAST_INTERVAL: Duration = Duration::from_millis(600);
+/// For the broadcasts of all groups together.
+const BROADCAST_BYTES_PER_SECOND: f64 = 8e6;
+
+#[derive(Default)]
+pub(super) struct GroupHead {
+    /// The best candidate that has not been a challenger, and its share of the time.
+    next_candidate: Option<(WorkingPoint, f64)>,
+    /// The lowest objective of a candidate.
+    best_start_objective: Option<f64>,
+    /// By the index of the evaluation, the lowest objective of a challenger.
+    record_objectives: Vec<f64>,
+    /// The id of the challenger that this head started.
+    challenger_id: u64,
+    /// Its objective at the start and at its last evaluation.
+    challenger_objectives: [f64; 2],
+    /// The thread-seconds and the objective of the main lineage at the last test for a stall.
+    stall_test: Option<(f64, f64)>,
+    next_broadcast_at: Option<Instant>,
+}
+
+impl GroupHead {
+    pub fn handle_message(&mut self, update: &mut Update, message: PopulationMessage) {
+        match message {
+            PopulationMessage::Candidate(packed) => {
+                if let Some(point) = packed.unpack_point(update.problem) {
+                    self.add_candidate(update, point);
+                }
+            }
+            PopulationMessage::Report { id, moves, usages } if id == self.challenger_id => {
+                if let Some(challenger) = update.population.get_challenger() {
+                    challenger.lineage.submit_report(moves, usages);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn advance_challenger(&mut self, update: &mut Update, group: Range<usize>) {
+        let Some(challenger) = update.population.get_challenger() else {
+            return self.start_next_challenger(update);
+        };
+        if challenger.terms.id != self.challenger_id {
+            // The previous head is lost.
+            let point = WorkingPoint::clone(&challenger.lineage.get_point());
+            return self.start_challenger(
+                update,
+                point,
+                challenger.terms.time_share,
+                challenger.terms.is_priced,
+            );
+        }
+        self.evaluate_challenger(update, &challenger);
+        let has_ended = update.population.get_challenger().is_none();
+        if group.len() > 1 && (has_ended || Some(update.now) >= self.next_broadcast_at) {
+            let point = PackedPoint::new(challenger.lineage.get_point().get_values());
+            let byte_count = point.get_byte_count() * update.job.get_assignment().process_count;
+            let interval = match has_ended {
+                true => Duration::ZERO,
+                false => MIN_BROADCAST_INTERVAL
+                    .max(Duration::from_secs_f64(byte_count as f64 / BROADCAST_BYTES_PER_SECOND)),
+            };
+            self.next_broadcast_at = self.next_broadcast_at.max(Some(update.now + interval));
+            let (terms, evaluation_count) = (challenger.terms, challenger.get_evaluation_count());
+            update.send_message(
+                PopulationMessage::Challenger { terms, evaluation_count, point, interval },
+                group.skip(1).map(Recipient::Process),
+            );
+        }
+    }
+
+    fn add_candidate(&mut self, update: &mut Update, point: WorkingPoint) {
+        let (objective, current) = (point.get_objective(), update.main.get_point());
+        tracing::debug!(objective, main_objective = current.get_objective(), "candidate");
+        let is_best = self.best_start_objective.is_none_or(|best| objective < best);
+        let [start_objective, latest_objective] = self.challenger_objectives;
+        if is_best {
+            self.best_start_objective = Some(objective);
+            let is_priced =
+                update.population.get_challenger().is_some_and(|current| current.terms.is_priced);
+            if is_priced
+                || start_objective - objective
+                    > REPLACEMENT_LEAD_SHARE * (start_objective - latest_objective)
+            {
+                update.population.replace_challenger(None);
+            }
+        }
+        if objective <= current.get_objective() || current.is_similar_to(point.get_values()) {
+            // It has become the incumbent.
+            self.next_candidate.take_if(|(next, _)| next.get_objective() > objective);
+            return;
+        }
+        update.population.add_donor(point.get_values());
+        if self.next_candidate.as_ref().is_none_or(|(next, _)| objective < next.get_objective()) {
+            self.next_candidate =
+                Some((point, if is_best { BEST_CANDIDATE_SHARE } else { CHALLENGER_SHARE }));
+        }
+    }
+
+    fn start_next_challenger(&mut self, update: &mut Update) {
+        let (start, seconds) =
+            (update.main.get_point(), update.main.get_strategies().get_total_seconds());
+        let (objective, gap) =
+            (start.get_objective(), start.get_objective() - update.job.get_bound());
+        if let Some((point, time_share)) = self.next_candidate.take() {
+            if point.get_objective() - objective < gap {
+                self.start_challenger(update, point, time_share, false);
+            }
+        } else if self
+            .stall_test
+            .is_none_or(|(previous_seconds, _)| seconds > 2.0 * previous_seconds)
+            && let Some((_, previous_objective)) = self.stall_test.replace((seconds, objective))
+            && previous_objective - objective < STALLED_GAP_SHARE * gap
+            && seconds > MIN_PRICING_EFFORT * update.problem.nonzero_count() as f64
+            && let Some(priced) = update.guide.price_linking_rows(update.problem, update.structure)
+        {
+            self.start_challenger(
+                update,
+                WorkingPoint::new(&priced, start.get_values().to_vec()),
+                CHALLENGER_SHARE,
+                true,
+            );
+        }
+    }
+
+    fn start_challenger(
+        &mut self,
+        update: &mut Update,
+        point: WorkingPoint,
+        time_share: f64,
+        is_priced: bool,
+    ) {
+        let terms = ChallengerTerms { id: update.random.random(), time_share, is_priced };
+        (self.challenger_id, self.challenger_objectives) = (terms.id, [point.get_objective(); 2]);
+        update.population.replace_challenger(Some(Challenger::new(point, update.main, terms)));
+    }
+
+    fn evaluate_challenger(&mut self, update: &mut Update, challenger: &Challenger) {
+        let (point, current, is_priced) =
+            (challenger.lineage.get_point(), update.main.get_point(), challenger.terms.is_priced);
+        let (objective, main_objective) = (point.get_objective(), current.get_objective());
+        let [seconds, main_seconds] = [&challenger.lineage, update.main]
+            .map(|lineage| lineage.get_strategies().get_total_seconds());
+        let has_won = !is_priced && objective < main_objective;
+        if !has_won && seconds < challenger.get_effort_seconds() {
+            return;
+        }
+        let evaluation_index = challenger.skip_to_next_evaluation(seconds) as usize;
+        self.record_objectives
+            .resize(self.record_objectives.len().max(evaluation_index + 1), f64::INFINITY);
+        let is_record =
+            self.record_objectives[..=evaluation_index].iter().all(|&record| objective < record);
+        let [start_objective, previous_objective] = self.challenger_objectives;
+        self.challenger_objectives[1] = objective;
+        // A challenger that stems from the incumbent has had more effort than it counts.
+        let is_from_candidate =
+            self.best_start_objective.is_some_and(|best| start_objective >= best);
+        if is_record && is_from_candidate {
+            self.record_objectives[evaluation_index] = objective;
+        }
+        let projection = project_objective(previous_objective, objective);
+        tracing::debug!(objective, main_objective, seconds, is_record, is_priced, "challenger");
+        let is_leading = is_record
+            && is_from_candidate
+            && seconds < main_seconds
+            && project_objective(objective, projection) < main_objective;
+        update.fuse_solution(point.get_values());
+        if is_priced {
+            if previous_objective - objective <= 0.5 * (start_objective - previous_objective) {
+                let point = WorkingPoint::new(update.problem, point.get_values().to_vec());
+                self.start_challenger(update, point, BEST_CANDIDATE_SHARE, false);
+            }
+        } else if has_won || (projection >= main_objective && !is_leading) {
+            update.population.replace_challenger(None);
+            if has_won {
+                update.population.add_donor(current.get_values());
+            }
+            send_solution(update, &point);
+        }
+    }
+}
+
+/// Sends `point` to the combiner and to a random process. As a move, so large a change would conflict
+/// with whatever is merged meanwhile.
+fn send_solution(update: &mut Update, point: &WorkingPoint) {
+    let assignment = update.job.get_assignment();
+    let peer_index = update.random.random_range(0..assignment.process_count.max(1));
+    let combiner = (!assignment.is_combiner[TaskKind::Improve]).then_some(Recipient::Combiner);
+    let peer = (peer_index != assignment.process_index).then_some(Recipient::Process(peer_index));
+    update.send_message(
+        PopulationMessage::Solution(PackedPoint::new(point.get_values())),
+        combiner.into_iter().chain(peer),
+    );
+}

@@ -1,0 +1,164 @@
+//! The solutions of a process other than the incumbent: donors for recombination, and one challenger
+//! at a time. The incumbent takes the better parts of each of them.
+//!
+//! Processes form groups by their index. The first of a group is its head, which selects the challenger
+//! and merges the moves that all members find on it.
+
+mod challenger;
+mod head;
+mod member;
+#[cfg(test)]
+mod tests;
+
+use std::{ops::Range, sync::Arc, time::Instant};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use crossbeam_queue::ArrayQueue;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_lns::{Guide, RowStructure, find_fusion_move};
+use shunter_model::Problem;
+use shunter_task::{Assignment, Job, Recipient};
+
+pub(crate) use self::challenger::{Challenger, ChallengerTerms, project_objective};
+use self::{head::GroupHead, member::GroupMember};
+use crate::{
+    lineage::{Lineage, Proposal},
+    message::{ImproveMessage, PackedPoint, PopulationMessage},
+};
+
+const MAX_DONOR_COUNT: usize = 8;
+const MAX_GROUP_SIZE: usize = 64;
+const MAX_QUEUED_MESSAGE_COUNT: usize = 1024;
+
+pub(crate) struct Population {
+    /// The newest first.
+    donors: ArcSwap<Vec<Arc<[f64]>>>,
+    challenger: ArcSwapOption<Challenger>,
+    messages: ArrayQueue<PopulationMessage>,
+    roles: Mutex<(GroupHead, GroupMember)>,
+}
+
+/// What an update of the population works on.
+pub(crate) struct Update<'a> {
+    pub population: &'a Population,
+    pub job: &'a Job,
+    pub main: &'a Lineage,
+    pub problem: &'a Problem,
+    pub structure: &'a RowStructure,
+    pub guide: &'a Guide,
+    pub now: Instant,
+    pub random: &'a mut Xoshiro256PlusPlus,
+}
+
+impl Population {
+    pub fn new() -> Self {
+        Self {
+            donors: ArcSwap::default(),
+            challenger: ArcSwapOption::empty(),
+            messages: ArrayQueue::new(MAX_QUEUED_MESSAGE_COUNT),
+            roles: Mutex::default(),
+        }
+    }
+
+    pub fn get_donors(&self) -> Arc<Vec<Arc<[f64]>>> {
+        self.donors.load_full()
+    }
+
+    pub fn get_challenger(&self) -> Option<Arc<Challenger>> {
+        self.challenger.load_full()
+    }
+
+    pub fn queue_message(&self, message: PopulationMessage) {
+        self.messages.force_push(message);
+    }
+
+    /// Replaces the oldest donor.
+    pub fn add_donor(&self, values: &[f64]) {
+        let donor = Arc::<[f64]>::from(values);
+        self.donors.rcu(|donors| {
+            let others = donors.iter().filter(|&other| *other != donor);
+            std::iter::once(&donor).chain(others).take(MAX_DONOR_COUNT).cloned().collect::<Vec<_>>()
+        });
+    }
+
+    /// Keeps the previous challenger as a donor.
+    fn replace_challenger(&self, challenger: Option<Challenger>) {
+        if let Some(previous) = self.challenger.swap(challenger.map(Arc::new)) {
+            self.add_donor(previous.lineage.get_point().get_values());
+        }
+    }
+}
+
+impl Update<'_> {
+    /// Takes in new solutions and messages, and advances the challenger. Returns at once if another
+    /// thread is doing so.
+    pub fn update_population(&mut self) {
+        let (population, assignment) = (self.population, self.job.get_assignment());
+        let Some(mut roles) = population.roles.try_lock() else { return };
+        let ((head, member), group) =
+            (&mut *roles, get_group(assignment, assignment.process_index));
+        let is_head = group.start == assignment.process_index;
+        self.job
+            .take_candidates()
+            .iter()
+            .for_each(|candidate| self.forward_candidate(&candidate.values));
+        let messages = Vec::from_iter(
+            std::iter::from_fn(|| population.messages.pop()).take(population.messages.len()),
+        );
+        let latest_index = messages
+            .iter()
+            .rposition(|message| matches!(message, PopulationMessage::Challenger { .. }));
+        for (index, message) in messages.into_iter().enumerate() {
+            match message {
+                PopulationMessage::Challenger { .. } if Some(index) != latest_index => {}
+                PopulationMessage::Solution(packed) => {
+                    if let Some(point) = packed.unpack_point(self.problem) {
+                        self.fuse_solution(point.get_values());
+                        population.add_donor(point.get_values());
+                    }
+                }
+                _ if is_head => head.handle_message(self, message),
+                _ => member.handle_message(self, message),
+            }
+        }
+        match is_head {
+            true => head.advance_challenger(self, group),
+            false => member.report_to_head(self, group.start),
+        }
+    }
+
+    /// Sends a candidate of this process to the head of a random group.
+    fn forward_candidate(&mut self, values: &[f64]) {
+        self.fuse_solution(values);
+        let (assignment, message) =
+            (self.job.get_assignment(), PopulationMessage::Candidate(PackedPoint::new(values)));
+        let group =
+            get_group(assignment, self.random.random_range(0..assignment.process_count.max(1)));
+        self.send_message(message, [Recipient::Process(group.start)]);
+    }
+
+    /// Gives the main lineage the better parts of `values`.
+    fn fuse_solution(&mut self, values: &[f64]) {
+        let step = find_fusion_move(&self.main.get_point(), values, self.random);
+        self.main.submit_proposal(Proposal { step, attempt: None });
+    }
+
+    fn send_message(
+        &self,
+        message: PopulationMessage,
+        recipients: impl IntoIterator<Item = Recipient>,
+    ) {
+        let message = ImproveMessage::Population(message);
+        recipients.into_iter().for_each(|recipient| message.send_to(self.job, recipient));
+    }
+}
+
+/// Returns the process indices of the group of `process_index`. The groups are about equally large.
+pub(crate) fn get_group(assignment: Assignment, process_index: usize) -> Range<usize> {
+    let process_count = assignment.process_count.max(1);
+    let size = process_count.div_ceil(process_count.div_ceil(MAX_GROUP_SIZE));
+    let start = process_index / size * size;
+    start..process_count.min(start + size)
+}

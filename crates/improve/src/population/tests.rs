@@ -1,0 +1,111 @@
+use std::{sync::mpsc, time::Duration};
+
+use rand::SeedableRng;
+use shunter_lns::WorkingPoint;
+use shunter_task::{JobEvent, Message, TaskKind};
+
+use super::*;
+use crate::{message::take_messages, strategy::StrategyTable, testing::*};
+
+/// Three processes, whose incumbent has the first 6 of 20 tasks improved.
+struct Group {
+    problem: Problem,
+    processes: Vec<(Job, Lineage, Population)>,
+    events: mpsc::Receiver<JobEvent>,
+    now: Instant,
+    random: Xoshiro256PlusPlus,
+}
+
+impl Group {
+    fn new() -> Self {
+        let (problem, (sender, events)) = (build_assignment_problem(20), mpsc::channel());
+        let create_process = |process_index| {
+            let sender = sender.clone();
+            let job = Job::new(1, false, move |event| sender.send(event).unwrap());
+            job.set_assignment(Assignment {
+                process_index,
+                process_count: 3,
+                ..job.get_assignment()
+            });
+            let point = WorkingPoint::new(
+                &problem,
+                create_solution(&problem, |task| task < 6).values.to_vec(),
+            );
+            (
+                job,
+                Lineage::new(point, StrategyTable::new(&RowStructure::new(&problem))),
+                Population::new(),
+            )
+        };
+        let (processes, random) =
+            ((0..3).map(create_process).collect(), Xoshiro256PlusPlus::seed_from_u64(0));
+        let mut group = Self { problem, processes, events, now: Instant::now(), random };
+        group.processes[2].0.offer_candidate(create_solution(&group.problem, |task| task > 17));
+        group.run_seconds(0..3, 4);
+        group
+    }
+
+    fn run_seconds(&mut self, running_indices: Range<usize>, second_count: usize) {
+        let (problem, random) = (&self.problem, &mut self.random);
+        let (structure, guide) =
+            (&RowStructure::new(problem), &Guide::from_point(problem, vec![0.0; 40]));
+        for _ in 0..second_count {
+            self.now += Duration::from_secs(1);
+            for (job, main, population) in &self.processes[running_indices.clone()] {
+                for message in take_messages(job) {
+                    let ImproveMessage::Population(message) = message else { unreachable!() };
+                    population.queue_message(message);
+                }
+                Update { population, job, main, problem, structure, guide, now: self.now, random }
+                    .update_population();
+            }
+            for event in self.events.try_iter() {
+                if let JobEvent::SendMessage {
+                    recipient: Recipient::Process(index), payload, ..
+                } = event
+                {
+                    self.processes[index]
+                        .0
+                        .deliver_message(TaskKind::Improve, Message { sender_index: 0, payload });
+                }
+            }
+        }
+    }
+
+    fn list_challenger_objectives(&self) -> Vec<Option<f64>> {
+        self.processes
+            .iter()
+            .map(|process| Some(process.2.get_challenger()?.lineage.get_objective()))
+            .collect()
+    }
+}
+
+#[test]
+fn incumbent_takes_the_better_parts_of_a_costlier_candidate() {
+    let group = Group::new();
+    let expected = create_solution(&group.problem, |task| !(6..=17).contains(&task));
+    assert_eq!(group.processes[2].1.get_point().get_values(), &expected.values[..]);
+}
+
+#[test]
+fn all_members_improve_one_challenger() {
+    let mut group = Group::new();
+    assert_eq!(group.list_challenger_objectives(), [Some(198.0); 3]);
+    for (index, (.., population)) in group.processes.iter().enumerate() {
+        population
+            .get_challenger()
+            .unwrap()
+            .lineage
+            .submit_proposal(Proposal { step: switch_task(10 + index), attempt: None });
+    }
+    group.run_seconds(0..3, 3);
+    assert_eq!(group.list_challenger_objectives(), [Some(195.0); 3]);
+}
+
+#[test]
+fn members_keep_the_challenger_of_a_silent_head_as_a_donor() {
+    let mut group = Group::new();
+    group.run_seconds(1..3, 5);
+    assert_eq!(group.list_challenger_objectives(), [Some(198.0), None, None]);
+    assert_eq!(group.processes[1].2.get_donors().len(), 1);
+}

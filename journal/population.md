@@ -1,0 +1,50 @@
+# A population of solutions
+
+## Problem
+
+One incumbent that all threads polish freezes. `generate rail --variables 20000 --seed 1` stood at 486,029 from 115 s on, and the
+full size gained 0.03% between 600 and 1,700 s.
+
+Unless stated, figures are gaps to a fixed root bound after 80 to 150 s on one core, with the improvement alone, on models of
+20,000 variables. They start from the planted solution, or from a quick dive for `rail`. Each is one run, and a range covers the runs
+of one design with different seeds or minor settings. Machines differ by a factor of 2.
+
+## What each step gained
+
+| Design | `consist` | `hiring` | `outsourcing` | `rail` |
+|---|---:|---:|---:|---:|
+| Start | 33.3% | 9.1% | 12.2% | 5.3% |
+| The former neighbourhoods and the relaxation difference | 16.4 to 17.6% | 3.3 to 3.8% | 3.8 to 4.6% | 2.4 to 2.5% |
+| Sizes open whatever the smaller ones gain | 15.0 to 17.0% | 1.3 to 3.1% | 2.0 to 5.7% | 1.7 to 2.4% |
+| Repaired dives, dives on differences, belief propagation | 10.9% | 2.8% | 2.1% | 2.5% |
+| Restarts, and their solutions as donors | 8.3 to 13.0% | 0.8 to 1.1% | 2.2 to 3.2% | 1.8 to 2.4% |
+| Fixed shares for exploration, which the full size needs | 10.7 to 12.5% | 1.1 to 1.2% | 2.1 to 2.5% | 2.0 to 2.3% |
+| Alternation | 8.2 to 11.4% | | 1.9 to 2.5% | 1.7 to 2.0% |
+
+The spread in the second row had one cause: whether a dive on a whole network had happened to beat the polished point. A restart
+polishes the dive before it is compared. On a part of the relaxation difference it gained almost nothing at full size, so that
+series starts with the whole difference.
+
+## Alternation
+
+In a polished full-size schedule the locomotives cost 27,000 more than in the relaxation, and the crews 410,000. No method
+improves the crews of a day by 0.1% while the locomotives are fixed. With the licence rows elastic at 70 each, 779 violations save 133,000.
+
+| Rising prices on the link rows | Result |
+|---|---|
+| Whole model, 20,000 variables, from 70 or 140 | 486,200 to 488,700 in 7 runs, against 487,700 to 489,100 in 6 without |
+| From 8 to 25 | 488,400 to 491,200: too much is torn up |
+| Whole model, full size, 2,400 core-seconds | 10,390,000 and 10,398,000, against 10,377,000 without |
+| Regions of 12,000 to 768,000 entries alone, full size | A fifth to a half of the gain of the other methods |
+
+Regions were kept, because they run in parallel, and the bandit can drop them. **Wrong guess:** that the 133,000 were within reach.
+Much of it is licences that no locomotive plan can avoid.
+
+## Challengers
+
+| Rule | What happened on the full-size `rail`, 4 workers with 8 threads |
+|---|---|
+| Each process polishes its own dives | Dives that started at 10,466,000 were given up against an incumbent that had started at 10,549,000 and had four times the threads |
+| A group polishes one dive | A dive passes the incumbent within 10 to 30 s, if it does |
+| It keeps 75% of the time while it leads all earlier ones | One took 1,300 core-seconds to come within 0.04% of the incumbent. The share now falls to 20% after four doublings |
+| The incumbent is a donor from the start | Copying its parts is the fastest gain, and nested searches ended within 0.01% of it. It is now withheld at first |
