@@ -8,6 +8,9 @@ use crate::kernels::{compute_squared_norm, vectorized};
 /// Smaller pivots are taken only from a fresh factorization, when no other row is infeasible.
 pub(super) const SMALL_PIVOT: f64 = 1e-6;
 
+/// A selected row is rejected if its updated weight is below this fraction of the exact one.
+const MIN_WEIGHT_RATIO: f64 = 0.7;
+
 /// A cost is perturbed by `absolute + relative * |cost|`, times a random factor.
 #[derive(Clone, Copy)]
 pub(super) struct Perturbation {
@@ -115,7 +118,7 @@ impl Simplex {
             self.inverse_row.iter().map(|(_, value)| value * value).sum()
         };
         let old_weight = std::mem::replace(&mut self.basic.weights[position], weight);
-        let is_underestimated = old_weight < 0.25 * weight;
+        let is_underestimated = old_weight < MIN_WEIGHT_RATIO * weight;
         if is_underestimated {
             self.basic.refresh(position);
         }

@@ -18,6 +18,11 @@ const MINIMUM_COLUMN_COUNT: usize = 1000;
 /// A smaller reduction of the column count does not pay for the extra pivots and refreshes.
 const MINIMUM_REDUCTION: usize = 7;
 
+/// Above this mean column length, as under dense cuts, pricing dominates a pivot, and the two values
+/// above are replaced.
+const LONG_COLUMN_LENGTH: usize = 25;
+const LONG_COLUMN_PARAMETERS: (usize, usize) = (2, 3);
+
 /// The least number of pivots between two refreshes.
 const REFRESH_INTERVAL: usize = 80;
 
@@ -69,8 +74,17 @@ pub struct Sifting {
 }
 
 impl Simplex {
+    /// Returns the columns per row, and the minimum reduction.
+    fn get_sifting_parameters(&self) -> (usize, usize) {
+        match self.scaled.problem.nonzero_count() > LONG_COLUMN_LENGTH * self.column_count() {
+            true => LONG_COLUMN_PARAMETERS,
+            false => (COLUMNS_PER_ROW, MINIMUM_REDUCTION),
+        }
+    }
+
     pub(super) fn get_sifting_size(&self) -> usize {
-        let size = (COLUMNS_PER_ROW * self.basic_variables.len()).max(MINIMUM_COLUMN_COUNT);
+        let size = (self.get_sifting_parameters().0 * self.basic_variables.len())
+            .max(MINIMUM_COLUMN_COUNT);
         size + size * self.sifting.violation_round_count / 64
     }
 
@@ -79,7 +93,7 @@ impl Simplex {
         // the working set.
         let size = self.get_sifting_size();
         let words = self.basis.is_at_upper.words.iter().zip(&self.is_unfixed.words);
-        self.unfixed_column_count > MINIMUM_REDUCTION * size
+        self.unfixed_column_count > self.get_sifting_parameters().1 * size
             && words
                 .map(|(at_upper, unfixed)| (at_upper & unfixed).count_ones() as usize)
                 .sum::<usize>()

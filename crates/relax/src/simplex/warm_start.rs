@@ -68,13 +68,16 @@ impl Simplex {
         for variable in (known_count..variable_count).chain(known).chain(logicals).take(row_count) {
             target.is_basic.set(variable, true);
         }
-        // Variables that stay basic keep their positions, and so their weights.
         let mut entering = target.is_basic.iter().filter(|&v| !self.basis.is_basic.contains(v));
-        for (variable, weight) in self.basic_variables.iter_mut().zip(&mut self.basic.weights) {
+        for variable in &mut self.basic_variables {
             if !target.is_basic.contains(*variable as usize) {
                 *variable = entering.next().expect("both bases have one variable per row") as u32;
-                (*weight, self.is_factorized) = (1.0, false);
+                self.is_factorized = false;
             }
+        }
+        if !self.is_factorized {
+            // Selecting a row corrects a weight that is too low. One that is too high hides its row.
+            self.basic.weights.fill(1.0);
         }
         self.assign_statuses(&target);
     }
