@@ -16,6 +16,9 @@ const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
 /// A pass over the blocks gains nothing before its end, and the source drops its demand where it does
 /// not pay (`journal/decomposition.md`).
 const DECOMPOSE_WEIGHT: f64 = 1.5;
+/// Only the tree can finish a proof, so it gets up to this much more between these measured node rates.
+const FAST_TREE_WEIGHT: f64 = 1.6;
+const FAST_TREE_RATES: (f64, f64) = (2.0, 30.0);
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
@@ -107,7 +110,9 @@ impl GainTracker {
 
     pub fn compute_weights(&self) -> ByKind<f32> {
         if self.objective.is_none() {
-            return get_initial_weights();
+            let mut weights = get_initial_weights();
+            weights[TaskKind::Tree] += self.get_fast_tree_weight() as f32;
+            return weights;
         }
         let total_seconds = self.thread_seconds.values().sum::<f64>() + 1e-3;
         let rates = ByKind::from_fn(|kind| {
@@ -124,13 +129,21 @@ impl GainTracker {
         rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32)
     }
 
+    fn get_fast_tree_weight(&self) -> f64 {
+        let (low_rate, high_rate) = FAST_TREE_RATES;
+        let rate = self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0);
+        FAST_TREE_WEIGHT * ((rate / low_rate).ln() / (high_rate / low_rate).ln()).clamp(0.0, 1.0)
+    }
+
     fn get_base_weight(&self, kind: TaskKind) -> f64 {
         match kind {
             TaskKind::Tree => {
                 let [(low_rate, low_weight), (high_rate, high_weight)] = TREE_WEIGHTS;
                 let rate = (self.node_count + high_rate) / (self.thread_seconds[kind] + 1.0);
                 let position = (rate / low_rate).ln() / (high_rate / low_rate).ln();
-                low_weight + position.clamp(0.0, 1.0) * (high_weight - low_weight)
+                low_weight
+                    + position.clamp(0.0, 1.0) * (high_weight - low_weight)
+                    + self.get_fast_tree_weight()
             }
             TaskKind::Improve => 0.1,
             TaskKind::Relax | TaskKind::Separate => 0.05,
