@@ -16,6 +16,8 @@ pub struct Settings {
     pub races_cuts: bool,
     /// Strong branching skips a column with this many samples on both sides.
     pub reliability: u32,
+    /// The weight of conflict activity in the branching score, relative to the objective gain.
+    pub conflict_score_weight: f64,
     /// A plunge ends this far from the best queued bound toward the cutoff.
     pub plunge_gap_fraction: f64,
     /// Whether dense, knapsack and covering problems get their own engines.
@@ -51,6 +53,7 @@ impl Default for Settings {
             limits_cut_work: false,
             races_cuts: true,
             reliability: 4,
+            conflict_score_weight: 0.01,
             plunge_gap_fraction: 0.5,
             uses_special_engines: true,
             uses_restarts: true,
@@ -71,11 +74,15 @@ impl Settings {
     /// alike: a process keeps its LP for the whole job, and a weak one would win by ending its root first.
     pub fn for_racing_variant(variant: u32) -> Self {
         let default = Self::default();
-        match variant % 4 {
+        match variant % 8 {
             0 => default,
             1 => Self { heuristic_share: 0.25, ..default },
             2 => Self { reliability: 4 * default.reliability, plunge_gap_fraction: 0.1, ..default },
-            _ => Self { reliability: 1, ..default },
+            3 => Self { reliability: 1, conflict_score_weight: 1.0, ..default },
+            4 => Self { local_root_work_factor: Some(2.0), conflict_score_weight: 0.0, ..default },
+            5 => Self { local_root_work_factor: None, plunge_gap_fraction: 0.9, ..default },
+            6 => Self { conflict_score_weight: 0.2, heuristic_share: 0.12, ..default },
+            _ => Self { reliability: 1, uses_conflict_search: false, ..default },
         }
     }
 }

@@ -26,9 +26,28 @@ struct Header {
 
 #[derive(Clone, Copy)]
 struct Watch {
-    /// Another literal of the conflict. While it is false, the conflict is not visited.
-    blocker: BoundChange,
+    /// While the signed bound at `blocker_index` exceeds this, another literal of the conflict is false.
+    blocker_limit: f64,
+    blocker_index: u32,
     conflict: u32,
+}
+
+impl Watch {
+    #[inline]
+    fn new(conflict: u32, blocker: BoundChange) -> Self {
+        Self {
+            blocker_limit: -blocker.get_signed_value(),
+            blocker_index: blocker.get_index() as u32 ^ 1,
+            conflict,
+        }
+    }
+}
+
+impl BoundChange {
+    #[inline]
+    fn get_signed_value(self) -> f64 {
+        f64::from_bits(self.value.to_bits() ^ u64::from(self.is_upper) << 63)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +57,8 @@ pub(super) struct ConflictStore {
     literals: Vec<BoundChange>,
     /// By [`BoundChange::get_index`]. Empty until the first conflict is added.
     watches: Vec<Vec<Watch>>,
+    /// Indexed like `watches`: each lower bound and each negated upper bound, for tests without a branch.
+    signed_bounds: Vec<f64>,
     /// The conflicts that the next propagation attaches.
     pending: Vec<u32>,
     /// The conflicts with fewer than two literals, which have no watches.
@@ -56,6 +77,13 @@ impl ConflictStore {
 
     pub fn record_use(&mut self, conflict: u32) {
         self.headers[conflict as usize].last_use = self.clock;
+    }
+
+    #[inline]
+    pub fn record_bound(&mut self, bound: BoundChange) {
+        if let Some(signed_bound) = self.signed_bounds.get_mut(bound.get_index()) {
+            *signed_bound = bound.get_signed_value();
+        }
     }
 
     #[inline]
@@ -78,7 +106,11 @@ impl Domain {
     /// Adds a conflict that holds within the global bounds. The next propagation applies it.
     pub fn add_conflict(&mut self, conflict: &Conflict) {
         let store = &mut self.conflicts;
-        store.watches.resize_with(2 * self.lower.len(), Vec::new);
+        if store.watches.is_empty() {
+            store.watches.resize_with(2 * self.lower.len(), Vec::new);
+            let bounds = self.lower.iter().zip(&self.upper);
+            store.signed_bounds = bounds.flat_map(|(&lower, &upper)| [lower, -upper]).collect();
+        }
         store.clock = store.clock.wrapping_add(1);
         store.push_conflict(&conflict.literals, conflict.level_count, store.clock);
     }
@@ -121,18 +153,12 @@ impl Domain {
 
     #[inline]
     fn is_true(&self, literal: BoundChange) -> bool {
-        match literal.is_upper {
-            true => self.upper[literal.column as usize] <= literal.value,
-            false => self.lower[literal.column as usize] >= literal.value,
-        }
+        self.conflicts.signed_bounds[literal.get_index()] >= literal.get_signed_value()
     }
 
     #[inline]
     fn is_false(&self, literal: BoundChange) -> bool {
-        match literal.is_upper {
-            true => self.lower[literal.column as usize] > literal.value,
-            false => self.upper[literal.column as usize] < literal.value,
-        }
+        self.conflicts.signed_bounds[literal.get_index() ^ 1] > -literal.get_signed_value()
     }
 
     #[inline]
@@ -176,42 +202,56 @@ impl Domain {
                 self.exclude_literal(literal, conflict)
             }
             [first, second, ..] => {
-                self.conflicts.watches[first.get_index()].push(Watch { blocker: second, conflict });
-                self.conflicts.watches[second.get_index()].push(Watch { blocker: first, conflict });
+                self.conflicts.watches[first.get_index()].push(Watch::new(conflict, second));
+                self.conflicts.watches[second.get_index()].push(Watch::new(conflict, first));
                 if self.is_true(second) { self.exclude_literal(first, conflict) } else { Ok(()) }
             }
         }
     }
 
     fn visit_watches(&mut self, index: usize) -> Result<(), Reason> {
-        let (mut watches, mut result) =
-            (std::mem::take(&mut self.conflicts.watches[index]), Ok(()));
-        self.visited_entry_count += 4 * watches.len() as u64;
-        watches.retain_mut(|watch| {
-            if self.is_false(watch.blocker) || result.is_err() {
-                return true;
+        let mut watches = std::mem::take(&mut self.conflicts.watches[index]);
+        self.visited_entry_count += 3 * watches.len() as u64;
+        let (mut position, mut result) = (0, Ok(true));
+        while let Some(watch) = watches.get_mut(position) {
+            if self.conflicts.signed_bounds[watch.blocker_index as usize] > watch.blocker_limit {
+                position += 1;
+                continue;
             }
-            let Header { start, end, .. } = self.conflicts.headers[watch.conflict as usize];
-            let (start, end) = (start as usize, end as usize);
-            if self.conflicts.literals[start].get_index() == index {
-                self.conflicts.literals.swap(start, start + 1);
+            result = self.visit_conflict(index, watch);
+            match result {
+                Ok(true) => position += 1,
+                Ok(false) => _ = watches.swap_remove(position),
+                Err(_) => break,
             }
-            let literals = &self.conflicts.literals[start..end];
-            watch.blocker = literals[0];
-            if self.is_false(literals[0]) || !self.is_true(literals[1]) {
-                return true;
-            }
-            let Some(offset) = literals[2..].iter().position(|&bound| !self.is_true(bound)) else {
-                result = self.exclude_literal(watch.blocker, watch.conflict);
-                return true;
-            };
-            let new_index = literals[2 + offset].get_index();
-            self.conflicts.literals.swap(start + 1, start + 2 + offset);
-            self.conflicts.watches[new_index].push(*watch);
-            false
-        });
+        }
         self.conflicts.watches[index] = watches;
-        result
+        result.map(drop)
+    }
+
+    /// Returns whether `watch` stays in the list at `index`.
+    #[inline(always)]
+    fn visit_conflict(&mut self, index: usize, watch: &mut Watch) -> Result<bool, Reason> {
+        let Header { start, end, .. } = self.conflicts.headers[watch.conflict as usize];
+        let (start, end) = (start as usize, end as usize);
+        let literals = &self.conflicts.literals[start..end];
+        let own = usize::from(literals[1].get_index() == index);
+        let other = literals[own ^ 1];
+        *watch = Watch::new(watch.conflict, other);
+        if self.is_false(other) || !self.is_true(literals[own]) {
+            return Ok(true);
+        }
+        let Some(offset) = literals[2..].iter().position(|&bound| !self.is_true(bound)) else {
+            return self.exclude_literal(other, watch.conflict).map(|()| true);
+        };
+        let replacement = literals[2 + offset];
+        if self.is_false(replacement) {
+            *watch = Watch::new(watch.conflict, replacement);
+            return Ok(true);
+        }
+        self.conflicts.literals.swap(start + own, start + 2 + offset);
+        self.conflicts.watches[replacement.get_index()].push(*watch);
+        Ok(false)
     }
 
     /// Applies the complement of `literal`, or its closure on a continuous column.

@@ -352,6 +352,7 @@ impl Domain {
         let column = change.column as usize;
         let bounds = if change.is_upper { &mut self.upper } else { &mut self.lower };
         bounds[column] = change.value;
+        self.conflicts.record_bound(change);
         if self.problem.is_integer[column] && !std::mem::replace(&mut self.is_changed[column], true)
         {
             self.changed_columns.push(change.column);

@@ -40,7 +40,7 @@ const FULL_PROBING_DENSITY: f64 = 0.2;
 const MIN_SHARED_WORK: f64 = 1000.0;
 /// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
 /// is then skipped, and the other scores get the factor below.
-const MAX_DUAL_DEGENERACY: f64 = 0.8;
+pub(crate) const MAX_DUAL_DEGENERACY: f64 = 0.8;
 const DEGENERATE_SECONDARY_FACTOR: f64 = 100.0;
 
 pub(super) struct Choice {
@@ -106,6 +106,7 @@ impl Brancher {
         self.weights = ScoreWeights {
             mean_activity: fractionals.iter().map(get_activity).sum::<f64>()
                 / fractionals.len() as f64,
+            conflict_weight: self.shared.settings.conflict_score_weight,
             secondary_factor: if is_degenerate { DEGENERATE_SECONDARY_FACTOR } else { 1.0 },
         };
         let is_probing_fully = uses_lockstep

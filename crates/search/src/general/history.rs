@@ -33,6 +33,7 @@ pub(super) struct Forecast {
 pub(super) struct ScoreWeights {
     /// The mean conflict activity of the candidates.
     pub mean_activity: f64,
+    pub conflict_weight: f64,
     /// Multiplies the weight of everything but the objective gain.
     pub secondary_factor: f64,
 }
@@ -102,7 +103,7 @@ impl Forecast {
                 + combine(down.prune_rate, up.prune_rate, overall.prune_rate, 0.1);
         let conflicts = combine(activities[0], activities[1], weights.mean_activity + 1e-3, 0.1);
         combine(gains[0], gains[1], 2.0 * mean_gain, 1e-3)
-            + weights.secondary_factor * (1e-2 * conflicts + 1e-4 * secondary)
+            + weights.secondary_factor * (weights.conflict_weight * conflicts + 1e-4 * secondary)
     }
 
     /// Prefers the cheaper child, and the up child if it fixes more columns.

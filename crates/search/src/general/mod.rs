@@ -1,5 +1,6 @@
 //! The engine for general problems: propagation and the sparse dual simplex at each node.
 
+mod basis_cache;
 mod branching;
 mod dispatch;
 mod hint;
@@ -16,11 +17,18 @@ use shunter_engine::{NodeEngine, NodeResult, SearchContext};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{Decision, Hint, Side};
 
-use self::{
-    branching::Brancher, dispatch::Workspace, hint::BranchingPoint, history::History,
-    regions::RegionTable, stack::NodeStack,
+pub(crate) use self::{
+    basis_cache::BasisCache, branching::MAX_DUAL_DEGENERACY, dispatch::Dispatcher, hint::NodeHint,
 };
-pub(crate) use self::{dispatch::Dispatcher, hint::NodeHint};
+use self::{
+    basis_cache::{NodeKey, compute_node_key},
+    branching::Brancher,
+    dispatch::Workspace,
+    hint::BranchingPoint,
+    history::History,
+    regions::RegionTable,
+    stack::NodeStack,
+};
 use crate::{
     Witness,
     domain::Infeasible,
@@ -66,6 +74,8 @@ struct GeneralEngine {
     stack: NodeStack,
     entry: NodeEntry,
     task_hint: Option<Hint>,
+    /// Set until the first node of a task without a basis is solved.
+    uncached_key: Option<NodeKey>,
     fractionals: Vec<Fractional>,
     /// The trail below this length holds in every task.
     root_trail_length: usize,
@@ -93,6 +103,7 @@ impl GeneralEngine {
             stack: NodeStack::new(&relaxation),
             entry: NodeEntry::UNKNOWN,
             task_hint: None,
+            uncached_key: None,
             fractionals: Vec::new(),
             root_trail_length: 0,
             is_root_task: false,
@@ -176,9 +187,11 @@ impl NodeEngine for GeneralEngine {
         self.stack.reset(domain.get_trail_length(), changes.clone());
         let is_feasible = is_feasible
             && last.iter().all(|&decision| domain.tighten_bound(decision.into()).is_ok());
-        match own_hint {
-            Some(hint) => lp.set_basis(&hint.basis),
-            _ => lp.restore_state(&self.root.model.lp_state),
+        self.uncached_key = own_hint.is_none().then(|| compute_node_key(path));
+        let cached = self.uncached_key.as_ref().and_then(|key| self.root.bases.find_basis(key));
+        match own_hint.map(|hint| &hint.basis).or(cached.as_ref()) {
+            Some(basis) => lp.set_basis(basis),
+            None => lp.restore_state(&self.root.model.lp_state),
         }
         let origin = own_hint.and_then(|hint| hint.point).zip(path.last().map(|last| last.side));
         self.entry = NodeEntry { is_infeasible: !is_feasible, origin, ..NodeEntry::UNKNOWN };

@@ -83,6 +83,9 @@ impl GeneralEngine {
         if status == LpStatus::Interrupted {
             return Ok(status);
         }
+        if let Some(key) = self.uncached_key.take() {
+            self.root.bases.insert_basis(key, self.relaxation.lp.get_basis());
+        }
         self.certify_node(context).inspect_err(|_| {
             self.relaxation.learn_from_pruned_node(status, context.get_threshold());
         })?;

@@ -41,6 +41,8 @@ const MAX_CONFLICT_WORK: f64 = 2000.0;
 /// The factor on the share of all heuristics, and the weight among them, at the full share.
 const MAX_SHARE_FACTOR: f64 = 9.0;
 const MAX_SCHEDULE_WEIGHT: f64 = 50.0;
+/// A search that keeps this fraction of the full share also keeps one thread.
+const INITIAL_SUITABILITY: f64 = 0.5;
 /// More searches would mostly repeat each other's conflicts.
 const MAX_RUNNING_COUNT: usize = 2;
 
@@ -59,7 +61,7 @@ impl ConflictSearch {
             root,
             paused: Mutex::default(),
             running_count: 0.into(),
-            suitability: AtomicFloat::new(0.0),
+            suitability: AtomicFloat::new(INITIAL_SUITABILITY),
         }
     }
 }
@@ -81,6 +83,11 @@ impl Heuristic for ConflictSearch {
         1.0 + (MAX_SHARE_FACTOR - 1.0) * self.suitability.load()
     }
 
+    /// Where nodes and dives are slow, the credit is negative for long periods.
+    fn needs_thread(&self) -> bool {
+        self.running_count.load(Relaxed) == 0 && self.suitability.load() >= INITIAL_SUITABILITY
+    }
+
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
         context.columns = Some(self.root.columns.clone());
         self.running_count.fetch_add(1, Relaxed);
@@ -94,7 +101,10 @@ impl Heuristic for ConflictSearch {
         let work = search.relaxation.take_work();
         search.work += work;
         context.add_work(work);
-        self.suitability.store(search.estimate_suitability());
+        // The special engines evaluate a node in less time than a conflict takes.
+        let formulation = context.shared.lock_state().formulation.clone();
+        let is_general = formulation.is_none_or(|formulation| formulation.root.is_some());
+        self.suitability.store(if is_general { search.estimate_suitability() } else { 0.0 });
         self.paused.lock().push(search);
         self.running_count.fetch_sub(1, Relaxed);
     }
@@ -150,6 +160,8 @@ struct Search {
     phases: Vec<f64>,
     /// If present, it replaces `phases` until the next restart.
     incumbent: Option<Vec<f64>>,
+    /// Whether decisions put the columns with a cost at their cheaper bound instead.
+    is_optimistic: bool,
     /// The trail position of each decision.
     decisions: Vec<usize>,
     /// The state of Knuth's generator of the Luby sequence.
@@ -182,6 +194,7 @@ impl Search {
             queue,
             phases,
             incumbent: None,
+            is_optimistic: false,
             decisions: Vec::new(),
             luby: (1, 1),
             conflict_count: 0,
@@ -203,6 +216,7 @@ impl Search {
         work_limit: f64,
     ) -> Result<(), Infeasible> {
         let is_guided = context.random.random_bool(0.5);
+        self.is_optimistic = context.random.random_bool(0.3);
         let mut threshold = f64::INFINITY;
         while self.relaxation.get_work() < work_limit && !context.should_stop() {
             self.backjump(0);
@@ -250,7 +264,12 @@ impl Search {
             return false;
         };
         let (lower, upper) = (domain.get_lower()[column], domain.get_upper()[column]);
-        let target = self.incumbent.as_ref().unwrap_or(&self.phases)[column].round().max(lower);
+        let cost = self.relaxation.problem.objective[column];
+        let target = Some(if cost > 0.0 { lower } else { upper })
+            .filter(|bound| self.is_optimistic && cost != 0.0 && bound.is_finite())
+            .unwrap_or_else(|| {
+                self.incumbent.as_ref().unwrap_or(&self.phases)[column].round().max(lower)
+            });
         let change = if target < upper {
             BoundChange::upper(column, target)
         } else {

@@ -39,9 +39,6 @@ pub(crate) fn register_lp_heuristics(shared: &Shared, root: &Arc<RootModel>) {
         let create_search = |kind| Arc::new(NeighbourhoodSearch { root: root.clone(), kind }) as _;
         heuristics.splice(1..1, Neighbourhood::ALL.map(create_search));
     }
-    if is_conflict_search_enabled(shared, &root.relaxation.problem) {
-        heuristics.push(Arc::new(ConflictSearch::new(root.clone())));
-    }
     shared.update_state(|state| {
         heuristics.into_iter().for_each(|heuristic| state.heuristics.register_heuristic(heuristic));
     });
@@ -63,14 +60,14 @@ pub(crate) fn register_lp_free_heuristics(
     }
 }
 
-/// Starts the conflict-driven search without an LP solution, for the threads that wait for one.
+/// Starts a new conflict-driven search. It uses no cuts, so it outlives the roots that only add some.
 pub(crate) fn register_conflict_search(
     shared: &Shared,
     problem: &Problem,
-    create_root: impl FnOnce() -> RootModel,
+    create_root: impl FnOnce() -> Arc<RootModel>,
 ) {
-    if shared.thread_count > 1 && is_conflict_search_enabled(shared, problem) {
-        let search = Arc::new(ConflictSearch::new(Arc::new(create_root())));
+    if is_conflict_search_enabled(shared, problem) {
+        let search = Arc::new(ConflictSearch::new(create_root()));
         shared.update_state(|state| state.heuristics.register_heuristic(search));
     }
 }

@@ -9,6 +9,9 @@ use shunter_tree::Frontier;
 
 use super::ThreadContext;
 
+/// Smaller pools ignore [`Heuristic::needs_thread`].
+const MIN_DEDICATING_THREAD_COUNT: usize = 4;
+
 /// A repeatable attempt to improve the incumbent. This is the plug-in point for background work.
 pub(crate) trait Heuristic: Send + Sync {
     fn get_name(&self) -> &'static str;
@@ -23,6 +26,11 @@ pub(crate) trait Heuristic: Send + Sync {
     /// Returns a factor on the work that all heuristics together may spend.
     fn get_share_factor(&self) -> f64 {
         1.0
+    }
+
+    /// Returns whether a pool with many threads should run an attempt even without credit.
+    fn needs_thread(&self) -> bool {
+        false
     }
 
     /// Is told after each task that `frontier` may have changed. It runs under the pool's lock.
@@ -137,7 +145,9 @@ impl HeuristicSchedule {
     pub fn is_due(&self, thread_count: usize) -> bool {
         let share = self.get_share();
         let max_running_count = thread_count as f64 * share / (1.0 + share);
-        self.credit > 0.0 && (self.charged_running_count as f64) < max_running_count
+        (self.credit > 0.0 && (self.charged_running_count as f64) < max_running_count)
+            || (thread_count >= MIN_DEDICATING_THREAD_COUNT
+                && self.entries.iter().any(|(heuristic, _)| heuristic.needs_thread()))
     }
 
     /// Without the incumbent's vector, only a share of the search time goes to heuristics, and none to

@@ -34,7 +34,9 @@ pub(super) fn separate_cuts(
     let mut options = RootLoopOptions {
         round_limit: context.shared.settings.cut_round_limit,
         objective_limit: context.get_threshold().next_up(),
-        is_concurrent: context.shared.thread_count >= super::race::MIN_THREAD_COUNT,
+        // After a restart, the tree waits for the smaller problem.
+        is_concurrent: context.shared.thread_count >= super::race::MIN_THREAD_COUNT
+            && input.basis.is_none(),
         ..RootLoopOptions::default()
     };
     if context.shared.settings.limits_cut_work {

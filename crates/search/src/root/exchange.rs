@@ -37,6 +37,8 @@ const MIN_RESTART_GAINS: (f64, f64) = (0.15, 0.6);
 const MAX_RESTART_PROGRESS: f64 = 0.8;
 /// The time in which the other processes adopt a root.
 const ADOPTION_DELAY: Duration = Duration::from_millis(400);
+/// For this long, a single process with a small tree keeps its threads for that tree.
+const SHORT_SEARCH_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct ExchangeState {
@@ -73,6 +75,7 @@ impl RootExchange {
         let job = (shared.job.clone())
             .filter(|job| job.get_assignment().cluster_thread_count >= THREADS_PER_SEPARATOR);
         if let Some((job, root)) = job.zip(get_current_root(shared))
+            && (job.get_assignment().process_count > 1 || is_search_long(shared))
             && Arc::strong_count(&self.0) == 1
         {
             let state = self.0.clone();
@@ -84,6 +87,12 @@ impl RootExchange {
             shared.update_state(|state| state.jobs.push_back(Box::new(step)));
         }
     }
+}
+
+fn is_search_long(shared: &Shared) -> bool {
+    super::restart::is_tree_large(shared)
+        || (shared.lock_state().sources.as_ref())
+            .is_none_or(|sources| sources.get_age() > SHORT_SEARCH_DURATION)
 }
 
 fn get_current_root(shared: &Shared) -> Option<Arc<RootModel>> {

@@ -7,12 +7,17 @@ use shunter_relax::LpStatus;
 use shunter_tree::Decision;
 
 use super::{RootEnd, RootInput, RootModel, cuts, race::LOG_TREE_SIZE};
-use crate::{pool::ThreadContext, relaxation::Relaxation, restriction::Restriction};
+use crate::{
+    general::{BasisCache, MAX_DUAL_DEGENERACY},
+    pool::ThreadContext,
+    relaxation::Relaxation,
+    restriction::Restriction,
+};
 
 /// The estimated microseconds of presolve per nonzero.
 const PRESOLVE_NONZERO_WORK: f64 = 0.3;
 /// A smaller speedup does not repay the bases that the open nodes lose.
-const MIN_LOG_SPEEDUP: f64 = 0.2;
+const MIN_LOG_SPEEDUP: f64 = 0.3;
 /// An early incumbent overstates the gap, so it is capped at this fraction of the objective.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.1;
 
@@ -21,6 +26,7 @@ pub(crate) struct LocalRoot {
     pub model: Arc<RootModel>,
     /// Maps the columns to those of the formulation.
     pub columns: Arc<Restriction>,
+    pub bases: BasisCache,
 }
 
 pub(crate) enum Derivation {
@@ -37,6 +43,7 @@ impl LocalRoot {
         Self {
             columns: Arc::new(Restriction::identity(model.relaxation.problem.column_count())),
             model,
+            bases: BasisCache::default(),
         }
     }
 
@@ -64,6 +71,10 @@ impl LocalRoot {
         path.iter().try_for_each(|&decision| parent.domain.apply_change(decision.into()))?;
         parent.lp.restore_state(&self.model.lp_state);
         solve_and_fix(context, parent)?;
+        // Such a search depends on its conflicts and its bases, and would lose both.
+        if parent.lp.get_dual_degeneracy() > MAX_DUAL_DEGENERACY {
+            return Err(RootEnd::Abandoned);
+        }
 
         let mut input = RootInput::from_relaxation(
             parent,
@@ -87,7 +98,11 @@ impl LocalRoot {
         if estimate_log_speedup(parent, &relaxation, context.get_threshold()) < MIN_LOG_SPEEDUP {
             return Err(RootEnd::Abandoned);
         }
-        Ok(Self { model: Arc::new(RootModel::new(&input, &mut relaxation)), columns })
+        Ok(Self {
+            model: Arc::new(RootModel::new(&input, &mut relaxation)),
+            columns,
+            bases: BasisCache::default(),
+        })
     }
 }
 

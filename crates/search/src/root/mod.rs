@@ -147,9 +147,10 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     relaxation.lp.set_seed(shared.seed);
     relaxation.domain.propagate()?;
     heuristics::register_lp_free_heuristics(shared, problem, &input.columns);
-    heuristics::register_conflict_search(shared, problem, || {
-        RootModel::new(input, &mut relaxation.clone())
-    });
+    if shared.thread_count > 1 {
+        let create_root = || Arc::new(RootModel::new(input, &mut relaxation.clone()));
+        heuristics::register_conflict_search(shared, problem, create_root);
+    }
     let status = solve_root_lp(context, &mut relaxation)?;
     shared.update_state(|state| {
         if !std::mem::replace(&mut state.has_simplex_root, true) && state.formulation.is_some() {
@@ -161,6 +162,7 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
         return Ok(RootResult::Solved(root));
     }
+    heuristics::register_conflict_search(shared, problem, || root.clone());
     let result = improve_incumbent(context, root.clone(), start_work)?;
     if !input.should_separate || matches!(result, RootResult::Restart(_)) {
         return Ok(result);

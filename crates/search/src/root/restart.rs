@@ -12,6 +12,12 @@ use crate::{
 const TREE_RESTART_COLUMN_FRACTION: f64 = 0.5;
 /// A tree that has closed more than this fraction of the new root's gap is kept.
 const MAX_CLOSED_GAP_FRACTION: f64 = 0.7;
+/// A smaller tree is likely to finish before a new root or a new tree pays.
+const MIN_OPEN_NODE_COUNT: usize = 200;
+
+pub(super) fn is_tree_large(shared: &Shared) -> bool {
+    shared.lock_state().frontier.queued_count() >= MIN_OPEN_NODE_COUNT
+}
 
 /// Solves the root again within `domain`, while the other threads search with the old formulation.
 pub(crate) fn schedule_restart(shared: &Shared, root: Arc<RootModel>, domain: Domain) {
@@ -39,6 +45,7 @@ fn restart_tree_if_due(shared: &Shared, old_root: &RootModel, root: &RootModel) 
     let (column_count, tree_column_count) =
         (root.relaxation.problem.column_count(), old_root.tree_column_count.load(Relaxed));
     let is_due = (column_count as f64) < TREE_RESTART_COLUMN_FRACTION * tree_column_count as f64
+        && is_tree_large(shared)
         && closed_fraction < MAX_CLOSED_GAP_FRACTION;
     match shared.job.as_ref().filter(|job| is_due && job.get_assignment().process_count == 1) {
         Some(job) => {
