@@ -60,6 +60,10 @@ Once every proof covered the tolerance, `rocI-4-11` ended as optimal at -6020303
 accepts that point: the model separates `<= 0.15` from `>= 0.150001`. Refusing every point that needs the tolerance would lose the intended
 solutions of rounded data. So only models with a side of that form refuse them, and only once they have a solution.
 
+The price: the relaxations still admit those points, and the heuristics keep ending at them. Five runs of 50 to 120 s on 8 threads
+reached -5050303 at best. The witness mode found no step that excludes the optimum in 80 s. Not tried: Farkas proofs without
+tolerance for such models.
+
 ## Wrong guesses
 
 - A row of one continuous column looked safe to turn into a bound. With a coefficient below 1 that tightens its tolerance.
