@@ -7,6 +7,8 @@ use crate::{ByKind, Report, TaskKind};
 /// Gains and costs decay with this fraction of the job's age as their time constant.
 const WINDOW_FRACTION: f64 = 0.12;
 const MIN_WINDOW_SECONDS: f64 = 2.0;
+/// The relaxation guides the heuristics, so it also gets this share of their rates.
+const GUIDE_SHARE: f64 = 0.4;
 /// At the rate at which all threads close this fraction of the gap in one window, the gains are worth
 /// a total weight of 0.5. Far above it they are worth 1, and far below it only the base weights remain.
 const REFERENCE_GAP_FRACTION: f64 = 0.02;
@@ -115,7 +117,7 @@ impl GainTracker {
             return weights;
         }
         let total_seconds = self.thread_seconds.values().sum::<f64>() + 1e-3;
-        let rates = ByKind::from_fn(|kind| {
+        let mut rates = ByKind::from_fn(|kind| {
             // A cut gains only through the relaxation that takes it.
             let kinds: &[_] = match kind {
                 TaskKind::Relax | TaskKind::Separate => &[TaskKind::Relax, TaskKind::Separate],
@@ -126,6 +128,8 @@ impl GainTracker {
             sum(&self.gains) / (sum(&self.thread_seconds) + 0.1 * total_seconds)
         });
         let total_rate = rates.values().sum::<f64>() + REFERENCE_GAP_FRACTION / total_seconds;
+        rates[TaskKind::Relax] +=
+            GUIDE_SHARE * (rates[TaskKind::Construct] + rates[TaskKind::Improve]);
         rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32)
     }
 
