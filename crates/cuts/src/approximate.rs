@@ -11,7 +11,6 @@ use crate::{
     Cut, CutKind, CutKinds, CutPool, Separator,
     generator::Generator,
     local::LocalSeparator,
-    network::Network,
     point::{Point, TOLERANCE},
     variable_bounds::VariableBound,
 };
@@ -42,8 +41,6 @@ pub enum SeparationMethod {
     Elimination,
     /// Local search over row multipliers.
     Descent,
-    /// Cut sets of networks, and cycles of precedence rows.
-    Graphs,
     /// Exact hulls of windows of this many rows, all of them choice rows or not.
     LocalHulls {
         is_choice_only: bool,
@@ -57,14 +54,13 @@ pub enum SeparationMethod {
 
 impl SeparationMethod {
     /// In ascending order of their typical cost.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 13] = [
         Self::Rows,
         Self::ZeroHalf,
         Self::Elimination,
         Self::Splits { row_count: 24 },
         Self::LocalHulls { is_choice_only: false, row_count: 6 },
         Self::Descent,
-        Self::Graphs,
         Self::LocalHulls { is_choice_only: true, row_count: 20 },
         Self::Splits { row_count: 64 },
         Self::LocalHulls { is_choice_only: false, row_count: 14 },
@@ -101,12 +97,6 @@ impl Separator<'_> {
             SeparationMethod::Elimination => generator.separate_eliminated_rows(rotation),
             SeparationMethod::Descent => {
                 generator.separate_by_descent(self.model_row_count, rotation)
-            }
-            SeparationMethod::Graphs => {
-                let network =
-                    Network::new(point.problem, self.model_row_count, &self.variable_bounds);
-                generator.separate_network(&network, rotation);
-                generator.separate_cycles(self.model_row_count, rotation);
             }
             SeparationMethod::LocalHulls { is_choice_only, row_count } => {
                 let separator = LocalSeparator::new(&point, self.model_row_count);
