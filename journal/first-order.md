@@ -112,6 +112,62 @@ alternating runs each; more than 8 threads were not measured again on a quiet ma
 
 So waking was not the main limit at full size. The change stays for the other rows.
 
+## A team instead of a pool
+
+The pool spawned one task per thread for each of the two loops of an iteration, locked a mutex for each claim, and
+waited for every one of those tasks. The team claims with one atomic operation and waits only for claimed work.
+Certification is serial and takes 40 to 130 ms, so it now runs less often on many threads, and skips the repair that keeps
+losing. Together they give 1.5 times the iterations on 8 threads; we did not time them apart.
+
+**Roofline.** The working set has about 2 x 1.3 million entries. At 0.5 ns each, 8 cores need 0.16 ms an iteration, and
+32 cores 0.04 ms. Its 15 MB fit the last-level cache, so bandwidth does not limit it. We measure 0.63 ms on 8 cores: 54% is
+the products, 7% the updates, 16% evaluation and rebuilding, and about 8% is serial. With that serial time, 32 cores could
+reach at most 3 times the rate of 8. No idle 32-core machine was available. Under a load of 30, 32 threads ran 1.5 times
+the iterations of 4. Around each round, dividing the rows, selecting cuts and rebuilding take about 1 s more on one thread.
+
+## Rounds of cuts
+
+The same 10 to 12 rounds of cuts were replayed with 1,500 iterations each, at 50,000 variables. Mean bound from round 4 on,
+against the former settings:
+
+| Change | rail | consist | hiring | roster | integrated |
+|---|---:|---:|---:|---:|---:|
+| 2,200 iterations, for scale | +97 | +191 | +187 | +145 | +14 |
+| Movement floor of 0.6 instead of 0.3 | +69 | -766 | +110 | +157 | -1 |
+| New rows undo 30% of the adaptation | +115 | -716 | +136 | +148 | +10 |
+| Three times the magnitude for new rows | +5 | +201 | -34 | +50 | -3 |
+| First epochs as after 1,500 iterations | +25 | -154 | +65 | +99 | +3 |
+| All four, undoing 10% (chosen) | +123 | -123 | +221 | +229 | +6 |
+| Half the primal weight at each restart | -377 | -2,754 | +85 | -200 | -469 |
+
+A cold solve keeps the lower floor, which is ahead after 2,000 iterations on `integrated` (14.7 against 13.4 million).
+Extending a round while its bound lags changed little on seven full-size formulations, and gained 0.07% on `connection` in 60 s.
+
+- **Wrong guess:** that the bound lags because the repair moves the duals of long rows. Penalizing those moves changed
+  under 0.1%. The duals themselves are noisy for 1,000 iterations after new cuts, with or without the working set.
+- In a long cold solve of the full-size rail LP, the primal weight swings by a factor of 80 and the bound stands still from
+  4,000 to 18,000 iterations. Damping its updates cures that, but slows the first 5,000 iterations and did not help the
+  rounds of cuts, so it was left out.
+
+## Columns without implied bounds
+
+buildingenergy had no bound, because its objective limits none of its unbounded columns. A reduced cost of exactly 0 is
+then not enough, since its rounding error counts. Shrinking the duals, which gives columns with a cost some slack, did not
+help alone. With a repair that overshoots too, the bound is within 0.6% of the primal objective after 20 s.
+
+## Against an interior point method
+
+| | rail | consist | hiring | integrated | roster |
+|---|---:|---:|---:|---:|---:|
+| 50,000 variables: HiGHS's interior point method with crossover, CPU seconds | 29 | 16 | | | |
+| - this engine to 1e-6 | 3.6 | 1.5 | | | |
+| Full size: entries of the factor (faer, AMD order), millions | 610 | 31 | 400 | 260 | 470 |
+| - operations of one factorization, billions | 3,400 | 10 | 1,700 | 840 | 2,800 |
+
+At 50 factorizations a solve and an assumed 300 billion operations a second on 8 cores, one full-size solve takes 2 to 9
+minutes and 2 to 5 GB, before cuts and with no warm start for the next round. Only `consist` would gain. Nested dissection
+might lower these counts, and was not tried. A crossover was not built: the sparse cuts come from windows, not from a basis.
+
 ## What went wrong
 
 Residuals relative to the norm of all right-hand sides declared trento1 converged at the starting point, because a few

@@ -1,5 +1,5 @@
-//! Threads that run short parallel loops. A loop of a full-size iteration takes 20 microseconds on 32
-//! threads, which is less than a general pool needs to start one (`journal/first-order.md`).
+//! Threads that run short parallel loops. An iteration has two of them, which is too often for a
+//! general pool (`journal/first-order.md`).
 //!
 //! A loop waits only for the threads that have claimed one of its tasks. So a thread that the system
 //! has descheduled between two tasks delays nothing.

@@ -89,7 +89,9 @@ fn weight_follows_the_gain_and_keeps_a_minimum() {
     report.usage[Relax] = Usage { bound: 800.0, ..report.usage[Improve] };
     fixture.run_steps(30, &[(0, report)]);
     assert!(fixture.get_weight(Construct) > 5.0 * fixture.get_weight(Improve));
-    assert!((0.01..0.1).contains(&fixture.get_weight(Relax)));
+    assert!((0.01..0.1).contains(&fixture.get_weight(Separate)));
+    // The relaxation guides the construction.
+    assert!((0.3..0.5).contains(&(fixture.get_weight(Relax) / fixture.get_weight(Construct))));
     (report.usage[Construct].gain, report.usage[Improve].gain) = (0.0, 5.0);
     fixture.run_steps(30, &[(0, report)]);
     assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Construct));
