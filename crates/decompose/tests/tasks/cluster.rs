@@ -91,7 +91,7 @@ pub struct Cluster {
     /// What the assignments state. The default makes even the smallest share sufficient.
     pub thread_count: usize,
     partition: Partition,
-    relaxation: Arc<RootRelaxation>,
+    pub relaxation: Arc<RootRelaxation>,
     processes: Vec<Process>,
     combiner_index: usize,
     messages: Vec<(usize, Message)>,

@@ -11,10 +11,11 @@ use shunter_decompose::{Partition, detect_partition};
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
-use shunter_model::Problem;
+use shunter_model::{Array, Problem, ProblemBuilder, SparseVector};
+use shunter_presolve::{Mode, Options, PresolveOutcome, presolve_with_blocks};
 use shunter_relax::{Limits, Simplex};
 use shunter_search::{SolveOptions, SolveStatus, solve};
-use shunter_task::TaskContext;
+use shunter_task::{RootRelaxation, TaskContext};
 use shunter_tree::{CutoffRule, get_optimality_tolerance};
 
 const LINKED: Shape = Shape {
@@ -179,4 +180,69 @@ fn detection_finds_the_planted_blocks_and_none_in_a_connected_model() {
     }
     let shape = Shape { block_count: 1, block_row_count: 3000, block_column_count: 2000, ..shape };
     assert_eq!(detect_partition(&generate_block_model(shape, 3).0), None);
+}
+
+#[test]
+fn objective_limit_of_the_root_cuts_caps_the_bound_until_they_are_dropped() {
+    let (problem, partition) = generate_block_model(LINKED, 4);
+    let (optimum, lp_bound) = (find_optimum(&problem), compute_lp_bound(&problem));
+    // No point is within this limit, so a cut that makes a block infeasible is valid.
+    let objective_limit = lp_bound + 0.1 * (optimum - lp_bound);
+    let mut lp = Simplex::new(&problem);
+    let column = problem
+        .get_row(partition.get_row_blocks().iter().position(Option::is_some).unwrap())
+        .indices[0];
+    lp.add_rows([(2.0, f64::INFINITY, SparseVector { indices: &[column], values: &[1.0] })]);
+    let mut cluster = Cluster::new(&problem, partition, 1, 4);
+    let RootRelaxation { values, duals, .. } = &*cluster.relaxation;
+    let (values, duals) = (values.clone(), [&duals[..], &[1.0]].concat());
+    let problem_with_cut = lp.get_problem().clone();
+    cluster.relaxation = RootRelaxation {
+        problem: problem_with_cut,
+        values,
+        duals,
+        objective_limit,
+        ..*cluster.relaxation
+    }
+    .into();
+    cluster.restart_processes(1);
+    cluster.run_until(|cluster| cluster.findings.bound.get() >= objective_limit);
+    assert_eq!(cluster.findings.bound.get(), objective_limit);
+    cluster.findings.submit_solution(&vec![1.0; problem.column_count()]);
+    cluster.run_until(|cluster| get_gap(cluster, optimum) < 0.5 * (optimum - lp_bound));
+}
+
+/// Each pair of blocks has the row `2 x + 2 y >= 1`. Its Lagrangian bound is 0.5, and its optimum is 1.
+#[test]
+fn merging_closes_a_duality_gap() {
+    let (mut builder, mut labels) = (ProblemBuilder::default(), Vec::new());
+    for _ in 0..3 {
+        let columns = [1.0, 1.5].map(|cost| builder.add_column(cost, 0.0, 5.0, true));
+        for column in columns {
+            builder.add_row(0.0, 1.0, [(column, 1.0)]);
+            labels.push(Some(column as u32));
+        }
+        builder.add_row(1.0, f64::INFINITY, columns.map(|column| (column, 2.0)));
+        labels.push(None);
+    }
+    let mut cluster = Cluster::new(&builder.build(), Partition::from_labels(labels), 2, 5);
+    cluster.findings.submit_solution(&[1.0; 6]);
+    cluster.run_until(|cluster| get_gap(cluster, 3.0) < 1e-6);
+}
+
+#[test]
+fn named_blocks_follow_their_rows_through_presolve() {
+    let (problem, partition) = generate_block_model(Shape { linking_row_count: 2, ..UNLINKED }, 6);
+    let options = Options::new(Mode::Full);
+    let presolved =
+        presolve_with_blocks(&problem, partition.get_row_blocks(), &options, &false.into())
+            .unwrap();
+    let summary =
+        Partition::from_labels(presolved.row_blocks.clone()).summarize_blocks(&presolved.problem);
+    assert_eq!(
+        (summary.block_count, summary.linking_row_count, summary.shared_column_count),
+        (6, 2, 0)
+    );
+    let outcome = PresolveOutcome::Reduced(presolved.into());
+    assert_eq!(PresolveOutcome::decode(Array::from_owner(outcome.encode())), Ok(outcome));
 }
