@@ -105,7 +105,12 @@ impl Combiner {
         }
         let advanced =
             relaxation.filter(|relaxation| is_root_ready || self.has_root_advanced(relaxation));
-        let is_sample_passed = self.is_sample_above(job_bound) && advanced.is_none();
+        // A sample of all blocks raises the job's bound itself.
+        let has_raised_job_bound = rating == Rating::Strongest
+            && self.bounding.is_sampling()
+            && self.bounding.evaluation.compute_bound().reaches(self.bounding.best_bound);
+        let is_sample_passed =
+            (has_raised_job_bound || self.is_sample_above(job_bound)) && advanced.is_none();
         if (is_pass_complete || is_sample_passed) && !is_root_ready {
             self.budget.set_rating(rating, estimates.pass_seconds);
         }
@@ -154,7 +159,7 @@ impl Combiner {
                 0
             } else if result_fraction >= 0.5 && self.are_blocks_hard() {
                 MIN_CUT_ROUND_COUNT
-            } else if result_fraction == 1.0 && !self.is_sample_above(self.get_job_bound()) {
+            } else if result_fraction == 1.0 && self.rate_bound() < Rating::SampleStronger {
                 3 * used_count + 1
             } else {
                 0
