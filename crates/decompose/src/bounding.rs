@@ -17,6 +17,8 @@ const TRACTABLE_FRACTION: f64 = 0.7;
 /// this fraction of the job's gap.
 const OPEN_GAP_FRACTION: f64 = 0.25;
 const JOB_GAP_FRACTION: f64 = 0.15;
+/// About this part of a pass over hard blocks is spent on those that close at once.
+const EASY_PASS_FRACTION: f64 = 0.15;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Bounding {
@@ -177,7 +179,13 @@ impl Bounding {
     }
 
     /// Returns whether the centre should replace the multipliers of the evaluation.
-    pub fn is_evaluation_due(&self, estimates: &Estimates, gap: f64, is_converged: bool) -> bool {
+    pub fn is_evaluation_due(
+        &self,
+        estimates: &Estimates,
+        gap: f64,
+        are_trees_kept: bool,
+        is_converged: bool,
+    ) -> bool {
         let Estimates { result_fraction, multiplier_gain, open_gap, .. } = *estimates;
         let block_count = self.evaluation.proofs.len() as f64;
 
@@ -187,13 +195,12 @@ impl Bounding {
         }
         let is_closed = self.evaluation.proofs.iter().all(|proof| proof.is_closed());
         // The required gain falls as pricing goes on.
-        let effort = if is_converged {
-            f64::INFINITY
-        } else {
-            self.pricing_seconds / self.first_pass_seconds
-        };
+        let effort =
+            if is_converged { f64::INFINITY } else { self.pricing_seconds / self.pass_seconds };
+        let (lost_gap, effort) =
+            if are_trees_kept { (0.0, effort / EASY_PASS_FRACTION) } else { (open_gap, effort) };
         (is_closed && open_gap > tolerance && !self.is_repetition)
-            || (multiplier_gain > tolerance.max(OPEN_GAP_FRACTION * open_gap)
+            || (multiplier_gain > tolerance.max(OPEN_GAP_FRACTION * lost_gap)
                 && effort * multiplier_gain > JOB_GAP_FRACTION * gap)
     }
 

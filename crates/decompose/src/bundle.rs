@@ -33,6 +33,8 @@ pub(crate) struct MasterIterate {
     activities: Vec<f64>,
     step_sizes: Vec<f64>,
     master_values: Vec<f64>,
+    /// By link: whether its multiplier stays at the centre.
+    pub is_frozen: Vec<bool>,
 }
 
 impl MasterIterate {
@@ -40,7 +42,12 @@ impl MasterIterate {
         let problem = &structure.master.problem;
         let bounds = problem.column_lower.iter().zip(&*problem.column_upper);
         let master_values = bounds.map(|(lower, upper)| lower.max(0.0).min(*upper)).collect();
-        Self { activities: Vec::new(), step_sizes: Vec::new(), master_values }
+        Self {
+            activities: Vec::new(),
+            step_sizes: Vec::new(),
+            master_values,
+            is_frozen: vec![false; structure.links.len()],
+        }
     }
 }
 
@@ -120,6 +127,14 @@ impl Bundle {
         iterate.step_sizes = (links.iter())
             .map(|link| step_size / (link.scale.powi(2) * (link.entry_count as f64).sqrt()))
             .collect();
+        for (step_size, _) in iterate
+            .step_sizes
+            .iter_mut()
+            .zip(&iterate.is_frozen)
+            .filter(|(_, is_frozen)| **is_frozen)
+        {
+            *step_size = 0.0;
+        }
         iterate.activities = vec![0.0; links.len()];
         let mut add_point = |block: &Block, point: &Point, weight: f64| {
             for (&link, activity) in block.links.iter().zip(&point.activities) {
@@ -134,6 +149,9 @@ impl Bundle {
     }
 
     pub fn compute_multiplier(&self, iterate: &MasterIterate, index: usize) -> f64 {
+        if iterate.is_frozen[index] {
+            return self.centre[index];
+        }
         let link = &self.structure.links[index];
         let step_to = |side: f64| {
             self.centre[index] + iterate.step_sizes[index] * (side - iterate.activities[index])

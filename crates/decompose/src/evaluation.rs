@@ -121,6 +121,10 @@ impl BlockProof {
         self.parts.is_empty()
     }
 
+    pub fn is_closed_at_once(&self) -> bool {
+        self.is_closed() && self.part_count == 1
+    }
+
     /// Replaces `part` with what `result` leaves of it, in up to `split_count` parts.
     fn refine_part(
         &mut self,

@@ -71,6 +71,7 @@ pub(crate) struct Pricing {
     round: Option<Round>,
     iterate: MasterIterate,
     sweep_count: usize,
+    is_block_frozen: Vec<bool>,
     /// The consecutive increases of the step size without a round.
     increase_count: usize,
     /// By block: the multipliers of its latest task, and the basis of its latest result.
@@ -87,6 +88,7 @@ impl Pricing {
 
             iterate: MasterIterate::new(structure),
             sweep_count: 0,
+            is_block_frozen: vec![false; structure.blocks.len()],
             increase_count: 0,
             warm_starts: vec![(None, None); structure.blocks.len()],
         }
@@ -105,6 +107,24 @@ impl Pricing {
         self.is_converged = self.is_converged
             && bundle.compute_model_value(&bundle.centre)
                 >= self.converged_value - MIN_GAIN_FRACTION * gap;
+    }
+
+    /// Fixes the multipliers of each block whose entry in `is_hard` is true. The heuristic solutions of
+    /// such a block are too inaccurate to compare multipliers by.
+    pub fn freeze_blocks(&mut self, structure: &Structure, is_hard: impl Iterator<Item = bool>) {
+        self.is_block_frozen.fill(false);
+        self.iterate.is_frozen.fill(false);
+        for (block, _) in is_hard.enumerate().filter(|(_, is_hard)| *is_hard) {
+            self.is_block_frozen[block] = true;
+            structure.blocks[block]
+                .links
+                .iter()
+                .for_each(|&link| self.iterate.is_frozen[link] = true);
+        }
+    }
+
+    pub fn has_frozen_blocks(&self) -> bool {
+        self.is_block_frozen.contains(&true)
     }
 
     /// Abandons the round, and lowers the limit of the step size.
@@ -194,7 +214,8 @@ impl Pricing {
         let blocks = &bundle.structure.blocks;
         let is_due = |&block: &usize| {
             let multipliers = Some(blocks[block].gather_multipliers(&trial));
-            self.warm_starts[block].0 != multipliers || bundle.pools[block].entries.is_empty()
+            (self.warm_starts[block].0 != multipliers && !self.is_block_frozen[block])
+                || bundle.pools[block].entries.is_empty()
         };
         let mut queued_blocks: Vec<_> = (0..blocks.len()).filter(is_due).collect();
         queued_blocks.sort_by_key(|&block| blocks[block].get_size() as usize);

@@ -37,6 +37,7 @@ const PAUSE_FACTOR: u32 = 10;
 const MAX_PROMISING_SIZE: f64 = 100_000.0;
 /// A smaller problem soon has a tree, which a sample should not slow down.
 const LARGE_ROW_COUNT: usize = 15_000;
+const LARGE_NONZERO_COUNT: usize = 250_000;
 /// Stands in for the relative gap of a job without an incumbent.
 const DEFAULT_RELATIVE_GAP: f64 = 0.01;
 const SAVED_POINT_COUNT: usize = 6;
@@ -72,6 +73,7 @@ impl Combiner {
         let sizes = bundle.structure.blocks.iter().map(|block| block.get_size());
         let typical_size = sizes.clone().map(|size| size * size).sum::<f64>() / sizes.sum::<f64>();
         let is_large = bundle.structure.problem.row_count() >= LARGE_ROW_COUNT
+            && bundle.structure.problem.nonzero_count() >= LARGE_NONZERO_COUNT
             && !job.get_assignment().has_tree;
         let rating = match typical_size {
             MAX_PROMISING_SIZE.. => Rating::Weaker,

@@ -35,6 +35,11 @@ impl Combiner {
     /// Pricing from poor points is slow, so it precedes the first pass only if the sample is too weak.
     pub(super) fn is_pricing_useful(&self) -> bool {
         let Estimates { is_tractable, result_fraction, .. } = self.estimates;
+        if self.are_blocks_hard()
+            && (self.bounding.is_sampling() || !self.pricing.has_frozen_blocks())
+        {
+            return false;
+        }
         self.bounding.has_searched_blocks(&self.estimates)
             || (self.bounding.is_sampling() && is_tractable && result_fraction == 1.0)
     }
@@ -90,6 +95,15 @@ impl Combiner {
 
         let objective = self.improvement.get_objective();
         tracing::trace!(?estimates, job_bound, ?rating, objective, "plan");
+        if is_pass_complete && !self.bounding.is_sampling() {
+            // Hard blocks keep their multipliers, and so their trees.
+            let are_blocks_hard = self.are_blocks_hard();
+            let proofs = self.bounding.evaluation.proofs.iter();
+            self.pricing.freeze_blocks(
+                &self.bundle.structure,
+                proofs.map(|proof| are_blocks_hard && !proof.is_closed_at_once()),
+            );
+        }
         self.pricing.check_convergence(&self.bundle, gap);
         let is_duality_gap_left = self.improvement.check_stagnation(gap)
             && is_pass_complete
@@ -111,7 +125,10 @@ impl Combiner {
             && self.bounding.evaluation.compute_bound().reaches(self.bounding.best_bound);
         let is_sample_passed =
             (has_raised_job_bound || self.is_sample_above(job_bound)) && advanced.is_none();
-        if (is_pass_complete || is_sample_passed) && !is_root_ready {
+        let is_beside_tree = self.bounding.is_sampling()
+            && estimates.result_fraction > 0.0
+            && self.job.get_assignment().has_tree;
+        if (is_pass_complete || is_sample_passed || is_beside_tree) && !is_root_ready {
             self.budget.set_rating(rating, estimates.pass_seconds);
         }
         if let Some(relaxation) = advanced
@@ -131,7 +148,12 @@ impl Combiner {
         {
             self.replace_bundle(bundle, false);
         } else if is_sample_passed
-            || self.bounding.is_evaluation_due(&estimates, gap, self.pricing.is_converged)
+            || self.bounding.is_evaluation_due(
+                &estimates,
+                gap,
+                self.pricing.has_frozen_blocks(),
+                self.pricing.is_converged,
+            )
         {
             tracing::debug!(?estimates, job_bound, "new evaluation");
             self.bounding.start_evaluation(&self.bundle);

@@ -209,8 +209,6 @@ impl Combiner {
         match kind {
             Kind::Proof => self.create_proof_request(),
             _ if self.bundle.centre.is_empty() || !self.is_pricing_useful() => None,
-            // Heuristic solutions of hard blocks are too inaccurate to compare multipliers by.
-            Kind::Pricing if self.are_blocks_hard() => None,
             Kind::Pricing => {
                 let (block, request, seconds) = self.pricing.create_request(&self.bundle)?;
                 let round_count = self.pricing.state.round_count;
