@@ -3,10 +3,10 @@
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
-use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
+use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly, widen_problem};
 
-/// Large coefficients widen the tolerance of a row by the rounding error of its activity.
-fn is_within_tolerance(simplex: &Simplex) -> bool {
+/// Large coefficients widen the tolerance of a row by what a relative `column_error` causes.
+fn is_within_tolerance(simplex: &Simplex, column_error: f64) -> bool {
     let problem = simplex.get_problem();
     (0..problem.row_count()).all(|row| {
         let terms = problem
@@ -14,7 +14,7 @@ fn is_within_tolerance(simplex: &Simplex) -> bool {
             .iter()
             .map(|(j, value)| value.abs() * (1.0 + simplex.get_column_values()[j].abs()));
         let (tolerance, activity) =
-            (1e-6 + 1e-12 * terms.sum::<f64>(), simplex.get_row_activity(row));
+            (1e-6 + column_error * terms.sum::<f64>(), simplex.get_row_activity(row));
         (problem.row_lower[row] - tolerance..=problem.row_upper[row] + tolerance)
             .contains(&activity)
     })
@@ -50,11 +50,18 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             // A point within the feasibility tolerance can undercut the exact optimum.
             let objective = simplex.get_objective_value();
             target = target.min(objective - 1e-6f64.max(1e-9 * objective.abs()));
-            // If a ray does not cover the tolerance, one row takes the violation of all its rows.
-            if !is_within_tolerance(&simplex) {
-                assert_eq!(optimum, f64::INFINITY, "seed {seed}: infeasible point");
-                inexact_seeds.push((seed, status, optimum, certificate.bound));
-            }
+            // A ray proves nothing if the tolerance of the bounds or of the rows undoes it. In the
+            // second case, one row takes the violation of all rows of the ray.
+            let is_nearly_feasible = || {
+                is_within_tolerance(&simplex, 1e-6)
+                    || solve_exactly(&widen_problem(&problem, 1e-6), &|| false)
+                        != ExactResult::Infeasible
+            };
+            assert!(
+                is_within_tolerance(&simplex, 1e-12)
+                    || (optimum == f64::INFINITY && is_nearly_feasible()),
+                "seed {seed}: infeasible point"
+            );
         }
         if !simplex.certify(target).bound.reaches(target)
             || (is_unbounded && status != LpStatus::Unbounded)

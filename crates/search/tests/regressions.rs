@@ -88,10 +88,10 @@ fn integer_bounds_of_2e9_are_not_enumerated() {
     assert_optimum(&read_problem("large_integer_bounds.lp"), 0.0, 1e-9);
 }
 
-/// With an idle thread, the dense engine passes on the leaf that it gave up on before its task ends.
+/// The second thread closes the root while the first solves a leaf in rational arithmetic.
 #[test]
-fn shared_unsolvable_leaf_goes_to_the_general_engine() {
-    let problem = read_problem("shared_unsolvable_leaf.lp");
+fn interrupted_leaf_is_not_unsolvable() {
+    let problem = read_problem("interrupted_exact_leaf.lp");
     for seed in 0..200 {
         let result =
             solve(&problem, &SolveOptions { thread_count: 2, seed, ..SolveOptions::default() });

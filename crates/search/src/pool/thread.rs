@@ -229,8 +229,14 @@ impl<'a> PoolThread<'a> {
         self.engine.take_if(|(current, _)| !Arc::ptr_eq(current, &formulation));
         let (_, engine) = (self.engine)
             .get_or_insert_with(|| (formulation.clone(), formulation.create_engine(context)));
-        let (id, exploration) = explore_slice(context, &formulation, &mut **engine, &task);
+        let (id, mut exploration) = explore_slice(context, &formulation, &mut **engine, &task);
         let mut state = self.lock_after_task();
+        // In both cases the engine may have given up on a leaf only because it was interrupted.
+        if state.is_root_closed() {
+            exploration = Subtree::closed(0).into();
+        } else if state.is_stopped {
+            exploration.open_leaves.iter_mut().for_each(|leaf| leaf.is_unsolvable = false);
+        }
         let thread_count = self.context.shared.thread_count;
         let is_full = state.frontier.queued_count() + thread_count >= state.max_open_node_count;
         let is_proof_predicted = state.heuristics.is_proof_predicted();
