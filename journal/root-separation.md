@@ -71,6 +71,13 @@ of large windows used up the round before most regions had seen the cheap separa
 The rates give the doubling that was planned as a rule. On full-size `hiring`, windows of 24 rows have 60% of the gain
 in the early rounds. By round 28 they have 4%, and those of 64 to 400 rows have 87%.
 
+## Threads for the relaxation
+
+Early improvements of the schedule are large, so the policy left the LP 1 of 16 threads, although dives need its cuts. It
+now also gets 40% of the rate of the heuristics. In `bench/recovery.py faults` on the full-size rail model with 8 threads,
+the bound then rose 8 s after `resume` instead of 29 s, and 21 s after a full restart instead of 36 s. The earlier figures
+are from an older commit, so other changes have a part in this.
+
 ## No gain
 
 Each was within the noise on four formulations at 5,000 variables (15 s), or on eight at 50,000 (60 s):
@@ -79,6 +86,7 @@ Each was within the noise on four formulations at 5,000 variables (15 s), or on 
 - Keeping short cuts without a dual for some rounds. `consist` lost, with twice the nonzeros.
 - A pool age of 40 or 50 rounds instead of 8, a length limit of 200, and a parallelism limit of 0.98.
 - A row slack of 1e-4 or 2e-3, three times the sums per column, and a core of 5 or 50% of a window.
+- Network and cycle cuts in the regions, also on four public models. The descent stays for timtab2, where it has 58% of the gain.
 
 So the split closure of local windows is about reached. It leaves 0.4% on `rail` and 2% on `outsourcing` at 5,000
 variables, against schedules that may not be optimal.
