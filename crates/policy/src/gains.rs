@@ -18,6 +18,10 @@ const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
 /// A pass over the blocks gains nothing before its end, and the source drops its demand where it does
 /// not pay (`journal/decomposition.md`).
 const DECOMPOSE_WEIGHT: f64 = 1.5;
+/// While the simplex root has had these thread-seconds in a window without a node, the improvement gets
+/// the threads that a tree would have (`journal/population.md`).
+const LONG_ROOT_SECONDS: f64 = 3.0;
+const TREELESS_IMPROVE_WEIGHT: f64 = 0.35;
 /// Only the tree can finish a proof, so it gets up to this much more between these measured node rates.
 const FAST_TREE_WEIGHT: f64 = 1.6;
 const FAST_TREE_RATES: (f64, f64) = (2.0, 30.0);
@@ -148,6 +152,12 @@ impl GainTracker {
                 low_weight
                     + position.clamp(0.0, 1.0) * (high_weight - low_weight)
                     + self.get_fast_tree_weight()
+            }
+            TaskKind::Improve
+                if self.node_count < 1.0
+                    && self.thread_seconds[TaskKind::Tree] > LONG_ROOT_SECONDS =>
+            {
+                TREELESS_IMPROVE_WEIGHT
             }
             TaskKind::Improve => 0.1,
             TaskKind::Relax | TaskKind::Separate => 0.05,
