@@ -74,3 +74,8 @@ it only repeated work, so it needs 200 open nodes. There is no estimate of the t
 | Density limits of sparse solves from 0.04 to 0.25; half and twice the refactorizations | 0.93 to 1.08 times the time per node; a repeat of the default gave 1.00 to 1.05 |
 | Resetting all weights when one is found too high; a large perturbation after 300 pivots | No fewer pivots |
 | Four times the strong branching budget, with reliability 10 and reset weights | 13 solved against 12, mean rank 3.3 against 3.2 |
+
+## The Gomory cut of the costliest column
+
+On a roster model, one Gomory cut with a single entry closes 92% of the gap. Its aggregation is long, so the work limit skipped it for
+2 of 10 seeds, which were unsolved after 2 s. With the row of the costliest fractional column first, all 10 take under 0.7 s.

@@ -5,7 +5,8 @@ use crate::{CutKind, accumulator::Accumulator, generator::Generator, point::Poin
 
 const ROW_LIMIT: usize = 500;
 
-/// Returns the basis positions of the fractional integer variables, the most fractional first.
+/// Returns the basis positions of the fractional integer variables: first the one with the largest
+/// cost, whose rounding can move the bound most, and then the most fractional.
 pub fn list_fractional_positions(point: &Point, basic_variables: &[u32]) -> Vec<usize> {
     let get_variable = |position: usize| &point.variables[basic_variables[position] as usize];
     let mut positions: Vec<usize> = (0..basic_variables.len())
@@ -16,6 +17,13 @@ pub fn list_fractional_positions(point: &Point, basic_variables: &[u32]) -> Vec<
     positions.sort_by(|&a, &b| {
         get_variable(b).get_fractionality().total_cmp(&get_variable(a).get_fractionality())
     });
+    let get_cost = |index: &usize| {
+        let cost = point.problem.objective.get(basic_variables[positions[*index]] as usize);
+        cost.map_or(0, |cost| cost.abs().to_bits())
+    };
+    if let Some(index) = (0..positions.len()).rev().max_by_key(get_cost) {
+        positions[..=index].rotate_right(1);
+    }
     positions.truncate(ROW_LIMIT);
     positions
 }
@@ -41,7 +49,9 @@ impl Generator<'_> {
             candidates.push((length, multipliers));
         }
         // Short aggregations give sparse cuts, and more of them fit the work limit.
-        candidates.sort_by_key(|candidate| candidate.0);
+        if let Some((_, others)) = candidates.split_first_mut() {
+            others.sort_by_key(|candidate| candidate.0);
+        }
         let (mut aggregation, work_limit) = (Accumulator::new(self.point), self.get_work_limit());
         for (_, multipliers) in candidates {
             if self.should_stop(work_limit) {
