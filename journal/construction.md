@@ -105,7 +105,11 @@ A chain that starts with a cost-saving move, and prices its open rows by the dua
 | `rail` | 10.3% | 9.1% | 9.0% |
 | `outsourcing` | 10.9% | 10.3% | 10.2% |
 
-Searches six times as long gained another 0.3 to 1 point. Simulated annealing on these moves gained under 1 point in four times as long.
+The feasibility dive leaves every train of `roster` to its slack, at 144 million against a bound of 17 million. The
+neighbourhoods took that to 141 million in a minute, and searches of 300 entries gained 0.5%. Searches of 1,200 to
+12,000 entries reach 29 million in 50 s, so short passes no longer end the descent at a large gap.
+
+On the models of the table, searches six times as long gained another 0.3 to 1 point. Simulated annealing on these moves gained under 1 point in four times as long.
 
 ## Last week's plan
 

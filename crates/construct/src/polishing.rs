@@ -10,7 +10,7 @@ use crate::{
 
 /// The work limit of each search, for each pass of the descent.
 const DESCENT_WORK_LIMITS: [usize; 6] = [300, 1200, 4000, 4000, 12_000, 12_000];
-/// The descent ends after a pass that closes less of the gap,
+/// The descent ends after a pass that closes less of the gap, or less in proportion to long searches,
 const MIN_GAP_SHARE: f64 = 0.025;
 /// unless the relative gap is above this, and the searches may have been too short for any move.
 const LARGE_GAP: f64 = 0.4;
@@ -45,7 +45,14 @@ impl Attempt<'_> {
         let useful_count = self.problem.nonzero_count() / NONZEROS_PER_THREAD;
         let (mut best, mut objective) = (None, start.objective);
         for work_limit in DESCENT_WORK_LIMITS {
-            for batch in list_first_moves(team, guide).chunks(BATCH_WORK / work_limit) {
+            let midpoint = (objective + self.job.get_bound()) / 2.0;
+            // The descent cannot catch up with an incumbent of half the gap.
+            let is_overtaken =
+                || self.job.get_incumbent().is_some_and(|best| best.objective < midpoint);
+            for batch in list_first_moves(team, guide)
+                .chunks(BATCH_WORK / work_limit)
+                .take_while(|_| !is_overtaken())
+            {
                 let Some(thread_count) = self.request_threads(useful_count) else { break };
                 improve_point(team, batch, prices, work_limit, thread_count);
             }
@@ -56,8 +63,9 @@ impl Attempt<'_> {
             if gain > 0.0 {
                 (best, objective) = (self.verify_point(values).or(best), objective - gain);
             }
+            let min_share = MIN_GAP_SHARE * (work_limit as f64 / SHORT_WORK_LIMIT as f64).max(1.0);
             let is_too_short = work_limit < SHORT_WORK_LIMIT && gap > LARGE_GAP * objective.abs();
-            if gain <= MIN_GAP_SHARE * gap.max(0.0) && !(is_too_short && root.is_some()) {
+            if gain <= min_share * gap.max(0.0) && !(is_too_short && root.is_some()) {
                 break;
             }
         }

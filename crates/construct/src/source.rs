@@ -23,8 +23,13 @@ const LONG_WARM_UP_FACTOR: usize = 4;
 /// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
 const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
+/// A process that receives the relaxation from another waits this many times as long.
+const TRANSFER_TIMEOUT_FACTOR: u32 = 3;
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
+/// A repair without a dive that progresses more slowly frees its threads for the dives.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(300);
+const STALL_TIMEOUT_PER_NONZERO: Duration = Duration::from_nanos(300);
 /// Once there is an incumbent, this many processes dive, and the combiner.
 const DIVER_COUNT: usize = 4;
 
@@ -55,10 +60,12 @@ impl ConstructionSource {
         let age = self.created_at.elapsed();
         let timeout =
             MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
+        let factor =
+            if assignment.is_combiner[TaskKind::Relax] { 1 } else { TRANSFER_TIMEOUT_FACTOR };
         let (is_young, objective) =
-            (age < timeout, self.job.get_incumbent().map(|best| best.objective));
+            (age < factor * timeout, self.job.get_incumbent().map(|best| best.objective));
         let round_count = self.job.get_relaxation().map(|root| root.round_count);
-        let round_count = round_count.filter(|&count| count > 0 || !is_young);
+        let round_count = round_count.filter(|&count| count > 0 || age >= timeout);
         JobStatus {
             has_incumbent: objective.is_some(),
             gap: objective
@@ -123,6 +130,11 @@ impl TaskSource for ConstructionSource {
 fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f64> {
     let problem = attempt.problem;
     let variant = plan.index + attempt.job.get_assignment().process_index / 2;
+    if matches!(plan.method, Method::Origin | Method::Propagation | Method::Rounding) {
+        let timeout =
+            MIN_STALL_TIMEOUT + STALL_TIMEOUT_PER_NONZERO * problem.nonzero_count() as u32;
+        attempt.stall_timeout = timeout.mul_f64(attempt.effort);
+    }
     let values = match plan.method {
         Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => {
             plan.state = plan.state.take().or_else(|| create_dive(attempt, plan, variant, 1));
