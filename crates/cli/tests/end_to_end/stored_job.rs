@@ -1,7 +1,7 @@
-//! A data directory with an unfinished job, which later versions must still be able to finish.
+//! Data directories with an unfinished job, which later versions must still be able to finish.
 //!
-//! Version 0.1.0 wrote it. It holds a snapshot with open leaves, later log entries, the model blobs
-//! and an incumbent. Never regenerate it: a new format version adds a migration and a new fixture.
+//! Each holds a snapshot with open leaves, later log entries, the model blobs and an incumbent. Never
+//! regenerate one: a new format version adds a migration and a new fixture.
 
 use std::{path::Path, sync::Arc};
 
@@ -15,7 +15,10 @@ use crate::{
     process::{Sandbox, assert_contains, wait_until},
 };
 
+/// Format 2, written by version 0.1.0.
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/unfinished-job");
+/// Format 3, with root states.
+const ROOT_STATE_FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/root-states");
 /// A count is exact only if every stored leaf keeps its region.
 const SOLVE_COMMAND: &str = "solve knapsack.lp --count --threads 2 --data-dir state";
 
@@ -77,4 +80,21 @@ fn stored_count_keeps_its_incumbent_and_resumes_to_the_exact_total() {
     assert_eq!((&job["job_id"], &job["status"]), (&stored["job_id"], &"counted".into()));
     assert_eq!(get_count(&job), expected_count);
     assert!(job["objective"].as_f64() >= stored["objective"].as_f64());
+}
+
+#[test]
+fn stored_root_states_resume_to_the_optimum() {
+    let sandbox = Sandbox::new();
+    sandbox.run_json("generate rail --variables 2500 --seed 6 --output rail.mps");
+    copy_directory(&sandbox, ROOT_STATE_FIXTURE, "state");
+    assert!(run_replica(&sandbox.get_path("state"), u64::MAX, |_| true).snapshot_index.is_some());
+    assert_eq!(
+        sandbox.run_json("recover --data-dir state --solution stored.sol")["status"],
+        "time_limit"
+    );
+
+    let outcome = sandbox.run_command("solve rail.mps --threads 4 --data-dir state --json");
+    let job = outcome.expect_json(0);
+    assert_contains(&outcome.stderr, "Resuming after");
+    assert_eq!((&job["status"], &job["objective"]), (&"optimal".into(), &91_694.5.into()));
 }
