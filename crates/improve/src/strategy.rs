@@ -190,7 +190,6 @@ impl StrategyTable {
             rate_sum += rate;
             exploration_sums[strategy.method.get_family_index()] += weight;
         }
-
         let family_shares = self.compute_family_shares(total);
         let get_probability = |(strategy, rate, weight): &(Strategy, f64, f64)| {
             let family_index = strategy.method.get_family_index();
@@ -280,7 +279,6 @@ impl StrategyTable {
             EASY_SECONDS_PER_ENTRY * strategy.size.min(self.entry_count).min(MAX_EASY_SIZE) as f64;
         match strategy.method {
             Method::SubMip => (easy_seconds / strategy.expected_seconds).min(1.0).sqrt(),
-
             _ => 1.0,
         }
     }

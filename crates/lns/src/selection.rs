@@ -12,8 +12,9 @@ use rand::{Rng, seq::IteratorRandom};
 
 use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 
-const MAX_SEED_SAMPLE_COUNT: f64 = 3000.0;
-/// So often, a neighbourhood admits columns of any reduced cost.
+/// For the first seed, and for each further one.
+const MAX_SAMPLE_COUNTS: (f64, f64) = (3000.0, 11.0);
+/// The probability that a neighbourhood admits columns of any reduced cost.
 const UNPRICED_PROBABILITY: f64 = 0.15;
 const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
@@ -143,11 +144,8 @@ impl<R: Rng> Growth<'_, R> {
             return;
         }
         // The best of a sample leans toward the parts that lose most against the relaxation.
-        let sample_count = MAX_SEED_SAMPLE_COUNT.powf(if self.size == 0 {
-            self.random.random()
-        } else {
-            0.3 * self.random.random::<f64>()
-        }) as usize;
+        let max_count = if self.size == 0 { MAX_SAMPLE_COUNTS.0 } else { MAX_SAMPLE_COUNTS.1 };
+        let sample_count = max_count.powf(self.random.random()) as usize;
         let mut best = (f64::NEG_INFINITY, 0);
         for _ in 0..sample_count {
             let column = self.random.random_range(0..problem.column_count());

@@ -99,15 +99,15 @@ impl ChoiceSearch {
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Vec<(u32, f64)>> {
         self.start_lanes(values, bonus);
-        let (p0, p1, g) = (FIRST_PRESSURE, LAST_PRESSURE, PRESSURE_GROWTH);
+
         match method {
             ChoiceMethod::BeliefPropagation { temperature } => {
                 self.propagate_beliefs(temperature, sweep_count, should_stop)
             }
             ChoiceMethod::Wedelin => {
                 self.run_sweeps(sweep_count, should_stop, |progress| Pressure {
-                    base: p0 + (p1 - p0) * progress,
-                    growth: g / sweep_count as f32 * (1.0 + 5.0 * progress.powi(8)),
+                    base: FIRST_PRESSURE + (LAST_PRESSURE - FIRST_PRESSURE) * progress,
+                    growth: PRESSURE_GROWTH / sweep_count as f32 * (1.0 + 5.0 * progress.powi(8)),
                 })
             }
         }
@@ -131,16 +131,19 @@ impl ChoiceSearch {
         covering_rows()
             .flat_map(|row| &row.columns)
             .for_each(|&column| is_kept[column as usize] = false);
-        let (length, limit) = (CORE_ROW_LENGTH, CORE_LIMIT);
+
         for row in covering_rows() {
             let mut columns = row.columns.clone();
             columns.sort_unstable_by(|first, second| get_cost(first).total_cmp(&get_cost(second)));
-            columns.iter().take(length).for_each(|&column| is_kept[column as usize] = true);
+            columns
+                .iter()
+                .take(CORE_ROW_LENGTH)
+                .for_each(|&column| is_kept[column as usize] = true);
         }
         for ((is_kept, &cost), &column) in
             is_kept.iter_mut().zip(&self.reduced_costs).zip(&self.rows.columns)
         {
-            *is_kept = (*is_kept && cost <= limit) || is_used(column);
+            *is_kept = (*is_kept && cost <= CORE_LIMIT) || is_used(column);
         }
         self.rows.retain_columns(&is_kept);
         let mut is_kept = is_kept.into_iter();

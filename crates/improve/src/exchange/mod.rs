@@ -127,7 +127,11 @@ impl Exchange {
         random: &mut impl Rng,
     ) {
         let Some(incumbent) = job.get_incumbent() else { return };
-        if std::mem::take(&mut self.is_rejected) {
+        let is_usable = || {
+            WorkingPoint::new(merger.get_point().get_problem(), incumbent.values.to_vec())
+                .is_feasible()
+        };
+        if std::mem::take(&mut self.is_rejected) && is_usable() {
             tracing::debug!("the verifier rejected the improved point");
             self.known_objective = incumbent.objective;
             self.pending_moves.clear();
