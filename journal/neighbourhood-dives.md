@@ -39,8 +39,8 @@ That table failed once the sizes were open-ended:
 | Rule | Failure at full size |
 |---|---|
 | The work limit follows the size | Sub-MIPs of one kind took 0.3 s up to 512,000 entries and over 60 s at the next size. They held all four threads for half of a run |
-| Optimistic priors for dives and restarts | Best at 20,000 variables. On `generate rail`, failed attempts of 25 to 95 s took half of the time, and message passing got 2% |
-| Full credit for a gain | One dive from the all-hired solution gained 165 million, and its size took all threads for 90 s |
+| Optimistic priors for dives and restarts | Best at 20,000 variables. On `generate rail`, failed attempts of 25 to 95 s took half of the time, and message passing under a tenth |
+| Any thread may start a long attempt | On `hiring` the incumbent stood still for 90 s. One of the attempts then reported a gain of 165 million over a start that was long obsolete |
 
 Now a sub-MIP ends at five times the mean of its kind, each family of methods has a fixed share for exploration, a credit
 is at most a tenth of the remaining gap, and half of the threads keep to short attempts.

@@ -31,27 +31,13 @@ pub(crate) fn restart_region(
     let bias = *BIASES.choose(context.get_random())?;
     let values = find_dive_point(context, subproblem, &relaxation, bias, effort)?;
     let (point, dive_time) = (WorkingPoint::new(problem, values), started_at.elapsed());
-    let (dive_objective, is_feasible) = (point.get_objective(), point.is_feasible());
-    let values = match is_feasible {
-        true => {
-            let guide = Guide::new(&relaxation.problem, relaxation.values, &relaxation.duals);
-            improve_point(context, subproblem, (point, &guide), dive_time, strategies)
-        }
-        false => point.get_values().to_vec(),
-    };
+    let dive_objective = point.is_feasible().then(|| point.get_objective())?;
+    let guide = Guide::new(&relaxation.problem, relaxation.values, &relaxation.duals);
+    let values = improve_point(context, subproblem, (point, &guide), dive_time, strategies);
     let mut fusion = Fusion::new(problem, start_values.clone());
     let gain = fusion.absorb_point((0..).zip(values.iter().copied()), context.get_random());
     let (objective, size) = (problem.compute_objective(&values), problem.nonzero_count());
-    tracing::trace!(
-        size,
-        bias,
-        ?dive_time,
-        is_feasible,
-        dive_objective,
-        objective,
-        gain,
-        "restart"
-    );
+    tracing::trace!(size, bias, ?dive_time, dive_objective, objective, gain, "restart");
     Some([fusion.get_values().to_vec(), values])
 }
 
@@ -65,7 +51,6 @@ fn improve_point(
 ) -> Vec<f64> {
     let structure = &RowStructure::new(problem);
     let donors = &[start_values[..].into()];
-
     let lineage = Lineage::new(point, strategies.fork_table());
     for index in 0..MAX_PERIOD_COUNT {
         let donors = &donors[..usize::from(index > 0)];
@@ -77,6 +62,5 @@ fn improve_point(
             break;
         }
     }
-
     lineage.get_point().get_values().to_vec()
 }
