@@ -118,3 +118,22 @@ then reached 5.9% after 65 s, against 6.5% after 78 s without the plan, and 4.9 
 variables one seed was faster with the plan and one slower. Discounts of 0.03 to 0.3 typical costs on the
 incumbent's columns in later dives changed nothing. Below 7% the time is that of the cuts and one careful dive,
 which the plan does not shorten.
+
+## Where it ended
+
+Full size, one process on 8 cores, with the `solve` example of `search`; times include reading and presolve. Nothing
+here ran on 32 cores.
+
+| Model | Presolved after | First solution |
+|---|---:|---:|
+| `hiring`, `outsourcing`, `rail` | 5 to 7 s | 8, 11 and 16 s |
+| `integrated`, seeds 1 and 7 | 6 to 10 s | 16 and 13 s; 31 and 24 s before slow repairs had a timeout |
+| `consist` | 4 s | 19 to 25 s |
+| `connection` | 17 s | 22 s |
+| `partition`, four runs | 15 to 18 s | 28 to 32 s; 48 s on two workers of 4 threads |
+| `roster`, four runs | About 7 s | 37 to 66 s |
+| rail01, triptim3 | 1 s | 4 and 7 s |
+| rail03, three runs | 3 to 6 s | 50, 59 and 85 s |
+
+The gaps were 0.21% on `integrated` after 120 s, and 11.0% on `consist` and 3.7% on `roster` after 300 s. On `roster`,
+most dives with the objective still end 2 to 20 rows short, so its gap stays above 30% for the first 100 s.
