@@ -79,3 +79,14 @@ it only repeated work, so it needs 200 open nodes. There is no estimate of the t
 
 On a roster model, one Gomory cut with a single entry closes 92% of the gap. Its aggregation is long, so the work limit skipped it for
 2 of 10 seeds, which were unsolved after 2 s. With the row of the costliest fractional column first, all 10 take under 0.7 s.
+
+## The held-out models did not gain
+
+All search, cut and presolve changes since 0.1.0 together took the tuning models from 14 solved to 32, and the held-out ones from 18 to
+18. The techniques were chosen from the losses of the tuning set, which had far more of them, and their costs on models that were
+already solved were hardly measured. Small generated crew and rail models (8 each, 3 seeds) take 0.36 and 0.35 s against 0.30 and 0.32 s;
+single ones of 1 to 3 s take up to 1.9 times as long. Learning, the RINS weight and the length of the cut loop each changed
+those means by no more than the noise.
+
+A restart's inherited basis can be worse than a cold start: 10,339 pivots against 7,557 on tbfp-network. Choosing the start with the
+higher initial objective avoids that, but was measured on that model only, and not taken.
