@@ -19,7 +19,7 @@ of one design with different seeds or minor settings. Machines differ by a facto
 | Repaired dives, dives on differences, belief propagation | 10.9% | 2.8% | 2.1% | 2.5% |
 | Restarts, and their solutions as donors | 8.3 to 13.0% | 0.8 to 1.1% | 2.2 to 3.2% | 1.8 to 2.4% |
 | Fixed shares for exploration, which the full size needs | 10.7 to 12.5% | 1.1 to 1.2% | 2.1 to 2.5% | 2.0 to 2.3% |
-| Alternation | 8.2 to 11.4% | | 1.9 to 2.5% | 1.7 to 2.0% |
+| Alternation | 8.2 to 11.4% | Not run | 1.9 to 2.5% | 1.7 to 2.0% |
 
 The spread in the second row had one cause: whether a dive on a whole network had happened to beat the polished point. A restart
 polishes the dive before it is compared. On a part of the relaxation difference it gained almost nothing at full size, so that
@@ -48,3 +48,30 @@ Much of it is licences that no locomotive plan can avoid.
 | A group polishes one dive | A dive passes the incumbent within 10 to 30 s, if it does |
 | It keeps 75% of the time while it leads all earlier ones | One took 1,300 core-seconds to come within 0.04% of the incumbent. The share now falls to 20% after four doublings |
 | The incumbent is a donor from the start | Copying its parts is the fastest gain, and nested searches ended within 0.01% of it. It is now withheld at first |
+
+The priced challenger passed the incumbent on the joined model, `hiring` and `outsourcing`, but took threads from it meanwhile. At equal
+time, one run each, the joined model was the same (0.80% against 0.81%) and `rail` worse (4.38% against 4.09%). It now starts only after a
+stall, and **no gain from it has been measured.**
+
+Seeds used to be the worst of at most 12 random columns. On `dolom1` a few penalty columns hold most of the cost. With up to 3,000 samples,
+45 s took 28.4 million to 10.1, 10.7 and 21.7 million, against 26.7 million with 100.
+
+## Whole jobs
+
+`generate rail --variables 400000` with all task kinds, on four 8-core machines, one run each. The other kinds changed between these runs
+too, and repeats differ by about 0.1 points.
+
+| Improvement | Gap at 120 s | 300 s | 420 s | 600 s |
+|---|---:|---:|---:|---:|
+| Restarts and belief propagation; challengers in each process | 4.20% | 3.61% | 3.51% | |
+| Fixed shares for exploration | 4.42% | 3.62% | 3.54% | |
+| One challenger for the group, and alternation | 4.38% | 3.75% | 3.64% | 3.59% |
+| Less time for methods that do not gain, and for late challengers | 4.11% | 3.70% | 3.53% | 3.42% |
+| A base weight of 0.35 instead of 0.1 | 4.06% | 3.59% | 3.48% | 3.42% |
+| The same with one 8-thread and 24 one-thread workers | 4.17% | | | |
+
+So at 32 cores the group challenger gains nothing measurable. It is kept because a challenger of one process falls further behind as the
+cluster grows. The schedule still gains 0.05 to 0.1% in the last three minutes. The improvement had 39 to 46% of the threads in the first 300 s
+of the last two four-worker runs, and no dive that ended after 120 s passed the incumbent in that time.
+
+On `generate rail --variables 20000`, 8 threads reach 487,152 to 488,795 in 40 s with four seeds, against 487,677 to 490,933 for version 0.1.0.
