@@ -64,6 +64,7 @@ cuts, and its gain adds to the root's. On the full-size regions:
 | A pass at the first duals, then pricing of all blocks | 16,347,000; the second pass gave 16,315,700 | 0.33% at 302 s |
 | A pass after 12 rounds of cuts, no pricing, two thirds of the threads | 16,370,570 at 343 s | 0.16% |
 | The same with a third of the threads after the pass, more of them for adjacent blocks | 16,366,950 at 363 s | 0.17% |
+| The same, with pricing on the links between blocks that close at once (1,750 in its first pass) | 16,369,500 at 364 s | 0.15% |
 
 A block's tree gains about 0.06% per doubling of its time. Continuing it in four tasks of 10 s, with its pseudocosts,
 came within 0.03% of one search of 40 s on two regions. An integer column for a region's fleet, to branch on, added about 0.06% in 20 s; blocks have none.
@@ -73,8 +74,9 @@ multipliers, they can be recomputed, and the ledger then needs no ids or cutoffs
 
 ## Other models
 
-- neos-4300652-rahue (91 scenarios) goes from a gap of 74% to 19% in 35 s on 4 threads. None of 15 other public models with blocks gained clearly.
+- neos-4300652-rahue (91 scenarios) goes from a gap of 74% to 19% in 35 s on 4 threads. None of 15 other public models gained clearly.
 - The weekly formulations have no usable blocks. At full size, detection finds none, or parts of up to 79,000 to 229,000 columns. Those start at the 1% share.
+  While the limit for that was 100,000 nonzeros, the four parts of a 50,000-variable rail model took 86 of the first 240 thread-seconds.
 
 ## Not tried
 

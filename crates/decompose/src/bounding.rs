@@ -93,11 +93,16 @@ impl Bounding {
         0.7 * get_optimality_tolerance(objective) / self.evaluation.proofs.len() as f64
     }
 
-    pub fn select_target(&self) -> Option<ProofTarget> {
+    /// No tree of a sample is continued before `estimates` cover the whole sample.
+    pub fn select_target(&self, estimates: &Estimates) -> Option<ProofTarget> {
         let evaluation = &self.evaluation;
+        let is_sample_pending = self.is_sampling() && estimates.result_fraction < 1.0;
+        let blocks = self
+            .iter_blocks()
+            .filter(|&block| !(is_sample_pending && evaluation.proofs[block].has_result));
         evaluation
             .select_lp()
-            .or_else(|| evaluation.select_part(self.iter_blocks(), self.get_block_tolerance()))
+            .or_else(|| evaluation.select_part(blocks, self.get_block_tolerance()))
     }
 
     /// `lp_values` is a solution of the root relaxation, which serves as a control variate for a sample.

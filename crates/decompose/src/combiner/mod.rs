@@ -34,7 +34,9 @@ const PUBLICATION_INTERVAL: Duration = Duration::from_secs(8);
 /// A pass over the whole problem is followed by a pause of this many times its duration.
 const PAUSE_FACTOR: u32 = 10;
 /// Blocks of a typical size above this are tried only within the exploration share.
-const MAX_PROMISING_SIZE: f64 = 100_000.0;
+const MAX_PROMISING_SIZE: f64 = 60_000.0;
+/// Fewer linked blocks of the typical size are rarely natural ones.
+const MIN_PROMISING_BLOCK_COUNT: f64 = 8.0;
 /// A smaller problem soon has a tree, which a sample should not slow down.
 const LARGE_ROW_COUNT: usize = 15_000;
 const LARGE_NONZERO_COUNT: usize = 250_000;
@@ -71,9 +73,11 @@ impl Combiner {
     /// `is_named` says that the modeller has chosen the blocks.
     pub fn new(job: Arc<Job>, bundle: Bundle, is_named: bool, seed: u64) -> Self {
         let sizes = bundle.structure.blocks.iter().map(|block| block.get_size());
-        let typical_size = sizes.clone().map(|size| size * size).sum::<f64>() / sizes.sum::<f64>();
+        let total_size: f64 = sizes.clone().sum();
+        let typical_size = sizes.map(|size| size * size).sum::<f64>() / total_size;
         let is_large = bundle.structure.problem.row_count() >= LARGE_ROW_COUNT
             && bundle.structure.problem.nonzero_count() >= LARGE_NONZERO_COUNT
+            && total_size >= MIN_PROMISING_BLOCK_COUNT * typical_size
             && !job.get_assignment().has_tree;
         let rating = match typical_size {
             MAX_PROMISING_SIZE.. => Rating::Weaker,

@@ -230,7 +230,7 @@ impl Combiner {
     }
 
     fn create_proof_request(&mut self) -> Option<(Purpose, Request, f64)> {
-        let target = self.bounding.select_target()?;
+        let target = self.bounding.select_target(&self.estimates)?;
         let magnitude = self.get_job_bound().max(self.bounding.best_bound).abs();
         let (request, seconds) =
             self.bounding.evaluation.create_request(&self.bundle, target, magnitude);
