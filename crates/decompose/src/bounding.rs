@@ -216,8 +216,9 @@ impl Bounding {
             self.time_factor *= 2.0;
         }
         self.is_repetition = previous.multipliers == bundle.centre && !self.is_sampling();
-        self.evaluation =
-            Evaluation::new(bundle, Some(previous), self.get_block_tolerance(), self.time_factor);
+        // Before the first bound, the magnitude that the tolerance depends on is unknown.
+        let tolerance = if self.is_sampling() { f64::INFINITY } else { self.get_block_tolerance() };
+        self.evaluation = Evaluation::new(bundle, Some(previous), tolerance, self.time_factor);
         (self.sample, self.pricing_seconds, self.first_pass_seconds) = (Vec::new(), 0.0, 0.0);
     }
 }

@@ -36,10 +36,10 @@ const PAUSE_FACTOR: u32 = 10;
 /// Blocks of a typical size above this are tried only within the exploration share.
 const MAX_PROMISING_SIZE: f64 = 60_000.0;
 /// Fewer linked blocks of the typical size are rarely natural ones.
-const MIN_PROMISING_BLOCK_COUNT: f64 = 8.0;
+const MIN_PROMISING_BLOCK_COUNT: f64 = 9.0;
 /// A smaller problem soon has a tree, which a sample should not slow down.
-const LARGE_ROW_COUNT: usize = 15_000;
-const LARGE_NONZERO_COUNT: usize = 250_000;
+const LARGE_ROW_COUNT: usize = 8000;
+const LARGE_NONZERO_COUNT: usize = 80_000;
 /// Stands in for the relative gap of a job without an incumbent.
 const DEFAULT_RELATIVE_GAP: f64 = 0.01;
 const SAVED_POINT_COUNT: usize = 6;
@@ -69,19 +69,21 @@ pub(crate) struct Combiner {
     next_publication_at: Instant,
 }
 
+fn is_large(problem: &shunter_model::Problem) -> bool {
+    problem.row_count() >= LARGE_ROW_COUNT && problem.nonzero_count() >= LARGE_NONZERO_COUNT
+}
+
 impl Combiner {
     /// `is_named` says that the modeller has chosen the blocks.
     pub fn new(job: Arc<Job>, bundle: Bundle, is_named: bool, seed: u64) -> Self {
         let sizes = bundle.structure.blocks.iter().map(|block| block.get_size());
         let total_size: f64 = sizes.clone().sum();
         let typical_size = sizes.map(|size| size * size).sum::<f64>() / total_size;
-        let is_large = bundle.structure.problem.row_count() >= LARGE_ROW_COUNT
-            && bundle.structure.problem.nonzero_count() >= LARGE_NONZERO_COUNT
-            && total_size >= MIN_PROMISING_BLOCK_COUNT * typical_size
-            && !job.get_assignment().has_tree;
+        let is_sample_due = is_large(&bundle.structure.problem)
+            && total_size >= MIN_PROMISING_BLOCK_COUNT * typical_size;
         let rating = match typical_size {
             MAX_PROMISING_SIZE.. => Rating::Weaker,
-            _ if is_large || is_named || bundle.centre.is_empty() => Rating::SampleStronger,
+            _ if is_sample_due || is_named || bundle.centre.is_empty() => Rating::SampleStronger,
             _ => Rating::ForecastStronger,
         };
         let budget = Budget::new(rating, get_first_time_limit(typical_size));

@@ -126,7 +126,7 @@ impl Combiner {
         let is_sample_passed =
             (has_raised_job_bound || self.is_sample_above(job_bound)) && advanced.is_none();
         let is_beside_tree = self.bounding.is_sampling()
-            && estimates.result_fraction > 0.0
+            && estimates.result_fraction >= 0.5
             && self.job.get_assignment().has_tree;
         if (is_pass_complete || is_sample_passed || is_beside_tree) && !is_root_ready {
             self.budget.set_rating(rating, estimates.pass_seconds);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use enum_map::{Enum, EnumMap};
 use shunter_task::{Job, Recipient, TaskContext};
 
-use super::Combiner;
+use super::{Combiner, is_large};
 use crate::{
     dispatcher::Dispatcher,
     evaluation::ProofTarget,
@@ -125,8 +125,11 @@ impl Combiner {
             let divisor = if self.estimates.result_fraction < 1.0 { 1 } else { 2 };
             task_limit = task_limit.min(self.get_thread_count().div_ceil(divisor));
         }
-        if self.job.get_assignment().has_tree && !self.bundle.centre.is_empty() {
-            // With links, only the tree is sure to end the job.
+        if self.job.get_assignment().has_tree
+            && !self.bundle.centre.is_empty()
+            && !is_large(&self.bundle.structure.problem)
+        {
+            // The tree of a small problem can end the job, which linked blocks rarely do.
             task_limit = task_limit.min(self.get_thread_count().div_ceil(3));
         }
         let (mut counts, mut task_count) =
