@@ -69,9 +69,18 @@ too, and repeats differ by about 0.1 points.
 | Less time for methods that do not gain, and for late challengers | 4.11% | 3.70% | 3.53% | 3.42% |
 | A base weight of 0.35 instead of 0.1 | 4.06% | 3.59% | 3.48% | 3.42% |
 | The same with one 8-thread and 24 one-thread workers | 4.17% | | | |
+| The same on eight 8-core machines | 3.97% | 3.61% | 3.51% | |
 
 So at 32 cores the group challenger gains nothing measurable. It is kept because a challenger of one process falls further behind as the
 cluster grows. The schedule still gains 0.05 to 0.1% in the last three minutes. The improvement had 39 to 46% of the threads in the first 300 s
 of the last two four-worker runs, and no dive that ended after 120 s passed the incumbent in that time.
 
 On `generate rail --variables 20000`, 8 threads reach 487,152 to 488,795 in 40 s with four seeds, against 487,677 to 490,933 for version 0.1.0.
+In 450 s, three seeds reach 485,434, 485,833 and 486,339.
+
+## Open
+
+- **64 cores are no better than 32 on `rail`.** Merging is not the cause: after 120 s the workers found gains of 44,500, and the incumbent
+  fell by 44,700. The head of the group spent only a tenth of its threads on the improvement, which may delay challengers.
+- `dolom1` ends at 15 to 27 million after 60 s on 8 threads, where one run of version 0.1.0 reached 7.7 million. Its penalty columns seem to need
+  simplex dives on the whole model. `ds` ends at 174 to 241, against an optimum of 93.5.
