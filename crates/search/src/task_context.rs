@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
-use shunter_task::{Solution, SubMipEffort, SubMipResult, Submission, TaskContext, TaskKind};
+use shunter_task::{Solution, SubMipEffort, SubMipResult, Submission, TaskContext};
 
 use crate::{
     PoolConfig,
@@ -33,7 +33,7 @@ impl TaskContext for ThreadContext<'_> {
 
     fn raise_bound(&self, bound: CertifiedBound) {
         // The conflict comes first, so that the job ends with the names of its rows.
-        if bound == CertifiedBound::INFEASIBLE && self.kind == TaskKind::Relax {
+        if bound == CertifiedBound::INFEASIBLE {
             self.report_conflict();
         }
         self.shared.raise_root_bound(bound);
