@@ -77,6 +77,20 @@ No run found a wrong answer or lost data.
 | A `cancel` replied with the status `queued`: a concurrent `resume` committed between the cancel and the read of its reply. The job was in fact queued, but no atomic cancel can say so. | Seed 2104, under load. Several hundred earlier runs had missed it. | A change holds a lock until its reply is read. `test_cancel_never_replies_with_an_active_job` failed at the first attempt before that. |
 | A healthy job ends as `failed` if its only worker is killed 15 to 23 times in a row before any commit. | A crash loop by hand | No leaf was lost, and `resume` finished the job. A crash now counts toward quarantine only if the worker had run much longer without the leaf. |
 
+## Models that pool cuts, restart and decompose
+
+| Model with an optimum from a dynamic program | On 4 threads |
+|---|---|
+| `banded` with 400 to 3,000 items | Solved in at most 1.5 s and 81 nodes; none of these paths |
+| 20 to 40 knapsack regions of 13 items with a linking row | Pooled cuts and 1 to 3 restarts; the regions are too small to be detected as blocks |
+| Chains of 7 regions, or regions named by a `.dec` file | Also decomposition |
+
+`IgnorePresolveRounding` was missed by the first 2,000 planted models after changes to presolve and the generator. Only
+6 of 30,000 expose it, so the test now adds those seeds.
+
+Root states stay for 10 minutes after their replacement. On a rail model of 400,000 variables and 8 threads, a
+replica's directory grew by 40 MB a minute, and stayed at 570 MB from minute 11 to 13.
+
 ## Other checks, run once
 
 | Check | Result |
@@ -84,6 +98,7 @@ No run found a wrong answer or lost data.
 | Audit of 9,400 random small models against HiGHS: general, knapsack with weights up to 1e9, cover, partition, fixed charge | None refuted |
 | Audit of 27 MIPLIB 3 models and a rail model after at most 3 s, 15 regions and 15 bounds each | None refuted. With 0.7 s each, HiGHS left about a sixth undecided. |
 | A synthetic export of 2 million refinements (520 MB) | Replayed in 79 s and 4.8 GB, so the checker need not stream |
+| `record` on separate machines, commit 8993f55: three power losses of all five replicas, partitions, a destroyed replica, a full disk | 27,044 requests with no wrong answer and no lost data |
 | Submit of a 153 MB model while the leader is killed and emptied, paused, or all links are cut (9 cases) | Five created one job each. Two `no_quorum` and two `outcome_unknown` within 8.9 s, and no job after a `no_quorum`. |
 
 ## What these checks cannot see
