@@ -47,11 +47,19 @@ fn decide_outcome(context: &mut ThreadContext, values: &[Option<f64>]) -> Option
         return Some(StartOutcome::Ignored);
     }
     if let Some(mut complete) = values.iter().copied().collect::<Option<Vec<_>>>()
-        && let Submission::Feasible { objective } =
-            shared.submit_original_solution(complete.clone())
+        && let Ok(given_objective) = shared.original.verify_solution(&mut complete)
     {
-        let is_unchanged = shared.original.verify_solution(&mut complete) == Ok(objective);
-        return Some(if is_unchanged { StartOutcome::Accepted } else { StartOutcome::Repaired });
+        if shared.original.estimate_tolerance_gain(&complete).is_some() {
+            return None;
+        }
+        if let Submission::Feasible { objective } = shared.submit_original_solution(complete) {
+            let is_unchanged = objective == given_objective;
+            return Some(if is_unchanged {
+                StartOutcome::Accepted
+            } else {
+                StartOutcome::Repaired
+            });
+        }
     }
     let problem = shared.prepared.get_problem();
     let is_for_dive = match shared.thread_count {

@@ -66,13 +66,25 @@ impl Service {
         }))
     }
 
-    /// Commits a start that is feasible as given. One that undercuts the bound is left to a worker.
+    /// Commits a start that is feasible as given. One that gains from the feasibility tolerance is
+    /// left to a worker, which solves it again with its integer variables fixed.
     pub(super) async fn accept_start(
         &self,
         job: JobId,
         blob: BlobHash,
         values: Vec<f64>,
     ) -> Result<(), ApiError> {
+        let model = self.load_model(&self.read_record(job).await?).await?;
+        let (gain, values) =
+            run_blocking(move || (model.linear.problem.estimate_tolerance_gain(&values), values))
+                .await;
+        if let Some(gain) = gain {
+            let outcome = StartOutcome::Pending;
+            let message =
+                format!("as given, it uses the feasibility tolerance to be {gain:.1e} better");
+            let action = Action::ReportStart { job, blob, outcome, message };
+            return self.propose_action(action).await.map(drop);
+        }
         let outcome = self.coordinator.commit_solution(job, values).await.map_err(convert_error)?;
         let (outcome, message) = match outcome {
             SolutionOutcome::BelowBound { undercut } => (

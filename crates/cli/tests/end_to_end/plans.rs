@@ -111,6 +111,28 @@ fn start_that_undercuts_the_bound_by_tolerance_is_not_accepted_as_given() {
     cluster.run_json("update 1 --start start.sol");
     let job = cluster.wait_for_status("1", |job| job["start"]["outcome"] != "pending");
     assert_eq!(job["start"]["outcome"], "repaired");
-    assert_contains(&job["start"].to_string(), "uses the feasibility tolerance");
+    assert_contains(&job["start"].to_string(), "e3 better than the proven bound");
     assert!(job["objective"].as_f64() >= Some(1e10), "{job}");
+}
+
+#[test]
+fn start_that_gains_from_the_tolerance_is_solved_again_without_a_bound() {
+    let cluster = Cluster::start(1, 1);
+    let model = format_endless_model().replace("cost:", "cost: 1e8 amount");
+    let model = model.replace("Subject To\n", "Subject To\n demand: 1e-4 amount >= 1e-4\n");
+    cluster.write_file("endless.lp", &model);
+    cluster.run_json("submit endless.lp");
+    cluster.wait_for_status("1", |job| job["objective"].is_number());
+    cluster.run_json("solution 1 --solution best.sol");
+    let solution = cluster.read_file("best.sol");
+    assert_contains(&solution, "amount 1\n");
+    cluster.write_file("start.sol", &solution.replace("amount 1\n", "amount 0.995\n"));
+    for (job_id, command) in [("1", "update 1"), ("2", "submit endless.lp")] {
+        cluster.run_json(&format!("{command} --start start.sol"));
+        let job = cluster.wait_for_status(job_id, |job| job["start"]["outcome"] != "pending");
+        assert_eq!(job["start"]["outcome"], "repaired");
+        assert_contains(&job["start"].to_string(), "feasibility tolerance to be 5.0e5 better");
+        assert!(job["objective"].as_f64() >= Some(1e8), "{job}");
+        cluster.run_json(&format!("cancel {job_id}"));
+    }
 }
