@@ -12,7 +12,7 @@ but no command that joins them.
 
 The runner takes a second binary (`--solvers cluster,cluster=BINARY`), so the present checker judges both versions and
 the runs alternate. The runner uses only `up` and `solve --cluster` of the old binary. Generated models come from the
-new binary, so both solve the same file even if a generator changes. The command and the table are in
+new binary, so both solve the same file even if a generator changes. The command and the result are in
 [docs/benchmarks.md](../docs/benchmarks.md#baseline).
 
 ## What the first comparison showed
@@ -25,4 +25,5 @@ two versions agree within 1%.
 
 Six harder instances, added after seeing that result, gave 1.60. The list keeps all fifteen. It does not exercise the
 first-order engine, the one-row knapsack engine or more than two workers. Three larger rail models, up to the full
-size, are therefore compared by their gap at a time limit.
+size, are therefore compared by their gap at a time limit: 3.2% against 42% at 20,000 variables, and at 100,000 and 400,000 the
+baseline has no solution and no bound.

@@ -137,3 +137,9 @@ here ran on 32 cores.
 
 The gaps were 0.21% on `integrated` after 120 s, and 11.0% on `consist` and 3.7% on `roster` after 300 s. On `roster`,
 most dives with the objective still end 2 to 20 rows short, so its gap stays above 30% for the first 100 s.
+
+## Held-out formulations
+
+Run for the first time after all tuning, on 4 x 8 cores with two seeds: `held_out_a` had a schedule after 110 and 198 s,
+and `held_out_b` after 73 s and not in 300 s. The eight tuning formulations take 9 to 44 s. We expected a portfolio to carry over
+better than that. The causes are not analysed; doing so uses these two up, so write new held-out formulations first.
