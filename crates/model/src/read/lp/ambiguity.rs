@@ -10,6 +10,7 @@ use crate::read::{
 };
 
 const TYPOGRAPHIC_OPERATORS: &str = "−≤≥≦≧≠×·⋅∙∗÷⁄²³½¼¾＋－＝＜＞，；：（）";
+const FUNCTION_NAMES: [&str; 8] = ["abs", "min", "max", "sum", "sqrt", "exp", "log", "pow"];
 /// U+0096 is the en dash of Windows-1252.
 const DASHES: &str = "‐‑‒–—\u{96}";
 
@@ -92,8 +93,9 @@ pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
 pub(super) fn check_compound_name(name: &[u8], columns: &NameTable) -> ParseResult {
     let text = decode_text(name);
     let is_column = |piece: &str| piece != text && columns.find_index(piece.as_bytes()).is_some();
-    let is_term =
-        |piece: &str| is_column(piece.trim_start_matches(|c: char| c.is_ascii_digit() || c == '.'));
+    let is_term = |piece: &str| {
+        is_column(piece.trim_start_matches(|c: char| c.is_ascii_digit() || ".%".contains(c)))
+    };
     let is_operator = |c: char| "+-*/^<>=".contains(c) || !c.is_ascii() && DASHES.contains(c);
     let is_expression = |pieces: &[&str]| {
         pieces.iter().any(|piece| is_term(piece))
@@ -107,7 +109,13 @@ pub(super) fn check_compound_name(name: &[u8], columns: &NameTable) -> ParseResu
                 && is_expression(&split_outside_brackets(sum, is_operator))
         },
     );
-    if is_product || is_expression(&split_outside_brackets(&text, is_operator)) {
+    let is_call = text.strip_suffix(')').and_then(|text| text.split_once('(')).is_some_and(
+        |(function, arguments)| {
+            FUNCTION_NAMES.contains(&function.to_lowercase().as_str())
+                && is_expression(&split_outside_brackets(arguments, |c| c == ',' || is_operator(c)))
+        },
+    );
+    if is_product || is_call || is_expression(&split_outside_brackets(&text, is_operator)) {
         bail!(
             "{} is either a column name or an expression of other columns; write each term as \
              SIGN COEFFICIENT COLUMN with spaces, rename the column, or use MPS",
