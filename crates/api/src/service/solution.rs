@@ -73,12 +73,9 @@ impl Service {
         job: JobId,
         blob: BlobHash,
         values: Vec<f64>,
+        tolerance_gain: Option<f64>,
     ) -> Result<(), ApiError> {
-        let model = self.load_model(&self.read_record(job).await?).await?;
-        let (gain, values) =
-            run_blocking(move || (model.linear.problem.estimate_tolerance_gain(&values), values))
-                .await;
-        if let Some(gain) = gain {
+        if let Some(gain) = tolerance_gain {
             let outcome = StartOutcome::Pending;
             let message =
                 format!("as given, it uses the feasibility tolerance to be {gain:.1e} better");

@@ -155,9 +155,11 @@ impl Service {
         id: JobId,
         start: Option<(PreparedStart, BlobHash)>,
     ) -> Result<JobStatus, ApiError> {
-        if let Some((PreparedStart { feasible_values: Some(values), .. }, blob)) = start {
+        if let Some((PreparedStart { feasible_values: Some(values), tolerance_gain, .. }, blob)) =
+            start
+        {
             // On a failure the start stays pending, and a worker takes it up.
-            if let Err(error) = self.accept_start(id, blob, values).await {
+            if let Err(error) = self.accept_start(id, blob, values, tolerance_gain).await {
                 tracing::debug!(job_id = %id, %error, "cannot commit a feasible start");
             }
         }
