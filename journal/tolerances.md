@@ -69,3 +69,14 @@ tolerance for such models.
 - A row of one continuous column looked safe to turn into a bound. With a coefficient below 1 that tightens its tolerance.
 - Coefficient tightening preserves a row's violation, unless a continuous column is beyond a rounded bound such as 1.333333.
   The new coefficient now includes that tolerance. Subtracting it from the side as well cut off tight points.
+
+## Starts that gain from the tolerance
+
+With a cost of 1e8 on `x` and the row `1e-4 x >= 1e-4`, a start with `x = 0.995` is feasible and 0.5% below the optimum.
+
+| Option | Result |
+|---|---|
+| Solve it again only if it undercuts the bound | Failed. There is no bound at submit, and one that covers the tolerance is 0.99e8. The job ended as `optimal` at 99,500,040 |
+| Give the failing test a well-scaled row | A mistake: it hid the fault until the promise check. The original case is a test again |
+| Solve every inexact start again | Not tried: rounded starts would no longer be the solution when `submit` returns |
+| Solve it again if its violations are worth over 1e-5 of the objective | Kept: 100,000,040. It misses a gain through further rows |
