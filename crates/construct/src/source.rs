@@ -171,7 +171,7 @@ mod tests {
         let bound = problem.compute_objective(&root.values);
         job.set_relaxation(root.into());
         let source = ConstructionSource::new(&problem, job.clone());
-        let mut context = TestContext::new(&problem, &job);
+        let mut context = TestContext::new(&problem, &job, 1);
         for _ in 0..100 {
             context.poll_limit.set(30);
             source.run_task(&mut context);
@@ -185,7 +185,7 @@ mod tests {
     fn the_feasibility_dive_needs_no_relaxation() {
         let (problem, job) = (build_circulation_problem(3), Job::new(1, true, |_| {}));
         let (structure, mut context) =
-            (ChainStructure::new(&problem), TestContext::new(&problem, &job));
+            (ChainStructure::new(&problem), TestContext::new(&problem, &job, 1));
         let attempt = &mut Attempt::new(&mut context, &job, &problem, &structure);
         let plan = &mut Plan {
             method: Method::FeasibilityDive,

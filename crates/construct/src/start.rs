@@ -37,7 +37,7 @@ mod tests {
 
     fn repair_values(problem: &Problem, values: &[f64]) -> Vec<f64> {
         let job = Job::new(1, true, |_| {});
-        assert!(repair_start(&mut TestContext::new(problem, &job), &job, problem, values));
+        assert!(repair_start(&mut TestContext::new(problem, &job, 1), &job, problem, values));
         job.take_candidates().pop().unwrap().values.to_vec()
     }
 

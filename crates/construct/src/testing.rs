@@ -1,13 +1,11 @@
 //! A problem and a task context for the tests.
 
-use std::cell::Cell;
-
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::CertifiedBound;
-use shunter_task::{Job, RootRelaxation, Solution, SubMip, SubMipResult, Submission, TaskContext};
+use shunter_task::RootRelaxation;
+pub use shunter_task::testing::TestContext;
 
 const STATION_COUNT: usize = 12;
 const PERIOD_COUNT: usize = 12;
@@ -72,56 +70,5 @@ pub fn solve_relaxation(problem: &Problem) -> RootRelaxation {
         round_count: 1,
         bound: f64::NEG_INFINITY,
         objective_limit: f64::INFINITY,
-    }
-}
-
-/// Its sub-MIPs find nothing, and it panics on an infeasible submission.
-pub struct TestContext<'a> {
-    problem: &'a Problem,
-    job: &'a Job,
-    random: Xoshiro256PlusPlus,
-    /// The polls until it requests a stop.
-    pub poll_limit: Cell<usize>,
-}
-
-impl<'a> TestContext<'a> {
-    pub fn new(problem: &'a Problem, job: &'a Job) -> Self {
-        Self {
-            problem,
-            job,
-            random: Xoshiro256PlusPlus::seed_from_u64(1),
-            poll_limit: usize::MAX.into(),
-        }
-    }
-}
-
-impl TaskContext for TestContext<'_> {
-    fn should_stop(&self) -> bool {
-        self.poll_limit.replace(self.poll_limit.get().saturating_sub(1)) == 0
-    }
-
-    fn get_random(&mut self) -> &mut Xoshiro256PlusPlus {
-        &mut self.random
-    }
-
-    fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let objective = self.problem.verify_solution(&mut values.to_vec()).unwrap();
-        self.job.set_incumbent(Solution { objective, values: values.into() });
-        Submission::Feasible { objective }
-    }
-
-    fn raise_bound(&self, bound: CertifiedBound) {
-        panic!("a construction task raised the bound to {bound:?}");
-    }
-
-    fn record_gain(&self, _gain: f64) {}
-
-    fn solve_sub_mip(&mut self, _sub_mip: &SubMip) -> SubMipResult {
-        let bound = CertifiedBound::TRIVIAL;
-        SubMipResult { solutions: Vec::new(), bound, is_exhausted: false, tree: None }
-    }
-
-    fn reserve_threads(&self, _thread_count: usize) -> usize {
-        1
     }
 }

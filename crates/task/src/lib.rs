@@ -11,6 +11,8 @@
 
 mod context;
 mod job;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use context::{
     CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
