@@ -3,13 +3,15 @@
 from collections.abc import Callable
 from random import Random
 
-from . import held_out_a, held_out_b, hiring, outsourcing
+from . import districts, held_out_c, held_out_d, hiring, outsourcing, refueling
 from .model import Model
 
 MIN_VARIABLE_COUNT = 2000
 SHAPES: dict[str, Callable[[Random, int], Model]] = {
     "outsourcing": outsourcing.build_model,
     "hiring": hiring.build_model,
-    "held_out_a": held_out_a.build_model,
-    "held_out_b": held_out_b.build_model,
+    "districts": districts.build_model,
+    "refueling": refueling.build_model,
+    "held_out_c": held_out_c.build_model,
+    "held_out_d": held_out_d.build_model,
 }

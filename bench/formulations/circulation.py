@@ -34,13 +34,23 @@ def add_circulation(model: Model, arcs: list[Arc], weekly_cost: float, margin: f
         if week_count:
             fleet.append((column, week_count))
     for station, times in node_times.items():
-        balances = [nodes[station][time] for time in times]
-        levels = list(accumulate(map(compute_activity, balances)))
-        min_level = min(levels)
-        ground = [model.add_column(0, level - min_level, None, False) for level in levels]
-        for index, terms in enumerate(balances):
-            model.add_row([*terms, (ground[index - 1], 1), (ground[index], -1)], "E")
+        ground = add_inventory_cycle(model, [nodes[station][time] for time in times])
         fleet.append((ground[-1], 1))
+    add_fleet_row(model, fleet, weekly_cost, margin)
+
+
+def add_inventory_cycle(model: Model, balances: list[Terms]) -> list[Column]:
+    """Add a row for each net inflow in `balances`, and return the ground arc after each row."""
+    levels = list(accumulate(map(compute_activity, balances)))
+    min_level = min(levels)
+    ground = [model.add_column(0, level - min_level, None, False) for level in levels]
+    for index, terms in enumerate(balances):
+        model.add_row([*terms, (ground[index - 1], 1), (ground[index], -1)], "E")
+    return ground
+
+
+def add_fleet_row(model: Model, fleet: Terms, weekly_cost: float, margin: float) -> None:
+    """Bound the fleet size `fleet`, and add `weekly_cost` per unit to the objective."""
     for column, coefficient in fleet:
         column.cost = round(column.cost + coefficient * weekly_cost, 2)
     model.add_capacity_row(fleet, margin)

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from pathlib import Path
+from random import Random
 
 import highspy
 import pytest
@@ -36,6 +37,16 @@ def test_witness_is_feasible(tmp_path, shape):
     highs.run()
     assert highs.getModelStatus() == highspy.HighsModelStatus.kOptimal
     assert highs.getObjectiveValue() == pytest.approx(float(values["=obj="]))
+
+
+@pytest.mark.parametrize("shape", ["held_out_c", "held_out_d"])
+@pytest.mark.parametrize("seed", range(3))
+def test_held_out_dimensions_and_column_types(shape, seed):
+    model = SHAPES[shape](Random(seed), 20_000)
+    assert len(model.columns) == pytest.approx(20_000, rel=0.02)
+    assert len(model.rows) == pytest.approx(12_500, rel=0.15)
+    assert {column.is_integer for column in model.columns} == {False, True}
+    assert {column.upper == 1 for column in model.columns if column.is_integer} == {False, True}
 
 
 @pytest.mark.parametrize("shape", SHAPES)

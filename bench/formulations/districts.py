@@ -1,4 +1,4 @@
-"""Held out: do not read or tune on this formulation.
+"""Crew districts and integer locomotive flows.
 
 Crew connection networks per district, with rest rules, taxi deadheads and FIFO calling. Optional
 light-engine runs move locomotives and require a crew. There are no slack columns.

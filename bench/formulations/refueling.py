@@ -1,4 +1,4 @@
-"""Held out: do not read or tune on this formulation.
+"""Locomotive routes with refueling, and rosters of individual drivers.
 
 Set partitioning of trains into locomotive routes between service stops, with a fuel range, service
 bays and fuel purchases. Rosters assign duties to individual drivers under rest, hour and license
