@@ -7,13 +7,14 @@ use std::sync::{
 
 use rand::Rng;
 use shunter_engine::Submission;
+use shunter_task::SubMip;
 
 use crate::{
     SearchEvent, StartOutcome,
     domain::Domain,
     pool::{Heuristic, Shared, ThreadContext},
     sources,
-    sub_mip::SubMip,
+    sub_mip::SubMipSearch,
 };
 
 /// The probability that a zero and a nonzero start value are kept, for each attempt of a pass.
@@ -149,12 +150,15 @@ impl StartRepair {
     fn complete_solution(&self, context: &mut ThreadContext, domain: &Domain, work_limit: f64) {
         let (shared, is_finished) = (context.shared.clone(), self.is_finished.clone());
         let (lower, upper) = domain.get_integer_bounds();
-        let sub_mip = SubMip::new(context, &context.shared.original, (&lower, &upper), work_limit);
-        SubMip { threshold: f64::MAX, ..sub_mip }.solve(context, move |values| {
-            if shared.submit_original_solution(values.to_vec()) != Submission::BelowBound {
-                finish_repair(&shared, &is_finished, StartOutcome::Repaired);
-            }
-        });
+        let sub_mip = SubMip::new(&context.shared.original, work_limit);
+        SubMipSearch::from(SubMip { lower: &lower, upper: &upper, ..sub_mip }).solve(
+            context,
+            move |values| {
+                if shared.submit_original_solution(values.to_vec()) != Submission::BelowBound {
+                    finish_repair(&shared, &is_finished, StartOutcome::Repaired);
+                }
+            },
+        );
     }
 }
 

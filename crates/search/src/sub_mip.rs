@@ -17,7 +17,7 @@ use shunter_engine::SearchContext;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::CertifiedBound;
-use shunter_task::{CancelCondition, SubMipEffort, SubMipTree};
+use shunter_task::{SubMip, SubMipEffort, SubMipTree};
 use shunter_tree::{Cutoff, CutoffRule, LeafId, Selection, Subtree};
 
 use crate::{
@@ -29,28 +29,13 @@ use crate::{
     solve::add_root_leaf,
 };
 
-/// A problem and the bounds that define a neighbourhood in it.
-pub(crate) struct SubMip<'a> {
-    pub problem: &'a Problem,
-    pub lower: &'a [f64],
-    pub upper: &'a [f64],
-    /// Only solutions up to this objective are of interest.
-    pub threshold: f64,
-    pub work_limit: f64,
-    /// A feasible point. With one, the sub-MIP runs neighbourhood searches of its own around it.
-    pub start: Option<&'a [f64]>,
-    /// Also ends a root that runs past `work_limit`, at the cost of reproducibility.
-    pub deadline: Option<Instant>,
-    /// An earlier deadline, which applies once the search has found a solution.
-    pub solved_deadline: Option<Instant>,
+/// The search of a [`SubMip`], with the options that only this crate can set.
+pub(crate) struct SubMipSearch<'a> {
+    pub sub_mip: SubMip<'a>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
-    pub effort: SubMipEffort,
-    /// Maps the columns of `problem` to those of the pool, whose pseudocosts the search then inherits.
+    /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
-    /// See [`shunter_task::SubMip::tree`].
-    pub tree: Option<&'a SubMipTree>,
-    pub should_cancel: Option<CancelCondition<'a>>,
 }
 
 pub(crate) struct SubMipOutcome {
@@ -68,7 +53,13 @@ pub(crate) enum SubMipEnd {
     LimitReached,
 }
 
-impl<'a> SubMip<'a> {
+impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
+    fn from(sub_mip: SubMip<'a>) -> Self {
+        Self { sub_mip, is_general_proof: false, pool_columns: None }
+    }
+}
+
+impl<'a> SubMipSearch<'a> {
     /// Describes a search for a solution that improves on the incumbent of `context`.
     pub fn new(
         context: &ThreadContext,
@@ -76,21 +67,8 @@ impl<'a> SubMip<'a> {
         (lower, upper): (&'a [f64], &'a [f64]),
         work_limit: f64,
     ) -> Self {
-        Self {
-            problem,
-            lower,
-            upper,
-            threshold: context.get_threshold(),
-            work_limit,
-            start: None,
-            deadline: None,
-            solved_deadline: None,
-            is_general_proof: false,
-            effort: SubMipEffort::Solutions,
-            pool_columns: None,
-            tree: None,
-            should_cancel: None,
-        }
+        let threshold = context.get_threshold();
+        SubMip { lower, upper, threshold, ..SubMip::new(problem, work_limit) }.into()
     }
 
     /// Runs the search. `on_solution` receives each improvement in the columns of `problem`.
@@ -123,9 +101,9 @@ impl<'a> SubMip<'a> {
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipOutcome {
-        let Self { problem, lower, upper, .. } = *self;
+        let SubMip { problem, lower, upper, .. } = self.sub_mip;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
-        let is_proof = self.effort == SubMipEffort::Proof;
+        let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
         let options = Options::new(if is_proof { Mode::Full } else { Mode::Fast });
         let Ok(presolved) = presolve_with_bounds(
             problem,
@@ -141,7 +119,7 @@ impl<'a> SubMip<'a> {
         let prepared =
             Prepared::from(if is_proof { declare_slacks_integer(presolved) } else { presolved });
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
-        let objective_limit = (self.threshold < f64::MAX).then_some(self.threshold);
+        let objective_limit = (self.sub_mip.threshold < f64::MAX).then_some(self.sub_mip.threshold);
         let config = PoolConfig {
             job: None,
             original: problem.clone(),
@@ -173,13 +151,13 @@ impl<'a> SubMip<'a> {
                 }
             }
         }
-        if let Some(start) = self.start {
+        if let Some(start) = self.sub_mip.start {
             shared.set_incumbent(problem.compute_objective(start), Some(start.into()));
         }
         shared.update_state(|state| {
             state.jobs.push_back(Box::new(process_root));
             add_root_leaf(&mut state.frontier);
-            if let Some(tree) = self.tree.filter(|tree| Some(tree.root_id) == root_id)
+            if let Some(tree) = self.sub_mip.tree.filter(|tree| Some(tree.root_id) == root_id)
                 && let Some(root) = state.frontier.take_task(Selection::BestBound)
             {
                 state.frontier.complete_task(root.id, tree.subtree.clone().into(), Cutoff::NONE);
@@ -188,12 +166,14 @@ impl<'a> SubMip<'a> {
         });
         let is_past =
             |deadline: Option<Instant>| deadline.is_some_and(|time| Instant::now() > time);
-        let is_late =
-            || is_past(self.deadline) || (is_past(self.solved_deadline) && is_solved.load(Relaxed));
+        let is_late = || {
+            is_past(self.sub_mip.deadline)
+                || (is_past(self.sub_mip.solved_deadline) && is_solved.load(Relaxed))
+        };
         let is_cancelled =
-            || self.should_cancel.is_some_and(|should_cancel| should_cancel(context));
+            || self.sub_mip.should_cancel.is_some_and(|should_cancel| should_cancel(context));
         let should_stop = || context.should_stop() || is_late() || is_cancelled();
-        let work = run_thread(&shared, self.work_limit, &should_stop);
+        let work = run_thread(&shared, self.sub_mip.work_limit, &should_stop);
         context.add_work(work);
         let mut state = shared.lock_state();
         let frontier = &mut state.frontier;
@@ -221,11 +201,11 @@ impl<'a> SubMip<'a> {
     }
 
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
-        if self.effort == SubMipEffort::Proof {
+        if self.sub_mip.effort == SubMipEffort::Proof {
             let sub_mip_depth = parent_settings.sub_mip_depth + 1;
             let settings = Settings { sub_mip_depth, ..Settings::default() };
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
-            return match self.tree {
+            return match self.sub_mip.tree {
                 Some(_) => {
                     Settings { heuristic_share: 0.03, plunge_gap_fraction: 0.05, ..settings }
                 }
@@ -238,8 +218,8 @@ impl<'a> SubMip<'a> {
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,
-            searches_neighbourhoods: self.start.is_some(),
-            heuristic_share: if self.start.is_some() {
+            searches_neighbourhoods: self.sub_mip.start.is_some(),
+            heuristic_share: if self.sub_mip.start.is_some() {
                 1.0
             } else {
                 parent_settings.heuristic_share

@@ -10,16 +10,16 @@ use shunter_tree::get_optimality_tolerance;
 
 use crate::{
     pool::ThreadContext,
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::{SubMipEnd, SubMipSearch},
 };
 
-/// Runs `sub_mip`, which has the columns of `context`, and submits its solutions. Returns whether its
+/// Runs `search`, which has the columns of `context`, and submits its solutions. Returns whether its
 /// region has no point left within the threshold.
-pub(crate) fn exhaust_region(context: &mut ThreadContext, sub_mip: &SubMip) -> bool {
+pub(crate) fn exhaust_region(context: &mut ThreadContext, search: &SubMipSearch) -> bool {
     let is_solution_lost = Arc::new(AtomicBool::new(false));
     let (submit_solution, flag) = (context.create_solution_sink(), is_solution_lost.clone());
-    let searched_problem = sub_mip.problem.clone();
-    let end = sub_mip.solve_as_proof(context, move |values| {
+    let searched_problem = search.sub_mip.problem.clone();
+    let end = search.solve_as_proof(context, move |values| {
         // The sub-MIP prunes with this objective, but polishing may give the pool a worse one.
         let expected = searched_problem.compute_objective(values);
         let limit = expected + 0.1 * get_optimality_tolerance(expected);

@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
-use shunter_task::{Solution, SubMipEffort, SubMipResult, Submission, TaskContext};
+use shunter_task::{Solution, SubMip, SubMipEffort, SubMipResult, Submission, TaskContext};
 
 use crate::{
     PoolConfig,
     pool::{Shared, ThreadContext},
     prepare,
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::{SubMipEnd, SubMipSearch},
 };
 
 /// See [`SubMipResult::solutions`].
@@ -46,20 +46,10 @@ impl TaskContext for ThreadContext<'_> {
         self.shared.record_gain(self.kind, gain);
     }
 
-    fn solve_sub_mip(&mut self, request: &shunter_task::SubMip) -> SubMipResult {
-        let sub_mip = SubMip {
-            threshold: request.threshold,
-            start: request.start,
-            deadline: request.deadline,
-            solved_deadline: request.solved_deadline,
-            effort: request.effort,
-            tree: request.tree,
-            should_cancel: request.should_cancel,
-            ..SubMip::new(self, request.problem, (request.lower, request.upper), request.work_limit)
-        };
+    fn solve_sub_mip(&mut self, request: &SubMip) -> SubMipResult {
         let solutions = Arc::new(Mutex::new(Vec::new()));
         let (sink, problem) = (solutions.clone(), request.problem.clone());
-        let outcome = sub_mip.run_search(self, move |values| {
+        let outcome = SubMipSearch::from(*request).run_search(self, move |values| {
             let mut solutions = sink.lock();
             if solutions.len() == KEPT_SOLUTION_COUNT {
                 solutions.remove(0);

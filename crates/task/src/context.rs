@@ -78,6 +78,7 @@ pub struct SubMipTree {
 pub type CancelCondition<'a> = &'a dyn Fn(&dyn TaskContext) -> bool;
 
 /// A problem, and the column bounds within which it is to be solved.
+#[derive(Clone, Copy)]
 pub struct SubMip<'a> {
     pub problem: &'a Problem,
     pub lower: &'a [f64],

@@ -16,7 +16,7 @@ use crate::{
     relaxation::{INTEGRALITY_TOLERANCE, apply_reduced_costs},
     restriction::Restriction,
     root::RootModel,
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::{SubMipEnd, SubMipSearch},
 };
 
 /// The work limit of a sub-MIP, in simplex iterations on the full problem.
@@ -113,13 +113,16 @@ impl Heuristic for NeighbourhoodSearch {
         let (submit_solution, shared) = (context.create_solution_sink(), context.shared.clone());
         let merger = Mutex::new(Merger { base: reference, columns: root.columns.clone(), shared });
         let is_merged = self.kind != Neighbourhood::Rens;
-        let sub_mip = SubMip::new(context, &root.relaxation.problem, (&lower, &upper), work_limit);
-        let end =
-            SubMip { pool_columns: Some(&root.columns), ..sub_mip }.solve(context, move |values| {
+        let sub_mip =
+            SubMipSearch::new(context, &root.relaxation.problem, (&lower, &upper), work_limit);
+        let end = SubMipSearch { pool_columns: Some(&root.columns), ..sub_mip }.solve(
+            context,
+            move |values| {
                 let merged = is_merged.then(|| merger.lock().merge_step(values)).flatten();
                 submit_solution(values);
                 merged.map(|merged| submit_solution(&merged));
-            });
+            },
+        );
         if !context.should_stop() {
             let factor = if end == SubMipEnd::Exhausted { 1.25 } else { 0.75 };
             size.store((factor * free_count).max(MIN_FREE_COUNT));

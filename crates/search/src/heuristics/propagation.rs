@@ -14,7 +14,7 @@ use crate::{
     domain::Domain,
     pool::{Heuristic, ThreadContext},
     restriction::Restriction,
-    sub_mip::SubMip,
+    sub_mip::SubMipSearch,
 };
 
 /// After a conflict, this many of the latest fixings are left to the sub-MIP too.
@@ -44,8 +44,13 @@ impl Heuristic for FixAndPropagate {
         if domain.propagate().is_ok() && self.fix_columns(context, &mut domain, call_index) {
             let (lower, upper) = domain.get_integer_bounds();
             let submit_solution = context.create_solution_sink();
-            SubMip::new(context, &self.problem, (&lower, &upper), WORK_PER_NONZERO * nonzero_count)
-                .solve(context, move |values| _ = submit_solution(values));
+            SubMipSearch::new(
+                context,
+                &self.problem,
+                (&lower, &upper),
+                WORK_PER_NONZERO * nonzero_count,
+            )
+            .solve(context, move |values| _ = submit_solution(values));
         }
     }
 }

@@ -14,7 +14,7 @@ use shunter_relax::CertifiedBound;
 use super::RootInput;
 use crate::{
     pool::{Heuristic, Shared, ThreadContext},
-    sub_mip::SubMip,
+    sub_mip::SubMipSearch,
     sub_mip_proof::exhaust_region,
 };
 
@@ -56,13 +56,13 @@ impl Heuristic for GeneralAttempts {
         context.columns = Some(self.input.columns.clone());
         let problem = &self.input.presolved.problem;
         let work_limit = FIRST_WORK_LIMIT * (1 << call_index.min(MAX_ATTEMPT_COUNT)) as f64;
-        let sub_mip = SubMip::new(
+        let sub_mip = SubMipSearch::new(
             context,
             problem,
             (&problem.column_lower, &problem.column_upper),
             work_limit,
         );
-        if exhaust_region(context, &SubMip { is_general_proof: true, ..sub_mip }) {
+        if exhaust_region(context, &SubMipSearch { is_general_proof: true, ..sub_mip }) {
             context.shared.raise_root_bound(CertifiedBound::INFEASIBLE);
         }
     }

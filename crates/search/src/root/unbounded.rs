@@ -9,11 +9,13 @@ use shunter_model::Problem;
 use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
 
 use super::RootEnd;
+use shunter_task::SubMip;
+
 use crate::{
     SearchEvent,
     polish::add_objective_row,
     pool::ThreadContext,
-    sub_mip::{SubMip, SubMipEnd},
+    sub_mip::{SubMipEnd, SubMipSearch},
 };
 
 /// With unbounded integer columns the search for a feasible point need not end.
@@ -60,9 +62,7 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     );
     let objective = vec![0.0; problem.column_count()].into();
     let problem = Problem { objective, objective_offset: 0.0, ..problem };
-    let bounds = (&*problem.column_lower, &*problem.column_upper);
-    let sub_mip =
-        SubMip { threshold: f64::MAX, ..SubMip::new(context, &problem, bounds, WORK_LIMIT) };
+    let sub_mip = SubMipSearch::from(SubMip::new(&problem, WORK_LIMIT));
     let (sender, candidates) = mpsc::channel();
     let end = sub_mip.solve_as_proof(context, move |values| _ = sender.send(values.to_vec()));
     let candidate = candidates.try_recv().ok();
