@@ -19,6 +19,8 @@ pub enum Defect {
     IgnorePresolveRounding,
     IgnoreCutTolerance,
     IgnoreCertificateRounding,
+    DropBlockLeaf,
+    RepeatSharedCost,
 }
 
 /// Returns whether this process runs with `defect`.

@@ -306,7 +306,7 @@ impl Job {
         }
         self.tree.take_if(|tree| tree.leaf_count() == 0 || status == JobStatus::Unbounded);
         if self.tree.is_none() {
-            self.root.parts = Default::default();
+            self.root.release_parts(self.record.spec.options.is_audited);
             self.next_sequences.clear();
             self.quarantined_leaves.clear();
         }

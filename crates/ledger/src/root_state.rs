@@ -34,4 +34,11 @@ impl RootState {
         }
         is_successor
     }
+
+    /// Drops the parts of a job that cannot resume, except the one that its audit export reads.
+    pub(crate) fn release_parts(&mut self, is_audited: bool) {
+        for (kind, part) in &mut self.parts {
+            part.take_if(|_| !is_audited || kind != TaskKind::Decompose);
+        }
+    }
 }

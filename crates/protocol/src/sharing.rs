@@ -57,6 +57,7 @@ pub struct Team {
     /// The highest [`MemberStatus::root_bound`].
     pub root_bound: f64,
     pub root_parts: ByKind<Option<RootPart>>,
+    pub is_audited: bool,
 }
 
 /// Opaque data between the task sources of `kind`. `Peer` is the recipient on the way to the leader,

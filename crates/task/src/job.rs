@@ -71,6 +71,7 @@ struct JobState {
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
+    audited_bounds: Option<ByKind<f64>>,
 }
 
 /// See the module documentation. No method waits for a task or for the network.
@@ -164,6 +165,12 @@ impl Job {
     pub fn get_state(&self, kind: TaskKind) -> Option<PublishedState> {
         self.state.lock().states[kind].clone()
     }
+
+    /// Returns the bound of the state of `kind` that an audit export would contain now, or `None` if
+    /// the job is not audited.
+    pub fn get_audited_bound(&self, kind: TaskKind) -> Option<f64> {
+        self.state.lock().audited_bounds.map(|bounds| bounds[kind])
+    }
 }
 
 /// The side of the pool and the worker.
@@ -182,6 +189,7 @@ impl Job {
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
             states: ByKind::default(),
+            audited_bounds: None,
         };
         Self { thread_count, state: Mutex::new(state), on_event: Box::new(on_event) }
     }
@@ -196,6 +204,10 @@ impl Job {
         if current.as_ref().is_none_or(|current| incumbent.objective < current.objective) {
             *current = Some(incumbent);
         }
+    }
+
+    pub fn set_audited_bounds(&self, bounds: ByKind<f64>) {
+        self.state.lock().audited_bounds = Some(bounds);
     }
 
     pub fn set_bound(&self, bound: f64) {

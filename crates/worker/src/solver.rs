@@ -161,6 +161,12 @@ impl Search for SolverSearch {
     }
 
     fn set_team(&self, team: &Team) {
+        if let Some(job) = self.get_job().filter(|_| team.is_audited) {
+            let parts = team.root_parts;
+            job.set_audited_bounds(
+                parts.map(|_, part| part.map_or(f64::NEG_INFINITY, |part| part.bound)),
+            );
+        }
         self.pool.adopt_remote_bound(team.root_bound);
         self.pool.set_assignment(team.assignment);
     }

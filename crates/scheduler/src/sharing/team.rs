@@ -86,7 +86,9 @@ impl TeamState {
         for (connection, assignment) in
             self.policy.poll_assignments(record.bound, record.get_objective(), now)
         {
-            let team = Box::new(Team { assignment, root_bound, root_parts: root.parts });
+            let is_audited = record.spec.options.is_audited;
+            let team =
+                Box::new(Team { assignment, root_bound, root_parts: root.parts, is_audited });
             outbox.send_message(connection, ToWorker::Sharing(SharingUpdate::Team(team)));
         }
     }
