@@ -74,13 +74,24 @@ impl KindState {
 /// Threads are numbered from 0. Times count from any fixed instant.
 pub struct ThreadAllocator {
     tasks: Vec<Option<RunningTask>>,
+    usable_thread_count: usize,
     kinds: ByKind<KindState>,
     now: Duration,
 }
 
 impl ThreadAllocator {
     pub fn new(thread_count: usize) -> Self {
-        Self { tasks: vec![None; thread_count], kinds: ByKind::default(), now: Duration::ZERO }
+        Self {
+            tasks: vec![None; thread_count],
+            usable_thread_count: thread_count,
+            kinds: ByKind::default(),
+            now: Duration::ZERO,
+        }
+    }
+
+    /// Preempts the tasks of the threads from index `count` on, which take no further slot.
+    pub fn set_usable_thread_count(&mut self, count: usize) {
+        self.usable_thread_count = count;
     }
 
     /// Accounts the time up to `now`, at which the following calls take effect.
@@ -99,7 +110,7 @@ impl ThreadAllocator {
 
     /// Divides the threads in proportion to `weights`, but gives no kind more than it can use.
     pub fn set_demands(&mut self, demands: ByKind<usize>, weights: ByKind<f32>) {
-        let thread_count = self.tasks.len();
+        let thread_count = self.usable_thread_count;
         let mut limits = ByKind::from_fn(|kind| {
             let state = &mut self.kinds[kind];
             state.demand = demands[kind].min(thread_count);
@@ -176,7 +187,7 @@ impl ThreadAllocator {
         thread_index: usize,
         requested_count: usize,
     ) -> (usize, bool) {
-        let requested_count = requested_count.min(self.tasks.len() - 1);
+        let requested_count = requested_count.min(self.usable_thread_count - 1);
         let Some(task) = &mut self.tasks[thread_index] else { return (0, false) };
         let state = &mut self.kinds[task.kind];
         state.requested_count = state.requested_count - task.requested_count + requested_count;
@@ -227,7 +238,10 @@ impl ThreadAllocator {
     }
 
     pub fn is_preempted(&self, thread_index: usize) -> bool {
-        self.tasks[thread_index].is_some_and(|task| task.is_preempted)
+        self.tasks[thread_index].is_some_and(|task| {
+            task.is_preempted
+                || (task.kind != TaskKind::Tree && thread_index >= self.usable_thread_count)
+        })
     }
 
     pub fn get_task_count(&self, kind: TaskKind) -> usize {

@@ -1,18 +1,21 @@
 //! Allocates the threads of one machine or a thousand to the kinds of tasks, and assigns the roles.
 //!
 //! One [`Policy`] for each job turns the [`Report`]s of the processes into their [`Assignment`]s. One
-//! [`ThreadAllocator`] in each process turns its assignment into a kind for each thread.
+//! [`ThreadAllocator`] in each process turns its assignment into a kind for each thread, and one
+//! [`MemoryController`] bounds its threads and its frontier.
 //!
 //! Invariants: there is no I/O and no clock, and no answer depends on a decision made here.
 
 mod allocator;
 mod assignment;
 mod gains;
+mod memory;
 mod policy;
 mod report;
 mod roles;
 
 pub use allocator::{Slot, ThreadAllocator};
 pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
+pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};

@@ -69,3 +69,16 @@ fn a_reservation_is_limited_to_the_share_and_ends_soon_after_its_task() {
         assert_eq!(allocator.try_release_thread(Relax), expected);
     }
 }
+
+#[test]
+fn parked_threads_lose_their_tasks_and_their_share() {
+    let mut allocator = ThreadAllocator::new(4);
+    set_demands(&mut allocator, 0, &[(Improve, 4, 1.0)]);
+    (0..4).for_each(|index| _ = start_next_slot(&mut allocator, index));
+    allocator.set_usable_thread_count(2);
+    assert_eq!([0, 1, 2, 3].map(|index| allocator.is_preempted(index)), [false, false, true, true]);
+    (0..4).for_each(|index| allocator.finish_task(index));
+    set_demands(&mut allocator, 0, &[(Construct, 4, 1.0), (Improve, 4, 2.0)]);
+    (0..2).for_each(|index| _ = start_next_slot(&mut allocator, index));
+    assert_eq!([Construct, Improve].map(|kind| allocator.get_task_count(kind)), [1, 1]);
+}

@@ -275,6 +275,9 @@ impl Relaxation {
     }
 }
 
+/// Smaller steps would add a trail entry for each wide integer column at each node of a path.
+const MAX_REMAINING_RANGE_FRACTION: f64 = 0.75;
+
 /// Tightens `domain` by reduced costs that were certified for a region containing it.
 pub(crate) fn apply_reduced_costs(
     domain: &mut Domain,
@@ -282,11 +285,16 @@ pub(crate) fn apply_reduced_costs(
     threshold: f64,
 ) -> Result<(), Infeasible> {
     for tightening in reduced_costs.get_tightenings(threshold.next_up()) {
-        domain.tighten_bound(if tightening.upper.is_finite() {
-            BoundChange::upper(tightening.column, tightening.upper)
-        } else {
-            BoundChange::lower(tightening.column, tightening.lower)
-        })?;
+        let column = tightening.column;
+        let (lower, upper) = (domain.get_lower()[column], domain.get_upper()[column]);
+        let new_range = tightening.upper.min(upper) - tightening.lower.max(lower);
+        if new_range <= MAX_REMAINING_RANGE_FRACTION * (upper - lower) {
+            domain.tighten_bound(if tightening.upper.is_finite() {
+                BoundChange::upper(column, tightening.upper)
+            } else {
+                BoundChange::lower(column, tightening.lower)
+            })?;
+        }
     }
     domain.propagate()
 }

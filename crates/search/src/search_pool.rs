@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use shunter_policy::{Assignment, Report};
+use shunter_policy::{Assignment, MemoryUsage, Report};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{Frontier, Statistics};
 
@@ -20,7 +20,6 @@ use crate::{
 
 /// Nested sub-MIPs and the factorization of large bases need more than the default.
 const THREAD_STACK_BYTES: usize = 16 << 20;
-const MIN_OPEN_NODES_PER_THREAD: usize = 32;
 
 /// Search threads with work stealing. Only [`Self::stop`] waits for a thread.
 ///
@@ -122,15 +121,15 @@ impl SearchPool {
             .update_state(|state| state.open_node_limits = [depth_first_limit, best_first_limit]);
     }
 
-    /// Each call with `is_memory_low` shrinks the frontier and the number of tasks, and each other
-    /// call lets them grow again.
-    pub fn adapt_to_memory(&self, is_memory_low: bool) {
+    /// Bounds the frontier and the running threads. `usage` is one of a periodic series.
+    pub fn adapt_to_memory(&self, usage: MemoryUsage) {
         self.shared.update_state(|state| {
-            let shrunk_count = state.frontier.queued_count().min(state.memory_node_limit) / 20 * 19;
-            let min_count = MIN_OPEN_NODES_PER_THREAD * self.shared.thread_count;
-            state.memory_node_limit =
-                if is_memory_low { shrunk_count.max(min_count) } else { usize::MAX };
-            state.sources.iter_mut().for_each(|sources| sources.adapt_to_memory(is_memory_low));
+            let previous_count = state.memory.get_usable_thread_count();
+            state.memory.handle_usage(usage, state.frontier.queued_count());
+            let thread_count = state.memory.get_usable_thread_count();
+            if thread_count < previous_count && previous_count == self.shared.thread_count {
+                tracing::warn!(?usage, thread_count, "memory is low; running fewer threads");
+            }
         });
     }
 

@@ -20,7 +20,7 @@ use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
 use crate::{
     EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
-    memory::is_memory_low,
+    memory::measure_memory,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -139,7 +139,9 @@ impl Search for SolverSearch {
     fn take_statistics(&self) -> Statistics {
         if Instant::now() >= self.next_memory_check_at.get() {
             self.next_memory_check_at.set(Instant::now() + MEMORY_CHECK_INTERVAL);
-            self.pool.adapt_to_memory(is_memory_low(self.memory_limit_bytes) == Some(true));
+            if let Some(usage) = measure_memory(self.memory_limit_bytes) {
+                self.pool.adapt_to_memory(usage);
+            }
         }
         self.pool.take_statistics()
     }

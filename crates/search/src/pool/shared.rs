@@ -12,6 +12,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use shunter_engine::{Request, Submission};
 use shunter_model::Problem;
+use shunter_policy::MemoryController;
 use shunter_relax::CertifiedBound;
 use shunter_task::{Solution, TaskKind};
 use shunter_tree::{Cutoff, CutoffRule, Frontier, Statistics, TaskId};
@@ -82,7 +83,7 @@ pub(crate) struct State {
     pub max_open_node_count: usize,
     /// For a depth-first and for a best-first engine.
     pub open_node_limits: [usize; 2],
-    pub memory_node_limit: usize,
+    pub memory: MemoryController,
     /// The threads that wait, or do something only until a node is queued.
     pub idle_count: usize,
     pub is_dry_reported: bool,
@@ -119,6 +120,11 @@ impl State {
         let has_solution = self.best_solution.is_some();
         has_solution == self.incumbent_objective.is_some()
             && self.heuristics.has_applicable_heuristic(has_solution)
+    }
+
+    /// Returns whether a lack of memory keeps the thread from all work but jobs.
+    pub fn is_parked(&self, thread_index: usize) -> bool {
+        thread_index >= self.memory.get_usable_thread_count()
     }
 
     pub fn is_root_closed(&self) -> bool {
@@ -161,6 +167,11 @@ impl State {
         }
         std::mem::take(&mut self.statistics)
     }
+}
+
+/// Returns the approximate size of a simplex solver or a dive, the largest states of one thread.
+fn estimate_thread_bytes(problem: &Problem) -> usize {
+    40 * problem.nonzero_count() + 150 * (problem.row_count() + problem.column_count())
 }
 
 /// The part of [`State`] that engines read at each node.
@@ -234,7 +245,10 @@ impl Shared {
             statistics: Statistics::default(),
             max_open_node_count: config.max_open_node_count,
             open_node_limits: [config.max_open_node_count; 2],
-            memory_node_limit: usize::MAX,
+            memory: MemoryController::new(
+                config.thread_count,
+                estimate_thread_bytes(config.prepared.get_problem()),
+            ),
             idle_count: 0,
             is_dry_reported: false,
             is_flush_requested: false,
@@ -310,8 +324,8 @@ impl Shared {
         state.was_drained &= state.frontier.queued_count() == 0;
         let is_best_first =
             state.formulation.as_ref().is_some_and(|formulation| formulation.is_best_first);
-        state.max_open_node_count =
-            state.open_node_limits[usize::from(is_best_first)].min(state.memory_node_limit);
+        state.max_open_node_count = state.open_node_limits[usize::from(is_best_first)]
+            .min(state.memory.get_max_open_node_count());
         state.apply_cutoff_rule();
         if state.frontier.raise_bounds(state.cutoff_rule.round_bound(state.root_bound)) {
             self.emit_event(SearchEvent::RootBoundRaised);

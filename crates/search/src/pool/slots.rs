@@ -10,8 +10,9 @@ use shunter_policy::{Slot, TaskKind};
 
 use super::{Activity, ThreadContext};
 
-/// A running task checks this often whether it is preempted, and a reserved thread whether it is free.
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A running task checks this often whether it is preempted, and a reserved or parked thread whether
+/// it is free.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest wait of a task for threads that are being freed for it.
 const RESERVATION_WAIT: Duration = Duration::from_millis(3);
 /// A job keeps its thread for this long before it shares it with the sources. A pool with fewer
@@ -79,13 +80,15 @@ impl ThreadContext<'_> {
         let now = Instant::now();
         if now >= self.next_check_at.get() {
             self.next_check_at.set(now + CHECK_INTERVAL);
-            if let Some(allocator) = self.shared.lock_state().update_allocator() {
+            let mut state = self.shared.lock_state();
+            if let Some(allocator) = state.update_allocator() {
                 allocator.preempt_tasks();
                 self.is_preempted.set(allocator.is_preempted(self.thread_index));
             }
             let (short, long) = EXCLUSIVE_JOB_DURATIONS;
-            let limit =
-                if self.shared.thread_count < MIN_SPARING_THREAD_COUNT { short } else { long };
+            let thread_count = state.memory.get_usable_thread_count();
+            let limit = if thread_count < MIN_SPARING_THREAD_COUNT { short } else { long };
+            drop(state);
             if self.job_started_at.is_some_and(|time| now > time + limit) {
                 self.serve_due_slots(now);
             }

@@ -25,8 +25,6 @@ pub(crate) struct SourceTable {
     sources: ByKind<Option<Arc<dyn PoolSource>>>,
     job: Arc<Job>,
     demands: ByKind<usize>,
-    /// For each kind. Only a lack of memory lowers it.
-    max_task_count: usize,
     weights: ByKind<f32>,
     next_poll_at: Duration,
     usage: ByKind<Usage>,
@@ -38,7 +36,6 @@ impl SourceTable {
     pub fn new(job: Arc<Job>, sources: ByKind<Option<Arc<dyn PoolSource>>>) -> Self {
         Self {
             allocator: ThreadAllocator::new(job.thread_count),
-            max_task_count: job.thread_count,
             sources,
             job,
             demands: ByKind::default(),
@@ -64,12 +61,6 @@ impl SourceTable {
         if kind != TaskKind::Tree {
             self.next_poll_at = Duration::ZERO;
         }
-    }
-
-    pub fn adapt_to_memory(&mut self, is_memory_low: bool) {
-        let count =
-            if is_memory_low { self.max_task_count * 3 / 4 } else { self.max_task_count + 1 };
-        self.max_task_count = count.clamp(1, self.job.thread_count);
     }
 
     pub fn record_gain(&mut self, kind: TaskKind, gain: f64) {
@@ -99,11 +90,8 @@ impl State {
     pub(super) fn update_allocator(&mut self) -> Option<&mut ThreadAllocator> {
         let table = self.sources.as_ref()?;
         let now = table.started_at.elapsed();
-        let get_demand = |kind| {
-            table.sources[kind]
-                .as_ref()
-                .map_or(0, |source| source.get_demand(self).min(table.max_task_count))
-        };
+        let get_demand =
+            |kind| table.sources[kind].as_ref().map_or(0, |source| source.get_demand(self));
         let demands = (now >= table.next_poll_at).then(|| ByKind::from_fn(get_demand));
         let can_tree_grow = self.formulation.is_some()
             && self.frontier.queued_count() + self.frontier.running_count() > 0;
@@ -119,6 +107,7 @@ impl State {
             false => table.allocator.get_task_count(TaskKind::Tree) + job_count,
         };
         table.allocator.advance_time(now);
+        table.allocator.set_usable_thread_count(self.memory.get_usable_thread_count());
         table.allocator.set_demands(table.demands, table.weights);
         Some(&mut table.allocator)
     }
@@ -129,7 +118,7 @@ impl State {
         thread_index: usize,
         has_tree_work: bool,
     ) -> Option<Slot> {
-        if self.is_suspended || self.is_root_closed() {
+        if self.is_suspended || self.is_root_closed() || self.is_parked(thread_index) {
             return None;
         }
         let allocator = self.update_allocator()?;

@@ -17,6 +17,7 @@ use super::{
     pass::PassEngine,
     schedule::{Attempt, Funding},
     shared::{Activity, Job, SharedStep, State},
+    slots::CHECK_INTERVAL,
 };
 use crate::formulation::{Formulation, TaskEngine};
 
@@ -124,6 +125,10 @@ impl<'a> PoolThread<'a> {
         }
         let (mut has_spun, mut has_waited) = (self.was_idle_heuristic, self.was_idle_heuristic);
         while !state.is_stopped {
+            if state.is_parked(self.context.thread_index) && state.jobs.is_empty() {
+                self.park_thread(state);
+                continue;
+            }
             if let Some(work) = self.take_work(state) {
                 state.idle_count -= usize::from(std::mem::take(&mut self.is_idle));
                 return Some(work);
@@ -152,6 +157,18 @@ impl<'a> PoolThread<'a> {
             }
         }
         None
+    }
+
+    /// Frees the engines of this thread, and waits for one interval.
+    fn park_thread(&mut self, state: &mut MutexGuard<'a, State>) {
+        let shared = self.context.shared;
+        state.idle_count -= usize::from(std::mem::take(&mut self.is_idle));
+        state.set_activity(self.context.thread_index, Activity::Waiting);
+        shared.publish_state(state);
+        MutexGuard::unlocked(state, || {
+            (self.engine, self.pass_engine) = (None, None);
+            std::thread::sleep(CHECK_INTERVAL);
+        });
     }
 
     fn become_idle(&mut self, state: &mut State) {

@@ -1,0 +1,70 @@
+//! Keeps a process within its memory limit, by bounding its frontier and then its running threads.
+
+/// From this fraction of the limit on, the frontier shrinks.
+const FRONTIER_FRACTION: f64 = 0.75;
+/// A further thread runs if its estimated memory fits below this fraction.
+const GROWTH_FRACTION: f64 = 0.8;
+/// Above this fraction, threads are parked. Their tasks grow until they are preempted.
+const PARKING_FRACTION: f64 = 0.88;
+const MIN_OPEN_NODES_PER_THREAD: usize = 32;
+
+/// One measurement of a process.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryUsage {
+    pub resident_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl MemoryUsage {
+    fn get_free_bytes(self, limit_fraction: f64) -> f64 {
+        limit_fraction * self.limit_bytes as f64 - self.resident_bytes as f64
+    }
+}
+
+/// See the module documentation.
+pub struct MemoryController {
+    thread_count: usize,
+    /// The estimated memory of one task or engine.
+    thread_bytes: f64,
+    /// `None` before the first measurement.
+    usable_thread_count: Option<usize>,
+    max_open_node_count: usize,
+}
+
+impl MemoryController {
+    pub fn new(thread_count: usize, thread_bytes: usize) -> Self {
+        Self {
+            thread_count,
+            thread_bytes: thread_bytes.max(1) as f64,
+            usable_thread_count: None,
+            max_open_node_count: usize::MAX,
+        }
+    }
+
+    /// Takes one of a periodic series of measurements, and the current size of the frontier.
+    pub fn handle_usage(&mut self, usage: MemoryUsage, open_node_count: usize) {
+        self.max_open_node_count = match usage.get_free_bytes(FRONTIER_FRACTION) < 0.0 {
+            true => (open_node_count.min(self.max_open_node_count) / 20 * 19)
+                .max(MIN_OPEN_NODES_PER_THREAD * self.thread_count),
+            false => usize::MAX,
+        };
+        let fitting_count = (usage.get_free_bytes(GROWTH_FRACTION) / self.thread_bytes) as usize;
+        let count = match self.usable_thread_count {
+            None => fitting_count,
+            Some(count) if usage.get_free_bytes(PARKING_FRACTION) < 0.0 => count * 3 / 4,
+            Some(count) => count + fitting_count.min(1),
+        };
+        // Parking all threads that fit into a tenth of the resident memory would free next to nothing.
+        let min_count = (0.1 * usage.resident_bytes as f64 / self.thread_bytes) as usize;
+        self.usable_thread_count = Some(count.max(min_count).clamp(1, self.thread_count));
+    }
+
+    /// Returns how many threads may run. Those with a higher index are parked.
+    pub fn get_usable_thread_count(&self) -> usize {
+        self.usable_thread_count.unwrap_or(self.thread_count)
+    }
+
+    pub fn get_max_open_node_count(&self) -> usize {
+        self.max_open_node_count
+    }
+}
