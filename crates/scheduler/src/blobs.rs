@@ -54,6 +54,7 @@ struct Distribution {
     peers: BTreeMap<ConnectionId, Peer>,
     /// `peers` by their failure and transfer counts, except those at the transfer limit.
     free_peers: BTreeSet<(u32, u32, ConnectionId)>,
+    finished_request_count: usize,
     /// The calls of [`BlobTracker::expire_blobs`] in a row that did not list the blob.
     unlisted_count: u32,
 }
@@ -103,6 +104,7 @@ impl BlobTracker {
             distribution.update_peer(peer, |peer| peer.failure_count = 0);
         }
         let request = distribution.requests.remove(&description.cache_id).unwrap_or_default();
+        distribution.finished_request_count += usize::from(!request.connections.is_empty());
         for requester in request.connections.into_iter().filter(|&other| other != connection) {
             outbox.send_message(requester, ToWorker::BlobSource(hash, BlobSource::Cache));
         }
@@ -128,6 +130,12 @@ impl BlobTracker {
                 distribution.requests.remove(&cache_id);
             }
         }
+    }
+
+    /// Returns whether most of the caches that have asked for the blob still wait for it.
+    pub fn is_spreading(&self, hash: BlobHash) -> bool {
+        (self.distributions.get(&hash))
+            .is_some_and(|entry| entry.requests.len() > entry.finished_request_count)
     }
 
     pub fn retain_blobs(&mut self, hashes: &[BlobHash]) {
@@ -243,6 +251,7 @@ mod tests {
         }
         let (mut holders, mut round_count) = (BTreeSet::new(), 0);
         while holders.len() < worker_count as usize {
+            assert_eq!(tracker.is_spreading(hash), 2 * holders.len() < worker_count as usize);
             round_count += 1;
             tracker.start_transfers(&mut outbox, &mut metrics);
             let outputs = Vec::from_iter(std::iter::from_fn(|| outbox.pop_output()));

@@ -83,7 +83,9 @@ impl Scheduler {
             }
             update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
             open_node_count = record.open_node_count;
-            self.blobs.expire_blobs(&job.list_blobs());
+            let mut hashes = job.list_blobs();
+            hashes.extend(active.sharing.iter_announced_blobs());
+            self.blobs.expire_blobs(&hashes);
         }
         self.pacing.update_pacing(
             &self.config,

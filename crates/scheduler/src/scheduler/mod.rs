@@ -242,6 +242,7 @@ impl Scheduler {
         active.sharing.advance(
             (active.description.run_id, job),
             self.workers.worker_count(),
+            &self.blobs,
             self.now,
             outputs,
         );

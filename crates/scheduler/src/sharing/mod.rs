@@ -1,5 +1,6 @@
 //! What the workers of one run share besides the tree. Its loss costs only time.
 
+mod announcement;
 mod messages;
 mod team;
 mod vectors;
@@ -7,10 +8,10 @@ mod vectors;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shunter_ledger::{Incumbent, Job};
+use shunter_ledger::{BlobHash, Incumbent, Job};
 use shunter_protocol::{RunId, SharingReport, TaskMessage};
 
-use crate::{ConnectionId, Output, SchedulerMetrics, outbox::Outbox};
+use crate::{ConnectionId, Output, SchedulerMetrics, blobs::BlobTracker, outbox::Outbox};
 use messages::MessageRelay;
 use team::TeamState;
 use vectors::VectorFeed;
@@ -86,6 +87,7 @@ impl Sharing {
         &mut self,
         (run_id, job): (RunId, &Job),
         worker_count: usize,
+        blobs: &BlobTracker,
         now: Duration,
         (outbox, metrics): (&mut Outbox, &mut SchedulerMetrics),
     ) {
@@ -93,7 +95,7 @@ impl Sharing {
             outbox.push_output(Output::EncodeVector(run_id, request));
         }
         metrics.sent_vector_bytes += self.vectors.answer_requests(now, outbox);
-        self.team.advance(job, now, outbox);
+        self.team.advance(job, blobs, now, outbox);
         self.messages.flush_batches(worker_count, now, outbox);
     }
 
@@ -102,6 +104,11 @@ impl Sharing {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// Returns the root states that workers fetch, which the ledger may have replaced.
+    pub fn iter_announced_blobs(&self) -> impl Iterator<Item = BlobHash> {
+        self.team.announcements.values().filter_map(|announcement| Some(announcement.part?.blob))
     }
 
     /// Returns the threads of a member that work without a node.

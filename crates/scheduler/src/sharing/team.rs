@@ -7,7 +7,8 @@ use shunter_ledger::{Action, Job, RootPart};
 use shunter_policy::{ByKind, Policy, TaskKind};
 use shunter_protocol::{MemberStatus, SharingUpdate, Team, ToWorker};
 
-use crate::{ConnectionId, outbox::Outbox};
+use super::announcement::Announcement;
+use crate::{ConnectionId, blobs::BlobTracker, outbox::Outbox};
 
 /// After a failover, the members keep their roles for this long, while the others return.
 const INHERITANCE_DELAY: Duration = Duration::from_millis(1500);
@@ -21,7 +22,8 @@ pub(super) struct TeamState {
     propose_at: Option<Duration>,
     proposed_at: Duration,
     is_restart_requested: bool,
-    announced_parts: ByKind<Option<RootPart>>,
+    latest_parts: ByKind<Option<RootPart>>,
+    pub announcements: ByKind<Announcement>,
 }
 
 impl TeamState {
@@ -33,7 +35,8 @@ impl TeamState {
             propose_at: None,
             proposed_at: now,
             is_restart_requested: false,
-            announced_parts: ByKind::default(),
+            latest_parts: ByKind::default(),
+            announcements: ByKind::default(),
         }
     }
 
@@ -64,7 +67,13 @@ impl TeamState {
         self.busy_thread_counts.get(&connection).copied().unwrap_or(0)
     }
 
-    pub fn advance(&mut self, Job { record, root, .. }: &Job, now: Duration, outbox: &mut Outbox) {
+    pub fn advance(
+        &mut self,
+        Job { record, root, .. }: &Job,
+        blobs: &BlobTracker,
+        now: Duration,
+        outbox: &mut Outbox,
+    ) {
         // The time between restarts grows geometrically, so they cannot keep a tree from finishing.
         if std::mem::take(&mut self.is_restart_requested)
             && record.running_seconds + 1.0 >= 2_f64.powi(root.tree_epoch as i32)
@@ -75,7 +84,12 @@ impl TeamState {
                 tree_epoch: root.tree_epoch,
             });
         }
-        if std::mem::replace(&mut self.announced_parts, root.parts) != root.parts {
+        let mut has_new_part = std::mem::replace(&mut self.latest_parts, root.parts) != root.parts;
+        for (kind, announcement) in &mut self.announcements {
+            has_new_part |=
+                announcement.update_part(root.parts[kind], |hash| blobs.is_spreading(hash), now);
+        }
+        if has_new_part {
             self.policy.request_update();
         }
         let root_bound = self.root_bound;
@@ -86,14 +100,19 @@ impl TeamState {
         for (connection, assignment) in
             self.policy.poll_assignments(record.bound, record.get_objective(), now)
         {
+            // A combiner can commit only the successor of the latest version.
+            let root_parts = root.parts.map(|kind, latest| match assignment.is_combiner[kind] {
+                true => latest,
+                false => self.announcements[kind].part,
+            });
             let is_audited = record.spec.options.is_audited;
-            let team =
-                Box::new(Team { assignment, root_bound, root_parts: root.parts, is_audited });
+            let team = Box::new(Team { assignment, root_bound, root_parts, is_audited });
             outbox.send_message(connection, ToWorker::Sharing(SharingUpdate::Team(team)));
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.policy.poll_timeout().into_iter().chain(self.propose_at).min()
+        let timeouts = self.announcements.values().filter_map(Announcement::poll_timeout);
+        timeouts.chain(self.policy.poll_timeout()).chain(self.propose_at).min()
     }
 }
