@@ -169,9 +169,10 @@ impl State {
     }
 }
 
-/// Returns the approximate size of a simplex solver or a dive, the largest states of one thread.
+/// Returns the approximate size of a simplex solver or a dive, the largest states of one thread. The
+/// constant covers sub-MIPs and learned conflicts.
 fn estimate_thread_bytes(problem: &Problem) -> usize {
-    40 * problem.nonzero_count() + 150 * (problem.row_count() + problem.column_count())
+    24_000_000 + 40 * problem.nonzero_count() + 150 * (problem.row_count() + problem.column_count())
 }
 
 /// The part of [`State`] that engines read at each node.
