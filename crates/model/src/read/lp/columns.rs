@@ -108,6 +108,11 @@ impl LpParser<'_, '_> {
             if state.is_binary {
                 draft.column_lower[column] = draft.column_lower[column].max(0.0);
                 draft.column_upper[column] = draft.column_upper[column].min(1.0);
+            } else if self.lexer.omits_infinite_lower_bounds
+                && !state.has_lower_bound
+                && draft.column_upper[column].is_finite()
+            {
+                draft.column_lower[column] = f64::NEG_INFINITY;
             } else if draft.column_upper[column] < 0.0 && !state.has_lower_bound {
                 let name = draft.column_names.get_name(column).to_vec();
                 draft.add_warning(NEGATIVE_UPPER_WARNING, state.upper_bound_line_number, &name);
