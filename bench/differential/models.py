@@ -1,5 +1,6 @@
 """Seeded families of medium models, and variations that apply to any of them."""
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -265,6 +266,87 @@ def generate_redundant(random: Random, model: Model) -> None:
         model.add_row(terms, 3 * row.lower - 1, 3 * row.upper + random.choice([0, -1]))
 
 
+def generate_packing(random: Random, model: Model) -> None:
+    """Equal bins and repeated items. Sometimes one coefficient breaks the symmetry."""
+    sizes = random.choices([random.randint(15, 60) for _ in range(6)], k=random.randint(8, 15))
+    items: list[dict[int, float]] = [{} for _ in sizes]
+    pairs = [random.sample(range(len(sizes)), 2) for _ in range(random.choice([0, 0, 8]))]
+    copy_count, overflow = random.choice([1, 1, 2]), random.choice([0, 0, 7.5])
+    for _ in range(sum(sizes) * copy_count // 100 + 3):
+        columns = [model.add_column(0, 0, copy_count) for _ in sizes]
+        load: dict[int, float] = dict(zip(columns, sizes, strict=True))
+        load.update({model.add_column(10): -100, model.add_column(0.7, 0, overflow, True): -1})
+        model.add_row(load, upper=0)
+        for item, column in zip(items, columns, strict=True):
+            item[column] = 1
+        for first, second in pairs:
+            model.add_row({columns[first]: 1, columns[second]: 1}, upper=copy_count)
+    for item in items:
+        model.add_row(item, copy_count, copy_count)
+    random.choice(model.columns).cost -= random.choice([0, 0, 1, 1e-4])
+
+
+def generate_cyclic(random: Random, model: Model) -> None:
+    """Rows and costs that are invariant under the shifts of a torus, and sometimes its mirror."""
+    width, height = random.choice([(13, 1), (17, 1), (24, 1), (5, 4), (7, 3), (3, 3), (8, 2)])
+    size, directions = width * height, random.choice([[1], [1, -1]])
+    for layer in range(2):
+        cost, bounds = random.randint(1, 9), random.choice([(0, 1), (0, 1), (0, 3), (-1, 1)])
+        is_real = layer == 1 and random.random() < 0.3
+        for _ in range(size):
+            model.add_column(cost, *bounds, is_real)
+    for _ in range(random.randint(1, 3)):
+        support = random.sample(range(2 * size), random.randint(3, 6))
+        terms = {j: random.choice([1, 1, 1, 2, 3, -1]) for j in support}
+        side = max(1, sum(terms.values()) // random.choice([2, 3]))
+        for shift, sign in itertools.product(range(size), directions):
+            cells = [
+                (sign * cell + shift) % width + (cell // width + shift // width) % height * width
+                for cell in range(size)
+            ]
+            model.add_row({j - j % size + cells[j % size]: a for j, a in terms.items()}, side)
+
+
+def generate_clauses(random: Random, model: Model) -> None:
+    """Random clauses near the threshold of satisfiability, which the LP says little about."""
+    count = random.randint(40, 90)
+    for _ in range(count):
+        model.add_column(random.randint(-3, 9))
+    for _ in range(int(count * random.uniform(3.3, 4.3))):
+        terms: dict[int, float] = {
+            j: random.choice([1, -1]) for j in random.sample(range(count), 3)
+        }
+        model.add_row(terms, 1 - sum(value < 0 for value in terms.values()))
+    for _ in range(random.choice([0, 6])):
+        terms = {j: random.randint(1, 9) for j in random.sample(range(count), 7)}
+        terms[model.add_column(2, 0, 20, random.random() < 0.5)] = -2.5
+        model.add_row(terms, upper=9)
+
+
+def generate_blocks(random: Random, model: Model) -> None:
+    """Knapsack blocks with decimal weights, under linking rows and with shared columns."""
+    shared = [
+        model.add_column(15, 0, 3, random.random() < 0.5) for _ in range(random.randint(0, 2))
+    ]
+    for _ in range(random.randint(6, 30)):
+        columns = [
+            model.add_column(-random.randint(10, 60), 0, random.choice([1, 1, 1, 3]))
+            for _ in range(random.randint(8, 16))
+        ]
+        for _ in range(random.randint(2, 5)):
+            terms = {j: random.randint(100, 900) / 10 for j in random.sample(columns, 7)}
+            capacity = round(sum(terms.values()) / 2, 1)
+            terms.update({j: -9 for j in shared if random.random() < 0.1})
+            if random.random() < 0.2:
+                terms[model.add_column(random.choice([1, 2.5]), 0, INF, True)] = -1
+            model.add_row(terms, upper=capacity)
+    for _ in range(random.choice([0, 1, 3])):
+        support = random.sample(range(len(model.columns)), len(model.columns) // 8)
+        side = len(support) // 2
+        sides = random.choice([(-INF, side), (side, side), (side, INF)])
+        model.add_row({j: random.choice([1, 1, 2]) for j in support}, *sides)
+
+
 def substitute_column(model: Model, index: int, scale: float, shift: float) -> None:
     """Replaces the column by `scale * x + shift`."""
     column = model.columns[index]
@@ -286,6 +368,10 @@ FAMILIES: dict[str, Callable[[Random, Model], None]] = {
     "scheduling": generate_scheduling,
     "coloring": generate_coloring,
     "redundant": generate_redundant,
+    "packing": generate_packing,
+    "cyclic": generate_cyclic,
+    "clauses": generate_clauses,
+    "blocks": generate_blocks,
 }
 
 
