@@ -129,7 +129,7 @@ impl DenseEngine {
         model.build(
             &self.problem,
             &self.column_units,
-            &self.rounded_rows,
+            self.rounded_rows.get_covered_tolerances(threshold),
             &self.region,
             &mut frame.bounds,
         )?;

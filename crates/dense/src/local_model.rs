@@ -5,7 +5,7 @@
 //! rounded down gives a valid bound.
 
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, is_integer};
-use shunter_relax::{RoundedRows, get_rounding_error_factor};
+use shunter_relax::{CoveredTolerances, get_rounding_error_factor};
 
 use crate::{
     scaling::get_normalizing_factor,
@@ -97,7 +97,7 @@ pub struct LocalColumn {
 pub struct LocalTolerance {
     /// The tolerance of the row and of its continuous columns' bounds. A Farkas ray covers half.
     pub feasibility: f64,
-    /// For the bound of an open node: see [`RoundedRows`].
+    /// For the bound of an open node: see [`CoveredTolerances`].
     pub for_bound: f64,
 }
 
@@ -123,7 +123,7 @@ pub struct LocalModel {
     pub tolerances: Vec<LocalTolerance>,
     /// Whether any row has a tolerance.
     pub has_tolerance: bool,
-    /// See [`RoundedRows::bound_gain`].
+    /// See [`CoveredTolerances::bound_gain`].
     pub bound_gain: f64,
     /// Row-major, each row padded like `costs`. No entry exceeds 1 in absolute value.
     pub matrix: ColumnValues,
@@ -161,7 +161,7 @@ impl LocalModel {
         &mut self,
         problem: &Problem,
         column_units: &[f64],
-        rounded_rows: &RoundedRows,
+        rounded_rows: &CoveredTolerances,
         region: &Region,
         bounds: &mut LocalBounds,
     ) -> Result<(), BuildError> {
@@ -252,7 +252,7 @@ impl LocalModel {
         &mut self,
         problem: &Problem,
         row: usize,
-        rounded_rows: &RoundedRows,
+        rounded_rows: &CoveredTolerances,
         bounds: &LocalBounds,
     ) -> Result<(), BuildError> {
         let (start, chunk_start) = (self.matrix.len(), self.matrix.0.len());

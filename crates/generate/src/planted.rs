@@ -212,10 +212,6 @@ impl Draft {
             .fold(RBig::ZERO, |sum, (column, value)| sum + value * &self.point[*column]);
         let shift = (entries.iter())
             .fold(RBig::ZERO, |sum, (column, value)| sum + value * &self.shifts[*column]);
-        // The side would have too many digits to hold the shift.
-        if shift != RBig::ZERO && convert_to_float(&activity).abs() > 1e9 {
-            return;
-        }
         let activity =
             if convert_to_float(&shift).abs() > 4e-7 { activity + shift } else { activity };
         let mut draw_side = |sign: i64| {

@@ -140,39 +140,18 @@ impl Problem {
         let columns = values.iter().enumerate().map(|(column, value)| {
             (self.column_lower[column] - value).max(value - self.column_upper[column])
         });
-        columns.chain(self.compute_row_violations(values)).fold(0.0, f64::max)
-    }
-
-    /// Each violation is net of the row's rounding error, and negative if the row has slack.
-    fn compute_row_violations(&self, values: &[f64]) -> impl Iterator<Item = f64> {
-        self.estimate_rows(values).into_iter().enumerate().map(|(row, estimate)| {
+        let rows = self.estimate_rows(values).into_iter().enumerate().map(|(row, estimate)| {
             let RowEstimate { activity, magnitude, .. } = estimate;
             let violation = (self.row_lower[row] - activity).max(activity - self.row_upper[row]);
             violation - 2.0 * f64::EPSILON * magnitude
-        })
+        });
+        columns.chain(rows).fold(0.0, f64::max)
     }
 
-    /// Estimates how much of the objective is due to violations: the cost of removing each one with
-    /// the costliest continuous column that it involves. Returns `None` if that is negligible.
-    pub fn estimate_tolerance_gain(&self, values: &[f64]) -> Option<f64> {
-        /// Values that were printed with six digits stay below this fraction of the objective.
-        const NEGLIGIBLE_FRACTION: f64 = 1e-5;
-        let get_cost = |column: usize| {
-            if self.is_integer[column] { 0.0 } else { self.objective[column].abs() }
-        };
-        let columns = values.iter().enumerate().map(|(column, value)| {
-            let violation =
-                (self.column_lower[column] - value).max(value - self.column_upper[column]);
-            violation.max(0.0) * get_cost(column)
-        });
-        let rows = self.compute_row_violations(values).enumerate().filter(|entry| entry.1 > 0.0);
-        let rows = rows.map(|(row, violation)| {
-            let costs =
-                self.get_row(row).iter().map(|(column, value)| get_cost(column) / value.abs());
-            violation * costs.fold(0.0, f64::max)
-        });
-        let limit = NEGLIGIBLE_FRACTION * self.compute_objective(values).abs().max(1.0);
-        Some(columns.chain(rows).sum()).filter(|&gain| gain > limit)
+    /// Returns the sum of the terms of `row` at `values`, and the sum of their absolute values.
+    pub fn compute_activity_and_magnitude(&self, row: usize, values: &[f64]) -> (f64, f64) {
+        (self.get_row(row).iter().map(|(column, value)| value * values[column]))
+            .fold((0.0, 0.0), |(sum, magnitude), term| (sum + term, magnitude + term.abs()))
     }
 
     /// Returns the objective of `values`, offset included, to within about one ulp.

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use shunter_model::{Problem, order_by_clusters};
-use shunter_propagate::is_short_decimal;
+use shunter_propagate::{get_side_error, is_short_decimal};
 
 use crate::{
     Mode,
@@ -199,7 +199,10 @@ impl<'a> WorkingProblem<'a> {
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
         for row in row_order.into_iter().map(|row| row as usize) {
             let ((lower, upper), length) = (get_effective_sides(problem, row), row_lengths[row]);
-            let mut state = Row::new(lower, upper);
+            let (mut state, side_error) = (Row::new(lower, upper), get_side_error(lower, upper));
+            if side_error > 0.0 && problem.get_row(row).iter().any(|entry| is_sensitive(entry.0)) {
+                state.error = side_error;
+            }
             state.shift_sides(fixed_activities[row], fixed_activities[row]);
             let Row { lower, upper, error, .. } = state;
             let tolerance = FEASIBILITY_TOLERANCE + error;

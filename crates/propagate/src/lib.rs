@@ -13,5 +13,6 @@ pub use domain::{BoundChange, Conflict, Domain, Infeasible, LearnedConflicts};
 pub use implied_bounds::ImpliedBounds;
 pub use slack::{Slack, derive_bound, get_rounding_error_factor};
 pub use tolerance::{
-    RowTolerance, find_sensitive_columns, get_representation_error, is_short_decimal,
+    RowTolerance, find_sensitive_columns, get_representation_error, get_side_error,
+    is_rounded_bound, is_rounded_number, is_short_decimal,
 };

@@ -12,10 +12,18 @@ pub fn is_short_decimal(value: f64) -> bool {
         || (value.abs() * 1e5 + 0.5) as i64 as f64 / 1e5 == value.abs()
 }
 
+/// Returns whether `value` may be the rounding of another number. 1.5e-7 has too few digits for that.
+pub fn is_rounded_number(value: f64) -> bool {
+    !is_short_decimal(value) && {
+        let leading_digits = value.abs() * 10f64.powi(2 - value.abs().log10().floor() as i32);
+        (leading_digits - leading_digits.round()).abs() > 4.0 * f64::EPSILON * leading_digits
+    }
+}
+
 /// Returns whether the column bound `value` has 6 to 12 decimal places, like a rounded fraction.
 /// Derived bounds have full precision and are rounded outward, so they need no tolerance.
 #[inline]
-fn is_rounded_bound(value: f64) -> bool {
+pub fn is_rounded_bound(value: f64) -> bool {
     if is_short_decimal(value) {
         return false;
     }
@@ -28,6 +36,15 @@ fn is_rounded_bound(value: f64) -> bool {
 pub fn get_representation_error(value: f64) -> f64 {
     let is_exact = is_integer(value) && value.abs() < EXACT_INTEGER_LIMIT || value.is_infinite();
     if is_exact { 0.0 } else { 0.5 * f64::EPSILON * value.abs() }
+}
+
+/// Returns the violation that the check allows for the rounding of a row's sides to binary, or 0 if it
+/// is negligible beside the feasibility tolerance.
+#[inline]
+pub fn get_side_error(lower: f64, upper: f64) -> f64 {
+    let sides = [lower, upper].into_iter().filter(|side| side.is_finite());
+    let error = 0.5 * f64::EPSILON * sides.fold(0.0, |largest, side| side.abs().max(largest));
+    if error > 0.1 * FEASIBILITY_TOLERANCE { error } else { 0.0 }
 }
 
 /// Returns for each column whether it is *sensitive*: continuous, and such that reductions and cuts

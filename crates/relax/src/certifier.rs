@@ -84,6 +84,8 @@ pub struct Certifier {
     row_implied_bounds: Option<Arc<ImpliedBounds>>,
     objective_implied_bounds: Option<Arc<ImpliedBounds>>,
     reduced_costs: ReducedCosts,
+    /// The violation of each row and bound that a ray covers.
+    pub(crate) farkas_tolerance: f64,
     ray_tolerance: f64,
     /// By column. All zeros between calls.
     ray_row: Vec<f64>,
@@ -105,6 +107,7 @@ impl Certifier {
             row_implied_bounds: None,
             objective_implied_bounds: None,
             reduced_costs: ReducedCosts::default(),
+            farkas_tolerance: FARKAS_TOLERANCE,
             ray_tolerance: 0.0,
             ray_row: Vec::new(),
         }
@@ -193,7 +196,7 @@ impl Certifier {
         ray: &[f64],
     ) -> CertifiedBound {
         let mut objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
-        self.ray_tolerance = FARKAS_TOLERANCE * self.compute_tolerance_weight();
+        self.ray_tolerance = self.farkas_tolerance * self.compute_tolerance_weight();
         objective.loss += self.ray_tolerance;
         if self.unbounded_columns.is_empty() {
             return objective.get_bound().into_infeasibility_bound();

@@ -24,4 +24,6 @@ pub use simplex::{
     Basis, Certificate, Limits, LockstepProber, LpStatus, ProbeResult, Simplex, State,
 };
 pub use summation::{CompensatedSum, PlainSum, ProductSum};
-pub use tolerance::{FARKAS_TOLERANCE, RoundedRows, has_row_tolerance, widen_problem};
+pub use tolerance::{
+    CoveredTolerances, FARKAS_TOLERANCE, RoundedRows, has_row_tolerance, widen_problem,
+};

@@ -1,7 +1,9 @@
 //! The feasibility tolerance as certificates have to cover it (`docs/guarantees.md`).
 
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, is_integer};
-use shunter_propagate::{RowTolerance, find_sensitive_columns};
+use shunter_propagate::{
+    RowTolerance, find_sensitive_columns, is_rounded_bound, is_rounded_number,
+};
 
 use crate::CertifiedBound;
 
@@ -42,18 +44,53 @@ pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
     }
 }
 
-/// The tolerance of each row with data such as 2.66666667, which its intended points may need.
-/// Further rows, such as cuts, have none.
+/// The tolerances that the bound of an open node covers, so that no point of interest undercuts it.
 #[derive(Clone, Debug, Default)]
 pub struct RoundedRows {
-    /// Empty if no row has rounded data.
-    tolerances: std::sync::Arc<[f64]>,
-    /// What the objective gains directly from the bound tolerance of the sensitive columns.
-    pub bound_gain: f64,
+    without_incumbent: CoveredTolerances,
+    with_incumbent: CoveredTolerances,
+    /// Whether a point that needs the tolerance never replaces an incumbent.
+    pub(crate) refuses_inexact_points: bool,
 }
 
 impl RoundedRows {
     pub fn new(problem: &Problem) -> Self {
+        let without_incumbent = CoveredTolerances::from_sensitive_rows(problem);
+        let with_incumbent = match without_incumbent.tolerances.is_empty() {
+            true => without_incumbent.clone(),
+            false => CoveredTolerances::from_rounded_numbers(problem),
+        };
+        Self { without_incumbent, with_incumbent, refuses_inexact_points: false }
+    }
+
+    /// Returns the violation that a Farkas ray has to cover under `threshold`.
+    pub(crate) fn get_farkas_tolerance(&self, threshold: f64) -> f64 {
+        const ROUNDING_VIOLATION: f64 = 1e-10;
+        if self.refuses_inexact_points && threshold < f64::MAX {
+            ROUNDING_VIOLATION
+        } else {
+            FARKAS_TOLERANCE
+        }
+    }
+
+    /// A point below the bound is refused, which must not happen to the only solution. Once there is a
+    /// finite `threshold`, only the points that numbers such as 2.66666667 intend are of interest.
+    #[inline]
+    pub fn get_covered_tolerances(&self, threshold: f64) -> &CoveredTolerances {
+        if threshold < f64::MAX { &self.with_incumbent } else { &self.without_incumbent }
+    }
+}
+
+/// A tolerance for each row. Further rows, such as cuts, have none.
+#[derive(Clone, Debug, Default)]
+pub struct CoveredTolerances {
+    tolerances: std::sync::Arc<[f64]>,
+    /// What the objective gains directly from the tolerance of column bounds.
+    pub bound_gain: f64,
+}
+
+impl CoveredTolerances {
+    fn from_sensitive_rows(problem: &Problem) -> Self {
         let rows = RowTolerance::compute_all(problem);
         let count = rows.iter().rposition(|row| row.has_rounded_data).map_or(0, |row| row + 1);
         let costs = problem.objective.iter().zip(find_sensitive_columns(problem));
@@ -62,6 +99,33 @@ impl RoundedRows {
             bound_gain: FEASIBILITY_TOLERANCE * cost_weight,
             tolerances: rows[..count].iter().map(|row| row.get_carried_value()).collect(),
         }
+    }
+
+    fn from_rounded_numbers(problem: &Problem) -> Self {
+        let Problem { row_lower, row_upper, column_lower, column_upper, is_integer, .. } = problem;
+        let (mut tolerances, mut is_in_rounded_row) = (Vec::new(), vec![false; is_integer.len()]);
+        for row in 0..problem.row_count() {
+            let (entries, sides) = (problem.get_row(row), [row_lower[row], row_upper[row]]);
+            if !sides.iter().chain(entries.values).any(|&value| is_rounded_number(value)) {
+                continue;
+            }
+            let mut tolerance = RowTolerance::from_sides(sides[0], sides[1]);
+            for (column, value) in entries.iter() {
+                tolerance.add_entry(value, !is_integer[column], false);
+                is_in_rounded_row[column] = true;
+            }
+            tolerances.resize(row, 0.0);
+            tolerances.push(tolerance.value);
+        }
+        let has_rounded_data = |&column: &usize| {
+            !is_integer[column]
+                && (is_in_rounded_row[column]
+                    || is_rounded_bound(column_lower[column])
+                    || is_rounded_bound(column_upper[column]))
+        };
+        let columns = (0..is_integer.len()).filter(has_rounded_data);
+        let cost_weight: f64 = columns.map(|column| problem.objective[column].abs()).sum();
+        Self { bound_gain: FEASIBILITY_TOLERANCE * cost_weight, tolerances: tolerances.into() }
     }
 
     #[inline]

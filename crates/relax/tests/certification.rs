@@ -4,7 +4,7 @@ use dashu::rational::RBig;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{CertifiedBound, Certifier, ImpliedBounds, Precision};
+use shunter_relax::{CertifiedBound, Certifier, ImpliedBounds, Limits, Precision, Simplex};
 
 const INFINITY: f64 = f64::INFINITY;
 
@@ -154,4 +154,15 @@ fn bound_covers_a_point_that_is_feasible_only_in_decimal() {
         let bound = certifier.certify_duals(&[1.0; 2], &[1.0; 2], &[-2f64.powi(60)]).get_value();
         assert!((-1e3..=0.0).contains(&bound), "{precision:?}: {bound}");
     }
+}
+
+#[test]
+fn bound_covers_a_badly_scaled_row_only_without_an_incumbent() {
+    let mut builder = ProblemBuilder::default();
+    let amount = builder.add_column(1.0, 0.0, 9.0, false);
+    builder.add_row(1e-4, f64::INFINITY, [(amount, 1e-4)]);
+    let mut simplex = Simplex::new(&builder.build());
+    simplex.solve(&Limits::default());
+    assert!(simplex.certify(f64::INFINITY).bound.get_value() <= 0.99);
+    assert!((1.0 - 1e-12..=1.0).contains(&simplex.certify(2.0).bound.get_value()));
 }

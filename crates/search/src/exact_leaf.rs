@@ -3,13 +3,16 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use shunter_engine::Submission;
-use shunter_model::Problem;
-use shunter_relax::{ExactResult, solve_exactly, widen_problem};
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder};
+use shunter_propagate::get_side_error;
+use shunter_relax::{ExactResult, has_row_tolerance, solve_exactly};
 
 use crate::{SearchEvent, polish::fix_integer_columns, pool::Shared};
 
-/// The violations that are tried for integer values without an exactly feasible point.
-const WIDENING_AMOUNTS: [f64; 6] = [9.9e-7, 5e-7, 1e-7, 1e-8, 1e-9, 1e-11];
+/// The largest violation of a point that is not exactly feasible. The rest is left for its rounding.
+const MAX_VIOLATION: f64 = 0.99 * FEASIBILITY_TOLERANCE;
+/// The cost of a unit of violation, relative to the largest cost.
+const VIOLATION_PENALTY: f64 = 1e12;
 
 /// Submits the best point with the integer columns of `presolved_values`. Returns whether no better
 /// one is left.
@@ -46,14 +49,43 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
     }
 }
 
-/// Solves `problem` with the smallest of [`WIDENING_AMOUNTS`] that makes it feasible.
+/// Returns the best of the points of `problem` with the least total violation.
 pub(crate) fn solve_within_tolerance(
     problem: &Problem,
     should_stop: &dyn Fn() -> bool,
 ) -> ExactResult {
-    (WIDENING_AMOUNTS.into_iter())
-        .map(|amount| solve_exactly(&widen_problem(problem, amount), should_stop))
-        .take_while(|result| *result != ExactResult::Infeasible)
-        .last()
-        .unwrap_or(ExactResult::Infeasible)
+    let largest_cost = problem.objective.iter().fold(1.0, |largest, cost| cost.abs().max(largest));
+    let (penalty, mut builder) = (VIOLATION_PENALTY * largest_cost, ProblemBuilder::default());
+    let add_elastic_row = |builder: &mut ProblemBuilder,
+                           [lower, upper]: [f64; 2],
+                           limit: f64,
+                           mut entries: Vec<_>| {
+        for (side, sign) in [(lower, 1.0), (upper, -1.0)] {
+            if side.is_finite() && limit > 0.0 {
+                entries.push((builder.add_column(penalty, 0.0, limit, false), sign));
+            }
+        }
+        builder.add_row(lower, upper, entries);
+    };
+    let get_bounds = |column: usize| [problem.column_lower[column], problem.column_upper[column]];
+    for (column, &is_integer) in problem.is_integer.iter().enumerate() {
+        let ([lower, upper], margin) = (get_bounds(column), f64::from(!is_integer));
+        builder.add_column(problem.objective[column], lower - margin, upper + margin, is_integer);
+    }
+    for column in (0..problem.column_count()).filter(|&column| !problem.is_integer[column]) {
+        add_elastic_row(&mut builder, get_bounds(column), MAX_VIOLATION, vec![(column, 1.0)]);
+    }
+    for row in 0..problem.row_count() {
+        let sides @ [lower, upper] = [problem.row_lower[row], problem.row_upper[row]];
+        let limit = match has_row_tolerance(problem, row) {
+            true => MAX_VIOLATION + get_side_error(lower, upper),
+            false => 0.0,
+        };
+        add_elastic_row(&mut builder, sides, limit, problem.get_row(row).iter().collect());
+    }
+    let mut result = solve_exactly(&builder.build(), should_stop);
+    if let ExactResult::Optimal(values) | ExactResult::Unbounded(values) = &mut result {
+        values.truncate(problem.column_count());
+    }
+    result
 }

@@ -85,7 +85,7 @@ pub(crate) fn add_objective_row(problem: &Problem, lower: f64, upper: f64) -> Pr
 }
 
 /// Returns the best verified solution with the integer columns of `values`.
-fn complete_solution(
+pub(crate) fn complete_solution(
     problem: &Problem,
     values: &[f64],
     stop: &AtomicBool,

@@ -38,6 +38,10 @@ pub struct Settings {
     pub searches_neighbourhoods: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
+    /// Whether a point that needs the tolerance never replaces an incumbent. A pool derives this from
+    /// its model, and sub-MIPs inherit it.
+    #[serde(skip)]
+    pub refuses_inexact_points: bool,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it
     /// needs a known solution and scans all columns at each node; use it to trace a wrong answer
     /// (`journal/general-search.md`). Not for counting.
@@ -64,6 +68,7 @@ impl Default for Settings {
             uses_conflict_search: true,
             searches_neighbourhoods: true,
             sub_mip_depth: 0,
+            refuses_inexact_points: false,
             witness: None,
         }
     }

@@ -10,7 +10,7 @@ use shunter_engine::Submission;
 use shunter_task::SubMip;
 
 use crate::{
-    SearchEvent, StartOutcome,
+    SearchEvent, StartAccuracy, StartOutcome, check_start_accuracy,
     domain::Domain,
     pool::{Heuristic, Shared, ThreadContext},
     sources,
@@ -50,10 +50,13 @@ fn decide_outcome(context: &mut ThreadContext, values: &[Option<f64>]) -> Option
     if let Some(mut complete) = values.iter().copied().collect::<Option<Vec<_>>>()
         && let Ok(given_objective) = shared.original.verify_solution(&mut complete)
     {
-        if shared.original.estimate_tolerance_gain(&complete).is_some() {
-            return None;
-        }
-        if let Submission::Feasible { objective } = shared.submit_original_solution(complete) {
+        let stop = &shared.signals.is_finished;
+        let solution = match check_start_accuracy(&shared.original, &complete, stop) {
+            StartAccuracy::Accurate => complete,
+            StartAccuracy::GainsFromTolerance { values, .. } => values,
+            StartAccuracy::Unconfirmed => return None,
+        };
+        if let Submission::Feasible { objective } = shared.submit_original_solution(solution) {
             let is_unchanged = objective == given_objective;
             return Some(if is_unchanged {
                 StartOutcome::Accepted

@@ -104,7 +104,9 @@ impl<'a> SubMipSearch<'a> {
         let SubMip { problem, lower, upper, .. } = self.sub_mip;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
-        let options = Options::new(if is_proof { Mode::Full } else { Mode::Fast });
+        // The fast mode drops the tolerance of the columns that it eliminates.
+        let options =
+            Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
         let Ok(presolved) = presolve_with_bounds(
             problem,
             lower,

@@ -36,3 +36,20 @@ fn tolerance_does_not_undo_a_strict_inequality() {
     let result = solve(&builder.build(), &options);
     assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-3.0)));
 }
+
+/// Each link passes on an eighth of its input, so the conflict of 1e-6 needs a violation of only 2e-9.
+#[test]
+fn small_violation_does_not_undo_a_strict_inequality_through_further_rows() {
+    let mut builder = shunter_model::ProblemBuilder::default();
+    let chain = [(); 4].map(|()| builder.add_column(0.0, -9.0, 9.0, false));
+    let [is_near, is_far] = [-2.0, -3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
+    for link in chain.windows(2) {
+        builder.add_row(f64::NEG_INFINITY, 0.0, [(link[0], 1.0), (link[1], -8.0)]);
+    }
+    builder.add_row(-0.999999, f64::INFINITY, [(chain[0], 1.0), (is_far, -1.0)]);
+    builder.add_row(f64::NEG_INFINITY, 1.0, [(chain[3], 1.0), (is_near, 1.0)]);
+    let options =
+        SolveOptions { start_solution: Some(vec![Some(0.0); 6]), ..SolveOptions::default() };
+    let result = solve(&builder.build(), &options);
+    assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-3.0)));
+}

@@ -3,6 +3,8 @@
 //! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed. Models
 //! that fail are written to `SHUNTER_FAILURE_DIRECTORY` if it is set.
 
+mod seeds;
+
 use std::{path::Path, time::Duration};
 
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
@@ -11,17 +13,15 @@ use shunter_relax::{ExactResult, solve_exactly};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
 
-fn list_seeds() -> std::ops::Range<u64> {
-    let read_variable =
-        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let first_seed = read_variable("SHUNTER_FIRST_SEED", 0);
-    first_seed..first_seed + read_variable("SHUNTER_SEED_COUNT", 2000)
-}
+/// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound, and
+/// leaves that only rational arithmetic closes.
+const REGRESSION_SEEDS: [u64; 8] =
+    [34_118, 9359, 28_699, 63_879, 34_949, 129_563, 138_942, 141_116];
 
 /// Runs `check` on the model of each seed, and reports all failures together.
 fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {
     let mut failures = Vec::new();
-    for seed in list_seeds() {
+    for seed in seeds::list_seeds(2000).chain(REGRESSION_SEEDS) {
         let planted = generate_planted_model(seed);
         let Err(message) = check(seed, &planted) else { continue };
         failures.push(format!("seed {seed} ({:?}): {message}", planted.kind));

@@ -1,18 +1,26 @@
 //! A job's best solution, with the names of its model.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
 use shunter_coordinator::SolutionOutcome;
 use shunter_ledger::{Action, BlobHash, JobId, JobRecord, StartOutcome};
-use shunter_model::{Array, FEASIBILITY_TOLERANCE, decode_solution};
+use shunter_model::{Array, FEASIBILITY_TOLERANCE, Problem, decode_solution};
 use shunter_reformulate::JobModel;
+use shunter_search::{StartAccuracy, check_start_accuracy};
 use shunter_transport::run_blocking;
 
 use super::{Service, error::convert_error, parse_job_id, status::convert_state};
 
 /// The report lists this many changed variables.
 const MAX_CHANGE_COUNT: usize = 1000;
+const START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How the best solution differs from the first starting solution.
 pub struct PlanChanges {
@@ -66,22 +74,42 @@ impl Service {
         }))
     }
 
-    /// Commits a start that is feasible as given. One that gains from the feasibility tolerance is
-    /// left to a worker, which solves it again with its integer variables fixed.
+    /// Commits a feasible start, without what it gains from the feasibility tolerance. One for which
+    /// that takes too long, or that undercuts the bound, is left to a worker.
     pub(super) async fn accept_start(
         &self,
         job: JobId,
         blob: BlobHash,
         values: Vec<f64>,
-        tolerance_gain: Option<f64>,
+        problem: Problem,
     ) -> Result<(), ApiError> {
-        if let Some(gain) = tolerance_gain {
-            let outcome = StartOutcome::Pending;
-            let message =
-                format!("as given, it uses the feasibility tolerance to be {gain:.1e} better");
-            let action = Action::ReportStart { job, blob, outcome, message };
-            return self.propose_action(action).await.map(drop);
-        }
+        let stop = Arc::new(AtomicBool::new(false));
+        let timer = tokio::spawn({
+            let stop = stop.clone();
+            async move {
+                tokio::time::sleep(START_CHECK_TIMEOUT).await;
+                stop.store(true, Relaxed);
+            }
+        });
+        let (accuracy, values) =
+            run_blocking(move || (check_start_accuracy(&problem, &values, &stop), values)).await;
+        timer.abort();
+        let (values, report) = match accuracy {
+            StartAccuracy::Accurate => {
+                (values, (StartOutcome::Accepted, "feasible as given".to_owned()))
+            }
+            StartAccuracy::GainsFromTolerance { gain, values } => {
+                let message =
+                    format!("as given, it uses the feasibility tolerance to be {gain:.1e} better");
+                (values, (StartOutcome::Repaired, message))
+            }
+            StartAccuracy::Unconfirmed => {
+                let outcome = StartOutcome::Pending;
+                let message = "as given, it uses the feasibility tolerance".to_owned();
+                let action = Action::ReportStart { job, blob, outcome, message };
+                return self.propose_action(action).await.map(drop);
+            }
+        };
         let outcome = self.coordinator.commit_solution(job, values).await.map_err(convert_error)?;
         let (outcome, message) = match outcome {
             SolutionOutcome::BelowBound { undercut } => (
@@ -90,7 +118,7 @@ impl Service {
                     "as given, it uses the feasibility tolerance to be {undercut:.1e} better than the proven bound"
                 ),
             ),
-            _ => (StartOutcome::Accepted, "feasible as given".to_owned()),
+            _ => report,
         };
         self.propose_action(Action::ReportStart { job, blob, outcome, message }).await.map(drop)
     }

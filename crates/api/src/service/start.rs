@@ -18,8 +18,8 @@ pub struct PreparedStart {
     pub blob: Bytes,
     /// The whole point, if the start is complete and feasible.
     pub feasible_values: Option<Vec<f64>>,
-    /// What a feasible start gains from the feasibility tolerance, unless that is negligible.
-    pub tolerance_gain: Option<f64>,
+    /// The problem that the point refers to.
+    pub problem: Problem,
     pub name_match: StartMatch,
     pub warnings: Vec<String>,
 }
@@ -75,10 +75,13 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> Result<Prepare
     for (subject, count, examples) in findings.into_iter().filter(|&(_, count, _)| count > 0) {
         warnings.push(format!("start: {subject}: {count}{examples}"));
     }
-    let feasible_values = is_feasible.then_some(values);
-    let tolerance_gain =
-        feasible_values.as_ref().and_then(|values| model.problem.estimate_tolerance_gain(values));
-    Ok(PreparedStart { blob, feasible_values, tolerance_gain, name_match, warnings })
+    Ok(PreparedStart {
+        blob,
+        feasible_values: is_feasible.then_some(values),
+        problem: problem.clone(),
+        name_match,
+        warnings,
+    })
 }
 
 /// Sets both bounds of each variable that `fix` lists. Returns their count, and warnings.

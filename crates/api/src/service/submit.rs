@@ -155,11 +155,9 @@ impl Service {
         id: JobId,
         start: Option<(PreparedStart, BlobHash)>,
     ) -> Result<JobStatus, ApiError> {
-        if let Some((PreparedStart { feasible_values: Some(values), tolerance_gain, .. }, blob)) =
-            start
-        {
+        if let Some((PreparedStart { feasible_values: Some(values), problem, .. }, blob)) = start {
             // On a failure the start stays pending, and a worker takes it up.
-            if let Err(error) = self.accept_start(id, blob, values, tolerance_gain).await {
+            if let Err(error) = self.accept_start(id, blob, values, problem).await {
                 tracing::debug!(job_id = %id, %error, "cannot commit a feasible start");
             }
         }

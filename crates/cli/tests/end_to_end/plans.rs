@@ -111,7 +111,7 @@ fn start_that_undercuts_the_bound_by_tolerance_is_not_accepted_as_given() {
     cluster.run_json("update 1 --start start.sol");
     let job = cluster.wait_for_status("1", |job| job["start"]["outcome"] != "pending");
     assert_eq!(job["start"]["outcome"], "repaired");
-    assert_contains(&job["start"].to_string(), "e3 better than the proven bound");
+    assert_contains(&job["start"].to_string(), "feasibility tolerance to be 5.0e3 better");
     assert!(job["objective"].as_f64() >= Some(1e10), "{job}");
 }
 
@@ -134,5 +134,19 @@ fn start_that_gains_from_the_tolerance_is_solved_again_without_a_bound() {
         assert_contains(&job["start"].to_string(), "feasibility tolerance to be 5.0e5 better");
         assert!(job["objective"].as_f64() >= Some(1e8), "{job}");
         cluster.run_json(&format!("cancel {job_id}"));
+    }
+}
+
+#[test]
+fn start_that_gains_from_the_tolerance_through_further_rows_is_not_the_optimum() {
+    let cluster = Cluster::start(1, 1);
+    let rows = "a: 1e-4 x >= 1e-4\n b: y - 1e4 x >= -9999\n c: z - 1e3 y >= 0\n d: n + z >= 2";
+    cluster
+        .write_file("chain.lp", &format!("Min\n z + n\nSubject To\n {rows}\nGenerals\n n\nEnd\n"));
+    for start in ["x 0.99995\ny 0.5\nz 500\nn 0\n", "x 0.999995\ny 0.95\nz 950\nn 0\n"] {
+        cluster.write_file("start.sol", start);
+        let job = cluster.run_json("submit chain.lp --start start.sol");
+        assert_eq!(job["start"]["outcome"], "repaired");
+        assert!((job["objective"].as_f64().unwrap() - 1000.0).abs() < 1e-6, "{job}");
     }
 }

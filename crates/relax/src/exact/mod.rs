@@ -28,7 +28,34 @@ pub enum ExactResult {
 pub fn solve_exactly(problem: &Problem, should_stop: &dyn Fn() -> bool) -> ExactResult {
     let mut simplex = Simplex::new(problem);
     simplex.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() });
-    Tableau::solve_problem(problem, &simplex.get_basis(), should_stop)
+    let basis = simplex.get_basis();
+    // Most rows of a leaf are far from their sides, and would only slow down each pivot.
+    let mut is_omitted = Vec::from_iter((0..problem.row_count()).map(|row| {
+        simplex.is_row_basic(row) && has_clear_slack(problem, row, simplex.get_column_values())
+    }));
+    loop {
+        let result = Tableau::solve_problem(problem, &basis, &is_omitted, should_stop);
+        let is_needed = |row: usize| match &result {
+            ExactResult::Optimal(values) => !has_clear_slack(problem, row, values),
+            ExactResult::Unbounded(_) => {
+                problem.row_lower[row].is_finite() || problem.row_upper[row].is_finite()
+            }
+            ExactResult::Infeasible | ExactResult::Interrupted => false,
+        };
+        let rows =
+            Vec::from_iter((0..is_omitted.len()).filter(|&row| is_omitted[row] && is_needed(row)));
+        if rows.is_empty() {
+            return result;
+        }
+        rows.into_iter().for_each(|row| is_omitted[row] = false);
+    }
+}
+
+/// Returns whether `values` satisfies `row` by far more than any rounding error.
+fn has_clear_slack(problem: &Problem, row: usize, values: &[f64]) -> bool {
+    let (activity, magnitude) = problem.compute_activity_and_magnitude(row, values);
+    let slack = (activity - problem.row_lower[row]).min(problem.row_upper[row] - activity);
+    slack > 1e-6 * (1.0 + magnitude)
 }
 
 /// Returns `None` for an infinite `value`.

@@ -59,9 +59,11 @@ pub(super) struct Tableau<'a> {
 }
 
 impl<'a> Tableau<'a> {
+    /// Ignores the rows that `is_omitted` marks, which are basic.
     pub fn solve_problem(
         problem: &Problem,
         basis: &Basis,
+        is_omitted: &[bool],
         should_stop: &'a dyn Fn() -> bool,
     ) -> ExactResult {
         let columns = problem.column_lower.iter().zip(problem.column_upper.iter());
@@ -69,14 +71,19 @@ impl<'a> Tableau<'a> {
         if columns.chain(rows).any(|(lower, upper)| lower > upper) {
             return ExactResult::Infeasible;
         }
-        let mut tableau = Self::new(problem, basis, should_stop);
+        let mut tableau = Self::new(problem, basis, is_omitted, should_stop);
         let result = (tableau.install_basis(basis))
             .and_then(|()| tableau.restore_feasibility())
             .and_then(|()| tableau.minimize_objective());
         result.err().unwrap_or_else(|| ExactResult::Optimal(tableau.round_column_values()))
     }
 
-    fn new(problem: &Problem, basis: &Basis, should_stop: &'a dyn Fn() -> bool) -> Self {
+    fn new(
+        problem: &Problem,
+        basis: &Basis,
+        is_omitted: &[bool],
+        should_stop: &'a dyn Fn() -> bool,
+    ) -> Self {
         let create_column = |column: usize| {
             let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
             let variable = Variable::new(lower, upper, RBig::ZERO);
@@ -87,7 +94,12 @@ impl<'a> Tableau<'a> {
             convert_to_rational(value).filter(|_| value != 0.0).map(|value| (column, value))
         };
         let mut rows: Vec<Row> = Vec::new();
-        for row in 0..problem.row_count() {
+        for (row, &is_omitted) in is_omitted.iter().enumerate() {
+            if is_omitted {
+                variables.push(Variable::new(f64::NEG_INFINITY, f64::INFINITY, RBig::ZERO));
+                rows.push(Row::new());
+                continue;
+            }
             let entries: Row = problem.get_row(row).iter().filter_map(convert_entry).collect();
             let activity = (entries.iter())
                 .fold(RBig::ZERO, |sum, (&column, value)| sum + value * &variables[column].value);

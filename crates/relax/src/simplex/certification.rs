@@ -4,9 +4,14 @@ use shunter_model::FEASIBILITY_TOLERANCE;
 
 use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
 use crate::{
-    CertifiedBound, ExactResult, FARKAS_TOLERANCE, Precision, ReducedCosts, solve_exactly,
-    widen_problem,
+    CertifiedBound, ExactResult, Precision, ReducedCosts, solve_exactly, widen_problem,
+    work_vector::WorkVector,
 };
+
+/// Pruning ignores what the tolerance of rounded rows gains, if the gain or the change that it causes
+/// in each integer column is at most this.
+const NEGLIGIBLE_GAIN: f64 = 1e-3;
+const NEGLIGIBLE_INTEGER_CHANGE: f64 = 0.01;
 
 /// A bound this close to the objective, relatively, is good enough for a node that stays open.
 const ACCEPTABLE_LOSS: f64 = 1e-6;
@@ -50,18 +55,52 @@ impl Certificate {
 }
 
 impl Simplex {
+    /// From now on, a ray that prunes under a finite limit covers only exactly feasible points.
+    pub fn refuse_inexact_points(&mut self) {
+        self.rounded_rows.refuses_inexact_points = true;
+    }
+
     /// Certifies the result of the last solve, whatever its status. If that result reaches
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
         let certificate = self.certify_exact_points(threshold);
-        let gain = self.compute_objective_gain();
+        let gain = self.compute_objective_gain(threshold);
+        let is_ill_conditioned = gain > NEGLIGIBLE_GAIN
+            && self.status != Some(LpStatus::Infeasible)
+            && certificate.bound.get_value().is_finite()
+            && self.does_tolerance_move_integer_column(threshold);
+        if is_ill_conditioned {
+            self.certifier.clear_reduced_costs();
+            self.cached_bound = None;
+        }
+        let threshold = if is_ill_conditioned { f64::INFINITY } else { threshold };
         Certificate { bound: certificate.bound.cover_tolerance(gain, threshold), ..certificate }
     }
 
+    /// Returns whether the tolerance of the rounded rows admits other integer values than the basic
+    /// solution has. That happens if two rows are parallel up to their rounding.
+    fn does_tolerance_move_integer_column(&mut self, threshold: f64) -> bool {
+        self.ensure_factorized();
+        let (column_scales, row_scales) = self.scaled.scales.split_at(self.column_count());
+        let covered = self.rounded_rows.get_covered_tolerances(threshold);
+        let mut change = WorkVector::new(row_scales.len());
+        for (row, &dual) in self.certifier.get_multipliers().iter().enumerate() {
+            let tolerance = if dual == 0.0 { 0.0 } else { covered.get_tolerance(row) };
+            change.push(row, tolerance.copysign(dual) / row_scales[row]);
+        }
+        self.solver.solve_column(&mut change);
+        change.iter().any(|(position, value)| {
+            let column = self.basic_variables[position] as usize;
+            self.scaled.problem.is_integer.get(column) == Some(&true)
+                && (value * column_scales[column]).abs() > NEGLIGIBLE_INTEGER_CHANGE
+        })
+    }
+
     /// Returns how far the points of interest that use the tolerance can lie below the last bound.
-    fn compute_objective_gain(&mut self) -> f64 {
+    fn compute_objective_gain(&mut self, threshold: f64) -> f64 {
         if self.widened_tolerances.is_empty() {
-            return self.rounded_rows.compute_objective_gain(self.certifier.get_multipliers());
+            let covered = self.rounded_rows.get_covered_tolerances(threshold);
+            return covered.compute_objective_gain(self.certifier.get_multipliers());
         }
         // Every point of this region needs the tolerance.
         let costs = self.scaled.problem.objective.iter().zip(&*self.scaled.problem.is_integer);
@@ -76,7 +115,7 @@ impl Simplex {
         }
         let bound = match (self.cached_bound, self.status) {
             (Some(bound), _) => bound,
-            (None, Some(LpStatus::Infeasible)) => self.certify_ray(Precision::Plain),
+            (None, Some(LpStatus::Infeasible)) => self.certify_ray(Precision::Plain, threshold),
             (None, _) => self.certify_basis(Precision::Plain),
         };
         self.cached_bound = Some(bound);
@@ -105,7 +144,7 @@ impl Simplex {
 
     pub(super) fn certify_infeasibility(&mut self, limit: f64) -> bool {
         self.cached_bound =
-            Some(self.certify_ray(Precision::Plain)).filter(|bound| bound.reaches(limit));
+            Some(self.certify_ray(Precision::Plain, limit)).filter(|bound| bound.reaches(limit));
         self.cached_bound.is_some()
     }
 
@@ -119,7 +158,8 @@ impl Simplex {
         self.certifier.certify_duals(&self.column_lower, &self.column_upper, &self.row_duals)
     }
 
-    fn certify_ray(&mut self, precision: Precision) -> CertifiedBound {
+    fn certify_ray(&mut self, precision: Precision, threshold: f64) -> CertifiedBound {
+        self.certifier.farkas_tolerance = self.rounded_rows.get_farkas_tolerance(threshold);
         self.certifier.set_precision(precision);
         self.certifier.certify_ray(&self.column_lower, &self.column_upper, &self.farkas_ray)
     }
@@ -182,7 +222,7 @@ impl Simplex {
     }
 
     fn strengthen_ray(&mut self, threshold: f64) -> Certificate {
-        let bound = self.certify_ray(Precision::Compensated);
+        let bound = self.certify_ray(Precision::Compensated, threshold);
         if bound.reaches(threshold) || self.solver.has_updates() {
             return Certificate::from_rigorous(bound);
         }
@@ -217,7 +257,7 @@ impl Simplex {
         if subsystem.nonzero_count() > MAX_EXACT_NONZERO_COUNT {
             return ExactResult::Interrupted;
         }
-        solve_exactly(&widen_problem(&subsystem, FARKAS_TOLERANCE), &|| false)
+        solve_exactly(&widen_problem(&subsystem, self.certifier.farkas_tolerance), &|| false)
     }
 
     /// Returns the column bounds, with each distant bound moved to the column's value if the scaled

@@ -28,8 +28,9 @@ use crate::{
     formulation::Formulation,
     heuristics::NeighbourhoodSizes,
     learning::ConflictLog,
-    polish::{Polisher, refine_solution},
+    polish::Polisher,
     pseudocosts::Pseudocosts,
+    undercut::{has_strict_inequalities, remove_tolerance_gain},
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -221,7 +222,12 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: PoolConfig, on_event: Box<dyn Fn(SearchEvent) + Send + Sync>) -> Arc<Self> {
+    pub fn new(
+        mut config: PoolConfig,
+        on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
+    ) -> Arc<Self> {
+        config.settings.refuses_inexact_points |=
+            config.settings.sub_mip_depth == 0 && has_strict_inequalities(&config.original);
         let create_thread = |_| ThreadState {
             task: None,
             must_yield: false,
@@ -421,8 +427,7 @@ impl Shared {
     }
 
     fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
-        let Some((objective, values)) = crate::undercut::resolve_undercut(self, objective, values)
-        else {
+        let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
             return Submission::BelowBound;
         };
         let values: Arc<[f64]> = values.into();
@@ -464,9 +469,6 @@ impl Shared {
         let mut values = self.prepared.restore_solution(values);
         let stop = &self.signals.is_finished;
         let solution = match self.original.verify_solution(&mut values) {
-            Ok(objective) if objective <= self.signals.threshold.load() => {
-                refine_solution(&self.original, &values, stop).or(Some((objective, values)))
-            }
             Ok(objective) => Some((objective, values)),
             Err(_) if self.settings.sub_mip_depth > 0 => None,
             Err(violations) => {

@@ -87,7 +87,7 @@ impl LocalRoot {
         let columns = Arc::new(self.columns.compose(&input.columns));
         input.columns = Arc::new(self.model.columns.compose(&input.columns));
         context.columns = Some(input.columns.clone());
-        let mut relaxation = input.create_relaxation();
+        let mut relaxation = input.create_relaxation(&context.shared.settings);
         relaxation.domain.propagate()?;
         solve_and_fix(context, &mut relaxation)?;
         cuts::remove_slack_cuts(&mut relaxation);

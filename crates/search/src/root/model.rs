@@ -12,6 +12,7 @@ use shunter_presolve::{Mode, Options, Presolved, presolve_with_bounds};
 use shunter_relax::{Basis, ReducedCosts, State};
 
 use crate::{
+    Settings,
     domain::{Domain, Infeasible},
     relaxation::Relaxation,
     restriction::Restriction,
@@ -80,8 +81,11 @@ impl RootInput {
         Ok(Self { cuts: Some(columns.restrict_rows(with_cuts, cut_rows)), basis, ..input })
     }
 
-    pub fn create_relaxation(&self) -> Relaxation {
+    pub fn create_relaxation(&self, settings: &Settings) -> Relaxation {
         let mut relaxation = Relaxation::new(&self.presolved.problem);
+        if settings.refuses_inexact_points {
+            relaxation.lp.refuse_inexact_points();
+        }
         if let Some(cuts) = &self.cuts {
             let get_cut = |row| (cuts.row_lower[row], cuts.row_upper[row], cuts.get_row(row));
             relaxation.lp.add_rows((0..cuts.row_count()).map(get_cut));

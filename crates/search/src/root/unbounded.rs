@@ -62,7 +62,8 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     );
     let objective = vec![0.0; problem.column_count()].into();
     let problem = Problem { objective, objective_offset: 0.0, ..problem };
-    let sub_mip = SubMipSearch::from(SubMip::new(&problem, WORK_LIMIT));
+    let sub_mip =
+        SubMipSearch { is_general_proof: true, ..SubMip::new(&problem, WORK_LIMIT).into() };
     let (sender, candidates) = mpsc::channel();
     let end = sub_mip.solve_as_proof(context, move |values| _ = sender.send(values.to_vec()));
     let candidate = candidates.try_recv().ok();
