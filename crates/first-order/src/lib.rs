@@ -4,6 +4,7 @@
 //! and their objectives are estimates. The iterates do not depend on the thread count.
 
 mod certification;
+mod crossover;
 mod dual_repair;
 mod evaluation;
 mod executor;
@@ -19,6 +20,7 @@ mod solver;
 mod thread_team;
 mod working_set;
 
+pub use crossover::create_crossover_source;
 pub use executor::Executor;
 pub use options::{Progress, RunOptions, RunStatus};
 pub use rounding::{

@@ -21,7 +21,8 @@ pub use exact::{ExactResult, solve_exactly};
 pub use reduced_costs::{ReducedCosts, Tightening};
 pub use shunter_propagate::{ImpliedBounds, get_rounding_error_factor};
 pub use simplex::{
-    Basis, Certificate, Limits, LockstepProber, LpStatus, ProbeResult, Simplex, State,
+    ApproximateSolver, ApproximateSolverFactory, Basis, Certificate, Limits, LockstepProber,
+    LpStatus, ProbeResult, Simplex, State,
 };
 pub use summation::{CompensatedSum, PlainSum, ProductSum};
 pub use tolerance::{

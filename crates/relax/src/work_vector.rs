@@ -64,6 +64,11 @@ impl WorkVector {
         self.count = list_nonzeros(&mut self.values[..end], &mut self.indices);
     }
 
+    /// Follows direct writes to `values`, for a reader that does not iterate.
+    pub fn discard_list(&mut self) {
+        self.count = self.values.len();
+    }
+
     /// Iterates over `(index, value)` of the nonzeros.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (usize, f64)> + '_ {

@@ -348,3 +348,34 @@ fn large_cost_does_not_widen_the_fallback_tolerance() {
         assert_eq!(simplex.certify(-1.0).bound.get_value(), -INFINITY, "{large_cost}");
     }
 }
+
+#[test]
+fn a_crossover_from_any_point_keeps_the_result() {
+    for seed in 0..3000 {
+        let mut random = Random::seed_from_u64(seed);
+        let problem = match seed % 100 {
+            0 => generate_crew_problem(&mut random, 60, 9000),
+            _ => generate_general_problem(&mut random, [3, 8, 30, 150][seed as usize % 4]),
+        };
+        println!("seed {seed}");
+        let mut cold = Simplex::new(&problem);
+        let optimum = solve_and_verify(&mut cold);
+        let error = [0.0, 1e-5, 1e-2, 10.0, 1e30][random.random_range(0..5)];
+        let mut add_error = |values: &[f64]| {
+            Vec::from_iter(
+                values.iter().map(|value| value + error * random.random_range(-1.0..1.0)),
+            )
+        };
+        let mut simplex = Simplex::new(&problem);
+        simplex.cross_over(
+            &add_error(cold.get_column_values()),
+            &add_error(cold.get_row_duals()),
+            None,
+        );
+        let result = solve_and_verify(&mut simplex);
+        assert!(
+            result == optimum || (result - optimum).abs() <= 1e-5,
+            "{result} against {optimum}"
+        );
+    }
+}

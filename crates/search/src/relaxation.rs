@@ -3,6 +3,7 @@
 use std::{cell::RefCell, sync::atomic::AtomicBool};
 
 use shunter_engine::{Request, SearchContext, Submission};
+use shunter_first_order::create_crossover_source;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State};
@@ -15,6 +16,8 @@ use crate::{
 
 /// The estimated microseconds per matrix entry that propagation reads.
 const PROPAGATION_ENTRY_WORK: f64 = 0.004;
+
+const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 
 /// A value closer to an integer is left to rounding. The verifier decides whether that worked.
 pub(crate) const INTEGRALITY_TOLERANCE: f64 = 1e-6;
@@ -62,12 +65,15 @@ pub(crate) struct Relaxation {
     /// The estimated microseconds spent outside `lp`.
     extra_work: f64,
     accounted_iteration_count: u64,
+    accounted_approximation_cycles: u64,
     accounted_entry_count: u64,
 }
 
 impl Relaxation {
     pub fn new(problem: &Problem) -> Self {
-        Self::from_parts(problem, Simplex::new(problem), Domain::new(problem))
+        let mut lp = Simplex::new(problem);
+        lp.enable_crossover(create_crossover_source);
+        Self::from_parts(problem, lp, Domain::new(problem))
     }
 
     /// `lp` and `domain` have the columns of `problem`, and equal bounds on the integer ones.
@@ -78,6 +84,7 @@ impl Relaxation {
             domain,
             proofs: None,
             accounted_iteration_count: lp.get_iteration_count(),
+            accounted_approximation_cycles: lp.get_approximation_cycles(),
             lp,
             has_continuous_column: problem.is_integer.contains(&false),
             solve_count: 0,
@@ -102,6 +109,8 @@ impl Relaxation {
         (iteration_count + 3 * self.solve_count) as f64 * self.get_iteration_work()
             + (self.domain.get_visited_entry_count() - self.accounted_entry_count) as f64
                 * PROPAGATION_ENTRY_WORK
+            + (self.lp.get_approximation_cycles() - self.accounted_approximation_cycles) as f64
+                / CYCLES_PER_MICROSECOND
             + self.extra_work
     }
 
@@ -109,6 +118,7 @@ impl Relaxation {
         let work = self.get_work();
         self.accounted_iteration_count = self.lp.get_iteration_count();
         self.accounted_entry_count = self.domain.get_visited_entry_count();
+        self.accounted_approximation_cycles = self.lp.get_approximation_cycles();
         (self.solve_count, self.extra_work) = (0, 0.0);
         work
     }

@@ -3,7 +3,7 @@
 //! An update finds its entry by address and its fill-in by a bitwise OR, so the searches and linked
 //! lists of the sparse kernel, and their branch mispredictions, disappear.
 
-use super::elimination::{Factors, NEGLIGIBLE_ENTRY, SINGULARITY_TOLERANCE};
+use super::elimination::{Factors, NEGLIGIBLE_ENTRY};
 use crate::kernels::vectorized;
 
 const WORD_COUNT: usize = 8;
@@ -105,6 +105,7 @@ impl Lines {
 
 #[derive(Debug, Default)]
 pub struct BitmapKernel {
+    singularity_tolerance: f64,
     rows: Lines,
     columns: Lines,
     /// By column. All zero between eliminations.
@@ -118,6 +119,7 @@ pub struct BitmapKernel {
 vectorized! {
     fn eliminate_all(kernel: &mut BitmapKernel, factors: &mut Factors, threshold: f64) -> usize {
         let mut estimated_cycles = 0;
+        kernel.singularity_tolerance = factors.singularity_tolerance;
         while let Some(column) = kernel.columns.find_shortest() {
             match kernel.select_pivot(column, threshold) {
                 Some((row, column)) => kernel.eliminate_pivot(row, column, factors),
@@ -175,7 +177,7 @@ impl BitmapKernel {
         let (values, mut largest) = (self.get_values(column), 0);
         self.columns.patterns[column]
             .visit_bits(|row| largest = largest.max(values[row].abs().to_bits()));
-        (threshold * f64::from_bits(largest)).max(SINGULARITY_TOLERANCE)
+        (threshold * f64::from_bits(largest)).max(self.singularity_tolerance)
     }
 
     /// Returns the better of the best pivots in the shortest column and in the shortest row, or

@@ -6,15 +6,16 @@ use super::vector_list::{Entry, VectorList};
 
 pub const UNPIVOTED: u32 = u32::MAX;
 
-/// A column with no larger entry is linearly dependent on the pivoted ones.
-pub const SINGULARITY_TOLERANCE: f64 = 1e-10;
-
 /// A smaller entry is the remainder of a cancellation, and is not stored.
 pub const NEGLIGIBLE_ENTRY: f64 = 1e-16;
 
 /// The factors in pivot order: vector `k` of `lower_columns` and `upper_rows` belongs to pivot `k`.
 #[derive(Clone, Debug, Default)]
 pub struct Factors {
+    /// A column with no larger entry is linearly dependent on the pivoted ones.
+    pub singularity_tolerance: f64,
+    /// The columns that are left after this many estimated cycles count as dependent.
+    pub cycle_limit: Option<usize>,
     pub pivot_rows: Vec<u32>,
     pub pivot_columns: Vec<u32>,
     pub inverse_pivots: Vec<f64>,
@@ -163,7 +164,8 @@ impl Elimination {
             let mut entries = self.columns.get_vector(column as usize).iter();
             let pivot =
                 entries.find(|entry| factors.row_to_pivot[entry.index as usize] == UNPIVOTED);
-            let Some(pivot) = pivot.filter(|pivot| pivot.value.abs() > SINGULARITY_TOLERANCE)
+            let Some(pivot) =
+                pivot.filter(|pivot| pivot.value.abs() > factors.singularity_tolerance)
             else {
                 continue;
             };
@@ -201,7 +203,7 @@ impl Elimination {
             });
             // A row singleton changes no other entry, so a loose threshold suffices.
             let largest = others.clone().fold(0.0, |largest, entry| entry.value.abs().max(largest));
-            if pivot.value.abs() < (1e-3 * threshold * largest).max(SINGULARITY_TOLERANCE) {
+            if pivot.value.abs() < (1e-3 * threshold * largest).max(factors.singularity_tolerance) {
                 continue;
             }
             for entry in others {

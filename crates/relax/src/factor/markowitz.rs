@@ -1,10 +1,12 @@
 //! Sparse elimination of the kernel with Markowitz pivot selection and threshold pivoting.
 
-use super::elimination::{Factors, NEGLIGIBLE_ENTRY, SINGULARITY_TOLERANCE, UNPIVOTED};
+use super::elimination::{Factors, NEGLIGIBLE_ENTRY, UNPIVOTED};
 use super::vector_list::{Entry, VectorList};
 
 /// The pivot search ends after this many rows and columns, once it has a candidate.
 const SEARCH_LIMIT: usize = 4;
+
+const OPERATION_CYCLES: usize = 6;
 
 const NONE: u32 = u32::MAX;
 
@@ -64,6 +66,8 @@ pub struct MarkowitzKernel {
     /// The last update that found an existing entry in each row.
     visit_stamps: Vec<usize>,
     stamp: usize,
+    /// The rows in which the last search found no stable pivot.
+    unstable_rows: Vec<usize>,
     operation_count: usize,
 }
 
@@ -78,13 +82,22 @@ impl MarkowitzKernel {
         remaining_count: usize,
     ) -> usize {
         self.load(columns, factors);
-        while factors.count_unpivoted() > remaining_count {
-            let Some((row, column)) = self.find_pivot(factors.count_unpivoted(), threshold) else {
+        while factors.count_unpivoted() > remaining_count
+            && factors
+                .cycle_limit
+                .is_none_or(|limit| OPERATION_CYCLES * self.operation_count <= limit)
+        {
+            let Some((row, column)) = self.find_pivot(factors, threshold) else {
                 break;
             };
+            // No search visits list 0, and a row returns from it when its entries change.
+            for unstable_row in self.unstable_rows.drain(..).filter(|&other| other != row) {
+                self.row_lists.remove(unstable_row);
+                self.row_lists.insert(unstable_row, 0);
+            }
             self.eliminate_pivot(row, column, factors);
         }
-        6 * self.operation_count
+        OPERATION_CYCLES * self.operation_count
     }
 
     /// Returns the active entries of an unpivoted column.
@@ -112,26 +125,33 @@ impl MarkowitzKernel {
                     self.rows[entry.index as usize].push(column as u32);
                 }
             }
-            self.insert_column(column);
+            self.insert_column(column, factors);
         }
         for row in (0..dimension).filter(|&row| factors.row_to_pivot[row] == UNPIVOTED) {
             self.row_lists.insert(row, self.rows[row].len());
         }
     }
 
-    fn insert_column(&mut self, column: usize) {
+    fn insert_column(&mut self, column: usize, factors: &Factors) {
         let entries = &self.columns[column];
         let magnitudes = entries.iter().map(|entry| entry.value.abs());
         self.column_maxima[column] = magnitudes.fold(0.0, |a, b| if b > a { b } else { a });
-        self.column_lists.insert(column, entries.len());
+        if self.column_maxima[column] < factors.singularity_tolerance {
+            for entry in self.columns[column].drain(..) {
+                remove_from_pattern(&mut self.rows[entry.index as usize], column);
+            }
+        }
+        self.column_lists.insert(column, self.columns[column].len());
     }
 
-    fn find_pivot(&self, active_count: usize, threshold: f64) -> Option<(usize, usize)> {
+    fn find_pivot(&mut self, factors: &Factors, threshold: f64) -> Option<(usize, usize)> {
+        self.unstable_rows.clear();
         let is_stable = |entry: &Entry, column: usize| {
-            entry.value.abs() >= (threshold * self.column_maxima[column]).max(SINGULARITY_TOLERANCE)
+            entry.value.abs()
+                >= (threshold * self.column_maxima[column]).max(factors.singularity_tolerance)
         };
         let (mut best, mut best_merit, mut search_count) = (None, usize::MAX, 0);
-        for count in 1..=active_count {
+        for count in 1..=factors.count_unpivoted() {
             for column in self.column_lists.iter(count) {
                 for entry in &self.columns[column] {
                     let merit = (count - 1) * (self.rows[entry.index as usize].len() - 1);
@@ -155,6 +175,10 @@ impl MarkowitzKernel {
                     {
                         (best, best_merit) = (Some((row, column as usize)), merit);
                     }
+                }
+                if best.is_none() {
+                    self.unstable_rows.push(row);
+                    continue;
                 }
                 search_count += 1;
                 if best_merit <= count * (count - 1)
@@ -180,9 +204,7 @@ impl MarkowitzKernel {
         for entry in &self.columns[column] {
             let other_row = entry.index as usize;
             self.row_lists.remove(other_row);
-            let pattern = &mut self.rows[other_row];
-            let position = pattern.iter().position(|&other| other as usize == column);
-            pattern.swap_remove(position.expect("the row pattern mirrors the columns"));
+            remove_from_pattern(&mut self.rows[other_row], column);
             if entry.value.abs() > NEGLIGIBLE_ENTRY {
                 self.multipliers[other_row] = entry.value / pivot;
                 factors.lower_columns.push_entry(other_row, entry.value / pivot);
@@ -200,7 +222,7 @@ impl MarkowitzKernel {
                         &factors.lower_columns.entries[lower_start..],
                     );
                 }
-                self.insert_column(other_column);
+                self.insert_column(other_column, factors);
             }
         }
         for entry in &self.columns[column] {
@@ -215,9 +237,11 @@ impl MarkowitzKernel {
     fn update_column(&mut self, column: usize, factor: f64, lower_column: &[Entry]) {
         self.stamp += 1;
         let entries = &mut self.columns[column];
+        let mut has_cancelled = false;
         for entry in entries.iter_mut() {
             entry.value -= factor * self.multipliers[entry.index as usize];
             self.visit_stamps[entry.index as usize] = self.stamp;
+            has_cancelled |= entry.value.abs() <= NEGLIGIBLE_ENTRY;
         }
         for entry in lower_column {
             if self.visit_stamps[entry.index as usize] != self.stamp {
@@ -225,8 +249,18 @@ impl MarkowitzKernel {
                 self.rows[entry.index as usize].push(column as u32);
             }
         }
+        if has_cancelled {
+            for entry in entries.extract_if(.., |entry| entry.value.abs() <= NEGLIGIBLE_ENTRY) {
+                remove_from_pattern(&mut self.rows[entry.index as usize], column);
+            }
+        }
         self.operation_count += 20 + entries.len() + lower_column.len();
     }
+}
+
+fn remove_from_pattern(pattern: &mut Vec<u32>, column: usize) {
+    let position = pattern.iter().position(|&other| other as usize == column);
+    pattern.swap_remove(position.expect("the row pattern mirrors the columns"));
 }
 
 fn find_entry(entries: &[Entry], row: usize) -> usize {

@@ -10,7 +10,7 @@ mod markowitz;
 mod sweep;
 mod vector_list;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use self::elimination::{Elimination, Factors};
 use self::sweep::Sweep;
@@ -18,14 +18,26 @@ pub use self::vector_list::VectorList;
 use crate::kernels::vectorized;
 use crate::work_vector::WorkVector;
 
+/// The smallest pivot of a basis.
+const SINGULARITY_TOLERANCE: f64 = 1e-10;
+
 /// Bounds the growth of rounding error.
-const UPDATE_LIMIT: usize = 200;
+fn get_update_limit(dimension: usize) -> usize {
+    (dimension / 25).clamp(200, 2000)
+}
 
 /// The most right-hand sides of one solve.
 const LANE_LIMIT: usize = 4;
 
-/// Solves track nonzeros while the expected density of the result is below this.
-const SPARSE_DENSITY_LIMIT: f64 = 0.12;
+/// `(density, share)`: after results below that mean density, a sweep stays sparse up to that share of
+/// nonzeros. After denser ones it starts dense.
+const NONZERO_LIMITS: [(f64, f64); 2] = [(0.08, 0.15), (0.35, 0.03)];
+
+/// That share for the steepest-edge products, whose dense sweep skips the logicals.
+const PRODUCT_NONZERO_SHARE: f64 = 0.02;
+
+/// Above this mean density, the entering column and the steepest-edge products share one sweep.
+const SHARED_SWEEP_DENSITY: f64 = 0.2;
 
 /// The result of the last factorization.
 #[derive(Clone, Debug, Default)]
@@ -33,6 +45,11 @@ pub struct Triangles {
     pub factors: Factors,
     pub lower_rows: VectorList,
     pub upper_columns: VectorList,
+    /// This many first pivots, those of the logicals, have an empty column in U. No other element of a
+    /// solution depends on theirs.
+    leaf_count: usize,
+    /// `upper_columns` without the rows of those pivots.
+    inner_upper_columns: OnceLock<VectorList>,
     estimated_cycles: usize,
 }
 
@@ -73,54 +90,39 @@ impl Factorization {
         self.update_cycles = source.update_cycles;
     }
 
+    /// The first half of an FTRAN, with L and the row etas.
     #[inline(always)]
-    fn solve_columns<const N: usize, const IS_SPARSE: bool>(
-        &self,
-        mut sweep: Sweep<N, IS_SPARSE>,
-        vectors: &mut [&mut WorkVector],
-        spike: Option<&mut WorkVector>,
-    ) {
-        let (triangles, dimension) = (&*self.triangles, self.position_to_pivot.len());
-        let row_to_pivot = triangles.factors.row_to_pivot.as_slice();
-        for (lane, vector) in vectors.iter_mut().enumerate().take(N) {
+    fn solve_lower<const N: usize>(&self, sweep: &mut Sweep<N>, vectors: &[&mut WorkVector]) {
+        let (factors, dimension) = (&self.triangles.factors, self.position_to_pivot.len());
+        let row_to_pivot = factors.row_to_pivot.as_slice();
+        for (lane, vector) in vectors.iter().enumerate().take(N) {
             for (row, value) in vector.iter() {
                 let pivot = row_to_pivot[row] as usize;
                 sweep.values[pivot][lane] = value;
                 sweep.mark(pivot);
             }
-            if IS_SPARSE {
-                vector.clear();
-            }
         }
-        sweep.solve::<true>(&triangles.factors.lower_columns, None);
+        sweep.solve::<true>(&factors.lower_columns, None);
         for (number, update) in self.updates.iter().enumerate() {
             let retired = sweep.take(update.retired_pivot as usize);
             let value = sweep.subtract_dot(retired, self.row_etas.get_vector(number));
-            sweep.set(dimension + number, value);
+            sweep.set_likely_zero(dimension + number, value);
         }
-        if let Some(spike) = spike {
-            sweep.copy_first_lane(self.inverse_pivots.len(), spike);
-        }
+    }
+
+    /// The second half of an FTRAN, with the spikes and `upper_columns`. The result is by pivot.
+    #[inline(always)]
+    fn solve_upper<const N: usize>(&self, sweep: &mut Sweep<N>, upper_columns: &VectorList) {
         for number in (0..self.updates.len()).rev() {
-            let pivot = dimension + number;
+            let pivot = self.position_to_pivot.len() + number;
             sweep.eliminate(pivot, self.inverse_pivots[pivot], self.spikes.get_vector(number));
         }
-        sweep.solve::<false>(&triangles.upper_columns, Some(&self.inverse_pivots));
-        // A later update of one position overwrites the 0 of its retired pivot.
-        for (number, update) in self.updates.iter().enumerate() {
-            let value = sweep.take(dimension + number);
-            sweep.set(update.position as usize, value);
-        }
-        sweep.drain(dimension, vectors, |position| position);
+        sweep.solve::<false>(upper_columns, Some(&self.inverse_pivots));
     }
 
     /// The first half of a BTRAN. The right-hand side is 0 before `first_pivot`.
     #[inline(always)]
-    fn solve_upper_transposed<const IS_SPARSE: bool>(
-        &self,
-        sweep: &mut Sweep<1, IS_SPARSE>,
-        first_pivot: usize,
-    ) {
+    fn solve_upper_transposed(&self, sweep: &mut Sweep<1>, first_pivot: usize) {
         let dimension = self.position_to_pivot.len();
         if first_pivot < dimension {
             sweep.solve::<true>(&self.triangles.factors.upper_rows, Some(&self.inverse_pivots));
@@ -129,45 +131,75 @@ impl Factorization {
             if self.inverse_pivots[pivot] != 0.0 {
                 let spike = self.spikes.get_vector(pivot - dimension);
                 let [value] = sweep.subtract_dot(sweep.values[pivot], spike);
-                sweep.set(pivot, [value * self.inverse_pivots[pivot]]);
+                sweep.set_likely_zero(pivot, [value * self.inverse_pivots[pivot]]);
             }
         }
     }
 
-    /// The second half of a BTRAN, into `result`, which a sparse sweep needs cleared.
+    /// The second half of a BTRAN, into `result`.
     #[inline(always)]
-    fn solve_lower_transposed<const IS_SPARSE: bool>(
-        &self,
-        sweep: &mut Sweep<1, IS_SPARSE>,
-        result: &mut WorkVector,
-    ) {
+    fn solve_lower_transposed(&self, sweep: &mut Sweep<1>, result: &mut WorkVector) {
         let dimension = self.position_to_pivot.len();
         for (number, update) in self.updates.iter().enumerate().rev() {
             let value = sweep.take(dimension + number);
-            sweep.set(update.retired_pivot as usize, value);
+            sweep.set_likely_zero(update.retired_pivot as usize, value);
             sweep.scatter(self.row_etas.get_vector(number), value);
         }
         sweep.solve::<false>(&self.triangles.lower_rows, None);
-        let pivot_rows = &self.triangles.factors.pivot_rows[..dimension];
-        sweep.drain(dimension, &mut [result], |pivot| pivot_rows[pivot] as usize);
+        sweep.drain_rows(&self.triangles.factors, result);
     }
 }
 
 vectorized! {
-    fn solve_columns<const N: usize>(solver: &mut BasisSolver, vectors: &mut [&mut WorkVector], is_entering: bool) {
-        let (values, marks) = (solver.values.as_chunks_mut().0, solver.marks.as_mut_slice());
-        let spike = is_entering.then_some(&mut solver.spike);
-        if is_entering && solver.column_density < SPARSE_DENSITY_LIMIT {
-            solver.factorization.solve_columns(Sweep::<N, true> { values, marks }, vectors, spike);
-        } else {
-            solver.factorization.solve_columns(Sweep::<N, false> { values, marks }, vectors, spike);
+    /// `listed_count` is that of [`Sweep::drain`].
+    fn solve_columns<const N: usize>(
+        solver: &mut BasisSolver,
+        vectors: &mut [&mut WorkVector],
+        listed_count: usize,
+        nonzero_limit: usize,
+        is_entering: bool,
+    ) {
+        let (factorization, dimension) = (&solver.factorization, solver.factorization.position_to_pivot.len());
+        let mut sweep = Sweep::<N>::new(&mut solver.values, &mut solver.marks, nonzero_limit);
+        factorization.solve_lower(&mut sweep, vectors);
+        if is_entering {
+            sweep.copy_first_lane(factorization.inverse_pivots.len(), &mut solver.spike);
         }
+        factorization.solve_upper(&mut sweep, &factorization.triangles.upper_columns);
+        // A later update of one position overwrites the 0 of its retired pivot.
+        for (number, update) in factorization.updates.iter().enumerate() {
+            let value = sweep.take(dimension + number);
+            sweep.set_likely_zero(update.position as usize, value);
+        }
+        sweep.drain(dimension, vectors, listed_count);
+    }
+}
+
+vectorized! {
+    /// An FTRAN whose result is correct only at the nonzeros of `pattern`.
+    fn solve_column_at(solver: &mut BasisSolver, vector: &mut WorkVector, pattern: &WorkVector, nonzero_limit: usize) {
+        let (factorization, triangles) = (&solver.factorization, &*solver.factorization.triangles);
+        let mut sweep = Sweep::<1>::new(&mut solver.values, &mut solver.marks, nonzero_limit);
+        factorization.solve_lower(&mut sweep, &[vector]);
+        let copy_inner_rows = || triangles.upper_columns.copy_from_index(triangles.leaf_count);
+        factorization.solve_upper(&mut sweep, triangles.inner_upper_columns.get_or_init(copy_inner_rows));
+        vector.clear();
+        for (position, _) in pattern.iter() {
+            let pivot = factorization.position_to_pivot[position] as usize;
+            let mut value = sweep.values[pivot];
+            if pivot < triangles.leaf_count {
+                value = sweep.subtract_dot(value, triangles.factors.upper_rows.get_vector(pivot));
+                value[0] *= factorization.inverse_pivots[pivot];
+            }
+            vector.push(position, value[0]);
+        }
+        sweep.clear(factorization.inverse_pivots.len());
     }
 }
 
 vectorized! {
     fn solve_row(solver: &mut BasisSolver, vector: &mut WorkVector) {
-        let mut sweep = Sweep::<1, false> { values: solver.values.as_chunks_mut().0, marks: &mut [] };
+        let mut sweep = Sweep::<1>::new(&mut solver.values, &mut solver.marks, 0);
         for (position, value) in vector.iter() {
             sweep.set(solver.factorization.position_to_pivot[position] as usize, [value]);
         }
@@ -178,21 +210,16 @@ vectorized! {
 
 vectorized! {
     /// The first half stays sparse even where the result is dense, because it starts from one entry.
-    fn solve_unit_row(solver: &mut BasisSolver, position: usize, result: &mut WorkVector) {
+    fn solve_unit_row(solver: &mut BasisSolver, position: usize, result: Option<&mut WorkVector>, nonzero_limit: usize) {
         let factorization = &solver.factorization;
-        let mut sweep = Sweep::<1, true> { values: solver.values.as_chunks_mut().0, marks: &mut solver.marks };
+        let mut sweep = Sweep::<1>::new(&mut solver.values, &mut solver.marks, usize::MAX);
         let pivot = factorization.position_to_pivot[position] as usize;
         sweep.set(pivot, [1.0]);
         factorization.solve_upper_transposed(&mut sweep, pivot);
         sweep.copy_first_lane(factorization.inverse_pivots.len(), &mut solver.row_eta);
-        if solver.row_density < SPARSE_DENSITY_LIMIT {
-            result.clear();
-            factorization.solve_lower_transposed(&mut sweep, result);
-        } else {
-            sweep.marks.fill(0);
-            let mut sweep = Sweep::<1, false> { values: sweep.values, marks: &mut [] };
-            factorization.solve_lower_transposed(&mut sweep, result);
-        }
+        let Some(result) = result else { return sweep.clear(factorization.inverse_pivots.len()) };
+        sweep.limit_nonzeros(nonzero_limit);
+        factorization.solve_lower_transposed(&mut sweep, result);
     }
 }
 
@@ -221,11 +248,12 @@ pub struct BasisSolver {
 
 impl BasisSolver {
     pub fn new(dimension: usize) -> Self {
+        let pivot_count = dimension + get_update_limit(dimension);
         Self {
-            values: vec![0.0; LANE_LIMIT * (dimension + UPDATE_LIMIT)],
-            marks: vec![0; (dimension + UPDATE_LIMIT).div_ceil(64)],
-            spike: WorkVector::new(dimension + UPDATE_LIMIT),
-            row_eta: WorkVector::new(dimension + UPDATE_LIMIT),
+            values: vec![0.0; LANE_LIMIT * pivot_count],
+            marks: vec![0; pivot_count.div_ceil(64)],
+            spike: WorkVector::new(pivot_count),
+            row_eta: WorkVector::new(pivot_count),
             ..Self::default()
         }
     }
@@ -244,10 +272,17 @@ impl BasisSolver {
             factorization.triangles = Arc::default();
         }
         let triangles = Arc::make_mut(&mut factorization.triangles);
+        triangles.factors.singularity_tolerance = SINGULARITY_TOLERANCE;
         let result = self.elimination.factorize(&mut triangles.factors, threshold);
         triangles.estimated_cycles = result.estimated_cycles;
         triangles.lower_rows.assign_transpose(&triangles.factors.lower_columns, dimension);
         triangles.upper_columns.assign_transpose(&triangles.factors.upper_rows, dimension);
+        triangles.leaf_count = triangles
+            .upper_columns
+            .entries
+            .first()
+            .map_or(dimension, |entry| entry.vector as usize);
+        triangles.inner_upper_columns.take();
         factorization.inverse_pivots.clone_from(&triangles.factors.inverse_pivots);
         factorization.position_to_pivot.clear();
         factorization.position_to_pivot.extend(0..dimension as u32);
@@ -265,6 +300,21 @@ impl BasisSolver {
         self.row_density
     }
 
+    pub fn get_factorization_cycles(&self) -> usize {
+        self.factorization.triangles.estimated_cycles
+    }
+
+    /// Returns the estimated cycles for the solves of a pivot, at the recent densities.
+    pub fn estimate_solve_cycles(&self) -> f64 {
+        let Factorization { triangles, spikes, row_etas, inverse_pivots, .. } = &self.factorization;
+        let entry_count =
+            triangles.lower_rows.entries.len() + triangles.upper_columns.entries.len();
+        let dense_share = (3.0 * (self.row_density + self.column_density)).min(1.0);
+        let sparse_cycles =
+            3000 + inverse_pivots.len() / 2 + 6 * (spikes.entries.len() + row_etas.entries.len());
+        sparse_cycles as f64 + dense_share * (6 * entry_count + 10 * inverse_pivots.len()) as f64
+    }
+
     pub fn has_updates(&self) -> bool {
         !self.factorization.updates.is_empty()
     }
@@ -272,24 +322,64 @@ impl BasisSolver {
     /// Returns whether the updates have cost `cost_factor` factorizations, or allow no further one.
     pub fn is_refactorization_due(&self, cost_factor: usize) -> bool {
         let factorization = &self.factorization;
-        factorization.updates.len() >= UPDATE_LIMIT
+        factorization.updates.len() >= get_update_limit(factorization.position_to_pivot.len())
             || factorization.update_cycles > cost_factor * factorization.triangles.estimated_cycles
     }
 
     /// Solves `B x = vector` in place (FTRAN).
     pub fn solve_column(&mut self, vector: &mut WorkVector) {
-        solve_columns::<1>(self, &mut [vector], false);
+        solve_columns::<1>(self, &mut [vector], 1, 0, false);
     }
 
-    /// Solves `B x = vector` for each of `vectors`. The first is the entering column.
-    pub fn solve_entering_columns(&mut self, vectors: &mut [&mut WorkVector]) {
-        match vectors.len() {
-            1 => solve_columns::<1>(self, vectors, true),
-            2 => solve_columns::<2>(self, vectors, true),
-            _ => solve_columns::<LANE_LIMIT>(self, vectors, true),
+    /// Returns the `nonzero_limit` of a sweep whose recent results had the mean `density`.
+    fn get_nonzero_limit(&self, density: f64) -> usize {
+        let share =
+            NONZERO_LIMITS.iter().find(|limit| density < limit.0).map_or(0.0, |limit| limit.1);
+        (share * self.factorization.position_to_pivot.len() as f64) as usize
+    }
+
+    /// As [`Self::solve_column`], for the column that enters the basis next.
+    pub fn solve_entering_column(&mut self, column: &mut WorkVector) {
+        solve_columns::<1>(
+            self,
+            &mut [column],
+            1,
+            self.get_nonzero_limit(self.column_density),
+            true,
+        );
+        update_density(&mut self.column_density, column);
+    }
+
+    /// The FTRANs of a dual pivot. `products` becomes correct only at the nonzeros of the entering
+    /// `column`, and lists none. It is far denser, so only a dense `column` shares its sweep.
+    pub fn solve_pivot_columns(
+        &mut self,
+        column: &mut WorkVector,
+        flips: Option<&mut WorkVector>,
+        products: &mut WorkVector,
+    ) {
+        let (is_shared, limit) = (
+            self.column_density > SHARED_SWEEP_DENSITY,
+            self.get_nonzero_limit(self.column_density),
+        );
+        match (flips, is_shared) {
+            (None, true) => solve_columns::<2>(self, &mut [column, products], 1, 0, true),
+            (Some(flips), true) => {
+                solve_columns::<LANE_LIMIT>(self, &mut [column, flips, products], 2, 0, true)
+            }
+            (None, false) => solve_columns::<1>(self, &mut [column], 1, limit, true),
+            (Some(flips), false) => solve_columns::<2>(self, &mut [column, flips], 2, limit, true),
         }
-        let densest = vectors.iter().max_by_key(|vector| vector.count);
-        densest.inspect(|vector| update_density(&mut self.column_density, vector));
+        update_density(&mut self.column_density, column);
+        if is_shared {
+            return;
+        }
+        if column.is_dense() {
+            solve_columns::<1>(self, &mut [products], 0, 0, false);
+        } else {
+            let limit = (PRODUCT_NONZERO_SHARE * column.values.len() as f64) as usize;
+            solve_column_at(self, products, column, limit.saturating_sub(2 * products.count));
+        }
     }
 
     /// Solves `B^T y = vector` in place (BTRAN).
@@ -299,12 +389,26 @@ impl BasisSolver {
 
     /// Sets `vector` to row `position` of the inverse.
     pub fn solve_leaving_row(&mut self, position: usize, vector: &mut WorkVector) {
-        solve_unit_row(self, position, vector);
+        solve_unit_row(self, position, Some(vector), self.get_nonzero_limit(self.row_density));
         update_density(&mut self.row_density, vector);
     }
 
+    /// The part of [`Self::solve_leaving_row`] that an update needs.
+    pub fn compute_row_eta(&mut self, position: usize) {
+        solve_unit_row(self, position, None, 0);
+    }
+
+    /// The part of [`Self::solve_entering_column`] that an update needs.
+    pub fn compute_spike(&mut self, column: &mut WorkVector) {
+        let pivot_count = self.factorization.inverse_pivots.len();
+        let mut sweep = Sweep::<1>::new(&mut self.values, &mut self.marks, usize::MAX);
+        self.factorization.solve_lower(&mut sweep, &[column]);
+        sweep.copy_first_lane(pivot_count, &mut self.spike);
+        sweep.clear(pivot_count);
+    }
+
     /// Replaces the column at `position`, after [`Self::solve_leaving_row`] for it and
-    /// [`Self::solve_entering_columns`], whose result has `pivot_value` there.
+    /// [`Self::solve_entering_column`], whose result has `pivot_value` there.
     pub fn replace_column(&mut self, position: usize, pivot_value: f64) {
         let factorization = &mut self.factorization;
         let new_pivot = factorization.inverse_pivots.len() as u32;
@@ -325,6 +429,28 @@ impl BasisSolver {
         let entry_count = factorization.spikes.entries.len() + factorization.row_etas.entries.len();
         factorization.update_cycles += 3 * entry_count + 50 * factorization.updates.len();
     }
+}
+
+/// Returns `(row, column)` of the pivots of a largest nonsingular submatrix of `columns`, which have
+/// `row_count` rows. No pivot is below `smallest_pivot`. Returns `None` if that exceeds `cycle_limit`.
+pub fn select_independent_columns(
+    mut columns: VectorList,
+    row_count: usize,
+    smallest_pivot: f64,
+    cycle_limit: usize,
+) -> Option<Vec<(u32, u32)>> {
+    (columns.get_vector_count()..row_count).for_each(|_| columns.finish_vector());
+    let mut elimination = Elimination::default();
+    elimination.columns = columns;
+    let mut factors = Factors {
+        singularity_tolerance: smallest_pivot,
+        cycle_limit: Some(cycle_limit),
+        ..Factors::default()
+    };
+    let result = elimination.factorize(&mut factors, 0.3);
+    factors.pivot_rows.truncate(factors.pivot_rows.len() - result.replacements.len());
+    let pivots = factors.pivot_rows.into_iter().zip(factors.pivot_columns);
+    (result.estimated_cycles <= cycle_limit).then(|| pivots.collect())
 }
 
 fn update_density(density: &mut f64, vector: &WorkVector) {

@@ -46,6 +46,23 @@ impl VectorList {
         &self.entries[self.starts[index] as usize..self.starts[index + 1] as usize]
     }
 
+    #[inline]
+    pub fn get_entries(&self, vectors: std::ops::Range<usize>) -> &[Entry] {
+        &self.entries[self.starts[vectors.start] as usize..self.starts[vectors.end] as usize]
+    }
+
+    /// Returns a copy without the entries below `first_index`.
+    pub fn copy_from_index(&self, first_index: usize) -> Self {
+        let mut copy = Self::default();
+        for vector in 0..self.get_vector_count() {
+            copy.entries.extend(
+                self.get_vector(vector).iter().filter(|entry| entry.index as usize >= first_index),
+            );
+            copy.finish_vector();
+        }
+        copy
+    }
+
     /// Appends an entry to the vector that the next [`Self::finish_vector`] ends.
     #[inline]
     pub fn push_entry(&mut self, index: usize, value: f64) {

@@ -1,5 +1,7 @@
 //! The status of each variable, in two bits.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,12 +48,31 @@ pub struct Basis {
     pub(super) is_basic: BitSet,
     /// The preferred bound of a nonbasic variable. It persists while the variable is fixed.
     pub(super) is_at_upper: BitSet,
+    /// The encoded steepest-edge weight of each basic variable, in the order of the variables. Without
+    /// them, a solve computes several rows of the inverse for each pivot.
+    #[serde(skip)]
+    pub(super) weights: Option<Arc<[u8]>>,
+}
+
+/// A weight keeps its exponent and 3 bits of its mantissa, from 2^-6 on.
+const WEIGHT_SHIFT: u32 = 49;
+const WEIGHT_OFFSET: u64 = (1.0f64 / 64.0).to_bits() >> WEIGHT_SHIFT;
+
+#[inline]
+pub(super) fn encode_weight(weight: f64) -> u8 {
+    let rounded = (weight.to_bits() >> (WEIGHT_SHIFT - 1)).div_ceil(2);
+    rounded.saturating_sub(WEIGHT_OFFSET).min(u8::MAX.into()) as u8
+}
+
+#[inline]
+pub(super) fn decode_weight(code: u8) -> f64 {
+    f64::from_bits((u64::from(code) + WEIGHT_OFFSET) << WEIGHT_SHIFT)
 }
 
 impl Basis {
     pub(super) fn new(variable_count: usize) -> Self {
         let empty = BitSet::new(variable_count);
-        Self { variable_count, is_basic: empty.clone(), is_at_upper: empty }
+        Self { variable_count, is_basic: empty.clone(), is_at_upper: empty, weights: None }
     }
 
     /// Returns the basis in which variable `k` has the status of `sources[k]`, or is basic without one.

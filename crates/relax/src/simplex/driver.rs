@@ -31,15 +31,19 @@ pub(super) struct Budget<'a> {
     failure_iteration_count: u64,
     /// Counts rejected pivots too, so that a long run of them still polls `should_stop`.
     check_count: Cell<u32>,
+    /// The [`Simplex::cycle_count`] that ends the solve as the iteration limit does.
+    pub cycle_limit: u64,
+    /// Whether the next run of the dual simplex starts far from the optimum.
+    pub is_cold: Cell<bool>,
 }
 
 impl Budget<'_> {
     /// Returns the status to stop with, if any.
     #[inline]
-    pub fn check(&self, iteration_count: u64) -> Option<LpStatus> {
-        let used_count = iteration_count - self.first_iteration;
+    pub fn check(&self, simplex: &Simplex) -> Option<LpStatus> {
+        let used_count = simplex.iteration_count - self.first_iteration;
         self.check_count.update(|count| (count + 1) % POLL_INTERVAL);
-        if used_count >= self.limits.iteration_limit {
+        if used_count >= self.limits.iteration_limit || simplex.cycle_count >= self.cycle_limit {
             Some(LpStatus::IterationLimit)
         } else if used_count >= self.failure_iteration_count {
             Some(LpStatus::NumericalFailure)
@@ -53,8 +57,8 @@ impl Budget<'_> {
 }
 
 impl Simplex {
-    /// Optimizes from the current basis.
-    pub fn solve(&mut self, limits: &Limits) -> LpStatus {
+    /// Runs the simplex method from the current basis.
+    pub(super) fn solve_within(&mut self, budget: &Budget) -> LpStatus {
         self.invalidate_result();
         self.sifting.violation_round_count = 0;
         while let Some((variable, tolerance)) = self.widened_tolerances.pop() {
@@ -65,7 +69,7 @@ impl Simplex {
             self.farkas_ray.fill(0.0);
             LpStatus::Infeasible
         } else {
-            let status = self.run_phases(&self.create_budget(limits));
+            let status = self.run_phases(budget);
             self.restore_costs();
             self.publish_basic_values();
             if self.objective.is_finite() { status } else { self.reset_to_logical_basis() }
@@ -80,6 +84,10 @@ impl Simplex {
             first_iteration: self.iteration_count,
             failure_iteration_count,
             check_count: Cell::new(0),
+            cycle_limit: u64::MAX,
+            is_cold: Cell::new(
+                self.iteration_count == 0 && !limits.is_estimate && self.is_logical_basis(),
+            ),
         }
     }
 
@@ -204,7 +212,7 @@ impl Simplex {
     /// Runs the dual simplex from a synchronized state until it is primal feasible.
     fn run_dual(&mut self, budget: &Budget) -> LpStatus {
         self.enforce_dual_feasibility();
-        if self.iteration_count == 0 && !budget.limits.is_estimate && self.is_logical_basis() {
+        if budget.is_cold.take() {
             self.perturb_costs(Perturbation::LARGE);
         }
         self.compute_basic_values();
@@ -234,7 +242,7 @@ impl Simplex {
                 check_objective = self.objective + check_margin;
                 check_margin *= 30.0;
             }
-            if let Some(status) = budget.check(self.iteration_count) {
+            if let Some(status) = budget.check(self) {
                 let is_feasible = self.basic.select_leaving_position().is_none();
                 return if is_feasible { LpStatus::Optimal } else { status };
             }
@@ -259,7 +267,7 @@ impl Simplex {
         }
     }
 
-    fn is_logical_basis(&self) -> bool {
+    pub(super) fn is_logical_basis(&self) -> bool {
         self.basic_variables.iter().all(|&variable| variable as usize >= self.column_count())
     }
 

@@ -140,16 +140,10 @@ impl Simplex {
         self.scaled.visit_column(variable, |row, value| self.entering_column.push(row, value));
     }
 
-    /// Solves for the entering column, the steepest-edge products and the flips in one sweep.
+    /// Solves for the entering column, the steepest-edge products and the flips.
     fn solve_entering_column(&mut self, slot: usize) {
         self.load_entering_column(slot);
         std::mem::swap(&mut self.cross_products, &mut self.inverse_row);
-        if self.ratio_test.flips.is_empty() {
-            return self.solver.solve_entering_columns(&mut [
-                &mut self.entering_column,
-                &mut self.cross_products,
-            ]);
-        }
         self.scratch.clear();
         for &slot in &self.ratio_test.flips {
             let index = self.working_set.variables[slot as usize] as usize;
@@ -157,8 +151,8 @@ impl Simplex {
             let change = self.working_set.directions[slot as usize] * range;
             self.scaled.visit_column(index, |row, value| self.scratch.add(row, change * value));
         }
-        let vectors = &mut [&mut self.entering_column, &mut self.cross_products, &mut self.scratch];
-        self.solver.solve_entering_columns(vectors);
+        let flips = (!self.ratio_test.flips.is_empty()).then_some(&mut self.scratch);
+        self.solver.solve_pivot_columns(&mut self.entering_column, flips, &mut self.cross_products);
     }
 
     fn apply_flips(&mut self) {
@@ -214,8 +208,7 @@ impl Simplex {
     ) {
         let set = &mut self.working_set;
         let entering = set.variables[slot] as usize;
-        let leaving =
-            std::mem::replace(&mut self.basic_variables[position], entering as u32) as usize;
+        let leaving = self.basic_variables[position] as usize;
         self.objective += set.reduced_costs[slot] * length;
         let dual_step = set.reduced_costs[slot] / set.pivot_row.entries.values[slot];
         if dual_step != 0.0 {
@@ -224,13 +217,34 @@ impl Simplex {
         set.reduced_costs[slot] = 0.0;
         set.reduced_costs[set.slots[leaving] as usize] = -dual_step;
 
-        self.set_basic_value(position, self.variables[entering].value + length);
+        let value = self.variables[entering].value + length;
+        self.replace_basic_variable(
+            position,
+            slot,
+            self.entering_column.values[position],
+            leaves_at_upper,
+        );
+        self.set_basic_value(position, value);
+    }
+
+    /// Makes the variable in `slot` basic at `position`. Updates only the statuses and the factorization.
+    pub(super) fn replace_basic_variable(
+        &mut self,
+        position: usize,
+        slot: usize,
+        pivot_value: f64,
+        leaves_at_upper: bool,
+    ) {
+        let entering = self.working_set.variables[slot] as usize;
+        let leaving =
+            std::mem::replace(&mut self.basic_variables[position], entering as u32) as usize;
         self.basis.record_exchange(entering, leaving, leaves_at_upper);
         self.move_to_bound(entering);
         self.move_to_bound(leaving);
-        self.solver.replace_column(position, self.entering_column.values[position]);
+        self.solver.replace_column(position, pivot_value);
         self.has_row_duals = false;
         self.iteration_count += 1;
+        self.cycle_count += self.estimate_pivot_cycles();
     }
 
     pub(super) fn shift_cost(&mut self, slot: usize, shift: f64) {

@@ -6,11 +6,13 @@
 mod basic_values;
 mod basis;
 mod certification;
+mod crossover;
 mod driver;
 mod dual;
 mod lockstep;
 mod pricing;
 mod primal;
+mod race;
 mod ratio_test;
 mod scaling;
 mod sifting;
@@ -27,6 +29,8 @@ pub use self::basis::Basis;
 use self::basis::BitSet;
 pub use self::certification::Certificate;
 pub use self::lockstep::{LockstepProber, ProbeResult};
+use self::race::Race;
+pub use self::race::{ApproximateSolver, ApproximateSolverFactory};
 use self::ratio_test::RatioTest;
 use self::scaling::{ScaledProblem, compute_column_scales};
 use self::sifting::Sifting;
@@ -102,6 +106,10 @@ impl Variable {
         self.tolerance + 1e-14 * bound.abs()
     }
 
+    fn get_nearest_bound(&self, value: f64) -> f64 {
+        if value - self.lower <= self.upper - value { self.lower } else { self.upper }
+    }
+
     fn is_free(&self) -> bool {
         self.lower == f64::NEG_INFINITY && self.upper == f64::INFINITY
     }
@@ -162,6 +170,10 @@ pub struct Simplex {
     /// The value of `iteration_count` up to which the working set has accounted for waste.
     accounted_iteration_count: u64,
     random_state: u64,
+    race: Option<Race>,
+    /// The estimated cycles of all pivots and factorizations.
+    cycle_count: u64,
+    approximation_cycles: u64,
 
     /// The result of the last solve, until the next change.
     status: Option<LpStatus>,
@@ -246,6 +258,9 @@ impl Simplex {
             iteration_count: 0,
             accounted_iteration_count: 0,
             random_state: 0,
+            race: None,
+            cycle_count: 0,
+            approximation_cycles: 0,
             status: None,
             column_values: vec![0.0; column_count],
             row_duals: vec![0.0; row_count],

@@ -115,6 +115,12 @@ impl PivotRow {
         }
     }
 
+    pub fn list_nonzeros(&mut self) {
+        if !std::mem::replace(&mut self.is_listed, true) {
+            self.entries.list_nonzeros(self.entries.values.len() - 1);
+        }
+    }
+
     /// Adds `multipliers * rows` to a cleared row, without listing the nonzeros.
     pub fn accumulate_unlisted(&mut self, rows: &VectorList, multipliers: &WorkVector) {
         let values = self.entries.values.as_mut_slice();

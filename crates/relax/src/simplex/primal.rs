@@ -32,7 +32,7 @@ impl Simplex {
             let Some(slot) = self.select_primal_entering_slot(&weights, tolerance) else {
                 return LpStatus::Optimal;
             };
-            if let Some(status) = budget.check(self.iteration_count) {
+            if let Some(status) = budget.check(self) {
                 return status;
             }
             if let Some(status) = self.perform_primal_iteration(slot, &mut weights) {
@@ -55,7 +55,7 @@ impl Simplex {
     fn perform_primal_iteration(&mut self, slot: usize, weights: &mut [f64]) -> Option<LpStatus> {
         let direction = -self.working_set.reduced_costs[slot].signum();
         self.load_entering_column(slot);
-        self.solver.solve_entering_columns(&mut [&mut self.entering_column]);
+        self.solver.solve_entering_column(&mut self.entering_column);
         let entering = self.variables[self.working_set.variables[slot] as usize];
         let range = if direction > 0.0 {
             entering.upper - entering.value

@@ -104,7 +104,9 @@ impl RatioTest {
         let slack = set.reduced_costs[slot] * set.directions[slot];
         let (capacity, inverse_rate) = (rate * (variable.upper - variable.lower), 1.0 / rate);
         if capacity >= self.infeasibility {
-            self.step_limit = self.step_limit.min((slack.max(0.0) + DUAL_TOLERANCE) * inverse_rate);
+            // The factor keeps this breakpoint within the limit where rounding absorbs the tolerance.
+            let relaxed_slack = (1.0 + 1e-15) * slack.max(0.0) + DUAL_TOLERANCE;
+            self.step_limit = self.step_limit.min(relaxed_slack * inverse_rate);
         }
         // The constant orders degenerate breakpoints by descending rate.
         let ratio = (slack.max(0.0) + 1e-20) * inverse_rate;

@@ -180,6 +180,8 @@ impl Simplex {
         permute(&mut self.basic_variables, change.old_positions, &mut self.scratch.indices);
         permute(&mut self.basic.weights, change.old_positions, &mut self.scratch.values);
         self.scratch.values.fill(0.0);
+        self.cycle_count += (self.solver.get_factorization_cycles()
+            + 2 * self.working_set.estimate_pricing_cycles()) as u64;
         (self.is_factorized, self.has_reduced_costs, self.has_row_duals) = (true, false, false);
     }
 

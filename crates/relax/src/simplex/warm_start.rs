@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use shunter_model::{Problem, SparseMatrix, SparseVector};
 
+use super::basis::{decode_weight, encode_weight};
 use super::scaling::ScaledProblem;
 use super::{Basis, Simplex};
 use crate::factor::Factorization;
@@ -50,7 +51,13 @@ impl Simplex {
     }
 
     pub fn get_basis(&self) -> Basis {
-        self.basis.clone()
+        let mut codes = vec![0; self.variables.len()];
+        for (&variable, &weight) in self.basic_variables.iter().zip(&self.basic.weights) {
+            codes[variable as usize] = encode_weight(weight);
+        }
+        let mut weights = Vec::with_capacity(self.basic_variables.len());
+        self.basis.is_basic.iter().for_each(|variable| weights.push(codes[variable]));
+        Basis { weights: Some(weights.into()), ..self.basis.clone() }
     }
 
     /// Installs `basis`. Rows that it does not cover start basic, and the next factorization repairs
@@ -78,6 +85,20 @@ impl Simplex {
         if !self.is_factorized {
             // Selecting a row corrects a weight that is too low. One that is too high hides its row.
             self.basic.weights.fill(1.0);
+            if let Some(weights) =
+                basis.weights.as_ref().filter(|_| basis.is_basic == target.is_basic)
+            {
+                let mut codes = vec![encode_weight(1.0); variable_count];
+                target
+                    .is_basic
+                    .iter()
+                    .zip(weights.iter())
+                    .for_each(|(variable, &code)| codes[variable] = code);
+                for (&variable, weight) in self.basic_variables.iter().zip(&mut self.basic.weights)
+                {
+                    *weight = decode_weight(codes[variable as usize]);
+                }
+            }
         }
         self.assign_statuses(&target);
     }
@@ -160,6 +181,7 @@ impl Simplex {
         (new.iteration_count, new.accounted_iteration_count) =
             (self.iteration_count, self.iteration_count);
         (new.objective, new.random_state) = (self.objective, self.random_state);
+        (new.race, new.approximation_cycles) = (self.race, self.approximation_cycles);
         new.column_values = std::mem::take(&mut self.column_values);
         new.rounded_rows = std::mem::take(&mut self.rounded_rows);
         *self = new;

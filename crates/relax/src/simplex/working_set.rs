@@ -7,7 +7,7 @@
 use super::pricing::{BLOCK_WIDTH, BlockedColumns, NO_VARIABLE, PivotRow};
 use super::scaling::ScaledProblem;
 use crate::factor::VectorList;
-use crate::kernels::subtract_scaled;
+use crate::kernels::{INDEX_PADDING, subtract_scaled};
 use crate::work_vector::WorkVector;
 
 pub const NO_SLOT: u32 = u32::MAX;
@@ -67,6 +67,11 @@ impl WorkingSet {
         self.variables.len() - self.first_column_slot
     }
 
+    /// Returns the estimated cycles for a dense pivot row with its ratio test and update.
+    pub fn estimate_pricing_cycles(&self) -> usize {
+        self.columns.estimate_cycles() + 2 * self.get_slot_count()
+    }
+
     /// Iterates over `(slot, variable)`.
     pub fn iter(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
         let slots = self.variables.iter().enumerate();
@@ -81,7 +86,7 @@ impl WorkingSet {
         self.reduced_costs.resize(slot_count, 0.0);
         self.pivot_row.clear();
         self.pivot_row.entries.values.resize(slot_count + 1, 0.0);
-        self.pivot_row.entries.indices.resize(slot_count + 1, 0);
+        self.pivot_row.entries.indices.resize(slot_count + INDEX_PADDING, 0);
     }
 
     /// Replaces all columns. Their directions and reduced costs are left 0. Returns the old ones.
