@@ -25,3 +25,14 @@ the simulator covered none of it.
 
 The snapshot of the ledger gained the root states as a trailer, so a snapshot of format 2 is a prefix of one of format 3,
 and needs no second copy of the job's types.
+
+## Spreading a root state
+
+A worker aborts its download when a newer version is announced. The relaxation publishes every 7 s, and the model took 6 s
+to reach 1,000 machines, so there most workers might never finish one. This was found by reading, not in a run.
+
+| Option | Verdict |
+|---|---|
+| Let a download finish | Its sources have dropped that version by then, so the leader would serve everybody |
+| Publish less often in a large cluster | A fault would repeat more work, and a slow network stays unsolved |
+| **The leader holds an announcement for four times as long as it took to reach half of the workers** | Follows the real network. The combiner still gets every version |
