@@ -19,7 +19,7 @@ const SMALLEST_PUSH_PIVOT: f64 = 1e-4;
 const SMALLEST_CRASH_PIVOT: f64 = 1e-2;
 
 /// A factorization cannot be interrupted, so none may take much longer than this.
-const CRASH_CYCLE_LIMIT: usize = 5_000_000_000;
+const CRASH_CYCLE_LIMIT: usize = 1_000_000_000;
 
 /// A complementary solution in scaled units, by variable.
 struct Point {

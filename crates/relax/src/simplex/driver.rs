@@ -254,7 +254,10 @@ impl Simplex {
                 DualOutcome::Rejected if rejection_count > 100 + 4 * self.variables.len() => {
                     return LpStatus::NumericalFailure;
                 }
-                DualOutcome::Rejected => rejection_count += 1,
+                DualOutcome::Rejected => {
+                    rejection_count += 1;
+                    self.cycle_count += self.estimate_pivot_cycles() / 5;
+                }
                 DualOutcome::PrimalFeasible => return LpStatus::Optimal,
                 DualOutcome::NeedsRefactorization => self.is_factorized = false,
                 DualOutcome::DualUnbounded { position, sign } => {

@@ -20,10 +20,7 @@ mod restart;
 mod special;
 mod unbounded;
 
-use std::{
-    cell::Cell,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::SearchContext;
 use shunter_relax::{CertifiedBound, LpStatus};
@@ -49,8 +46,6 @@ use crate::{
 /// The estimated microseconds of one node of [`CountEngine`].
 const COUNT_NODE_WORK: f64 = 0.5;
 
-/// The root LP polls this often, about every 16 iterations, before a new incumbent interrupts it.
-const MIN_UNINTERRUPTED_POLL_COUNT: u32 = 100;
 /// Improvements extend the heuristics of the root to at most this many budgets.
 const MAX_ROOT_BUDGET_COUNT: f64 = 3.0;
 const MIN_ROOT_ATTEMPT_COUNT: usize = 2;
@@ -227,7 +222,6 @@ fn check_restart(context: &ThreadContext, root: Arc<RootModel>) -> Result<RootRe
 }
 
 /// Solves the LP, publishes its bound and applies its reduced costs, until that changes nothing.
-/// A new incumbent interrupts the solve, whose duals may already close the root or fix columns.
 fn solve_root_lp(
     context: &mut ThreadContext,
     relaxation: &mut Relaxation,
@@ -240,14 +234,7 @@ fn solve_root_lp(
             witness.check_rows(relaxation.lp.get_problem(), "the root LP");
         }
         let threshold = context.get_threshold();
-        let poll_count = Cell::new(0);
-        let should_stop = || {
-            poll_count.set(poll_count.get() + 1);
-            context.should_stop()
-                || (poll_count.get() > MIN_UNINTERRUPTED_POLL_COUNT
-                    && context.get_threshold() < threshold)
-        };
-        let status = relaxation.solve_root_lp(threshold, &should_stop);
+        let status = relaxation.solve_root_lp(threshold, &|| context.should_stop());
         context.add_work(relaxation.take_work());
         match status {
             LpStatus::Unbounded if unbounded::certify_ray(context) => {
