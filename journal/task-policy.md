@@ -36,3 +36,9 @@ to reach 1,000 machines, so there most workers might never finish one. This was 
 | Let a download finish | Its sources have dropped that version by then, so the leader would serve everybody |
 | Publish less often in a large cluster | A fault would repeat more work, and a slow network stays unsolved |
 | **The leader holds an announcement for four times as long as it took to reach half of the workers** | Follows the real network. The combiner still gets every version |
+
+## A trivial incumbent
+
+Any first solution took the initial weights away. With `--relax-rows` the origin is one, and the neighbourhood search then
+gains steadily, so it got nearly all threads, and a dive at full size took 45 s on one of six. The dives now keep up to half
+of their weight while the gap is above 20%.

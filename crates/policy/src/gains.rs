@@ -25,6 +25,9 @@ const TREELESS_IMPROVE_WEIGHT: f64 = 0.35;
 /// Only the tree can finish a proof, so it gets up to this much more between these measured node rates.
 const FAST_TREE_WEIGHT: f64 = 1.6;
 const FAST_TREE_RATES: (f64, f64) = (2.0, 30.0);
+/// A dive gains nothing before its end, but then replaces a trivial incumbent, such as one that
+/// outsources every train. Between these relative gaps, it regains up to half of its initial weight.
+const TRIVIAL_INCUMBENT_GAPS: (f64, f64) = (0.2, 0.5);
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
@@ -115,11 +118,11 @@ impl GainTracker {
     }
 
     pub fn compute_weights(&self) -> ByKind<f32> {
-        if self.objective.is_none() {
+        let Some(objective) = self.objective else {
             let mut weights = get_initial_weights();
             weights[TaskKind::Tree] += self.get_fast_tree_weight() as f32;
             return weights;
-        }
+        };
         let total_seconds = self.thread_seconds.values().sum::<f64>() + 1e-3;
         let mut rates = ByKind::from_fn(|kind| {
             // A cut gains only through the relaxation that takes it.
@@ -134,7 +137,21 @@ impl GainTracker {
         let total_rate = rates.values().sum::<f64>() + REFERENCE_GAP_FRACTION / total_seconds;
         rates[TaskKind::Relax] +=
             GUIDE_SHARE * (rates[TaskKind::Construct] + rates[TaskKind::Improve]);
-        rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32)
+        let mut weights =
+            rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32);
+        for kind in [TaskKind::Construct, TaskKind::Relax] {
+            weights[kind] += self.get_regained_share(objective) * get_initial_weights()[kind];
+        }
+        weights
+    }
+
+    /// See [`TRIVIAL_INCUMBENT_GAPS`]. A job with a tree has dives of its own.
+    fn get_regained_share(&self, objective: f64) -> f32 {
+        let (low_gap, high_gap) = TRIVIAL_INCUMBENT_GAPS;
+        let gap =
+            self.bound.map_or(high_gap, |bound| (objective - bound) / objective.abs().max(1.0));
+        let position = ((gap - low_gap) / (high_gap - low_gap)).clamp(0.0, 1.0);
+        (0.5 * position / (1.0 + self.node_count)) as f32
     }
 
     fn get_fast_tree_weight(&self) -> f64 {

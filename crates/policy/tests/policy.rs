@@ -9,6 +9,7 @@ const STEP: Duration = Duration::from_millis(600);
 struct Fixture {
     policy: Policy<u32>,
     now: Duration,
+    objective: f64,
     assignments: Vec<(u32, Assignment)>,
 }
 
@@ -23,7 +24,12 @@ fn create_report(thread_count: usize, speed: f32) -> Report {
 
 impl Fixture {
     fn new() -> Self {
-        Self { policy: Policy::new(Duration::ZERO), now: Duration::ZERO, assignments: Vec::new() }
+        Self {
+            policy: Policy::new(Duration::ZERO),
+            now: Duration::ZERO,
+            objective: 1000.0,
+            assignments: Vec::new(),
+        }
     }
 
     /// Sends `reports` in each step. Returns the combiner of the relaxation.
@@ -33,7 +39,7 @@ impl Fixture {
             for (id, report) in reports {
                 self.policy.handle_report(*id, report, self.now);
             }
-            self.assignments = self.policy.poll_assignments(900.0, Some(1000.0), self.now);
+            self.assignments = self.policy.poll_assignments(900.0, Some(self.objective), self.now);
         }
         self.policy.get_combiner(Relax).unwrap()
     }
@@ -97,4 +103,17 @@ fn weight_follows_the_gain_and_keeps_a_minimum() {
     assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Construct));
     // The decomposition limits its own demand.
     assert!(fixture.get_weight(Decompose) > fixture.get_weight(Improve));
+}
+
+#[test]
+fn a_trivial_incumbent_does_not_take_the_threads_from_the_dives() {
+    for (objective, node_count, is_dive_preferred) in
+        [(9000.0, 0, true), (1000.0, 0, false), (9000.0, 100, false)]
+    {
+        let (mut fixture, mut report) =
+            (Fixture { objective, ..Fixture::new() }, create_report(8, 1.0));
+        (report.usage[Improve].gain, report.node_count) = (50.0, node_count);
+        fixture.run_steps(10, &[(0, report)]);
+        assert_eq!(fixture.get_weight(Construct) > fixture.get_weight(Improve), is_dive_preferred);
+    }
 }
