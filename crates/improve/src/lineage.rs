@@ -3,11 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
-use crossbeam_queue::SegQueue;
+use crossbeam_queue::{ArrayQueue, SegQueue};
 use parking_lot::Mutex;
+use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{Move, MoveMerger, WorkingPoint};
 
-use crate::strategy::{StrategyIndex, StrategyTable, Usage};
+use crate::{
+    methods::ArcFailures,
+    strategy::{StrategyIndex, StrategyTable, Usage},
+};
+
+const MAX_CHANGED_COLUMN_COUNT: usize = 512;
+/// A move queues this many of its columns, and one more for every second entry.
+const MIN_SAMPLE_COUNT: usize = 10;
 
 /// The result of one search.
 pub(crate) struct Proposal {
@@ -39,13 +47,18 @@ pub(crate) struct Lineage {
     /// The attempts of other processes.
     usages: SegQueue<(StrategyIndex, Usage)>,
     state: Mutex<LineageState>,
+    pub arc_failures: ArcFailures,
+    /// Columns that the attempts of this process have changed. Further gains are likely near them.
+    pub changed_columns: ArrayQueue<u32>,
 }
 
 impl Lineage {
     pub fn new(point: WorkingPoint, strategies: StrategyTable) -> Self {
         Self {
+            arc_failures: ArcFailures::new(point.get_values().len()),
             point: ArcSwap::from_pointee(point.clone()),
             strategies: ArcSwap::from_pointee(strategies.clone()),
+            changed_columns: ArrayQueue::new(MAX_CHANGED_COLUMN_COUNT),
             proposals: SegQueue::new(),
             usages: SegQueue::new(),
             state: Mutex::new(LineageState {
@@ -66,6 +79,13 @@ impl Lineage {
 
     pub fn get_strategies(&self) -> Arc<StrategyTable> {
         self.strategies.load_full()
+    }
+
+    /// Queues random columns of `step` in [`Self::changed_columns`].
+    pub fn record_changes(&self, step: &Move, random: &mut impl Rng) {
+        for _ in 0..(MIN_SAMPLE_COUNT + step.0.len() / 2).min(MAX_CHANGED_COLUMN_COUNT) {
+            step.0.choose(random).map(|&(column, _)| self.changed_columns.force_push(column));
+        }
     }
 
     /// Merges `proposal`, or leaves it to the thread that is merging.

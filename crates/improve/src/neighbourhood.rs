@@ -7,15 +7,15 @@ use std::{
 
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{
-    Guide, GuidedRelaxation, Move, Region, RowStructure, Shape, Subproblem, WorkingPoint,
-    rebase_move, select_columns, select_difference,
+    Guide, GuidedRelaxation, Move, Region, RowStructure, Shape, Subproblem, TrialPoint,
+    WorkingPoint, rebase_move, select_columns, select_columns_around, select_difference,
 };
 use shunter_task::TaskContext;
 
 use crate::{
     alternation::alternate_sides,
     lineage::{Attempt, Lineage, Proposal},
-    methods::{Method, dive_near_start, search_choices, solve_sub_mip},
+    methods::{Method, TrialSearch, dive_near_start, search_choices, solve_sub_mip},
     population::Population,
     region_context::RegionContext,
     restart::restart_region,
@@ -24,6 +24,9 @@ use crate::{
 
 /// The result of a smaller neighbourhood rarely meets a conflicting move.
 const MIN_REBASED_SIZE: usize = 16_000;
+
+/// The probability that a sub-MIP surrounds a recent change, if there is one.
+const FOLLOW_UP_PROBABILITY: f64 = 0.6;
 
 const MAX_CREDITED_GAP_SHARE: f64 = 0.1;
 
@@ -75,6 +78,7 @@ impl NeighbourhoodSearch<'_> {
             is_main,
             "neighbourhood"
         );
+        lineage.record_changes(&step, context.get_random());
         let remaining_gap = self
             .guide
             .objective
@@ -114,7 +118,35 @@ impl NeighbourhoodSearch<'_> {
         point: &WorkingPoint,
         strategy: Strategy,
     ) -> Option<Move> {
-        let columns = self.select_free_columns(point, strategy, context.get_random());
+        let (method @ (Method::Cycle | Method::Annealing), Selection::Region(classes)) =
+            (strategy.method, strategy.selection)
+        else {
+            return self.search_subproblem(context, lineage, point, strategy);
+        };
+        let (Self { structure, guide, .. }, trial) = (*self, TrialPoint::new(point.clone()));
+        let search = TrialSearch {
+            context,
+            structure,
+            guide,
+            start: point,
+            trial,
+            classes,
+            size: strategy.size,
+        };
+        match method {
+            Method::Cycle => Some(search.cancel_cycles(&lineage.arc_failures)),
+            _ => search.anneal_region(),
+        }
+    }
+
+    fn search_subproblem(
+        &self,
+        context: &mut dyn TaskContext,
+        lineage: &Lineage,
+        point: &WorkingPoint,
+        strategy: Strategy,
+    ) -> Option<Move> {
+        let columns = self.select_free_columns(lineage, point, strategy, context.get_random());
         columns.first()?;
         let subproblem = &match strategy.method {
             Method::Choice(_) => Subproblem::with_priced_slacks(point, columns),
@@ -123,6 +155,7 @@ impl NeighbourhoodSearch<'_> {
         let effort = strategy.method.get_effort(strategy.size, subproblem.problem.nonzero_count());
         let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.guide);
         let values = match strategy.method {
+            Method::Cycle | Method::Annealing => unreachable!("find_move runs these methods"),
             Method::SubMip => solve_sub_mip(context, subproblem, strategy)?,
             Method::Choice(method) => search_choices(context, subproblem, method, effort)?,
             Method::Dive => dive_near_start(context, subproblem, &create_relaxation(), effort)?,
@@ -157,15 +190,37 @@ impl NeighbourhoodSearch<'_> {
 
     fn select_free_columns(
         &self,
+        lineage: &Lineage,
         point: &WorkingPoint,
-        Strategy { selection, size, .. }: Strategy,
+        Strategy { method, selection, size, .. }: Strategy,
         random: &mut impl Rng,
     ) -> Vec<u32> {
         let targets = match selection {
             Selection::Region(classes) => {
                 let shape = *Shape::ALL.choose(random).expect("there is a shape");
                 let region = Region { shape, classes, size };
-                return select_columns(point, self.guide, self.structure, region, random);
+                let Self { guide, structure, .. } = self;
+                let is_follow_up =
+                    method == Method::SubMip && random.random_bool(FOLLOW_UP_PROBABILITY);
+                return match is_follow_up.then(|| lineage.changed_columns.pop()).flatten() {
+                    Some(column)
+                        if structure.has_row_in_classes(
+                            point.get_problem(),
+                            column as usize,
+                            classes,
+                        ) =>
+                    {
+                        select_columns_around(
+                            point,
+                            guide,
+                            structure,
+                            region,
+                            (column, None),
+                            random,
+                        )
+                    }
+                    _ => select_columns(point, guide, structure, region, random),
+                };
             }
             Selection::RelaxationDifference => vec![self.guide.get_values()],
             Selection::PopulationDifference => {

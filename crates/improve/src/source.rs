@@ -10,7 +10,7 @@ use std::{
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use shunter_lns::{Guide, RowStructure, WorkingPoint};
+use shunter_lns::{Guide, RowStructure, WorkingPoint, clear_cutoff_rows};
 use shunter_model::Problem;
 use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSource};
 
@@ -25,7 +25,7 @@ use crate::{
 /// While an exchange is expected, one task of the process keeps to attempts of this duration.
 const SHORT_ATTEMPT_SECONDS: f64 = 0.1;
 
-/// Half of the tasks keep to attempts of this share of the age of the source.
+/// Half of the tasks keep to attempts of this share of the age of the search.
 const MEDIUM_AGE_SHARE: f64 = 0.05;
 
 /// The source of [`TaskKind::Improve`] in one process.
@@ -44,15 +44,15 @@ pub struct ImproveSource {
     unusable_objective: AtomicU64,
     /// The running attempts that are limited to a short duration, to a medium one, and not at all.
     attempt_counts: [AtomicUsize; 3],
-    created_at: Instant,
 }
 
 impl ImproveSource {
     /// `problem` is the presolved problem.
     pub fn new(problem: &Problem, job: Arc<Job>) -> Self {
-        let structure = RowStructure::new(problem);
+        let problem = clear_cutoff_rows(problem);
+        let structure = RowStructure::new(&problem);
         Self {
-            problem: problem.clone(),
+            problem,
             job,
             main: ArcSwapOption::empty(),
             population: Population::new(),
@@ -62,7 +62,6 @@ impl ImproveSource {
             relaxation: Mutex::default(),
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
             attempt_counts: Default::default(),
-            created_at: Instant::now(),
         }
     }
 
@@ -192,8 +191,8 @@ impl TaskSource for ImproveSource {
             [.., long_count] if 2 * long_count > running_count => 1,
             _ => 2,
         };
-        let age_limit =
-            SHORT_ATTEMPT_SECONDS + MEDIUM_AGE_SHARE * self.created_at.elapsed().as_secs_f64();
+        let age_limit = SHORT_ATTEMPT_SECONDS
+            + MEDIUM_AGE_SHARE * main.get_strategies().get_age().as_secs_f64();
         self.attempt_counts[class].fetch_add(1, Relaxed);
         self.run_attempt(
             context,

@@ -102,6 +102,8 @@ pub(crate) struct StrategyStatistics {
     /// For each series, the records of the levels that were tried.
     records: Vec<Vec<Record>>,
     total_seconds: f64,
+    /// The age of the table that exported them.
+    age: Duration,
 }
 
 #[derive(Clone)]
@@ -111,7 +113,8 @@ pub(crate) struct StrategyTable {
     /// The attempts since [`Self::take_usage`].
     unreported: Vec<[Usage; LEVEL_COUNT]>,
     entry_count: usize,
-    created_at: Instant,
+    /// The time at which the table had the age of `statistics`.
+    updated_at: Instant,
 }
 
 impl StrategyTable {
@@ -121,7 +124,6 @@ impl StrategyTable {
             (Method::SubMip, Selection::PopulationDifference),
             (Method::Dive, Selection::RelaxationDifference),
             (Method::Dive, Selection::PopulationDifference),
-            (Method::Restart, Selection::RelaxationDifference),
         ];
         let mut add_series = |method, sets: Vec<ClassSet>| {
             series.extend(sets.into_iter().map(|set| (method, Selection::Region(set))));
@@ -133,6 +135,11 @@ impl StrategyTable {
             Method::Alternation,
             Vec::from_iter(structure.has_common_links().then_some(ClassSet::ALL)),
         );
+        let trial_sets = Vec::from_iter(structure.list_dive_class_sets().into_iter().take(2));
+        if structure.has_network() {
+            add_series(Method::Cycle, trial_sets.clone());
+        }
+        add_series(Method::Annealing, trial_sets);
         for method in CHOICE_METHODS {
             add_series(Method::Choice(method), Vec::from_iter(structure.get_choice_classes()));
         }
@@ -140,11 +147,12 @@ impl StrategyTable {
             statistics: StrategyStatistics {
                 records: vec![Vec::new(); series.len()],
                 total_seconds: 0.0,
+                age: Duration::ZERO,
             },
             unreported: vec![Default::default(); series.len()],
             series,
             entry_count: structure.get_entry_count(),
-            created_at: Instant::now(),
+            updated_at: Instant::now(),
         }
     }
 
@@ -158,7 +166,7 @@ impl StrategyTable {
     }
 
     pub fn get_age(&self) -> Duration {
-        self.created_at.elapsed()
+        self.statistics.age.saturating_add(self.updated_at.elapsed())
     }
 
     /// Returns the thread-seconds of all attempts.
@@ -235,8 +243,7 @@ impl StrategyTable {
             .clamp(ATTEMPT_SECONDS_LIMITS.0, ATTEMPT_SECONDS_LIMITS.1);
         let tried_count =
             records.iter().take_while(|record| record.usage.attempt_count > 0).count();
-        let sizes =
-            method.list_sizes(selection, self.entry_count).take(LEVEL_COUNT.min(tried_count + 1));
+        let sizes = method.list_sizes(self.entry_count).take(LEVEL_COUNT.min(tried_count + 1));
         let strategies = sizes.enumerate().map(move |(level, size)| {
             let expected_seconds = match level {
                 _ if level < tried_count => records[level].mean_seconds,
@@ -324,14 +331,23 @@ impl StrategyTable {
     }
 
     pub fn export_statistics(&self) -> StrategyStatistics {
-        self.statistics.clone()
+        StrategyStatistics { age: self.get_age(), ..self.statistics.clone() }
     }
 
     /// Ignores the `statistics` of a table with other series.
     pub fn import_statistics(&mut self, statistics: StrategyStatistics) {
         if statistics.records.len() == self.series.len() {
-            self.statistics = statistics;
+            (self.statistics, self.updated_at) = (statistics, Instant::now());
         }
+    }
+
+    /// Imports stored `statistics` if they cover more attempts than the own ones. Returns whether they do.
+    pub fn restore_statistics(&mut self, statistics: StrategyStatistics) -> bool {
+        let is_newer = statistics.total_seconds >= self.statistics.total_seconds;
+        if is_newer {
+            self.import_statistics(statistics);
+        }
+        is_newer
     }
 }
 

@@ -59,5 +59,5 @@ pub fn select_difference(
         !is_binary && list_short_rows(column).all(|row| open_rows.contains(&row))
     };
     columns.extend(neighbours.copied().filter(is_enclosed));
-    structure.add_auxiliary_columns(problem, columns)
+    structure.add_auxiliary_columns(point, columns)
 }

@@ -4,9 +4,9 @@
 //! A search on either side alone keeps every link that the other side uses. A virtual switch in the row
 //! lets one side drop the link, and pays the other side for giving it up.
 
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::Problem;
 
-use crate::{ClassSet, RowStructure};
+use crate::{ClassSet, RowStructure, cutoff_rows::copy_columns};
 
 /// One further binary column for each link row that a binary column relaxes.
 pub struct VirtualSwitches {
@@ -36,12 +36,7 @@ impl VirtualSwitches {
 
     /// Returns `problem`, which may have further rows, with the switches as its last columns.
     pub fn extend_problem(&self, problem: &Problem, cost: f64) -> Problem {
-        let mut builder = ProblemBuilder::default();
-        builder.objective_offset = problem.objective_offset;
-        for column in 0..problem.column_count() {
-            let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
-            builder.add_column(problem.objective[column], lower, upper, problem.is_integer[column]);
-        }
+        let mut builder = copy_columns(problem);
         let mut entries = self.entries.iter().peekable();
         for row in 0..problem.row_count() {
             let switch = entries

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use shunter_model::Problem;
 
-use crate::RowStructure;
+use crate::{RowStructure, point::is_slack_candidate};
 
 /// An approximate solution of the relaxation. Nothing relies on its accuracy.
 pub struct Guide {
@@ -29,8 +29,11 @@ impl Guide {
             problem.objective[column] - entries.map(|(row, value)| duals[row] * value).sum::<f64>()
         };
         let reduced_costs: Vec<_> = (0..problem.column_count()).map(get_reduced_cost).collect();
-        let total: f64 = reduced_costs.iter().map(|cost| cost.abs()).sum();
-        let price_scale = total / reduced_costs.len().max(1) as f64 + 1e-9;
+        // The penalty of a soft constraint is not typical.
+        let columns =
+            (0..problem.column_count()).filter(|&column| !is_slack_candidate(problem, column));
+        let total: f64 = columns.clone().map(|column| reduced_costs[column].abs()).sum();
+        let price_scale = total / columns.count().max(1) as f64 + 1e-9;
         Self {
             focus_columns: 0..0,
             objective: Some(problem.compute_objective(&values)),

@@ -10,11 +10,13 @@
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
 mod closure;
+mod cutoff_rows;
 mod difference;
 mod elastic;
 mod fusion;
 mod guide;
 mod merging;
+mod network;
 mod parts;
 mod point;
 mod relaxation;
@@ -22,15 +24,19 @@ mod selection;
 
 mod structure;
 mod subproblem;
+mod trial;
 
+pub use cutoff_rows::clear_cutoff_rows;
 pub use difference::select_difference;
 pub use elastic::VirtualSwitches;
 pub use fusion::{Fusion, find_fusion_move, rebase_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;
+pub use network::{ResidualArc, ResidualNetwork};
 pub use point::{Move, WorkingPoint};
 pub use relaxation::GuidedRelaxation;
-pub use selection::{Region, Shape, select_columns};
+pub use selection::{Region, Shape, select_columns, select_columns_around};
+pub use trial::{TrialPoint, Violation};
 
 pub use structure::{ClassSet, RowStructure};
 pub use subproblem::{Subproblem, get_work_limit};

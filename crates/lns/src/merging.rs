@@ -81,15 +81,13 @@ impl MoveMerger {
 
     /// Returns the latest part that changed a column or row which `step` would violate.
     fn find_conflict(&self, step: &Move, reverted: &BTreeSet<u64>) -> Option<u64> {
-        let (point, problem) = (&self.point, &self.point.problem);
+        let point = &self.point;
         let is_candidate =
             |serial: &&u64| self.history.contains_key(serial) && !reverted.contains(serial);
         let broken_columns = step.0.iter().filter(|&&(column, change)| {
             let column = column as usize;
-            let value = point.values[column] + change;
-            !point.is_slack(column)
-                && (value < problem.column_lower[column] - TOLERANCE
-                    || value > problem.column_upper[column] + TOLERANCE)
+
+            !point.is_slack(column) && point.measure_bound_violation(column, change) > TOLERANCE
         });
         let serials = broken_columns.filter_map(|(column, _)| self.column_serials.get(column));
         let serial = serials.filter(is_candidate).max().or_else(|| {

@@ -29,7 +29,7 @@ impl Move {
 pub(crate) struct RowFit {
     pub violation: f64,
     /// The slack column of the row, and its cheapest value.
-    slack: Option<(usize, f64)>,
+    pub slack: Option<(usize, f64)>,
 }
 
 #[derive(Clone)]
@@ -154,19 +154,27 @@ impl WorkingPoint {
 
     /// Continues from `values`, as [`Self::new`] would. Only the rows of changed columns are visited.
     pub fn set_values(&mut self, values: &[f64]) {
-        let (problem, mut rows) = (&self.problem, Vec::new());
-        for (column, (current, &value)) in self.values.iter_mut().zip(values).enumerate() {
-            if *current != value {
-                *current = project_value(problem, column, value);
-                rows.extend(problem.get_column(column).iter().map(|(row, _)| row));
-            }
+        let changes =
+            values.iter().enumerate().filter(|&(column, &value)| self.values[column] != value);
+        let project_change =
+            |(column, &value)| (column, project_value(&self.problem, column, value));
+        self.assign_values(changes.map(project_change).collect());
+        self.objective = self.problem.compute_objective(&self.values);
+    }
+
+    /// Sets the `(column, value)` pairs in order, without any check. Returns their rows.
+    pub(crate) fn assign_values(&mut self, values: Vec<(usize, f64)>) -> Vec<usize> {
+        let mut rows = Vec::new();
+        for (column, value) in values {
+            let previous = std::mem::replace(&mut self.values[column], value);
+            self.objective += self.problem.objective[column] * (value - previous);
+            rows.extend(self.problem.get_column(column).iter().map(|(row, _)| row));
         }
         rows.sort_unstable();
         rows.dedup();
-        rows.into_iter().for_each(|row| self.refresh_row(row));
-        self.objective = self.problem.compute_objective(&self.values);
-
+        rows.iter().for_each(|&row| self.refresh_row(row));
         self.version += 1;
+        rows
     }
 
     fn apply_part(&mut self, part: &Move) -> Option<f64> {
@@ -243,6 +251,12 @@ impl WorkingPoint {
         let value = if value.is_finite() { value } else { self.values[column] };
         let violation = self.measure_violation(row, rest + coefficient * value);
         RowFit { violation, slack: Some((column, value)) }
+    }
+
+    /// Returns by how much `column` would be outside its bounds after `change`.
+    pub(crate) fn measure_bound_violation(&self, column: usize, change: f64) -> f64 {
+        let (problem, value) = (&self.problem, self.values[column] + change);
+        (problem.column_lower[column] - value).max(value - problem.column_upper[column]).max(0.0)
     }
 
     pub(crate) fn measure_violation(&self, row: usize, activity: f64) -> f64 {

@@ -15,7 +15,7 @@ use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 /// For the first seed, and for each further one.
 const MAX_SAMPLE_COUNTS: (f64, f64) = (3000.0, 11.0);
 /// The probability that a neighbourhood admits columns of any reduced cost.
-const UNPRICED_PROBABILITY: f64 = 0.15;
+const UNPRICED_PROBABILITY: f64 = 0.35;
 const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
 
@@ -29,7 +29,8 @@ pub enum Shape {
 }
 
 impl Shape {
-    pub const ALL: [Self; 2] = [Self::Paths, Self::Disagreement];
+    /// To draw from. Paths gain about 1.5 times as fast.
+    pub const ALL: [Self; 3] = [Self::Paths, Self::Paths, Self::Disagreement];
 }
 
 /// What kind of neighbourhood to select.
@@ -66,6 +67,30 @@ pub fn select_columns(
     region: Region,
     random: &mut impl Rng,
 ) -> Vec<u32> {
+    grow_region(point, guide, structure, region, None, random)
+}
+
+/// As [`select_columns`], for a region around the column of `seed`. Its row, if any, is crossed whatever
+/// its class.
+pub fn select_columns_around(
+    point: &WorkingPoint,
+    guide: &Guide,
+    structure: &RowStructure,
+    region: Region,
+    seed: (u32, Option<usize>),
+    random: &mut impl Rng,
+) -> Vec<u32> {
+    grow_region(point, guide, structure, region, Some(seed), random)
+}
+
+fn grow_region(
+    point: &WorkingPoint,
+    guide: &Guide,
+    structure: &RowStructure,
+    region: Region,
+    seed: Option<(u32, Option<usize>)>,
+    random: &mut impl Rng,
+) -> Vec<u32> {
     let target_size = region.size;
     let is_repairing = !point.violated_rows.is_empty();
     let mut growth = Growth {
@@ -86,9 +111,15 @@ pub fn select_columns(
         size: 0,
     };
     // A search that runs out of columns, as in a model with small blocks, gets further seeds.
-    for _ in 0..(target_size / 16).min(point.values.len() / 2) + 1 {
+    for index in 0..(target_size / 16).min(point.values.len() / 2) + 1 {
         let previous_size = growth.size;
-        growth.add_seed();
+        match seed {
+            Some((column, row)) => {
+                growth.cross_column(column as usize, 0.0);
+                row.inspect(|&row| growth.start_at_row(row));
+            }
+            None => growth.add_seed(index == 0),
+        }
         while growth.size < target_size
             && let Some(Reverse((distance, column))) = growth.queue.pop()
         {
@@ -96,6 +127,7 @@ pub fn select_columns(
         }
         // Independent components of a useful size are easier one at a time.
         if growth.size >= target_size
+            || seed.is_some()
             || (!is_repairing
                 && growth.size - previous_size >= MIN_COMPONENT_SIZE.max(target_size / 64))
         {
@@ -103,35 +135,28 @@ pub fn select_columns(
         }
     }
     structure.add_auxiliary_columns(
-        &point.problem,
+        point,
         growth.free_columns.ones().map(|column| column as u32).collect(),
     )
 }
 
 impl<R: Rng> Growth<'_, R> {
-    fn add_seed(&mut self) {
+    fn add_seed(&mut self, is_first: bool) {
         let problem = &self.point.problem;
         let violated_rows = &self.point.violated_rows;
         if !violated_rows.is_empty() {
             let start = self.random.random_range(0..problem.row_count() as u32);
             let row = violated_rows.range(start..).next().or(violated_rows.first());
             let row = *row.expect("a row is violated") as usize;
-            // Of a long row, a random part is enough to start from.
-            self.open_rows.insert(row);
-            let columns = problem.get_row(row).indices;
-            let share =
-                (self.structure.max_row_length as f64 / columns.len().max(1) as f64).min(1.0);
-            for &column in columns {
-                if self.random.random_bool(share) {
-                    self.visit_column(column as usize, 0.0);
-                }
-            }
-            return;
+            return self.start_at_row(row);
         }
-        let used_columns =
-            self.guide.focus_columns.clone().filter(|&column| self.point.values[column] != 0.0);
-        if self.random.random_bool(FOCUS_PROBABILITY)
-            && let Some(column) = used_columns.choose(self.random)
+        let focus_columns =
+            self.guide.focus_columns.clone().chain(self.structure.is_penalty.ones());
+        let is_excessive =
+            |&column: &usize| self.point.values[column] > self.guide.values[column] + 0.01;
+        if is_first
+            && self.random.random_bool(FOCUS_PROBABILITY)
+            && let Some(column) = focus_columns.filter(is_excessive).choose(self.random)
         {
             // Its row may be in none of the classes that the search crosses.
             for (other, _) in
@@ -141,7 +166,9 @@ impl<R: Rng> Growth<'_, R> {
                     self.visit_column(other, 0.0);
                 }
             }
-            return;
+            if !self.queue.is_empty() {
+                return;
+            }
         }
         // The best of a sample leans toward the parts that lose most against the relaxation.
         let max_count = if self.size == 0 { MAX_SAMPLE_COUNTS.0 } else { MAX_SAMPLE_COUNTS.1 };
@@ -159,9 +186,20 @@ impl<R: Rng> Growth<'_, R> {
         self.cross_column(best.1, 0.0);
     }
 
+    /// Of a long `row`, a random part is enough to start from.
+    fn start_at_row(&mut self, row: usize) {
+        self.open_rows.insert(row);
+        let columns = self.point.problem.get_row(row).indices;
+        let share = (self.structure.max_row_length as f64 / columns.len().max(1) as f64).min(1.0);
+        for &column in columns {
+            if self.random.random_bool(share) {
+                self.visit_column(column as usize, 0.0);
+            }
+        }
+    }
+
     fn has_crossed_row(&self, column: usize) -> bool {
-        let mut entries = self.point.problem.get_column(column).iter();
-        entries.any(|(row, _)| self.structure.is_in_classes(row, self.region.classes))
+        self.structure.has_row_in_classes(&self.point.problem, column, self.region.classes)
     }
 
     fn is_used(&self, column: usize) -> bool {
@@ -191,7 +229,10 @@ impl<R: Rng> Growth<'_, R> {
         let (problem, guide) = (&self.point.problem, self.guide);
         let is_used = self.is_used(column);
         let price = if is_used { 0.0 } else { guide.reduced_costs[column].max(0.0) };
-        if price > self.price_limit {
+        if price > self.price_limit
+            || (!is_used
+                && (self.structure.is_penalty[column] || self.is_permanently_blocked(column)))
+        {
             return;
         }
         if !is_used && !self.free_columns.contains(column) && self.is_unblocked(column) {
@@ -217,6 +258,27 @@ impl<R: Rng> Growth<'_, R> {
             point.measure_violation(row, point.activities[row] + value) <= TOLERANCE
                 || self.open_rows.contains(row)
                 || !self.structure.is_in_classes(row, self.region.classes)
+        })
+    }
+
+    /// Returns whether a unit increase of `column` violates a short row that no reachable column relieves.
+    fn is_permanently_blocked(&self, column: usize) -> bool {
+        let (point, problem) = (self.point, &self.point.problem);
+        problem.get_column(column).iter().any(|(row, value)| {
+            let can_relieve = |(other, coefficient): (usize, f64)| {
+                let bounds = if value * coefficient > 0.0 {
+                    &problem.column_lower
+                } else {
+                    &problem.column_upper
+                };
+                point.values[other] != bounds[other]
+                    && !self.structure.is_penalty[other]
+                    && (problem.get_column(other).len() == 1 || self.has_crossed_row(other))
+            };
+            !self.structure.is_in_classes(row, self.region.classes)
+                && self.structure.is_in_classes(row, ClassSet::ALL)
+                && point.measure_violation(row, point.activities[row] + value) > TOLERANCE
+                && !problem.get_row(row).iter().any(can_relieve)
         })
     }
 

@@ -4,11 +4,12 @@
 //! qualifications. Each uses its own kind of row, so a search through some classes of rows stays
 //! inside a submodel, where a neighbourhood of a given size reaches much further.
 
+use fixedbitset::FixedBitSet;
 use petgraph::unionfind::UnionFind;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::Problem;
 
-use crate::point::is_slack_candidate;
+use crate::{WorkingPoint, point::is_slack_candidate};
 
 const CLASS_COUNT: u8 = 4;
 const CHOICE_ROWS: u8 = 1;
@@ -17,10 +18,12 @@ const FLOW_ROWS: u8 = 4;
 const LINK_ROWS: u8 = 8;
 const MAX_AUXILIARY_GROUP_SIZE: usize = 8;
 const MAX_AUXILIARY_COUNT_PER_ROW: usize = 32;
+/// A penalty column costs this multiple of a mean cost, to offset the largest coefficient of its row.
+const MIN_PENALTY_RATIO: f64 = 100.0;
 
 /// A set of row classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ClassSet(u8);
+pub struct ClassSet(pub u8);
 
 impl ClassSet {
     pub(crate) const LINKS: Self = Self(LINK_ROWS);
@@ -30,6 +33,12 @@ impl ClassSet {
 pub struct RowStructure {
     /// The bit of each row's class, or 0 for a row so long that it links the whole model.
     class_bits: Vec<u8>,
+    /// By row, whether it is a flow row whose coefficients have one magnitude.
+    is_node: Vec<bool>,
+    /// The indices of those rows.
+    pub(crate) node_rows: Vec<usize>,
+    /// See [`find_penalty_columns`].
+    pub(crate) is_penalty: FixedBitSet,
     pub(crate) max_row_length: usize,
     pub(crate) entry_count: usize,
     /// See [`find_auxiliary_columns`].
@@ -60,12 +69,28 @@ impl RowStructure {
                 false => LINK_ROWS,
             }
         };
-        let class_bits = (0..problem.row_count()).map(classify_row).collect();
+        let class_bits: Vec<_> = (0..problem.row_count()).map(classify_row).collect();
+        let is_node = |row: usize| {
+            let values = problem.get_row(row).values;
+            class_bits[row] == FLOW_ROWS
+                && values.iter().all(|value| value.abs() == values[0].abs())
+        };
+        let is_node: Vec<_> = (0..problem.row_count()).map(is_node).collect();
+        let node_rows = (0..problem.row_count()).filter(|&row| is_node[row]).collect();
         let auxiliary_columns = find_auxiliary_columns(problem, max_row_length);
-        Self { class_bits, max_row_length, entry_count: problem.nonzero_count(), auxiliary_columns }
+        Self {
+            class_bits,
+            is_node,
+            node_rows,
+            is_penalty: find_penalty_columns(problem),
+            max_row_length,
+            entry_count: problem.nonzero_count(),
+            auxiliary_columns,
+        }
     }
 
-    /// Returns the sets worth searching: each common class alone, all but one class, and all.
+    /// Returns the sets worth searching: each common class alone, all but one class, and all. Among
+    /// three or more classes, the capacity rows alone connect too little.
     pub fn list_class_sets(&self) -> Vec<ClassSet> {
         let bits = (0..CLASS_COUNT).map(|class| 1 << class);
         let bits: Vec<u8> = bits.filter(|&bit| self.is_common(bit)).collect();
@@ -73,7 +98,12 @@ impl RowStructure {
         let partial_sets =
             bits.iter().flat_map(|&bit| [bit, all & !bit]).take(if bits.len() > 2 { 8 } else { 0 });
         let single_sets = bits.iter().copied().filter(|_| bits.len() == 2);
-        partial_sets.chain(single_sets).chain([all]).map(ClassSet).collect()
+        partial_sets
+            .filter(|&set| set != CAPACITY_ROWS)
+            .chain(single_sets)
+            .chain([all])
+            .map(ClassSet)
+            .collect()
     }
 
     /// Returns the sets worth a dive: all classes, and those without the links and the choices.
@@ -92,6 +122,20 @@ impl RowStructure {
         self.is_common(CHOICE_ROWS).then_some(ClassSet(CHOICE_ROWS))
     }
 
+    pub fn has_network(&self) -> bool {
+        self.is_common(FLOW_ROWS) && !self.node_rows.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn is_node(&self, row: usize) -> bool {
+        self.is_node[row]
+    }
+
+    /// Returns whether all short rows of `column` are flow rows, as for the vehicles that wait at a station.
+    pub(crate) fn is_stock(&self, problem: &Problem, column: usize) -> bool {
+        problem.get_column(column).iter().all(|(row, _)| self.class_bits[row] & !FLOW_ROWS == 0)
+    }
+
     pub fn has_common_links(&self) -> bool {
         self.is_common(LINK_ROWS)
     }
@@ -100,12 +144,14 @@ impl RowStructure {
         self.entry_count
     }
 
-    /// Returns, in ascending order, `columns` and the auxiliary columns of their rows.
+    /// Returns, in ascending order, `columns` and the auxiliary columns of their rows. The penalty columns
+    /// stay fixed if `point` is feasible and uses none of them.
     pub(crate) fn add_auxiliary_columns(
         &self,
-        problem: &Problem,
+        point: &WorkingPoint,
         mut columns: Vec<u32>,
     ) -> Vec<u32> {
+        let problem = &point.problem;
         let list_rows = |&column: &u32| problem.get_column(column as usize).indices;
         let rows: FxHashSet<_> = columns.iter().flat_map(list_rows).collect();
         for row in rows.into_iter().map(|&row| row as usize) {
@@ -113,7 +159,17 @@ impl RowStructure {
         }
         columns.sort_unstable();
         columns.dedup();
+        let is_used_penalty = |column: usize| {
+            self.is_penalty[column] && point.values[column] > problem.column_lower[column]
+        };
+        if point.is_feasible() && !columns.iter().any(|&column| is_used_penalty(column as usize)) {
+            columns.retain(|&column| !self.is_penalty[column as usize]);
+        }
         columns
+    }
+
+    pub fn has_row_in_classes(&self, problem: &Problem, column: usize, classes: ClassSet) -> bool {
+        problem.get_column(column).iter().any(|(row, _)| self.is_in_classes(row, classes))
     }
 
     fn is_common(&self, bit: u8) -> bool {
@@ -125,6 +181,27 @@ impl RowStructure {
     pub(crate) fn is_in_classes(&self, row: usize, classes: ClassSet) -> bool {
         self.class_bits[row] & classes.0 != 0
     }
+}
+
+/// Returns the columns with one entry and a prohibitive cost, which make a row a soft constraint.
+fn find_penalty_columns(problem: &Problem) -> FixedBitSet {
+    let (singletons, others): (Vec<_>, Vec<_>) = (0..problem.column_count())
+        .filter(|&column| problem.objective[column] != 0.0)
+        .partition(|&column| problem.get_column(column).len() == 1);
+    let mean_cost = others.iter().map(|&column| problem.objective[column].abs()).sum::<f64>()
+        / others.len() as f64;
+    let find_largest = |row| {
+        problem.get_row(row).values.iter().fold(0.0, |largest, value| value.abs().max(largest))
+    };
+    let largest_values: Vec<_> = (0..problem.row_count()).map(find_largest).collect();
+    let mut is_penalty = FixedBitSet::with_capacity(problem.column_count());
+    is_penalty.extend(singletons.into_iter().filter(|&column| {
+        problem.get_column(column).iter().all(|(row, value)| {
+            problem.objective[column] * largest_values[row]
+                > MIN_PENALTY_RATIO * mean_cost * value.abs()
+        })
+    }));
+    is_penalty
 }
 
 /// Returns, by row, the columns that are free whenever another column of the row is: those with no other

@@ -1,9 +1,10 @@
 //! A neighbourhood as a problem of its own.
 
+use rand::Rng;
 use rustc_hash::FxHashMap;
 use shunter_model::{Problem, ProblemBuilder};
 
-use crate::{Move, WorkingPoint, point::TOLERANCE};
+use crate::{Move, Violation, WorkingPoint, point::TOLERANCE};
 
 /// The work of a sub-MIP for each matrix entry, at 1,000 entries.
 const WORK_PER_ENTRY: f64 = 40.0;
@@ -11,6 +12,9 @@ const WORK_PER_ENTRY: f64 = 40.0;
 const MIN_PRICED_ROW_LENGTH: usize = 50;
 /// The price of a row rises over twice this many unit changes of a large coefficient.
 const SMOOTHED_CHANGE_COUNT: f64 = 2.0;
+
+const MAX_PERTURBED_RANGE: f64 = 30.0;
+const GENERAL_INTEGER_NOISE_SHARE: f64 = 0.3;
 
 /// Returns the work limit of a sub-MIP with `size` matrix entries, in estimated microseconds.
 pub fn get_work_limit(size: usize) -> f64 {
@@ -26,22 +30,44 @@ pub struct Subproblem {
     pub start_values: Vec<f64>,
 }
 
+/// What a [`Subproblem`] makes of the violations of its point.
+#[derive(Clone, Copy)]
+enum Violations {
+    Elastic { penalty: f64 },
+    AllowedExcept(Option<Violation>),
+}
+
+impl Violations {
+    fn is_allowed(self, violation: Violation) -> bool {
+        matches!(self, Self::AllowedExcept(exception) if exception != Some(violation))
+    }
+}
+
 impl Subproblem {
     /// `penalty` is the cost of a violation that equals the row's largest free coefficient.
     pub fn new(point: &WorkingPoint, columns: Vec<u32>, penalty: f64) -> Self {
-        Self::build_problem(point, columns, penalty, false)
+        Self::build_problem(point, columns, Violations::Elastic { penalty }, false)
     }
 
     /// As [`Self::new`] for a feasible `point`, but a long row with a slack column, such as working hours
     /// with overtime, becomes a cost. [`WorkingPoint::apply_move`] fits that column to the move.
     pub fn with_priced_slacks(point: &WorkingPoint, columns: Vec<u32>) -> Self {
-        Self::build_problem(point, columns, 0.0, true)
+        Self::build_problem(point, columns, Violations::Elastic { penalty: 0.0 }, true)
+    }
+
+    /// Returns a problem whose solutions remove `violation`, and increase no other violation of `point`.
+    pub fn for_repair(
+        point: &WorkingPoint,
+        columns: Vec<u32>,
+        violation: Option<Violation>,
+    ) -> Self {
+        Self::build_problem(point, columns, Violations::AllowedExcept(violation), false)
     }
 
     fn build_problem(
         point: &WorkingPoint,
         mut columns: Vec<u32>,
-        penalty: f64,
+        violations: Violations,
         prices_slacks: bool,
     ) -> Self {
         let (model, mut builder) = (&point.problem, ProblemBuilder::default());
@@ -59,12 +85,16 @@ impl Subproblem {
         let mut matrix_entries = Vec::new();
         for (index, (&column, &start_value)) in columns.iter().zip(&start_values).enumerate() {
             let column = column as usize;
-            let (lower, upper) = (model.column_lower[column], model.column_upper[column]);
+            let (mut lower, mut upper) = (model.column_lower[column], model.column_upper[column]);
+            if violations.is_allowed(Violation::Bound(column)) {
+                (lower, upper) = (lower.min(start_value), upper.max(start_value));
+            }
             let mut cost = model.objective[column];
             for (row, value) in model.get_column(column).iter() {
-                match get_price(row) {
-                    Some(price) => cost -= price * value,
-                    None => matrix_entries.push((row as u32, index as u32, value)),
+                let price = get_price(row);
+                cost -= price.map_or(0.0, |price| price.value * value);
+                if price.is_none_or(|price| price.keeps_row) {
+                    matrix_entries.push((row as u32, index as u32, value));
                 }
             }
             builder.add_column(cost, lower, upper, model.is_integer[column]);
@@ -80,14 +110,20 @@ impl Subproblem {
             let activity = point.activities[row];
             let free_activity: f64 =
                 entries.iter().map(|&(index, value)| value * start_values[index]).sum();
-            let (lower, upper) = (model.row_lower[row], model.row_upper[row]);
+            let (mut lower, mut upper) = (model.row_lower[row], model.row_upper[row]);
+            if let Some(slack) = point.get_slack_column(row).filter(|_| get_price(row).is_some()) {
+                let [first, second] = [&model.column_lower, &model.column_upper].map(|bounds| {
+                    model.get_column(slack).values[0] * (point.values[slack] - bounds[slack])
+                });
+                (lower, upper) = (lower + first.min(second), upper + first.max(second));
+            }
             let shortfall = activity.max(lower).min(upper) - activity;
             // Integer rows are checked exactly, so a side must not exclude the start by rounding.
             let shift_side = |side: f64| free_activity + (side - activity);
             let (mut lower, mut upper) = (shift_side(lower), shift_side(upper));
-            if shortfall.abs() <= TOLERANCE {
+            if shortfall.abs() <= TOLERANCE || violations.is_allowed(Violation::Row(row)) {
                 (lower, upper) = (lower.min(free_activity), upper.max(free_activity));
-            } else {
+            } else if let Violations::Elastic { penalty } = violations {
                 let scale = entries.iter().fold(0.0, |largest, entry| entry.1.abs().max(largest));
                 // Even a tiny violation is worth a share of the penalty.
                 let cost = penalty / scale.min(10.0 * shortfall.abs());
@@ -100,6 +136,23 @@ impl Subproblem {
             builder.add_row(lower, upper, entries.iter().copied());
         }
         Self { problem: builder.build(), columns, rows: row_indices, start_values }
+    }
+
+    /// Adds logistic noise of `scale` to the cost of each binary column, and less to that of each other
+    /// integer column with a small range. The objective of the start remains 0.
+    pub fn perturb_costs(&mut self, scale: f64, random: &mut impl Rng) {
+        let (mut objective, problem) = (self.problem.objective.to_vec(), &mut self.problem);
+        for (column, start_value) in self.start_values.iter().enumerate() {
+            let range = problem.column_upper[column] - problem.column_lower[column];
+            if problem.is_integer[column] && range <= MAX_PERTURBED_RANGE {
+                let quantile: f64 = random.random_range(1e-6..1.0);
+                let share = if range > 1.0 { GENERAL_INTEGER_NOISE_SHARE } else { 1.0 };
+                let noise = share * scale * (quantile / (1.0 - quantile)).ln();
+                objective[column] += noise;
+                problem.objective_offset -= noise * start_value;
+            }
+        }
+        problem.objective = objective.into();
     }
 
     /// Returns the median cost of the integer columns that the start uses, among those with a cost.
@@ -146,9 +199,18 @@ impl Subproblem {
     }
 }
 
+/// The cost that replaces the slack column of a row.
+#[derive(Clone, Copy)]
+struct RowPrice {
+    value: f64,
+    /// Whether the row remains, with the range of the slack added to its sides.
+    keeps_row: bool,
+}
+
 /// Returns the marginal cost of `row`, if it is long and its slack `column` can always make up for
 /// the others. Near the activity at which the slack starts to cost, the price is a mean of both sides.
-fn find_row_price(point: &WorkingPoint, row: usize, column: usize) -> Option<f64> {
+/// An equation with a surplus column has an exact price, and becomes a covering row.
+fn find_row_price(point: &WorkingPoint, row: usize, column: usize) -> Option<RowPrice> {
     let (problem, entries) = (&point.problem, point.problem.get_row(row));
     let coefficient = problem.get_column(column).values[0];
     let (side, other_side) = match coefficient < 0.0 {
@@ -156,6 +218,11 @@ fn find_row_price(point: &WorkingPoint, row: usize, column: usize) -> Option<f64
         false => (problem.row_lower[row], problem.row_upper[row]),
     };
     let others = entries.iter().take(MIN_PRICED_ROW_LENGTH).filter(|entry| entry.0 != column);
+    if side == other_side && side * coefficient < 0.0 && !problem.is_integer[column] {
+        return Some(RowPrice { value: problem.objective[column] / coefficient, keeps_row: true });
+    }
+    let largest_cost =
+        others.clone().fold(0.0, |largest, entry| problem.objective[entry.0].abs().max(largest));
     let largest = others.fold(0.0, |largest, entry| entry.1.abs().max(largest));
     let width = SMOOTHED_CHANGE_COUNT * largest / coefficient.abs();
     let needed = point.values[column] + (side - point.activities[row]) / coefficient;
@@ -164,5 +231,9 @@ fn find_row_price(point: &WorkingPoint, row: usize, column: usize) -> Option<f64
         && problem.objective[column] >= 0.0
         && problem.column_upper[column] > needed + width
         && (other_side.is_infinite() || share == 1.0);
-    is_priced.then(|| share * problem.objective[column] / coefficient)
+    let value = share * problem.objective[column] / coefficient;
+    // A penalty above the costs of the columns acts as a constraint.
+    let is_moderate =
+        share == 1.0 || problem.objective[column] * largest <= largest_cost * coefficient.abs();
+    (is_priced && is_moderate).then_some(RowPrice { value, keeps_row: false })
 }

@@ -214,19 +214,22 @@ impl<'a> SubMipSearch<'a> {
                 None => settings,
             };
         }
+        let is_quick = self.sub_mip.effort == SubMipEffort::Quick;
         Settings {
             limits_cut_work: true,
-            cut_round_limit: parent_settings.cut_round_limit.min(5),
+            cut_round_limit: parent_settings.cut_round_limit.min(if is_quick { 1 } else { 5 }),
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,
             searches_neighbourhoods: self.sub_mip.start.is_some(),
-            heuristic_share: if self.sub_mip.start.is_some() {
+            heuristic_share: if is_quick {
+                0.1
+            } else if self.sub_mip.start.is_some() {
                 1.0
             } else {
                 parent_settings.heuristic_share
             },
-            plunge_gap_fraction: 0.5,
+            plunge_gap_fraction: if is_quick { 1.0 } else { 0.5 },
             sub_mip_depth: parent_settings.sub_mip_depth + 1,
             ..parent_settings.clone()
         }

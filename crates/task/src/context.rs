@@ -56,6 +56,8 @@ pub trait TaskContext {
 /// What a sub-MIP is tuned for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SubMipEffort {
+    /// As `Solutions`, with one round of cuts, few heuristics and a depth-first search.
+    Quick,
     /// Fast presolve, few cuts and little strong branching.
     Solutions,
     /// The settings of a whole job.

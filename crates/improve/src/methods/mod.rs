@@ -1,19 +1,22 @@
 //! The methods that search a neighbourhood. Each returns a feasible point of the subproblem.
 
+mod annealing;
 mod choice;
+mod cycle;
 mod dive;
 mod sub_mip;
+mod trial;
 
 use shunter_heuristics::ChoiceMethod;
 use shunter_model::Problem;
 
 pub(crate) use self::{
     choice::search_choices,
+    cycle::ArcFailures,
     dive::{dive_near_start, find_dive_point},
     sub_mip::solve_sub_mip,
+    trial::TrialSearch,
 };
-
-use crate::strategy::Selection;
 
 const FIRST_CHOICE_SIZE: usize = 40_000;
 /// The largest size is about this multiple of the whole problem.
@@ -30,10 +33,14 @@ pub(crate) enum Method {
     Restart,
     /// A nested search that may violate link rows at a rising price.
     Alternation,
+    /// Negative cycles of a flow network, with local repairs.
+    Cycle,
+    /// Sub-MIPs with random costs that fall to zero.
+    Annealing,
 }
 
 impl Method {
-    pub const FAMILY_COUNT: usize = 5;
+    pub const FAMILY_COUNT: usize = 7;
 
     pub fn get_family_index(self) -> usize {
         match self {
@@ -42,6 +49,8 @@ impl Method {
             Self::Dive => 2,
             Self::Restart => 3,
             Self::Alternation => 4,
+            Self::Cycle => 5,
+            Self::Annealing => 6,
         }
     }
 
@@ -54,6 +63,7 @@ impl Method {
         size as f64
             * match self {
                 Self::SubMip | Self::Choice(_) => 1e-6,
+                Self::Cycle | Self::Annealing => 2e-4,
                 Self::Dive => 1e-5,
                 Self::Restart => 2e-5,
                 Self::Alternation => 1e-4,
@@ -64,21 +74,18 @@ impl Method {
         match self {
             Self::SubMip | Self::Choice(_) => 2,
             Self::Dive | Self::Restart | Self::Alternation => 4,
+            Self::Cycle | Self::Annealing => 2,
         }
     }
 
     /// Returns the ascending sizes, in matrix entries, for a problem that has `entry_count`.
-    pub fn list_sizes(
-        self,
-        selection: Selection,
-        entry_count: usize,
-    ) -> impl Iterator<Item = usize> {
+    pub fn list_sizes(self, entry_count: usize) -> impl Iterator<Item = usize> {
         let first_size = match self {
             Self::SubMip => 1000,
             Self::Choice(_) => FIRST_CHOICE_SIZE,
+            Self::Cycle => 800,
+            Self::Annealing => 1200,
             Self::Dive => 12_000,
-            // A part of this difference holds few of its cycles.
-            Self::Restart if selection == Selection::RelaxationDifference => entry_count / 2 + 1,
             Self::Restart | Self::Alternation => 48_000,
         };
         let get_next = move |&size: &usize| {

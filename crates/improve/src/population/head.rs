@@ -97,6 +97,11 @@ impl GroupHead {
         }
     }
 
+    /// Continues a challenger of an earlier run.
+    pub fn resume_challenger(&mut self, update: &mut Update, point: WorkingPoint) {
+        self.start_challenger(update, point, CHALLENGER_SHARE, false);
+    }
+
     fn add_candidate(&mut self, update: &mut Update, point: WorkingPoint) {
         let (objective, current) = (point.get_objective(), update.main.get_point());
         tracing::debug!(objective, main_objective = current.get_objective(), "candidate");

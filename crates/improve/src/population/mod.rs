@@ -4,6 +4,7 @@
 //! Processes form groups by their index. The first of a group is its head, which selects the challenger
 //! and merges the moves that all members find on it.
 
+mod archive;
 mod challenger;
 mod head;
 mod member;
@@ -22,7 +23,7 @@ use shunter_model::Problem;
 use shunter_task::{Assignment, Job, Recipient};
 
 pub(crate) use self::challenger::{Challenger, ChallengerTerms, project_objective};
-use self::{head::GroupHead, member::GroupMember};
+use self::{archive::Archive, head::GroupHead, member::GroupMember};
 use crate::{
     lineage::{Lineage, Proposal},
     message::{ImproveMessage, PackedPoint, PopulationMessage},
@@ -37,7 +38,7 @@ pub(crate) struct Population {
     donors: ArcSwap<Vec<Arc<[f64]>>>,
     challenger: ArcSwapOption<Challenger>,
     messages: ArrayQueue<PopulationMessage>,
-    roles: Mutex<(GroupHead, GroupMember)>,
+    roles: Mutex<(GroupHead, GroupMember, Archive)>,
 }
 
 /// What an update of the population works on.
@@ -97,9 +98,13 @@ impl Update<'_> {
     pub fn update_population(&mut self) {
         let (population, assignment) = (self.population, self.job.get_assignment());
         let Some(mut roles) = population.roles.try_lock() else { return };
-        let ((head, member), group) =
+        let ((head, member, archive), group) =
             (&mut *roles, get_group(assignment, assignment.process_index));
         let is_head = group.start == assignment.process_index;
+        if let Some(point) = archive.load_state(self).filter(|_| assignment.process_index == 0) {
+            head.resume_challenger(self, point);
+        }
+        archive.publish_state(self);
         self.job
             .take_candidates()
             .iter()

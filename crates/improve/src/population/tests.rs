@@ -2,10 +2,14 @@ use std::{sync::mpsc, time::Duration};
 
 use rand::SeedableRng;
 use shunter_lns::WorkingPoint;
-use shunter_task::{JobEvent, Message, TaskKind};
+use shunter_task::{JobEvent, Message, PublishedState, TaskKind};
 
 use super::*;
-use crate::{message::take_messages, strategy::StrategyTable, testing::*};
+use crate::{
+    message::take_messages,
+    strategy::{StrategyTable, Usage},
+    testing::*,
+};
 
 /// Three processes, whose incumbent has the first 6 of 20 tasks improved.
 struct Group {
@@ -13,6 +17,8 @@ struct Group {
     processes: Vec<(Job, Lineage, Population)>,
     events: mpsc::Receiver<JobEvent>,
     now: Instant,
+    /// The latest root state.
+    state: Option<PublishedState>,
     random: Xoshiro256PlusPlus,
 }
 
@@ -21,7 +27,7 @@ impl Group {
         let (problem, (sender, events)) = (build_assignment_problem(20), mpsc::channel());
         let create_process = |process_index| {
             let sender = sender.clone();
-            let job = Job::new(1, false, move |event| sender.send(event).unwrap());
+            let job = Job::new(1, process_index == 0, move |event| sender.send(event).unwrap());
             job.set_assignment(Assignment {
                 process_index,
                 process_count: 3,
@@ -39,7 +45,11 @@ impl Group {
         };
         let (processes, random) =
             ((0..3).map(create_process).collect(), Xoshiro256PlusPlus::seed_from_u64(0));
-        let mut group = Self { problem, processes, events, now: Instant::now(), random };
+        Self { problem, processes, events, now: Instant::now(), state: None, random }
+    }
+
+    fn with_challenger() -> Self {
+        let mut group = Self::new();
         group.processes[2].0.offer_candidate(create_solution(&group.problem, |task| task > 17));
         group.run_seconds(0..3, 4);
         group
@@ -60,8 +70,12 @@ impl Group {
                     .update_population();
             }
             for event in self.events.try_iter() {
-                if let JobEvent::SendMessage {
-                    recipient: Recipient::Process(index), payload, ..
+                if let JobEvent::PublishState { bound, payload, .. } = event {
+                    self.state = Some(PublishedState { version: 1, bound, payload });
+                } else if let JobEvent::SendMessage {
+                    recipient: Recipient::Process(index),
+                    payload,
+                    ..
                 } = event
                 {
                     self.processes[index]
@@ -82,14 +96,14 @@ impl Group {
 
 #[test]
 fn incumbent_takes_the_better_parts_of_a_costlier_candidate() {
-    let group = Group::new();
+    let group = Group::with_challenger();
     let expected = create_solution(&group.problem, |task| !(6..=17).contains(&task));
     assert_eq!(group.processes[2].1.get_point().get_values(), &expected.values[..]);
 }
 
 #[test]
 fn all_members_improve_one_challenger() {
-    let mut group = Group::new();
+    let mut group = Group::with_challenger();
     assert_eq!(group.list_challenger_objectives(), [Some(198.0); 3]);
     for (index, (.., population)) in group.processes.iter().enumerate() {
         population
@@ -104,8 +118,26 @@ fn all_members_improve_one_challenger() {
 
 #[test]
 fn members_keep_the_challenger_of_a_silent_head_as_a_donor() {
-    let mut group = Group::new();
+    let mut group = Group::with_challenger();
     group.run_seconds(1..3, 5);
     assert_eq!(group.list_challenger_objectives(), [Some(198.0), None, None]);
     assert_eq!(group.processes[1].2.get_donors().len(), 1);
+}
+
+#[test]
+fn restarted_group_continues_from_the_root_state() {
+    let (mut previous, mut group) = (Group::with_challenger(), Group::new());
+    let usage = Usage { attempt_count: 1, gain: 1.0, seconds: 7.0 };
+    previous.processes[0].1.submit_report(Vec::new(), vec![((0, 0), usage)]);
+    previous.run_seconds(0..3, 20);
+    for (job, ..) in &group.processes {
+        job.set_state(TaskKind::Improve, previous.state.clone().unwrap());
+    }
+    group.run_seconds(0..3, 3);
+    assert_eq!(group.list_challenger_objectives(), [Some(198.0); 3]);
+    let expected = create_solution(&group.problem, |task| task > 17).values;
+    for (_, main, population) in &group.processes {
+        assert_eq!(population.get_donors().first(), Some(&expected));
+        assert_eq!(main.get_strategies().get_total_seconds(), 7.0);
+    }
 }
