@@ -142,3 +142,10 @@ fn upper_bound_alone_has_no_lower_bound_only_if_or_tools_wrote_it() {
         assert_eq!(*model.problem.column_lower, [expected, 0.0]);
     }
 }
+
+#[test]
+fn continuous_column_is_an_indicator_only_if_it_is_fixed_at_0_or_1() {
+    let text = "Minimize\n x\nSubject To\n c: on = 1 -> x >= 2\nBounds\n on = 1\nEnd\n";
+    assert_eq!(*parse_text(text).unwrap().problem.is_integer, [false, true]);
+    assert_refusal(parse_text(&text.replace("on = 1\n", "on <= 1\n")), 4, "is not binary");
+}

@@ -70,8 +70,10 @@ impl ModelDraft {
                 (lower.min(0.0), upper.max(0.0));
         }
         for (row, (condition @ Condition { column, .. }, line_number)) in draft.indicators {
-            let is_in_range = self.column_lower[column] >= 0.0 && self.column_upper[column] <= 1.0;
-            if !(self.is_integer[column] && is_in_range) {
+            let bounds @ [lower, upper] = [self.column_lower[column], self.column_upper[column]];
+            // Xpress writes a fixed binary as a continuous column.
+            self.is_integer[column] |= bounds == [0.0; 2] || bounds == [1.0; 2];
+            if !(self.is_integer[column] && lower >= 0.0 && upper <= 1.0) {
                 let name = quote_text(self.column_names.get_name(column));
                 let message = format!("the indicator column {name} is not binary");
                 return Err(ParseError::new(message).with_line_number(line_number));
