@@ -162,7 +162,7 @@ class Case:
     def check_start(self, point: list[float], optimum: float) -> None:
         self.run_solver("--gap=0.9")
         values = dict(enumerate(self.random.choice([point, self.point or point])))
-        for index in self.random.sample(list(values), self.random.choice([0, 0, 1, 10])):
+        for index in self.random.choices(list(values), k=self.random.choice([0, 0, 1, 10])):
             values[index] += 1
         for index in self.random.sample(list(values), self.random.choice([0, 0, len(values) // 2])):
             del values[index]

@@ -51,16 +51,21 @@ pub fn get_side_error(lower: f64, upper: f64) -> f64 {
 /// carry the tolerance of its bounds and of all its rows. That rules out most reductions on it.
 ///
 /// A column is sensitive if it has a rounded bound, lies in a row with a rounded side, or has
-/// fractional data that can amplify a tolerance 500 times. A small problem does not miss the reductions,
+/// data that can amplify a tolerance 500 times. Integer data count only if a row with a continuous
+/// column has a rounded side. A small problem does not miss the reductions,
 /// so there any fraction or large continuous coefficient makes all continuous columns sensitive.
 pub fn find_sensitive_columns(problem: &Problem) -> Vec<bool> {
     const MAX_AMPLIFICATION: f64 = 500.0;
     const SMALL_NONZERO_COUNT: usize = 5000;
     let Problem { row_lower, row_upper, column_lower, column_upper, .. } = problem;
     let is_fraction = |value: &f64| value.is_finite() && !is_integer(*value);
+    let has_rounded_continuous_row = (0..problem.row_count()).any(|row| {
+        (is_rounded_bound(row_lower[row]) || is_rounded_bound(row_upper[row]))
+            && problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column])
+    });
     let is_sensitive = |column: usize| {
         let (mut smallest, mut largest, mut has_rounded_side) = (1.0f64, 0.0f64, false);
-        let mut has_fraction = false;
+        let mut has_fraction = has_rounded_continuous_row;
         for (row, value) in problem.get_column(column).iter() {
             has_fraction |= [value, row_lower[row], row_upper[row]].iter().any(is_fraction);
             (smallest, largest) = (smallest.min(value.abs()), largest.max(value.abs()));

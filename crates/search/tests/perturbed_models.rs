@@ -127,7 +127,7 @@ fn check_models(seeds: impl Iterator<Item = u64>, perturbation: Perturbation) {
 
 #[test]
 fn moved_sides_give_the_exact_result() {
-    check_models(seeds::list_seeds(1000).chain([1705, 19_944]), Perturbation::MovedSides);
+    check_models(seeds::list_seeds(1000).chain([1705, 19_944, 225_875]), Perturbation::MovedSides);
 }
 
 #[test]

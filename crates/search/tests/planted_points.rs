@@ -15,8 +15,8 @@ use shunter_tree::get_optimality_tolerance;
 
 /// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound, and
 /// leaves that only rational arithmetic closes.
-const REGRESSION_SEEDS: [u64; 8] =
-    [34_118, 9359, 28_699, 63_879, 34_949, 129_563, 138_942, 141_116];
+const REGRESSION_SEEDS: [u64; 9] =
+    [34_118, 9359, 28_699, 63_879, 34_949, 129_563, 138_942, 141_116, 326_171];
 
 /// Runs `check` on the model of each seed, and reports all failures together.
 fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {

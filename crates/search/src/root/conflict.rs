@@ -32,6 +32,8 @@ const MULTIPLIER_GRID: f64 = (1 << 24) as f64;
 const THREAD_LIMIT: usize = 8;
 /// Up to this size, a set is made irreducible by trying it without each row.
 const FILTER_ROW_LIMIT: usize = 200;
+/// Up to this size, rational arithmetic refutes a suspicion faster than the search reaches its deadline.
+const MAX_EXACT_NONZERO_COUNT: usize = 20_000;
 
 /// `(row, multiplier)`, without zeros.
 type Ray = Vec<(usize, f64)>;
@@ -44,6 +46,13 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         return;
     }
     let problem = &shared.original;
+    if problem.nonzero_count() <= MAX_EXACT_NONZERO_COUNT {
+        let should_stop = || shared.signals.is_finished.load(Relaxed);
+        let result = solve_exactly(&widen_problem(problem, FARKAS_TOLERANCE), &should_stop);
+        if matches!(result, ExactResult::Optimal(_) | ExactResult::Unbounded(_)) {
+            return;
+        }
+    }
     let thread_count = shared.thread_count.min(THREAD_LIMIT);
     let work = problem.nonzero_count() * THREAD_LIMIT / thread_count;
     let deadline = Instant::now() + BASE_DURATION + DURATION_PER_NONZERO.mul_f64(work as f64);
