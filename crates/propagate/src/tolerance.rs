@@ -12,9 +12,10 @@ pub fn is_short_decimal(value: f64) -> bool {
         || (value.abs() * 1e5 + 0.5) as i64 as f64 / 1e5 == value.abs()
 }
 
-/// Returns whether `value` may be the rounding of another number. 1.5e-7 has too few digits for that.
+/// Returns whether `value` may be the rounding of a visibly different number. 1.5e-7 has too few digits
+/// for that, and a number with full precision too many.
 pub fn is_rounded_number(value: f64) -> bool {
-    !is_short_decimal(value) && {
+    is_rounded_bound(value) && {
         let leading_digits = value.abs() * 10f64.powi(2 - value.abs().log10().floor() as i32);
         (leading_digits - leading_digits.round()).abs() > 4.0 * f64::EPSILON * leading_digits
     }
