@@ -44,6 +44,7 @@ impl WorkingProblem<'_> {
             })
             .filter(|lattice| {
                 !self.has_rounded_fixing
+                    && self.offset_representation_error <= lattice.get_slack(0.0)
                     && self.objective_offset.error <= 1e-7 * lattice.step.min(1.0)
             }),
             cliques: CliqueTable::new(problem.column_count(), &cliques),

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use shunter_model::{Problem, order_by_clusters};
-use shunter_propagate::{get_side_error, is_short_decimal};
+use shunter_propagate::{get_representation_error, get_side_error, is_short_decimal};
 
 use crate::{
     Mode,
@@ -150,6 +150,8 @@ pub struct WorkingProblem<'a> {
     pub is_column_dirty: Vec<bool>,
     pub is_row_dirty: Vec<bool>,
     pub objective_offset: Number,
+    /// How far the rounding of the costs to binary moves the terms of `objective_offset`.
+    pub offset_representation_error: f64,
     /// Whether a column with a cost was fixed at a value that may have been rounded outward. The
     /// objective of an exact solution then differs slightly from that of its reduced point.
     pub has_rounded_fixing: bool,
@@ -177,6 +179,7 @@ impl<'a> WorkingProblem<'a> {
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
         let mut objective_offset = Number::from(problem.objective_offset);
+        let mut offset_representation_error = get_representation_error(problem.objective_offset);
         let mut fixed_activities = vec![Number::default(); problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
         let (mut original_columns, mut initial_values) = (Vec::new(), Vec::new());
@@ -189,6 +192,8 @@ impl<'a> WorkingProblem<'a> {
                 initial_values.push((column as u32, lower[column]));
                 objective_offset =
                     objective_offset + Number::from(lower[column]) * problem.objective[column];
+                offset_representation_error +=
+                    lower[column].abs() * get_representation_error(problem.objective[column]);
                 for (row, value) in problem.get_column(column).iter() {
                     fixed_activities[row] =
                         fixed_activities[row] + Number::from(value) * lower[column];
@@ -199,10 +204,10 @@ impl<'a> WorkingProblem<'a> {
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
         for row in row_order.into_iter().map(|row| row as usize) {
             let ((lower, upper), length) = (get_effective_sides(problem, row), row_lengths[row]);
-            let (mut state, side_error) = (Row::new(lower, upper), get_side_error(lower, upper));
-            if side_error > 0.0 && problem.get_row(row).iter().any(|entry| is_sensitive(entry.0)) {
-                state.error = side_error;
-            }
+            let mut state = Row {
+                error: get_hidden_side_error(problem, row, is_sensitive),
+                ..Row::new(lower, upper)
+            };
             state.shift_sides(fixed_activities[row], fixed_activities[row]);
             let Row { lower, upper, error, .. } = state;
             let tolerance = FEASIBILITY_TOLERANCE + error;
@@ -242,6 +247,7 @@ impl<'a> WorkingProblem<'a> {
             columns,
             rows,
             objective_offset,
+            offset_representation_error,
             has_rounded_fixing: false,
             original_columns,
             original_rows,
@@ -341,6 +347,8 @@ impl<'a> WorkingProblem<'a> {
         self.columns[column].length = 0;
         self.change_count += 1;
         self.objective_offset = self.objective_offset + value * self.columns[column].cost;
+        self.offset_representation_error +=
+            value.value.abs() * get_representation_error(self.columns[column].cost);
         let entries = std::mem::take(&mut self.columns[column].entries);
         for (row, coefficient) in iterate_active(&entries, &self.is_row_active) {
             self.is_row_dirty[row] = true;
@@ -390,6 +398,27 @@ fn choose_order(problem: &Problem, mode: Mode) -> (Vec<u32>, Vec<u32>) {
         return order_by_clusters(problem);
     }
     ((0..problem.column_count() as u32).collect(), (0..problem.row_count() as u32).collect())
+}
+
+/// Returns the rounding error of a large side if fixing a general integer column can cancel that side,
+/// after which nothing else accounts for it. A big-M row gets none, which would leak through it.
+fn get_hidden_side_error(
+    problem: &Problem,
+    row: usize,
+    is_sensitive: &dyn Fn(usize) -> bool,
+) -> f64 {
+    let (error, entries) =
+        (get_side_error(problem.row_lower[row], problem.row_upper[row]), problem.get_row(row));
+    let is_large_general_term = |(column, value): (usize, f64)| {
+        let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+        problem.is_integer[column]
+            && upper - lower > 1.0
+            && get_side_error(value * lower, value * upper) > 0.0
+    };
+    let is_hidden = error > 0.0
+        && entries.iter().any(is_large_general_term)
+        && entries.iter().any(|entry| is_sensitive(entry.0));
+    if is_hidden { error } else { 0.0 }
 }
 
 /// Rounds the sides of a row of integers without tolerance, as the verifier does.

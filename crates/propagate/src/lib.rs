@@ -14,5 +14,5 @@ pub use implied_bounds::ImpliedBounds;
 pub use slack::{Slack, derive_bound, get_rounding_error_factor};
 pub use tolerance::{
     RowTolerance, find_sensitive_columns, get_representation_error, get_side_error,
-    is_rounded_bound, is_rounded_number, is_short_decimal,
+    has_rounded_digits, is_rounded_number, is_short_decimal,
 };

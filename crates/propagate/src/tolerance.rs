@@ -15,16 +15,16 @@ pub fn is_short_decimal(value: f64) -> bool {
 /// Returns whether `value` may be the rounding of a visibly different number. 1.5e-7 has too few digits
 /// for that, and a number with full precision too many.
 pub fn is_rounded_number(value: f64) -> bool {
-    is_rounded_bound(value) && {
+    has_rounded_digits(value) && {
         let leading_digits = value.abs() * 10f64.powi(2 - value.abs().log10().floor() as i32);
         (leading_digits - leading_digits.round()).abs() > 4.0 * f64::EPSILON * leading_digits
     }
 }
 
-/// Returns whether the column bound `value` has 6 to 12 decimal places, like a rounded fraction.
+/// Returns whether `value` has 6 to 12 decimal places, like a rounded fraction.
 /// Derived bounds have full precision and are rounded outward, so they need no tolerance.
 #[inline]
-pub fn is_rounded_bound(value: f64) -> bool {
+pub fn has_rounded_digits(value: f64) -> bool {
     if is_short_decimal(value) {
         return false;
     }
@@ -61,7 +61,7 @@ pub fn find_sensitive_columns(problem: &Problem) -> Vec<bool> {
     let Problem { row_lower, row_upper, column_lower, column_upper, .. } = problem;
     let is_fraction = |value: &f64| value.is_finite() && !is_integer(*value);
     let has_rounded_continuous_row = (0..problem.row_count()).any(|row| {
-        (is_rounded_bound(row_lower[row]) || is_rounded_bound(row_upper[row]))
+        (has_rounded_digits(row_lower[row]) || has_rounded_digits(row_upper[row]))
             && problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column])
     });
     let is_sensitive = |column: usize| {
@@ -75,8 +75,8 @@ pub fn find_sensitive_columns(problem: &Problem) -> Vec<bool> {
         }
         has_rounded_side
             || has_fraction && largest > MAX_AMPLIFICATION * smallest
-            || is_rounded_bound(column_lower[column])
-            || is_rounded_bound(column_upper[column])
+            || has_rounded_digits(column_lower[column])
+            || has_rounded_digits(column_upper[column])
     };
     let columns = problem.is_integer.iter().enumerate();
     let flags: Vec<bool> =

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use shunter_model::Problem;
+use shunter_propagate::get_side_error;
 
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
 use crate::{
@@ -226,7 +227,8 @@ impl Certifier {
             if multiplier == 0.0 || !has_row_tolerance(problem, row) {
                 continue;
             }
-            weight += multiplier.abs();
+            let side_error = get_side_error(problem.row_lower[row], problem.row_upper[row]);
+            weight += multiplier.abs() * (1.0 + side_error / FARKAS_TOLERANCE);
             for (column, value) in problem.get_row(row).iter() {
                 if !problem.is_integer[column] {
                     continuous_columns.extend((ray_row[column] == 0.0).then_some(column));

@@ -2,7 +2,7 @@
 
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, is_integer};
 use shunter_propagate::{
-    RowTolerance, find_sensitive_columns, is_rounded_bound, is_rounded_number,
+    RowTolerance, find_sensitive_columns, has_rounded_digits, is_rounded_number,
 };
 
 use crate::CertifiedBound;
@@ -120,8 +120,8 @@ impl CoveredTolerances {
         let has_rounded_data = |&column: &usize| {
             !is_integer[column]
                 && (is_in_rounded_row[column]
-                    || is_rounded_bound(column_lower[column])
-                    || is_rounded_bound(column_upper[column]))
+                    || has_rounded_digits(column_lower[column])
+                    || has_rounded_digits(column_upper[column]))
         };
         let columns = (0..is_integer.len()).filter(has_rounded_data);
         let cost_weight: f64 = columns.map(|column| problem.objective[column].abs()).sum();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use shunter_engine::Submission;
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder};
 use shunter_propagate::get_side_error;
-use shunter_relax::{ExactResult, has_row_tolerance, solve_exactly};
+use shunter_relax::{ExactResult, has_row_tolerance, solve_exactly, widen_problem};
 
 use crate::{SearchEvent, polish::fix_integer_columns, pool::Shared};
 
@@ -54,6 +54,20 @@ pub(crate) fn solve_within_tolerance(
     problem: &Problem,
     should_stop: &dyn Fn() -> bool,
 ) -> ExactResult {
+    // The widened problem is much smaller, and most leaves are infeasible.
+    let widened_result = solve_exactly(&widen_problem(problem, MAX_VIOLATION), should_stop);
+    if matches!(widened_result, ExactResult::Optimal(_))
+        && let ExactResult::Optimal(mut values) =
+            solve_exactly(&penalize_violations(problem), should_stop)
+    {
+        values.truncate(problem.column_count());
+        return ExactResult::Optimal(values);
+    }
+    widened_result
+}
+
+/// Returns `problem` with further columns for the violation of each side and continuous bound.
+fn penalize_violations(problem: &Problem) -> Problem {
     let largest_cost = problem.objective.iter().fold(1.0, |largest, cost| cost.abs().max(largest));
     let (penalty, mut builder) = (VIOLATION_PENALTY * largest_cost, ProblemBuilder::default());
     let add_elastic_row = |builder: &mut ProblemBuilder,
@@ -83,9 +97,5 @@ pub(crate) fn solve_within_tolerance(
         };
         add_elastic_row(&mut builder, sides, limit, problem.get_row(row).iter().collect());
     }
-    let mut result = solve_exactly(&builder.build(), should_stop);
-    if let ExactResult::Optimal(values) | ExactResult::Unbounded(values) = &mut result {
-        values.truncate(problem.column_count());
-    }
-    result
+    builder.build()
 }

@@ -13,7 +13,11 @@ use std::sync::{
 use shunter_engine::{NodeEngine, explore_task};
 use shunter_tree::{Decision, Exploration, Hint, Task};
 
-use crate::{domain::Infeasible, pool::ThreadContext, restriction::Restriction};
+use crate::{
+    domain::Infeasible,
+    pool::{Shared, ThreadContext},
+    restriction::Restriction,
+};
 
 /// The work after which a task returns its open nodes, so that the best bound gets its turn.
 const SLICE_WORK: f64 = 20_000.0;
@@ -98,7 +102,8 @@ impl Formulation {
     }
 
     /// Translates the result of an engine for the frontier.
-    pub fn export_exploration(&self, exploration: &mut Exploration) {
+    pub fn export_exploration(&self, exploration: &mut Exploration, shared: &Shared) {
+        exploration.subtree.map_open_bounds(|bound| shared.margin_rule.cover_lattice_margin(bound));
         self.columns.expand_branches(exploration);
         for leaf in &mut exploration.open_leaves {
             leaf.hint = (leaf.hint.take())

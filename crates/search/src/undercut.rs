@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shunter_model::Problem;
-use shunter_propagate::is_short_decimal;
+use shunter_propagate::has_rounded_digits;
 use shunter_relax::{ExactResult, solve_exactly};
 use shunter_tree::is_bound_undercut;
 
@@ -129,17 +129,20 @@ fn resolve_undercut(shared: &Shared, objective: f64, values: Vec<f64>) -> Option
 /// Returns whether `problem` has numbers such as 0.150001, with which a modeller writes a strict
 /// inequality, and none such as 2.66666667, whose intended solutions may need the tolerance.
 pub(crate) fn has_strict_inequalities(problem: &Problem) -> bool {
-    let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = problem;
-    let is_multiple = |value: f64, scale: f64| (value * scale).round() / scale == value;
     let has_margin = |value: f64| {
-        is_multiple(value, 1e6) && [1.0, 999.0].contains(&((value.abs() * 1e6).round() % 1e3))
+        let millionths = (value.abs() * 1e6).round();
+        millionths / 1e6 == value.abs() && [1.0, 999.0].contains(&(millionths % 1e3))
     };
-    let mut numbers = ([&rows.values, row_lower, row_upper, column_lower, column_upper]
-        .into_iter())
-    .flat_map(|values| values.iter().copied())
-    .filter(|&value| !is_short_decimal(value) && is_multiple(value, 1e12))
-    .peekable();
+    let mut numbers = iterate_rounded_numbers(problem).peekable();
     problem.is_integer.contains(&false) && numbers.peek().is_some() && numbers.all(has_margin)
+}
+
+/// Yields the coefficients, sides and bounds that have 6 to 12 decimal places.
+pub(crate) fn iterate_rounded_numbers(problem: &Problem) -> impl Iterator<Item = f64> {
+    let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = problem;
+    ([&rows.values, row_lower, row_upper, column_lower, column_upper].into_iter())
+        .flat_map(|values| values.iter().copied())
+        .filter(|&value| has_rounded_digits(value))
 }
 
 /// Returns the bound of the root and that of this pool's leaves. The job's bound lies between them,

@@ -53,3 +53,30 @@ fn small_violation_does_not_undo_a_strict_inequality_through_further_rows() {
     let result = solve(&builder.build(), &options);
     assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-3.0)));
 }
+
+#[test]
+fn limit_includes_an_optimum_in_which_large_decimal_terms_cancel() {
+    for (cost, offset) in [(774_875.03, -7_748_750_300.0), (135_853.08, -1_358_530_800.0)] {
+        let mut builder = shunter_model::ProblemBuilder::default();
+        builder.objective_offset = offset;
+        builder.add_column(cost, 1e4, 1e4, true);
+        let columns = [0.03, 0.04, 0.05].map(|cost| builder.add_column(cost, 0.0, 9.0, true));
+        builder.add_row(17.0, 18.0, columns.into_iter().zip([4.0, 6.0, 7.0]));
+        let problem = builder.build();
+        let reported = solve(&problem, &SolveOptions::default()).objective;
+        for objective_limit in [Some(0.12), reported] {
+            let result =
+                solve(&problem, &SolveOptions { objective_limit, ..SolveOptions::default() });
+            assert_eq!((result.status, result.objective), (SolveStatus::Optimal, reported));
+        }
+    }
+}
+
+#[test]
+fn nothing_leaks_through_a_big_m_row_with_a_large_side() {
+    let mut builder = shunter_model::ProblemBuilder::default();
+    let flow = builder.add_column(-1.0, 0.0, f64::INFINITY, false);
+    let is_closed = builder.add_column(0.0, 1.0, 1.0, true);
+    builder.add_row(f64::NEG_INFINITY, 1e12, [(flow, 0.5), (is_closed, 1e12)]);
+    assert_eq!(solve(&builder.build(), &SolveOptions::default()).objective, Some(0.0));
+}

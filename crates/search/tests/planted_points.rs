@@ -13,10 +13,10 @@ use shunter_relax::{ExactResult, solve_exactly};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
 
-/// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound, and
-/// leaves that only rational arithmetic closes.
-const REGRESSION_SEEDS: [u64; 9] =
-    [34_118, 9359, 28_699, 63_879, 34_949, 129_563, 138_942, 141_116, 326_171];
+/// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound,
+/// leaves that only rational arithmetic closes, and a bound just above a lattice point.
+const REGRESSION_SEEDS: [u64; 10] =
+    [34_118, 9359, 28_699, 63_879, 34_949, 129_563, 138_942, 141_116, 326_171, 454_382];
 
 /// Runs `check` on the model of each seed, and reports all failures together.
 fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {

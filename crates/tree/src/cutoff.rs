@@ -2,6 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A bound for the exactly feasible points can pass, by this many steps, a lattice point that is attained
+/// within the feasibility tolerance.
+const MARGIN_STEPS: f64 = 2e-3;
+
 /// Returns the distance within which a non-integral `objective` counts as optimal.
 pub fn get_optimality_tolerance(objective: f64) -> f64 {
     (1e-9 * objective.abs()).max(1e-6)
@@ -21,7 +25,7 @@ pub struct ObjectiveLattice {
 
 impl ObjectiveLattice {
     /// Returns the distance within which `value` counts as a lattice point.
-    fn get_slack(self, value: f64) -> f64 {
+    pub fn get_slack(self, value: f64) -> f64 {
         1e-6 * self.step.min(1.0) + 2.0 * f64::EPSILON * (value.abs() + self.offset.abs())
     }
 
@@ -103,10 +107,15 @@ impl CutoffRule {
         Cutoff { value, threshold }
     }
 
-    /// Returns the threshold of `cutoff` for the engines. Their bounds refer to exactly feasible points,
-    /// and can slightly pass a lattice point that is attained within the feasibility tolerance.
+    /// Lowers `bound` to a lattice point that it passes by less than `MARGIN_STEPS`.
+    pub fn cover_lattice_margin(&self, bound: f64) -> f64 {
+        let round_up =
+            |lattice: ObjectiveLattice| lattice.round_up(bound - MARGIN_STEPS * lattice.step);
+        self.get_lattice(bound).map_or(bound, round_up).min(bound)
+    }
+
+    /// Returns the threshold of `cutoff` for the engines, which includes `MARGIN_STEPS`.
     pub fn get_engine_threshold(&self, cutoff: Cutoff) -> f64 {
-        const MARGIN_STEPS: f64 = 2e-3;
         cutoff.threshold
             + self.get_lattice(cutoff.value).map_or(0.0, |lattice| MARGIN_STEPS * lattice.step)
     }

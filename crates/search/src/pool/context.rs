@@ -267,7 +267,7 @@ impl SearchContext for ThreadContext<'_> {
         if shunter_defects::is_enabled(Defect::DropStolenNode) {
             (exploration, retained_index) = (close_other_leaves(&exploration, retained_index), 0);
         }
-        task.formulation.export_exploration(&mut exploration);
+        task.formulation.export_exploration(&mut exploration, self.shared);
         if let Some(witness) = self.shared.get_witness().filter(|_| task.holds_witness) {
             task.holds_witness = witness.check_exploration(&exploration) == retained_index;
         }
@@ -287,6 +287,7 @@ impl SearchContext for ThreadContext<'_> {
         let (Some(task), None) = (&self.task, self.pass_threshold) else { return };
         self.shared.update_state(|state| {
             let cutoff = state.frontier.get_cutoff();
+            let bound = self.shared.margin_rule.cover_lattice_margin(bound);
             state.frontier.raise_task_bound(task.id, bound, cutoff);
         });
     }

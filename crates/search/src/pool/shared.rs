@@ -30,7 +30,7 @@ use crate::{
     learning::ConflictLog,
     polish::Polisher,
     pseudocosts::Pseudocosts,
-    undercut::{has_strict_inequalities, remove_tolerance_gain},
+    undercut::{has_strict_inequalities, iterate_rounded_numbers, remove_tolerance_gain},
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -216,6 +216,8 @@ pub(crate) struct Shared {
     pub wakeup: Condvar,
     pub reservation_changed: Condvar,
     pub job: Option<Arc<shunter_task::Job>>,
+    /// Has the objective lattice only if the intended points of the problem may need the tolerance.
+    pub margin_rule: CutoffRule,
     polisher: Polisher,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
@@ -278,7 +280,12 @@ impl Shared {
             is_suspended: AtomicBool::new(false),
             requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
         };
+        let lattice = config
+            .cutoff_rule
+            .lattice
+            .filter(|_| iterate_rounded_numbers(config.prepared.get_problem()).next().is_some());
         let shared = Arc::new(Self {
+            margin_rule: CutoffRule { lattice, ..CutoffRule::default() },
             original: config.original,
             pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
             conflicts: ConflictLog::default(),
@@ -342,7 +349,9 @@ impl Shared {
         signals
             .threshold
             .store(state.cutoff_rule.get_engine_threshold(state.frontier.get_cutoff()));
-        signals.improvement_threshold.store(state.get_exact_cutoff().threshold);
+        signals
+            .improvement_threshold
+            .store(self.margin_rule.get_engine_threshold(state.get_exact_cutoff()));
         signals.has_sources.store(state.sources.is_some(), Relaxed);
         let is_full = queued_count >= state.max_open_node_count;
         signals.queued_bound.store(if is_full {
@@ -503,7 +512,7 @@ impl Shared {
 
     /// Records that no feasible point lies below both `bound` and the current cutoff.
     pub fn raise_root_bound(&self, bound: CertifiedBound) {
-        let bound = bound.get_value();
+        let bound = self.margin_rule.cover_lattice_margin(bound.get_value());
         if let Some(witness) = self.get_witness() {
             witness.check_bound(bound, "the root");
         }
