@@ -4,7 +4,6 @@ use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
 
 use crate::dual_repair::DualRepair;
-use crate::evaluation::Point;
 
 /// Each loss quadruples the interval between two trials of the other repair, up to this often.
 const LOSS_LIMIT: u32 = 3;
@@ -57,13 +56,18 @@ impl Certification {
     }
 
     /// Repairing toward distant bounds usually wins or loses by far, depending on the model. The loser
-    /// is tried beside the winner, and ever more rarely.
-    pub fn certify_duals(&mut self, problem: &Problem, bounds: (&[f64], &[f64]), point: &Point) {
+    /// is tried beside the winner, and ever more rarely. `point` is the primal values and the duals.
+    pub fn certify_duals(
+        &mut self,
+        problem: &Problem,
+        bounds: (&[f64], &[f64]),
+        point: (&[f64], &[f64]),
+    ) {
         let mut bound =
             self.certify_repaired_duals(problem, bounds, point, self.prefers_distant_repair);
         if self.skip_count > 0 {
             self.skip_count -= 1;
-        } else if self.repair.has_distant_bound(bounds, &point.primal) {
+        } else if self.repair.has_distant_bound(bounds, point.0) {
             let other =
                 self.certify_repaired_duals(problem, bounds, point, !self.prefers_distant_repair);
             self.prefers_distant_repair ^= other > bound;
@@ -82,19 +86,13 @@ impl Certification {
         &mut self,
         problem: &Problem,
         bounds: (&[f64], &[f64]),
-        point: &Point,
+        (primal, duals): (&[f64], &[f64]),
         is_distant: bool,
     ) -> CertifiedBound {
         self.repair.is_strict = self.shrink_share > 0.0;
         self.duals.clear();
-        self.duals.extend(point.duals.iter().map(|dual| (1.0 - self.shrink_share) * dual));
-        self.repair.repair(
-            problem,
-            bounds,
-            is_distant.then_some(&point.primal),
-            1.0,
-            &mut self.duals,
-        );
+        self.duals.extend(duals.iter().map(|dual| (1.0 - self.shrink_share) * dual));
+        self.repair.repair(problem, bounds, is_distant.then_some(primal), 1.0, &mut self.duals);
         let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
         if bound > self.bound {
             (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());

@@ -6,7 +6,7 @@ use crate::executor::{Executor, add_partial_sums};
 use crate::preconditioner::get_side_magnitude;
 
 /// Columns or rows per task.
-const TASK_SIZE: usize = 2048;
+pub const TASK_SIZE: usize = 2048;
 
 #[derive(Clone, Debug)]
 pub struct Point {
@@ -90,6 +90,17 @@ impl Point {
             duals: rows.clone(),
             reduced_costs: columns,
             activities: rows,
+        }
+    }
+
+    pub fn copy_from(&mut self, executor: &Executor, other: &Self) {
+        for (target, source) in [
+            (&mut self.primal, &other.primal),
+            (&mut self.duals, &other.duals),
+            (&mut self.reduced_costs, &other.reduced_costs),
+            (&mut self.activities, &other.activities),
+        ] {
+            fill_values(executor, target, |index| source[index]);
         }
     }
 

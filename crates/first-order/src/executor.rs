@@ -1,7 +1,6 @@
 //! Runs tasks on the calling thread, and on a team if there is one.
 
-use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
+use std::sync::mpsc::{Receiver, channel};
 
 use crate::thread_team::ThreadTeam;
 
@@ -48,14 +47,25 @@ impl Executor {
         tasks: impl Iterator<Item = Task>,
         run_task: impl Fn(Task) -> Output + Sync + Send,
     ) -> Vec<Output> {
-        let Some(team) = &self.team else { return tasks.map(run_task).collect() };
-        let slots: Vec<_> =
-            tasks.map(|task| CachePadded::new(Mutex::new((Some(task), None)))).collect();
-        team.run_loop(slots.len(), &|index| {
-            let (task, output) = &mut *slots[index].lock();
-            *output = task.take().map(&run_task);
-        });
-        slots.into_iter().filter_map(|slot| slot.into_inner().into_inner().1).collect()
+        match &self.team {
+            Some(team) => team.map_tasks(tasks, run_task),
+            None => tasks.map(run_task).collect(),
+        }
+    }
+
+    /// Starts `task` on one thread of the team, while the others go on with [`Self::map`]. Without a
+    /// free thread, it returns only after `task`.
+    pub fn spawn_task<Output: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> Output + Send + 'static,
+    ) -> Receiver<Output> {
+        let (sender, receiver) = channel();
+        let task = move || _ = sender.send(task());
+        match &self.team {
+            Some(team) => team.spawn_task(Box::new(task)),
+            None => task(),
+        }
+        receiver
     }
 }
 

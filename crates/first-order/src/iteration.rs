@@ -7,7 +7,7 @@
 use multiversion::multiversion;
 use shunter_model::Problem;
 
-use crate::evaluation::Point;
+use crate::evaluation::{Point, TASK_SIZE};
 use crate::executor::{Executor, add_partial_sums};
 use crate::kernel::multiply;
 use crate::locality::Locality;
@@ -63,7 +63,10 @@ impl Side {
     /// Sets the data of each vector to `get_data(index) = [lower, upper, step, offset]`.
     fn load(&mut self, executor: &Executor, get_data: impl Fn(usize) -> [f64; 4] + Sync) {
         let tasks = self.blocks.chunks_mut(PART_SIZE).zip(self.ordering.blocks.chunks(PART_SIZE));
-        executor.map(tasks, |(blocks, indices)| {
+        let iterates = self.values.chunks_mut(PART_SIZE).zip(self.candidates.chunks_mut(PART_SIZE));
+        executor.map(tasks.zip(iterates), |((blocks, indices), (values, candidates))| {
+            values.fill(ZEROS);
+            candidates.fill(ZEROS);
             for (block, indices) in blocks.iter_mut().zip(indices) {
                 for (lane, &index) in
                     indices.iter().enumerate().filter(|entry| *entry.1 != NO_VECTOR)
@@ -73,8 +76,6 @@ impl Side {
                 }
             }
         });
-        self.values.fill(ZEROS);
-        self.candidates.fill(ZEROS);
     }
 
     fn get_candidate(&self, index: usize) -> f64 {
@@ -154,12 +155,13 @@ impl Iteration {
         set: &WorkingSet,
     ) -> Self {
         let select_vectors = |order: &[u32], flags: &[bool]| -> Vec<u32> {
-            order.iter().copied().filter(|&vector| flags[vector as usize]).collect()
+            let select_chunk = |chunk: &[u32]| {
+                Vec::from_iter(chunk.iter().copied().filter(|&vector| flags[vector as usize]))
+            };
+            executor.map(order.chunks(TASK_SIZE), select_chunk).concat()
         };
-        let (columns, rows) = executor.join(
-            || select_vectors(&locality.columns, &set.columns),
-            || select_vectors(&locality.rows, &set.rows),
-        );
+        let columns = select_vectors(&locality.columns, &set.columns);
+        let rows = select_vectors(&locality.rows, &set.rows);
         let (column_packing, row_packing) = (Packing::new(rows.len()), Packing::new(columns.len()));
         let column_ordering = Ordering::new(
             executor,
@@ -259,10 +261,13 @@ impl Iteration {
         let duals = self.rows.values.as_flattened();
         let [primal_change, primal_distance, _] =
             self.columns.measure_step(executor, duals, None, step_column);
-        let steps = self.columns.candidates.iter().zip(&self.columns.changes);
-        for (reflected, (candidates, changes)) in self.reflected_columns.iter_mut().zip(steps) {
-            *reflected = std::array::from_fn(|lane| candidates[lane] + changes[lane]);
-        }
+        let Side { candidates, changes, .. } = &self.columns;
+        executor.map(self.reflected_columns.chunks_mut(PART_SIZE).enumerate(), |(task, blocks)| {
+            for (index, reflected) in (task * PART_SIZE..).zip(blocks) {
+                *reflected =
+                    std::array::from_fn(|lane| candidates[index][lane] + changes[index][lane]);
+            }
+        });
         let (reflected, changes) =
             (self.reflected_columns.as_flattened(), self.columns.changes.as_flattened());
         let [dual_change, dual_distance, interaction] =

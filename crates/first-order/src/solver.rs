@@ -1,6 +1,8 @@
 //! The resumable solver: batches of iterations, restarts, and certification.
 
-use shunter_model::Problem;
+use std::sync::mpsc::Receiver;
+
+use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{CertifiedBound, ReducedCosts};
 
 use crate::certification::Certification;
@@ -19,10 +21,9 @@ const BATCH_SIZE: u64 = 100;
 /// `should_stop` is polled after about this many multiplications.
 const POLL_INTERVAL_NONZEROS: usize = 50_000_000;
 
-/// Certification runs on one thread, so it waits until the iteration count has grown by this share.
+/// Certification waits until the iteration count has grown by this share, and for this many iterations.
 const CERTIFICATION_GROWTH: f64 = 0.15;
-/// It also waits one batch for each thread that it stalls, up to this many.
-const MAX_CERTIFICATION_BATCHES: u64 = 7;
+const MIN_CERTIFICATION_INTERVAL: u64 = 2 * BATCH_SIZE;
 /// The iteration count includes at most this many iterations of earlier runs.
 const WARM_ITERATION_LIMIT: u64 = 20_000;
 
@@ -54,6 +55,7 @@ pub struct FirstOrderSolver {
     certification: Certification,
     /// Whether the bound accounts for `current`.
     is_certified: bool,
+    has_periodic_certification: bool,
 }
 
 impl FirstOrderSolver {
@@ -100,6 +102,7 @@ impl FirstOrderSolver {
             iteration_count: 0,
             certification,
             is_certified: false,
+            has_periodic_certification: true,
         };
         solver.set_iterate(&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
         solver
@@ -131,9 +134,15 @@ impl FirstOrderSolver {
         let old = std::mem::replace(self, new);
         self.certification.inherit_state(&old.certification);
         (self.lower, self.upper) = (old.lower, old.upper);
+        self.has_periodic_certification = old.has_periodic_certification;
         (self.policy.primal_weight, self.iteration_count) =
             (old.policy.primal_weight, old.iteration_count);
         self.set_iterate(&old.current.primal, &duals);
+    }
+
+    /// For a caller that needs only the iterates. [`Self::certify`] still works.
+    pub fn disable_periodic_certification(&mut self) {
+        self.has_periodic_certification = false;
     }
 
     pub fn get_problem(&self) -> &Problem {
@@ -282,23 +291,25 @@ impl FirstOrderSolver {
         let first_iteration = self.iteration_count;
         let schedule_certification = |used_count: u64| {
             let count = used_count + first_iteration.min(WARM_ITERATION_LIMIT);
-            used_count
-                + (CERTIFICATION_GROWTH * count as f64) as u64
-                + BATCH_SIZE * (1 + options.thread_count as u64).min(MAX_CERTIFICATION_BATCHES)
+            used_count + (CERTIFICATION_GROWTH * count as f64) as u64 + MIN_CERTIFICATION_INTERVAL
         };
         let mut next_certification = schedule_certification(0);
-        let mut is_interrupted = false;
-        loop {
+        let (mut is_interrupted, mut pending) = (false, None::<Receiver<Certification>>);
+        let status = loop {
+            if let Some(certification) = pending.as_ref().and_then(|result| result.try_recv().ok())
+            {
+                (self.certification, pending) = (certification, None);
+            }
             let remaining_count =
                 options.iteration_limit - (self.iteration_count - first_iteration);
             if self.certification.is_infeasible() {
-                return RunStatus::Infeasible;
+                break RunStatus::Infeasible;
             } else if self.evaluation.get_relative_error() <= options.tolerance {
-                return RunStatus::Converged;
+                break RunStatus::Converged;
             } else if is_interrupted {
-                return RunStatus::Interrupted;
+                break RunStatus::Interrupted;
             } else if remaining_count == 0 {
-                return RunStatus::IterationLimit;
+                break RunStatus::IterationLimit;
             }
             is_interrupted = !self.run_batch(remaining_count.min(BATCH_SIZE), options.should_stop);
             let measures = self.iteration.measure_step(&self.executor);
@@ -311,13 +322,45 @@ impl FirstOrderSolver {
             let used_count = self.iteration_count - first_iteration;
             if (next_certification..options.iteration_limit).contains(&used_count)
                 && !is_interrupted
+                && self.has_periodic_certification
+                && pending.is_none()
             {
                 next_certification = schedule_certification(used_count);
-                self.certify();
+                pending = self.start_certification();
             }
             self.restart_if_due(&measures);
             on_progress(&self.get_progress());
+        };
+        if let Some(result) = pending {
+            self.certification = result.recv().expect("the certification does not panic");
         }
+        status
+    }
+
+    /// Certifies the current duals. That is serial, so with several threads it runs beside the next
+    /// iterations, and `self.certification` has only the old bound until the result replaces it.
+    fn start_certification(&mut self) -> Option<Receiver<Certification>> {
+        if self.executor.get_thread_count() == 1 || self.has_diverging_duals() {
+            self.certify();
+            return None;
+        }
+        let mut placeholder = Certification::new(&ProblemBuilder::default().build());
+        placeholder.bound = self.certification.bound;
+        let mut certification = std::mem::replace(&mut self.certification, placeholder);
+        let vectors = [&self.lower, &self.upper, &self.current.primal, &self.current.duals];
+        let (problem, copies) =
+            (self.problem.clone(), self.executor.map(vectors.into_iter(), Vec::clone));
+        Some(self.executor.spawn_task(move || {
+            let [lower, upper, primal, duals] = &copies[..] else { unreachable!() };
+            certification.certify_duals(&problem, (lower, upper), (primal, duals));
+            certification
+        }))
+    }
+
+    /// The duals of an infeasible problem diverge along a Farkas ray, and take their objective along.
+    fn has_diverging_duals(&self) -> bool {
+        let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
+        dual_objective - primal_objective > 0.1 * primal_objective.abs()
     }
 
     /// Returns false if `should_stop` ended the batch.
@@ -365,7 +408,7 @@ impl FirstOrderSolver {
     }
 
     fn restart(&mut self) {
-        self.anchor.clone_from(&self.current);
+        self.anchor.copy_from(&self.executor, &self.current);
         let (bounds, weight) =
             ((self.lower.as_slice(), self.upper.as_slice()), self.policy.primal_weight);
         self.iteration.set_anchor(
@@ -400,17 +443,14 @@ impl FirstOrderSolver {
 
     /// Certifies the current duals, and returns the best bound so far.
     pub fn certify(&mut self) -> CertifiedBound {
+        let has_diverging_duals = self.has_diverging_duals();
         let Self { problem, certification, current, anchor, .. } = self;
         if std::mem::replace(&mut self.is_certified, true) {
             return certification.bound;
         }
         let bounds = (self.lower.as_slice(), self.upper.as_slice());
-        certification.certify_duals(problem, bounds, current);
-        // The duals of an infeasible problem diverge along a Farkas ray, and take their objective along.
-        let Evaluation { primal_objective, dual_objective, .. } = self.evaluation;
-        if dual_objective - primal_objective > 0.1 * primal_objective.abs()
-            && !certification.is_infeasible()
-        {
+        certification.certify_duals(problem, bounds, (&current.primal, &current.duals));
+        if has_diverging_duals && !certification.is_infeasible() {
             fill_values(&self.executor, &mut certification.farkas_ray, |row| {
                 project(current.duals[row] - anchor.duals[row], get_dual_range(problem, row))
             });

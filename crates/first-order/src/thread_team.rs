@@ -7,6 +7,7 @@
 
 use std::{
     any::Any,
+    mem::ManuallyDrop,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
         Arc,
@@ -26,8 +27,8 @@ const SLEEP_TIMEOUT: Duration = Duration::from_millis(2);
 const STEAL_INTERVAL: usize = 16;
 
 type Body<'a> = &'a (dyn Fn(usize) + Sync);
+type BackgroundTask = Box<dyn FnOnce() + Send>;
 
-#[derive(Debug)]
 struct TeamState {
     /// Points to the [`Body`] of the running loop.
     body: CachePadded<AtomicPtr<()>>,
@@ -37,10 +38,12 @@ struct TeamState {
     unfinished_count: CachePadded<AtomicUsize>,
     sleeping_count: AtomicUsize,
     is_closed: AtomicBool,
+    /// For the last thread, which gets no share while `has_background_task` is set.
+    background_task: Mutex<Option<BackgroundTask>>,
+    has_background_task: AtomicBool,
     panic_payload: Mutex<Option<Box<dyn Any + Send>>>,
 }
 
-#[derive(Debug)]
 pub struct ThreadTeam {
     state: Arc<TeamState>,
     threads: Vec<JoinHandle<()>>,
@@ -58,6 +61,8 @@ impl ThreadTeam {
             unfinished_count: Default::default(),
             sleeping_count: Default::default(),
             is_closed: Default::default(),
+            background_task: Default::default(),
+            has_background_task: Default::default(),
             panic_payload: Default::default(),
         });
         let spawn_thread = |index: usize| {
@@ -78,18 +83,57 @@ impl ThreadTeam {
         self.state.shares.len()
     }
 
+    /// Starts `task` on the last thread, beside the following loops. Runs it on the calling thread if
+    /// that one is missing or has an earlier task.
+    pub fn spawn_task(&self, task: BackgroundTask) {
+        let state = &*self.state;
+        if self.threads.len() + 1 < self.get_thread_count()
+            || state.has_background_task.swap(true, SeqCst)
+        {
+            return task();
+        }
+        *state.background_task.lock() = Some(task);
+        state.loop_count.fetch_add(1, SeqCst);
+        self.wake_threads();
+    }
+
+    /// Returns the outputs in the order of `tasks`. It takes no lock, and writes only the outputs.
+    pub fn map_tasks<Task: Send, Output: Send>(
+        &self,
+        tasks: impl Iterator<Item = Task>,
+        run_task: impl Fn(Task) -> Output + Sync,
+    ) -> Vec<Output> {
+        let mut tasks: Vec<ManuallyDrop<Task>> = tasks.map(ManuallyDrop::new).collect();
+        let mut outputs = Vec::<Output>::with_capacity(tasks.len());
+        let (first_task, first_output) =
+            (AtomicPtr::new(tasks.as_mut_ptr()), AtomicPtr::new(outputs.as_mut_ptr()));
+        self.run_loop(tasks.len(), &|index| {
+            // SAFETY: `run_loop` passes each index below the length once, so one thread accesses each
+            // element. `tasks` drops none, and after a panic `outputs` leaks its elements.
+            let task = unsafe { ManuallyDrop::take(&mut *first_task.load(Relaxed).add(index)) };
+            let output = run_task(task);
+            // SAFETY: as above, and `index` is below the capacity.
+            unsafe { first_output.load(Relaxed).add(index).write(output) };
+        });
+        // SAFETY: `run_loop` has returned, so each element is written.
+        unsafe { outputs.set_len(tasks.len()) };
+        outputs
+    }
+
     /// Calls `body` once for each index below `task_count`. Each thread starts with the same share in
     /// every loop, which keeps its data in its cache. A nested loop runs on its calling thread.
-    pub fn run_loop(&self, task_count: usize, body: Body) {
+    fn run_loop(&self, task_count: usize, body: Body) {
         let Some(_guard) = self.running_loop.try_lock().filter(|_| task_count > 1) else {
             return (0..task_count).for_each(body);
         };
-        let (state, thread_count) = (&*self.state, self.get_thread_count());
+        let state = &*self.state;
+        let thread_count =
+            self.get_thread_count() - usize::from(state.has_background_task.load(Relaxed));
         assert!(u32::try_from(task_count).is_ok(), "task count {task_count} exceeds 32 bits");
         state.body.store((&raw const body).cast_mut().cast(), Relaxed);
         state.unfinished_count.store(task_count, Relaxed);
         let get_start = |thread: usize| (thread * task_count).div_ceil(thread_count) as u64;
-        for (thread, share) in state.shares.iter().enumerate() {
+        for (thread, share) in state.shares[..thread_count].iter().enumerate() {
             share.store(get_start(thread + 1) << 32 | get_start(thread), Release);
         }
         state.loop_count.fetch_add(1, SeqCst);
@@ -107,6 +151,12 @@ impl ThreadTeam {
     }
 }
 
+impl std::fmt::Debug for ThreadTeam {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "ThreadTeam({})", self.get_thread_count())
+    }
+}
+
 impl Drop for ThreadTeam {
     fn drop(&mut self) {
         self.state.is_closed.store(true, SeqCst);
@@ -119,7 +169,11 @@ impl TeamState {
     fn serve_loops(&self, thread: usize) {
         loop {
             let (loop_count, mut idle_since) = (self.loop_count.load(SeqCst), None);
-            if self.is_closed.load(SeqCst) {
+            let is_closed = self.is_closed.load(SeqCst);
+            if thread + 1 == self.shares.len() && self.has_background_task.load(SeqCst) {
+                self.run_background_task();
+            }
+            if is_closed {
                 return;
             }
             let has_new_loop = || self.loop_count.load(SeqCst) != loop_count;
@@ -136,6 +190,12 @@ impl TeamState {
                 has_new_loop()
             });
         }
+    }
+
+    fn run_background_task(&self) {
+        let Some(task) = self.background_task.lock().take() else { return };
+        task();
+        self.has_background_task.store(false, SeqCst);
     }
 
     /// Runs the share of `thread`, and then what is left of the others, until `is_done(is_yielding)`.
@@ -192,6 +252,17 @@ mod tests {
             });
             assert!(counts.iter().all(|count| count.load(Relaxed) == 2), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn loops_finish_while_a_background_task_blocks_its_thread() {
+        let (team, barrier) = (ThreadTeam::new(2), Arc::new(std::sync::Barrier::new(2)));
+        let task_barrier = barrier.clone();
+        team.spawn_task(Box::new(move || _ = task_barrier.wait()));
+        let lengths = team.map_tasks((0..9).map(|length| vec![0; length]), |task| task.len());
+        assert_eq!(lengths, Vec::from_iter(0..9));
+        drop(team);
+        barrier.wait();
     }
 
     #[test]

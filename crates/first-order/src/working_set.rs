@@ -65,8 +65,8 @@ impl Screening<'_> {
         let is_due = (current.columns.len(), current.rows.len())
             != (set.columns.len(), set.rows.len())
             || self.measure_omitted_error(current) > ERROR_SHARE * error
-            || set.estimate_density(self.problem)
-                < SHRINK_SHARE * current.estimate_density(self.problem);
+            || set.estimate_density(self.executor, self.problem)
+                < SHRINK_SHARE * current.estimate_density(self.executor, self.problem);
         is_due.then_some(set)
     }
 
@@ -113,13 +113,12 @@ impl Screening<'_> {
 
 impl WorkingSet {
     /// Estimates the share of the work of an iteration on the whole problem.
-    fn estimate_density(&self, problem: &Problem) -> f64 {
+    fn estimate_density(&self, executor: &Executor, problem: &Problem) -> f64 {
         let get_share = |flags: &[bool], starts: &[u32]| {
-            let lengths = flags.iter().zip(starts.windows(2));
-            let count: u64 = lengths
-                .map(|(&flag, range)| u64::from(flag) * u64::from(range[1] - range[0]))
-                .sum();
-            count as f64 / problem.nonzero_count().max(1) as f64
+            let [count] = sum_over(executor, &mut vec![(); flags.len()], |index, ()| {
+                [f64::from(u32::from(flags[index]) * (starts[index + 1] - starts[index]))]
+            });
+            count / problem.nonzero_count().max(1) as f64
         };
         get_share(&self.columns, &problem.columns.starts)
             * get_share(&self.rows, &problem.rows.starts)
