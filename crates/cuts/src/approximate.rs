@@ -46,6 +46,12 @@ pub enum SeparationMethod {
         is_choice_only: bool,
         row_count: usize,
     },
+    /// Products of rows with the branch on each fractional column.
+    Products,
+    /// Hulls of this many columns, or of one short row, under the propagation of all rows.
+    ProbingHulls {
+        column_count: usize,
+    },
     /// Lift-and-project cuts on windows of this many rows.
     Splits {
         row_count: usize,
@@ -54,21 +60,35 @@ pub enum SeparationMethod {
 
 impl SeparationMethod {
     /// In ascending order of their typical cost.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 17] = [
         Self::Rows,
         Self::ZeroHalf,
         Self::Elimination,
+        Self::Products,
+        Self::ProbingHulls { column_count: 0 },
         Self::Splits { row_count: 24 },
         Self::LocalHulls { is_choice_only: false, row_count: 6 },
         Self::Descent,
         Self::LocalHulls { is_choice_only: true, row_count: 20 },
         Self::Splits { row_count: 64 },
+        Self::ProbingHulls { column_count: 18 },
         Self::LocalHulls { is_choice_only: false, row_count: 14 },
         Self::Splits { row_count: 160 },
+        Self::ProbingHulls { column_count: 36 },
         Self::LocalHulls { is_choice_only: true, row_count: 36 },
         Self::Splits { row_count: 400 },
         Self::Splits { row_count: 800 },
     ];
+
+    /// Multiplies the size of a window. Local hulls are at the limit of their diagrams.
+    pub fn scale_size(mut self, factor: usize) -> Self {
+        if let Self::Splits { row_count: size } | Self::ProbingHulls { column_count: size } =
+            &mut self
+        {
+            *size *= factor;
+        }
+        self
+    }
 }
 
 impl Separator<'_> {
@@ -102,6 +122,10 @@ impl Separator<'_> {
                 let separator = LocalSeparator::new(&point, self.model_row_count);
                 generator.cuts =
                     separator.separate_windows(is_choice_only, row_count, random, should_stop);
+            }
+            SeparationMethod::Products => generator.separate_products(self.model_row_count, random),
+            SeparationMethod::ProbingHulls { column_count } => {
+                generator.separate_probing_hulls(self.model_row_count, column_count, random);
             }
             SeparationMethod::Splits { row_count } => {
                 generator.separate_splits(self.model_row_count, row_count, random);

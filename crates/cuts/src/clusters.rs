@@ -14,7 +14,7 @@ const COLUMN_LENGTH_LIMIT: usize = 300;
 /// The slack of a row counts as this many columns outside the cluster.
 const SLACK_WEIGHT: f64 = 4.0;
 /// Multiplies the score of an earlier cut, which gives denser cuts than a row of the model.
-const CUT_SCORE_FACTOR: f64 = 0.3;
+const CUT_SCORE_FACTOR: f64 = 0.5;
 /// The relative random variation of the scores.
 const JITTER: f64 = 0.5;
 /// A column counts less by this power of the cluster's size when it joined, which keeps the seed central.

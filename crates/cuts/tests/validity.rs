@@ -228,7 +228,7 @@ fn slack_with_a_range_of_billions_does_not_amplify_rounding_errors() {
 fn cuts_from_a_noisy_solution_are_valid() {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
     // The later methods differ only in the size of their windows.
-    let mut cut_counts = [0; 5];
+    let mut cut_counts = [0; 7];
     for (label, presolved, simplex) in generate_solved_problems() {
         let problem = &presolved.problem;
         let values: Vec<f64> = simplex
@@ -312,6 +312,70 @@ fn split_disaggregates_a_demand_over_exclusive_big_m_arcs() {
     let cuts = separate_point(&problem, &values, SeparationMethod::Splits { row_count: 5 });
     assert!(cuts.iter().any(|cut| cut.compute_violation(&values) > 0.05), "{cuts:?}");
     cuts.iter().for_each(|cut| assert_valid(&problem, cut, "three arcs"));
+}
+
+#[test]
+fn product_bounds_the_members_of_a_choice_by_their_facility_count() {
+    let mut builder = ProblemBuilder::default();
+    (0..3).for_each(|_| _ = builder.add_column(0.0, 0.0, 1.0, true));
+    let count = builder.add_column(0.0, 0.0, 4.0, true);
+    builder.add_row(1.0, 1.0, [(0, 1.0), (1, 1.0), (2, 1.0)]);
+    builder.add_row(-INFINITY, 0.0, [(0, 1.0), (1, 1.0), (count, -1000.0)]);
+    let (problem, values) = (builder.build(), [0.4, 0.4, 0.2, 0.3]);
+    let cuts = separate_point(&problem, &values, SeparationMethod::Products);
+    let is_product = |cut: &Cut| cut.indices == [0, 1, 3] && cut.values == [1.0, 1.0, -1.0];
+    assert!(cuts.iter().any(is_product), "{cuts:?}");
+    cuts.iter().for_each(|cut| assert_valid(&problem, cut, "one facility"));
+}
+
+/// Returns a train whose locomotives of two types all leave on one of two arcs. The columns are the
+/// counts, and then the two flows and the switch of each arc.
+fn generate_consist_problem(powers: [f64; 2], demand: f64, has_integer_flows: bool) -> Problem {
+    let mut builder = ProblemBuilder::default();
+    (0..2).for_each(|_| _ = builder.add_column(0.0, 0.0, 3.0, true));
+    for _ in 0..2 {
+        let flows = [(); 2].map(|()| (builder.add_column(0.0, 0.0, 3.0, has_integer_flows), 1.0));
+        let switch = builder.add_column(0.0, 0.0, 1.0, true);
+        builder.add_row(-INFINITY, 0.0, flows.into_iter().chain([(switch, -12.0)]));
+    }
+    builder.add_row(1.0, 1.0, [(4, 1.0), (7, 1.0)]);
+    builder.add_row(demand, INFINITY, powers.into_iter().enumerate());
+    for count in 0..2 {
+        builder.add_row(0.0, 0.0, [(count, -1.0), (2 + count, 1.0), (5 + count, 1.0)]);
+    }
+    builder.build()
+}
+
+#[test]
+fn probing_hull_requires_a_whole_consist_on_each_arc() {
+    let problem = generate_consist_problem([4.0, 3.0], 5.0, true);
+    // The first arc has 1.5 locomotives per unit of its switch, which have enough power.
+    let values = [2.25, 0.0, 0.75, 0.0, 0.5, 1.5, 0.0, 0.5];
+    let cuts =
+        separate_point(&problem, &values, SeparationMethod::ProbingHulls { column_count: 0 });
+    let is_hull = |cut: &Cut| cut.indices == [2, 3, 4] && cut.values == [-1.0, -1.0, 2.0];
+    assert!(cuts.iter().any(is_hull), "{cuts:?}");
+}
+
+#[test]
+fn probing_cuts_of_random_points_are_valid() {
+    let (mut rng, mut cut_counts) = (Xoshiro256PlusPlus::seed_from_u64(1), [0; 2]);
+    for index in 0..20 {
+        let powers = [(); 2].map(|()| f64::from(rng.random_range(4..12)) / 2.0);
+        let problem =
+            generate_consist_problem(powers, rng.random_range(3..9).into(), index % 2 == 0);
+        let values =
+            Vec::from_iter(problem.column_upper.iter().map(|upper| upper * rng.random::<f64>()));
+        let methods =
+            [SeparationMethod::Products, SeparationMethod::ProbingHulls { column_count: 8 }];
+        for (method, cut_count) in methods.into_iter().zip(&mut cut_counts) {
+            for cut in separate_point(&problem, &values, method) {
+                assert_valid(&problem, &cut, &format!("consist {index}"));
+                *cut_count += 1;
+            }
+        }
+    }
+    assert!(cut_counts.iter().all(|&count| count >= 20), "{cut_counts:?}");
 }
 
 #[test]

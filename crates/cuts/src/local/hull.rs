@@ -5,10 +5,12 @@
 
 use super::{
     diagram::{Diagram, NO_PATH},
-    projection::{Projection, compute_dot},
     system::{System, Variable},
 };
-use crate::accumulator::find_largest_magnitude;
+use crate::{
+    accumulator::find_largest_magnitude,
+    projection::{Projection, compute_dot},
+};
 
 /// A variable with a lower value is lifted.
 const SUPPORT_TOLERANCE: f64 = 2e-3;

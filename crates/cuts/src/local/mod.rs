@@ -6,7 +6,6 @@
 mod diagram;
 mod hull;
 mod layout;
-mod projection;
 mod system;
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,7 @@
 //! only if there is a direction `d` with `split * d = 1` for which `x - f d` and `x + (1 - f) d` are
 //! feasible. The LP maximizes `split * d`. A column at a bound cannot move, and is left out.
 
-use super::tableau::Tableau;
+use super::{lattice::Split, tableau::Tableau};
 use crate::{
     clusters::Cluster,
     point::{Point, Variable},
@@ -43,18 +43,16 @@ impl<'a> MembershipLp<'a> {
         Self { window, variables, slacks, tableau: Tableau::new(matrix, width) }
     }
 
-    /// Returns `(row, multiplier)` pairs if the point is outside the hull of the split on the sum of
-    /// `columns`.
+    /// Returns `(row, multiplier)` pairs if the point is outside the hull of the split on `terms`.
     pub fn find_multipliers(
         &mut self,
-        columns: &[usize],
+        terms: &Split,
         should_stop: &dyn Fn() -> bool,
     ) -> Option<Vec<(usize, f64)>> {
         let (mut split, mut value) = (vec![0.0; self.variables.len()], 0.0f64);
-        for &column in columns {
-            let position = self.window.positions[column]? as usize;
-            split[position] = 1.0;
-            value += self.variables[position].value;
+        for &(position, coefficient) in terms {
+            split[position] = coefficient;
+            value += coefficient * self.variables[position].value;
         }
         let fraction = value - value.floor();
         if fraction.min(1.0 - fraction) < MIN_FRACTIONALITY || should_stop() {
