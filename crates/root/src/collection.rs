@@ -1,7 +1,7 @@
 //! The separation phase of a round on the combiner.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -11,66 +11,124 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_task::{TaskContext, TaskKind};
 
 use crate::{
-    SeparateSource, method_scores::BASE_METHOD_COUNT, packing::decode_payload,
-    separate_source::SeparationResult,
+    SeparateSource, distribution::Distributor, packing::decode_payload,
+    region_loop::SeparationResult, separate_source::RegionBatch,
 };
 
-const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(5);
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Results are awaited for this multiple of the duration of their batch, and for the relay delay.
+const TIMEOUT_FACTOR: f64 = 1.1;
+const RELAY_DELAY: Duration = Duration::from_millis(300);
+/// The combiner gives each of its own regions one step, up to this long after the duration.
+const MAX_OVERRUN: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Separates on `thread_count` threads, until they and the tasks of all processes have together spent
-/// `budget_seconds` on the solution of this round. So the loop advances even if no such task runs.
-pub fn collect_results(
-    source: &SeparateSource,
-    context: &mut dyn TaskContext,
-    thread_count: usize,
+/// Sends the regions of one round, and receives their results.
+pub struct Collection<'a> {
+    source: &'a SeparateSource,
     round_count: usize,
-    region_count: usize,
-    budget_seconds: f64,
-) -> Vec<SeparationResult> {
-    let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
-    let (results, remaining_seconds) = (RefCell::new(Vec::new()), Cell::new(budget_seconds));
-    let missing_region_count = Cell::new(region_count);
-    let receive_results = || {
-        let messages = source.job.take_messages(TaskKind::Relax).into_iter();
-        let received = messages
-            .filter_map(|message| decode_payload::<Vec<SeparationResult>>(&message.payload));
-        for result in received.flatten() {
-            if result.round_count == round_count {
-                remaining_seconds.update(|seconds| seconds - result.seconds);
-                missing_region_count.update(|count| {
-                    count.saturating_sub((result.method + 1 == BASE_METHOD_COUNT).into())
-                });
+    started_at: Instant,
+    duration: Duration,
+    state: RefCell<CollectionState<'a>>,
+}
+
+struct CollectionState<'a> {
+    distributor: &'a mut Distributor,
+    results: Vec<SeparationResult>,
+    missing_count: usize,
+    polled_at: Instant,
+}
+
+impl<'a> Collection<'a> {
+    /// The combiner takes regions for `thread_count` threads.
+    pub fn new(
+        source: &'a SeparateSource,
+        distributor: &'a mut Distributor,
+        batch: RegionBatch,
+        thread_count: usize,
+    ) -> Self {
+        let (round_count, duration) = (batch.settings.round_count, batch.duration);
+        let (missing_count, started_at) = (batch.regions.len(), Instant::now());
+        source.set_batch(Some(distributor.divide_batch(&source.job, batch, thread_count)));
+        distributor.send_shares(&source.job);
+        let state = CollectionState {
+            distributor,
+            results: Vec::new(),
+            missing_count,
+            polled_at: started_at,
+        };
+        Self { source, round_count, started_at, duration, state: state.into() }
+    }
+
+    /// Separates the regions of the combiner on `thread_count` threads, so the loop advances even if no
+    /// task of [`TaskKind::Separate`] runs.
+    pub fn separate_regions(&self, context: &mut dyn TaskContext, thread_count: usize) {
+        let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
+        let (source, is_stopped) = (self.source, &AtomicBool::new(false));
+        let deadline = self.started_at + self.duration + MAX_OVERRUN;
+        let should_stop = || {
+            if self.poll_messages() {
+                let is_combiner = source.job.get_assignment().is_combiner[TaskKind::Relax];
+                let is_late = Instant::now() > deadline;
+                is_stopped.fetch_or(is_late || context.should_stop() || !is_combiner, Relaxed);
             }
-            results.borrow_mut().push(result);
+            is_stopped.load(Relaxed)
+        };
+        let separate_until = |mut random: Xoshiro256PlusPlus, should_stop: &dyn Fn() -> bool| {
+            while source.separate_region(&mut random, should_stop) && !should_stop() {}
+        };
+        std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((1..thread_count.min(source.get_unclaimed_count())).map(|_| {
+                    let random = Xoshiro256PlusPlus::from_rng(&mut random);
+                    scope.spawn(move || separate_until(random, &|| is_stopped.load(Relaxed)))
+                }));
+            separate_until(random, &should_stop);
+            while !threads.iter().all(|thread| thread.is_finished()) && !should_stop() {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        });
+    }
+
+    /// Returns when all results have arrived, or the others are overdue.
+    pub fn wait_for_results(&self, should_stop: &dyn Fn() -> bool) {
+        let deadline = self.started_at + self.duration.mul_f64(TIMEOUT_FACTOR) + RELAY_DELAY;
+        self.receive_results();
+        while self.state.borrow().missing_count > 0 && Instant::now() < deadline && !should_stop() {
+            std::thread::sleep(POLL_INTERVAL);
+            self.poll_messages();
         }
-    };
-    let (is_stopped, started_at) = (&AtomicBool::new(false), Instant::now());
-    let polled_at = Cell::new(started_at);
-    let should_stop = || {
-        if polled_at.get().elapsed() > STOP_POLL_INTERVAL {
-            polled_at.set(Instant::now());
-            receive_results();
-            let is_combiner = source.job.get_assignment().is_combiner[TaskKind::Relax];
-            let is_due = remaining_seconds.get() < 0.0 && missing_region_count.get() == 0
-                || started_at.elapsed() > MAX_SEPARATION_DURATION;
-            is_stopped.fetch_or(is_due || context.should_stop() || !is_combiner, Relaxed);
+    }
+
+    /// Returns the results, with the late ones of earlier rounds.
+    pub fn take_results(self) -> Vec<SeparationResult> {
+        self.receive_results();
+        let state = self.state.into_inner();
+        state.distributor.finish_round(self.started_at.elapsed());
+        state.results
+    }
+
+    /// Returns whether a poll was due.
+    fn poll_messages(&self) -> bool {
+        let is_due = self.state.borrow().polled_at.elapsed() > POLL_INTERVAL;
+        if is_due {
+            self.state.borrow_mut().distributor.send_shares(&self.source.job);
+            self.receive_results();
         }
-        is_stopped.load(Relaxed)
-    };
-    let separate_until = |mut random: Xoshiro256PlusPlus, should_stop: &dyn Fn() -> bool| {
-        while source.separate_region(&mut random, should_stop) && !should_stop() {}
-        is_stopped.store(true, Relaxed);
-    };
-    std::thread::scope(|scope| {
-        for _ in 1..thread_count {
-            let random = Xoshiro256PlusPlus::from_rng(&mut random);
-            let should_stop =
-                move || is_stopped.load(Relaxed) || started_at.elapsed() > MAX_SEPARATION_DURATION;
-            scope.spawn(move || separate_until(random, &should_stop));
+        is_due
+    }
+
+    fn receive_results(&self) {
+        let state = &mut *self.state.borrow_mut();
+        for message in self.source.job.take_messages(TaskKind::Relax) {
+            let Some(result) = decode_payload::<SeparationResult>(&message.payload) else {
+                continue;
+            };
+            if result.round_count == self.round_count {
+                state.missing_count = state.missing_count.saturating_sub(1);
+                state.distributor.record_seconds(message.sender_index, result.seconds);
+            }
+            state.results.push(result);
         }
-        separate_until(random, &should_stop);
-    });
-    receive_results();
-    results.into_inner()
+        state.polled_at = Instant::now();
+    }
 }

@@ -4,61 +4,56 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rustc_hash::FxHashMap;
-use shunter_cuts::{ApproximateSolution, Cut, CutPool, Separator};
+use rustc_hash::FxHashSet;
+use shunter_cuts::{ApproximateSolution, Separator};
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 use shunter_task::RootRelaxation;
 
 use crate::{
-    cut_rows::append_cuts,
-    method_scores::{METHOD_COUNT, MethodScores},
+    cut_lp::CutLp,
+    method_scores::{METHOD_COUNT, MethodCosts, MethodScores},
     region::pack_regions,
+    region_loop::{RoundSettings, SeparationResult},
     schedule::RoundSchedule,
-    separate_source::{RegionBatch, SeparationResult},
+    separate_source::RegionBatch,
 };
 
-/// A cut with at most this dual returns to the pool.
-const IDLE_DUAL: f64 = 1e-9;
+/// The rows of a region. More threads get smaller regions, and then overlapping ones.
+const MIN_REGION_SIZE: usize = 2000;
+const MAX_REGION_SIZE: usize = 4000;
+const MAX_DIVISION_COUNT: usize = 3;
+/// Each thread that has separated recently gets this many regions, so that further threads find one.
+const REGIONS_PER_THREAD: f64 = 1.4;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
-    pub model: Problem,
-    pub pool: CutPool,
-    /// The solver's rows after the model's.
-    pub cuts: Vec<Cut>,
-    pub solver: FirstOrderSolver,
+    pub lp: CutLp,
     pub bound: CertifiedBound,
     /// The cuts hold for points up to this objective, so it caps the bound.
     pub objective_limit: f64,
     pub schedule: RoundSchedule,
     pub scores: MethodScores,
-    /// `(row, method, violation)` of the cuts that the current round has added.
-    pub new_cuts: Vec<(usize, usize, f64)>,
-    /// What each method has spent on the cuts of the current round.
-    pub method_seconds: [f64; METHOD_COUNT],
+    /// What the cuts of the current round have cost.
+    pub costs: MethodCosts,
 }
 
 impl FirstOrderRoot {
     pub fn new(model: &Problem) -> Self {
-        Self::from_solver(model, FirstOrderSolver::new(model))
+        Self::from_lp(CutLp::new(model, Vec::new()))
     }
 
-    pub fn from_solver(model: &Problem, solver: FirstOrderSolver) -> Self {
+    pub fn from_lp(lp: CutLp) -> Self {
         Self {
-            model: model.clone(),
-            pool: CutPool::default(),
-            cuts: Vec::new(),
-            solver,
+            lp,
             bound: CertifiedBound::TRIVIAL,
             objective_limit: f64::INFINITY,
             schedule: RoundSchedule::new(),
             scores: MethodScores::default(),
-            new_cuts: Vec::new(),
-            method_seconds: [0.0; METHOD_COUNT],
+            costs: MethodCosts::default(),
         }
     }
 
@@ -79,7 +74,7 @@ impl FirstOrderRoot {
             tolerance: self.schedule.get_tolerance(),
             should_stop: Some(should_stop),
         };
-        let first_iteration = self.solver.get_progress().iteration_count;
+        let first_iteration = self.lp.solver.get_progress().iteration_count;
         let mut raise_bound = |bound: CertifiedBound| {
             let bound = if bound.get_value() > self.objective_limit {
                 CertifiedBound::from_value_and_error(self.objective_limit, 0.0)
@@ -93,14 +88,14 @@ impl FirstOrderRoot {
                 }
             }
         };
-        let status = self.solver.run(&options, |progress| raise_bound(progress.bound));
-        raise_bound(self.solver.certify());
+        let status = self.lp.solver.run(&options, |progress| raise_bound(progress.bound));
+        raise_bound(self.lp.solver.certify());
         self.schedule.remaining_iteration_count -=
-            self.solver.get_progress().iteration_count - first_iteration;
+            self.lp.solver.get_progress().iteration_count - first_iteration;
         let (bound, objective) =
-            (self.bound.get_value(), self.solver.get_progress().primal_objective);
+            (self.bound.get_value(), self.lp.solver.get_progress().primal_objective);
         if status == RunStatus::IterationLimit
-            && !self.solver.is_diverging()
+            && !self.lp.solver.is_diverging()
             && self.schedule.try_extend_round(bound, objective)
         {
             return RunStatus::Interrupted;
@@ -117,94 +112,103 @@ impl FirstOrderRoot {
 
     /// Returns the presolved problem with the current cuts as its last rows.
     pub fn get_problem(&self) -> &Problem {
-        self.solver.get_problem()
+        self.lp.solver.get_problem()
     }
 
     /// Gives the iterates and the progress.
     pub fn get_solver(&self) -> &FirstOrderSolver {
-        &self.solver
+        &self.lp.solver
     }
 
     pub fn get_round_count(&self) -> usize {
         self.schedule.get_round_count()
     }
 
-    /// Returns whether further rounds are unlikely to raise the bound.
+    /// Returns whether further rounds are unlikely to raise the bound. Those of a model with several
+    /// regions go on with more effort, as long as they gain anything.
     pub fn has_stalled(&self) -> bool {
-        self.schedule.has_stalled() || self.bound.reaches(self.objective_limit)
+        let is_small = self.lp.model.row_count() <= MAX_REGION_SIZE;
+        self.schedule.has_stalled(is_small) || self.bound.reaches(self.objective_limit)
     }
 
     pub fn export_relaxation(&self) -> RootRelaxation {
         RootRelaxation {
             problem: self.get_problem().clone(),
-            values: self.solver.get_primal_values().to_vec(),
-            duals: self.solver.get_row_duals().to_vec(),
+            values: self.lp.solver.get_primal_values().to_vec(),
+            duals: self.lp.solver.get_row_duals().to_vec(),
             round_count: self.get_round_count(),
             bound: self.bound.get_value(),
             objective_limit: self.objective_limit,
         }
     }
 
-    /// Credits the methods with the gains of the finished round, and divides its solution.
-    pub fn create_batch(&mut self, lifetime: Duration, random: &mut impl Rng) -> RegionBatch {
+    /// Credits the methods with the gains of the finished round, and divides its solution for
+    /// `thread_count` threads. Its iterations have taken `lp_duration`.
+    pub fn create_batch(
+        &mut self,
+        lp_duration: Duration,
+        thread_count: f64,
+        random: &mut impl Rng,
+    ) -> RegionBatch {
         let bound = self.bound.get_value();
         if self.objective_limit == f64::INFINITY && bound.is_finite() {
-            let magnitude = (bound - self.model.objective_offset).abs().max(1.0);
+            let magnitude = (bound - self.lp.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
         }
         let mut gains = [0.0; METHOD_COUNT];
-        for (row, method, violation) in self.new_cuts.drain(..) {
-            gains[method] += violation * self.solver.get_row_duals()[row].abs();
+        for index in 0..self.lp.cuts.len() {
+            if let Some(origin) = self.lp.origins[index].take() {
+                gains[origin.method] += f64::from(origin.violation) * self.lp.get_cut_dual(index);
+            }
         }
-        tracing::trace!("gains {gains:.0?} in seconds {:.2?}", self.method_seconds);
-        self.scores.record_round(gains, std::mem::take(&mut self.method_seconds));
-        let regions = pack_regions(&self.model, &self.cuts, &self.solver, random);
-        RegionBatch {
-            lifetime,
+        tracing::trace!("gains {gains:.0?} in seconds {:.2?}", self.costs.seconds);
+        self.scores.record_round(gains, std::mem::take(&mut self.costs));
+        let settings = RoundSettings {
             round_count: self.get_round_count(),
             objective_limit: self.objective_limit,
             scores: self.scores.clone(),
-            regions: regions.into_iter().map(Into::into).collect(),
+            step_limit: self.schedule.get_step_limit(),
+            size_factor: self.schedule.get_size_factor(),
+        };
+        let (row_count, region_count) =
+            (self.lp.model.row_count(), (REGIONS_PER_THREAD * thread_count) as usize);
+        let region_size = settings.size_factor
+            * (row_count / region_count.max(1)).clamp(MIN_REGION_SIZE, MAX_REGION_SIZE);
+        let division_count = (region_count / row_count.div_ceil(region_size).max(1))
+            .clamp(1, MAX_DIVISION_COUNT * settings.size_factor);
+        RegionBatch {
+            duration: self.schedule.compute_separation_duration(lp_duration),
+            regions: pack_regions(&self.lp, region_size, division_count, random),
+            settings,
         }
     }
 
-    /// Starts the next round, with the best cuts of `results` and of the pool.
+    /// Starts the next round. It takes all cuts of the current `results`, because the later steps of a
+    /// region cut off points that the LP has not reached yet. Other cuts have to be violated.
     pub fn start_round(&mut self, separator: &Separator, results: &[SeparationResult]) {
-        let (mut cuts, mut methods) = (Vec::new(), FxHashMap::default());
+        let (mut cuts, mut late_cuts) = (Vec::new(), Vec::new());
         // A result for the regions of another combiner may assume more than this one does.
         for result in results.iter().filter(|result| result.objective_limit >= self.objective_limit)
         {
-            self.method_seconds[result.method] += result.seconds;
-            for cut in result.cuts.iter().map(|cut| cut.unpack_cut()) {
-                methods.entry(cut.compute_hash()).or_insert(result.method);
-                cuts.push(cut);
-            }
-        }
-        let (values, row_duals) = (self.solver.get_primal_values(), self.solver.get_row_duals());
-        let solution = ApproximateSolution { problem: &self.model, values, tolerance: 0.0 };
-        let selected = separator.select_for_solution(&mut self.pool, cuts, &solution);
-        let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
-        for (row, cut) in (self.model.row_count()..).zip(std::mem::take(&mut self.cuts)) {
-            if row_duals[row].abs() > IDLE_DUAL {
-                self.cuts.push(cut);
-                old_rows.push(Some(row));
+            let unpacked = result.cuts.iter().map(|(cut, origin)| (cut.unpack_cut(), *origin));
+            if result.round_count == self.schedule.get_round_count() {
+                self.costs.add_multiple(&result.costs, 1.0);
+                cuts.extend(unpacked);
             } else {
-                self.pool.add_cut(cut);
+                late_cuts.extend(unpacked.map(|entry| entry.0));
             }
         }
-        for (row, cut) in (old_rows.len()..).zip(selected) {
-            if let Some(&method) = methods.get(&cut.compute_hash()) {
-                self.new_cuts.push((
-                    row,
-                    method,
-                    cut.get_integer_scale() * cut.compute_violation(values),
-                ));
-            }
-            self.cuts.push(cut);
-        }
-        let problem = append_cuts(&self.model, &self.cuts);
-        old_rows.resize(problem.row_count(), None);
-        self.solver.replace_rows(&problem, &old_rows);
+        let CutLp { model, solver, pool, .. } = &mut self.lp;
+        let solution = ApproximateSolution {
+            problem: model,
+            values: solver.get_primal_values(),
+            tolerance: 0.0,
+        };
+        let pooled_cuts = separator.select_for_solution(pool, late_cuts, &solution);
+        cuts.extend(pooled_cuts.into_iter().map(|cut| (cut, None)));
+        let mut keys = FxHashSet::default();
+        cuts.retain(|(cut, _)| keys.insert((cut.compute_hash(), (cut.upper as f32).to_bits())));
+        self.lp.replace_cuts(0, cuts);
         self.schedule.start_round();
     }
 }

@@ -10,10 +10,13 @@
 
 mod collection;
 mod cut_loop;
+mod cut_lp;
 mod cut_rows;
+mod distribution;
 mod method_scores;
 mod packing;
 mod region;
+mod region_loop;
 mod relax_source;
 mod schedule;
 mod separate_source;

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shunter_cuts::{Cut, CutKind};
+use shunter_first_order::FirstOrderSolver;
 
 /// The first byte of each message and state. It changes with their layout.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 pub fn encode_payload(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![FORMAT_VERSION]).expect("postcard supports the type").into()
@@ -84,6 +85,42 @@ impl PackedVector {
             vector[index as usize] = value.into();
         }
         vector
+    }
+}
+
+/// What a [`FirstOrderSolver`] continues from. It only guides, so it has single precision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedIterate {
+    pub values: PackedVector,
+    pub duals: PackedVector,
+    primal_weight: f64,
+    step_adaptations: Vec<i8>,
+}
+
+impl PackedIterate {
+    /// Packs the part in `columns` and `rows`. `adaptations` are those that `solver` has exported.
+    pub fn pack_iterate(
+        solver: &FirstOrderSolver,
+        adaptations: &[i8],
+        columns: impl Iterator<Item = usize> + Clone,
+        rows: impl Iterator<Item = usize> + Clone,
+    ) -> Self {
+        let (values, duals) = (solver.get_primal_values(), solver.get_row_duals());
+        let variables = columns.clone().chain(rows.clone().map(|row| values.len() + row));
+        Self {
+            values: PackedVector::pack_vector(&Vec::from_iter(
+                columns.map(|column| values[column]),
+            )),
+            duals: PackedVector::pack_vector(&Vec::from_iter(rows.map(|row| duals[row]))),
+            primal_weight: solver.get_primal_weight(),
+            step_adaptations: variables.map(|variable| adaptations[variable]).collect(),
+        }
+    }
+
+    pub fn load_into(&self, solver: &mut FirstOrderSolver) {
+        solver.set_iterate(&self.values.unpack_vector(), &self.duals.unpack_vector());
+        solver.set_primal_weight(self.primal_weight);
+        solver.set_step_adaptations(&self.step_adaptations);
     }
 }
 

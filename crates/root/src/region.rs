@@ -1,79 +1,105 @@
 //! A region: a few thousand connected rows with their cuts and their part of the solution. It is all
 //! that a process needs to separate them, and it fits the cache of one core.
 
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
-use shunter_cuts::{ApproximateSolution, Cut, SeparationMethod, Separator, partition_rows};
-use shunter_first_order::FirstOrderSolver;
-use shunter_model::{Problem, ProblemBuilder, SparseVector};
+use shunter_cuts::{Cut, Separator, partition_rows};
+use shunter_model::{Array, Problem, ProblemBuilder};
 
-use crate::packing::{PackedCut, PackedVector, accumulate_differences, compute_differences};
+use crate::{
+    cut_lp::CutLp,
+    packing::{PackedCut, PackedIterate, accumulate_differences, compute_differences},
+};
 
-const ROW_COUNT: usize = 4000;
 /// A longer cut is not used to derive further cuts.
 const CUT_LENGTH_LIMIT: usize = 300;
-const SLACK_TOLERANCE: f64 = 0.05;
 
 /// The form in which a region travels.
 #[derive(Serialize, Deserialize)]
 pub struct PackedRegion {
     row_differences: Vec<u32>,
     cuts: Vec<PackedCut>,
-    /// By column of the region, as is `reduced_costs`.
-    values: PackedVector,
-    /// Only order the lifting, so they have a sign and 7 bits on a logarithmic scale.
+    iterate: PackedIterate,
+    /// By column of the region, from [`encode_cost`]. It is 0 unless it holds the column at a bound.
     reduced_costs: Vec<i8>,
 }
 
-/// Divides the relaxation of `solver`, which is `model` with `cuts` as further rows, into regions.
+/// Returns a sign and 7 bits on a logarithmic scale.
+fn encode_cost(cost: f64) -> i8 {
+    (4.0 * (cost.abs() as f32 * 1e3).ln_1p() + 0.5).copysign(cost as f32) as i8
+}
+
+fn decode_cost(code: i8) -> f64 {
+    ((f32::from(code).abs() / 4.0).exp_m1() / 1e3).copysign(code.into()).into()
+}
+
+/// Divides `lp` into regions of about `row_count` rows, in `division_count` different ways.
 pub fn pack_regions(
-    model: &Problem,
-    cuts: &[Cut],
-    solver: &FirstOrderSolver,
+    lp: &CutLp,
+    row_count: usize,
+    division_count: usize,
     random: &mut impl Rng,
 ) -> Vec<PackedRegion> {
+    let generators = (0..division_count).map(|_| Xoshiro256PlusPlus::from_rng(random));
+    let divisions = lp.solver.get_executor().map(generators, |mut random| {
+        partition_rows(&lp.model, lp.solver.get_primal_values(), row_count, &mut random)
+    });
+    let adaptations = lp.solver.export_step_adaptations();
+    divisions.iter().flat_map(|parts| pack_division(lp, parts, &adaptations)).collect()
+}
+
+fn pack_division(lp: &CutLp, parts: &[Vec<u32>], adaptations: &[i8]) -> Vec<PackedRegion> {
+    let CutLp { model, cuts, solver, .. } = lp;
     let (values, reduced_costs) =
         (solver.get_primal_values(), solver.get_estimated_reduced_costs());
-    let parts = partition_rows(model, values, ROW_COUNT, random);
+    solver.get_executor().map(parts.iter().zip(assign_cuts(lp, parts)), |(rows, cut_indices)| {
+        let cuts = cut_indices.iter().map(|&index| &cuts[index]);
+        let columns = ColumnMap::new(model, rows, cuts.clone()).columns;
+        let columns = columns.iter().map(|&column| column as usize);
+        let cut_rows = cut_indices.iter().map(|index| model.row_count() + index);
+        let all_rows = rows.iter().map(|&row| row as usize).chain(cut_rows);
+        let encode_column_cost = |column: usize| {
+            let cost = reduced_costs[column];
+            let bounds = if cost > 0.0 { &model.column_lower } else { &model.column_upper };
+            if values[column] == bounds[column] { encode_cost(cost) } else { 0 }
+        };
+        PackedRegion {
+            row_differences: compute_differences(rows),
+            cuts: cuts.map(PackedCut::pack_cut).collect(),
+            iterate: PackedIterate::pack_iterate(solver, adaptations, columns.clone(), all_rows),
+            reduced_costs: columns.map(encode_column_cost).collect(),
+        }
+    })
+}
+
+/// Returns the indices of the useful cuts of each part.
+fn assign_cuts(lp: &CutLp, parts: &[Vec<u32>]) -> Vec<Vec<usize>> {
+    let (model, values) = (&lp.model, lp.solver.get_primal_values());
     let mut row_parts = vec![None; model.row_count()];
-    for (part, rows) in (0u32..).zip(&parts) {
+    for (part, rows) in (0u32..).zip(parts) {
         rows.iter().for_each(|&row| row_parts[row as usize] = Some(part));
     }
-    let duals = &solver.get_row_duals()[model.row_count()..];
-    let cuts: Vec<&Cut> = (cuts.iter().zip(duals))
-        .filter_map(|(cut, &dual)| {
-            (dual != 0.0 && cut.indices.len() <= CUT_LENGTH_LIMIT).then_some(cut)
-        })
-        .collect();
+    let cuts = Vec::from_iter((0..lp.cuts.len()).filter(|&index| {
+        lp.is_cut_useful(index) && lp.cuts[index].indices.len() <= CUT_LENGTH_LIMIT
+    }));
     // A cut goes to the median part of the rows of its fractional columns.
-    let find_part = |cut: &&Cut| {
-        let columns = cut.indices.iter().map(|&column| column as usize);
+    let find_part = |&index: &usize| {
+        let columns = lp.cuts[index].indices.iter().map(|&column| column as usize);
         let fractional = columns.filter(|&column| values[column] != values[column] as i64 as f64);
         let rows = fractional.flat_map(|column| model.get_column(column).indices.iter().take(2));
         let mut parts: Vec<u32> = rows.filter_map(|&row| row_parts[row as usize]).collect();
         parts.sort_unstable();
         parts.get(parts.len() / 2).copied()
     };
-    let executor = solver.get_executor();
+    let executor = lp.solver.get_executor();
     let cut_parts =
         executor.map(cuts.chunks(256), |cuts| Vec::from_iter(cuts.iter().map(find_part)));
     let mut part_cuts = vec![Vec::new(); parts.len()];
     for (&cut, part) in cuts.iter().zip(cut_parts.into_iter().flatten()) {
         part.inspect(|&part| part_cuts[part as usize].push(cut));
     }
-    executor.map(parts.iter().zip(part_cuts), |(rows, cuts)| {
-        let columns = ColumnMap::new(model, rows, cuts.iter().copied()).columns;
-        let select =
-            |vector: &[f64]| Vec::from_iter(columns.iter().map(|&column| vector[column as usize]));
-        let encode_cost =
-            |cost: f64| (4.0 * (cost.abs() as f32 * 1e3).ln_1p()).copysign(cost as f32) as i8;
-        PackedRegion {
-            row_differences: compute_differences(rows),
-            cuts: cuts.into_iter().map(PackedCut::pack_cut).collect(),
-            values: PackedVector::pack_vector(&select(values)),
-            reduced_costs: select(reduced_costs).into_iter().map(encode_cost).collect(),
-        }
-    })
+    part_cuts
 }
 
 /// The columns of some rows and cuts.
@@ -107,60 +133,63 @@ impl ColumnMap {
 /// A region as a problem of its own.
 pub struct Region {
     columns: Vec<u32>,
-    problem: Problem,
-    values: Vec<f64>,
-    separator: Separator<'static>,
+    /// Its objective prices the rows outside the region at their duals, so the solution is optimal for it.
+    pub lp: CutLp,
+    pub reduced_costs: Array<f64>,
+    pub separator: Separator<'static>,
 }
 
 impl Region {
     /// `separator` is that of `model`.
     pub fn unpack_region(packed: &PackedRegion, model: &Problem, separator: &Separator) -> Self {
         let rows: Vec<u32> = accumulate_differences(&packed.row_differences).collect();
-        let cuts: Vec<Cut> = packed.cuts.iter().map(PackedCut::unpack_cut).collect();
+        let mut cuts: Vec<Cut> = packed.cuts.iter().map(PackedCut::unpack_cut).collect();
         let (map, mut builder) =
             (ColumnMap::new(model, &rows, cuts.iter()), ProblemBuilder::default());
-        for (&column, &cost) in map.columns.iter().zip(&packed.reduced_costs) {
+        for (&column, &code) in map.columns.iter().zip(&packed.reduced_costs) {
             let column = column as usize;
             builder.add_column(
-                cost.into(),
+                decode_cost(code),
                 model.column_lower[column],
                 model.column_upper[column],
                 model.is_integer[column],
             );
         }
-        let mut add_row = |lower: f64, upper: f64, entries: SparseVector| {
-            let entries =
-                entries.iter().map(|(column, value)| (map.ranks[column] as usize - 1, value));
-            builder.add_row(lower, upper, entries);
-        };
         for row in rows.iter().map(|&row| row as usize) {
-            add_row(model.row_lower[row], model.row_upper[row], model.get_row(row));
+            let entries = model.get_row(row).iter();
+            let entries = entries.map(|(column, value)| (map.ranks[column] as usize - 1, value));
+            builder.add_row(model.row_lower[row], model.row_upper[row], entries);
         }
-        cuts.iter().for_each(|cut| add_row(f64::NEG_INFINITY, cut.upper, cut.get_vector()));
+        let indices = cuts.iter_mut().flat_map(|cut| &mut cut.indices);
+        indices.for_each(|index| *index = map.ranks[*index as usize] - 1);
+        let problem = builder.build();
+        let objective = add_row_prices(&problem, &cuts, &packed.iterate.duals.unpack_vector());
+        let mut lp = CutLp::new(&Problem { objective, ..problem.clone() }, cuts);
+        packed.iterate.load_into(&mut lp.solver);
+        lp.solver.disable_periodic_certification();
         Self {
             separator: separator
                 .restrict_to(&rows, &map.columns, |column| map.get_position(column)),
             columns: map.columns,
-            problem: builder.build(),
-            values: packed.values.unpack_vector(),
+            lp,
+            reduced_costs: problem.objective,
         }
     }
 
-    /// Returns cuts in the columns of the model, the best first.
-    pub fn separate_cuts(
-        &self,
-        method: SeparationMethod,
-        random: &mut impl Rng,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Vec<Cut> {
-        let solution = ApproximateSolution {
-            problem: &self.problem,
-            values: &self.values,
-            tolerance: SLACK_TOLERANCE,
-        };
-        let mut cuts = self.separator.separate_solution(&solution, method, random, should_stop);
-        let indices = cuts.iter_mut().flat_map(|cut| &mut cut.indices);
-        indices.for_each(|index| *index = self.columns[*index as usize]);
-        cuts
+    /// Returns `cut` in the columns of the model.
+    pub fn pack_cut(&self, cut: &Cut) -> PackedCut {
+        let indices = cut.indices.iter().map(|&index| self.columns[index as usize]).collect();
+        PackedCut::pack_cut(&Cut { indices, values: cut.values.clone(), ..*cut })
     }
+}
+
+/// Returns the costs that `duals` reduce to the objective of `problem`.
+fn add_row_prices(problem: &Problem, cuts: &[Cut], duals: &[f64]) -> Array<f64> {
+    let mut costs = problem.objective.to_vec();
+    let rows = (0..problem.row_count()).map(|row| (problem.get_row(row), 1.0));
+    let cuts = cuts.iter().map(|cut| (cut.get_vector(), cut.get_integer_scale()));
+    for ((entries, scale), dual) in rows.chain(cuts).zip(duals) {
+        entries.iter().for_each(|(column, value)| costs[column] += scale * dual * value);
+    }
+    costs.into()
 }

@@ -14,24 +14,19 @@ use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     SeparateSource,
-    collection::collect_results,
+    collection::Collection,
     cut_loop::FirstOrderRoot,
+    distribution::Distributor,
     packing::{decode_payload, encode_payload},
     snapshot::RootSnapshot,
 };
 
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
-/// With more threads, the serial parts of a round take most of its time (`journal/first-order.md`).
-const MAX_THREAD_COUNT: usize = 16;
 /// The interval between two published states doubles within this range. A fault repeats at most
 /// one interval and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
-/// Regions are separated for this many times the duration of the last round, within these limits.
-const BATCH_LIFETIME_ROUNDS: u32 = 4;
-const MIN_BATCH_LIFETIME: Duration = Duration::from_secs(1);
-const MAX_BATCH_LIFETIME: Duration = Duration::from_secs(30);
 /// The share of its thread time that a process may spend on decoding states.
 const DECODING_SHARE: f64 = 0.02;
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,10 +48,10 @@ struct SourceState {
     next_decoding_at: Instant,
     next_publication_at: Instant,
     publication_interval: Duration,
-    batch_created_at: Instant,
+    distributor: Distributor,
     divergence_count: usize,
-    /// The thread-seconds of the current round outside the separation.
-    relaxation_seconds: f64,
+    /// The time of the current round outside the separation.
+    lp_duration: Duration,
 }
 
 impl RelaxSource {
@@ -67,9 +62,9 @@ impl RelaxSource {
             next_decoding_at: Instant::now(),
             next_publication_at: Instant::now(),
             publication_interval: MIN_PUBLICATION_INTERVAL,
-            batch_created_at: Instant::now(),
+            distributor: Distributor::new(),
             divergence_count: 0,
-            relaxation_seconds: 0.0,
+            lp_duration: Duration::ZERO,
         };
         let (job, presolved) = (separation.job.clone(), separation.presolved.clone());
         Self { job, presolved, separation, state: Mutex::new(state) }
@@ -108,7 +103,36 @@ impl RelaxSource {
 
     fn reserve_threads(&self, context: &dyn TaskContext) -> usize {
         let useful_count = 1 + self.presolved.problem.nonzero_count() / NONZEROS_PER_THREAD;
-        context.reserve_threads(useful_count.min(MAX_THREAD_COUNT))
+        context.reserve_threads(useful_count)
+    }
+
+    /// Collects cuts, and starts the next round with them.
+    fn separate_solution(
+        &self,
+        context: &mut dyn TaskContext,
+        root: &mut FirstOrderRoot,
+        state: &mut SourceState,
+    ) {
+        let (thread_count, started_at) = (self.reserve_threads(context), Instant::now());
+        let lp_duration = std::mem::take(&mut state.lp_duration);
+        let separating_thread_count = state.distributor.estimate_thread_count();
+        let batch = root.create_batch(lp_duration, separating_thread_count, context.get_random());
+        let (region_count, packing_duration) = (batch.regions.len(), started_at.elapsed());
+        let collection =
+            Collection::new(&self.separation, &mut state.distributor, batch, thread_count);
+        collection.separate_regions(context, thread_count);
+        collection.wait_for_results(&|| context.should_stop() || !self.is_combiner());
+        let (results, collected_at) = (collection.take_results(), Instant::now());
+        root.start_round(&self.separation.get_separator(root.objective_limit), &results);
+        state.lp_duration = packing_duration + collected_at.elapsed();
+        tracing::debug!(
+            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds",
+            collected_at - started_at - packing_duration,
+            collected_at.elapsed(),
+            results.len(),
+            results.iter().map(|result| result.step_count).sum::<usize>(),
+            results.iter().map(|result| result.seconds).sum::<f64>(),
+        );
     }
 
     /// Runs to the end of a round, unless the task is preempted or the role moves.
@@ -118,29 +142,10 @@ impl RelaxSource {
         root: &mut FirstOrderRoot,
         state: &mut SourceState,
     ) {
-        let mut started_at = Instant::now();
         if root.is_separation_due() {
-            let round_duration =
-                std::mem::replace(&mut state.batch_created_at, started_at).elapsed();
-            let lifetime = (BATCH_LIFETIME_ROUNDS * round_duration).min(MAX_BATCH_LIFETIME);
-            let batch = root.create_batch(lifetime.max(MIN_BATCH_LIFETIME), context.get_random());
-            let region_count = batch.regions.len();
-            self.separation.distribute_batch(batch);
-            let seconds = root.schedule.get_separation_factor()
-                * std::mem::take(&mut state.relaxation_seconds);
-            let (thread_count, round_count) =
-                (self.reserve_threads(context), root.get_round_count());
-            let results = collect_results(
-                &self.separation,
-                context,
-                thread_count,
-                round_count,
-                region_count,
-                seconds,
-            );
-            started_at = Instant::now();
-            root.start_round(&self.separation.get_separator(root.objective_limit), &results);
+            self.separate_solution(context, root, state);
         }
+        let mut started_at = Instant::now();
         let context = &*context;
         let should_stop = || context.should_stop() || !self.is_combiner();
         let mut status = RunStatus::Interrupted;
@@ -160,8 +165,7 @@ impl RelaxSource {
                 &|| should_stop() || should_pause(),
                 &mut |bound| context.raise_bound(bound),
             );
-            let elapsed = std::mem::replace(&mut started_at, Instant::now()).elapsed();
-            state.relaxation_seconds += thread_count as f64 * elapsed.as_secs_f64();
+            state.lp_duration += std::mem::replace(&mut started_at, Instant::now()).elapsed();
             if root.get_solver().is_diverging() {
                 self.handle_divergence(context, root, state);
             }
@@ -169,7 +173,7 @@ impl RelaxSource {
             self.publish_state_if_due(root, state);
         }
         let (round, bound, cut_count) =
-            (root.get_round_count(), root.get_bound().get_value(), root.cuts.len());
+            (root.get_round_count(), root.get_bound().get_value(), root.lp.cuts.len());
         let thread_count = root.get_solver().get_executor().get_thread_count();
         tracing::debug!(round, thread_count, bound, cut_count, "first-order round");
     }

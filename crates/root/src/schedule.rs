@@ -1,5 +1,7 @@
 //! Decides from the bounds so far how long a round is, and when the cut loop has stalled.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 const FIRST_ITERATION_LIMIT: u64 = 2000;
@@ -17,12 +19,23 @@ const FIRST_GAIN: f64 = 0.005;
 /// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
 /// loose, so it falls with the fourth power of the round length.
 const LP_TOLERANCE: f64 = 5e-8;
-/// The loop has stalled when this many rounds together have gained less than `STALL_GAIN`.
+/// A loop has stalled when this many rounds together have gained less than the relative `STALL_GAIN`, or
+/// for a small model `SMALL_STALL_GAIN`, with at least this effort.
 const STALL_ROUND_COUNT: usize = 10;
-const STALL_GAIN: f64 = 5e-6;
-/// The separation time per unit of relaxation time doubles, up to this limit, whenever those rounds
-/// have gained less than the relative `SLOW_GAIN`.
-const MAX_SEPARATION_FACTOR: u32 = 8;
+const STALL_GAIN: f64 = 1e-7;
+const SMALL_STALL_GAIN: f64 = 5e-6;
+const STALL_EFFORT: u32 = 4;
+/// The effort doubles whenever those rounds have gained less than `SLOW_GAIN`. It multiplies the
+/// iterations, steps and seconds of a round, and its square root the sizes of regions and windows.
+const MAX_EFFORT: u32 = 256;
+/// Larger dense tableaus would take too much memory.
+const MAX_SIZE_FACTOR: usize = 4;
+/// The separation time per unit of LP time, and its limit.
+const SEPARATION_FACTOR: f64 = 3.0;
+const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
+/// The early rounds move the duals too far for the LP of a region to predict the solution. So a region
+/// gets one step for each completed round, up to this limit.
+const MAX_STEP_COUNT: usize = 24;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
 const OVERTAKING_FACTOR: f64 = 3.0;
 /// The shorter history and the higher relative gain that apply beside a simplex tree.
@@ -34,7 +47,7 @@ pub struct RoundSchedule {
     /// The bound after each completed round.
     history: Vec<f64>,
     iteration_limit: u64,
-    separation_factor: u32,
+    effort: u32,
     extension_count: u32,
     /// After each completed round.
     primal_objectives: Vec<f64>,
@@ -47,7 +60,7 @@ impl RoundSchedule {
         Self {
             history: Vec::new(),
             iteration_limit: SHORT_ITERATION_LIMIT,
-            separation_factor: 1,
+            effort: 1,
             extension_count: 0,
             primal_objectives: Vec::new(),
             remaining_iteration_count: FIRST_ITERATION_LIMIT,
@@ -62,12 +75,25 @@ impl RoundSchedule {
         LP_TOLERANCE * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(4)
     }
 
-    pub fn get_separation_factor(&self) -> f64 {
-        self.separation_factor.into()
+    /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
+    pub fn compute_separation_duration(&self, lp_duration: Duration) -> Duration {
+        let factor = SEPARATION_FACTOR.min(self.get_step_limit() as f64 / 3.0);
+        lp_duration
+            .mul_f64(factor)
+            .min(self.effort * MAX_SEPARATION_DURATION)
+    }
+
+    /// Returns the most steps of the loop of a region.
+    pub fn get_step_limit(&self) -> usize {
+        self.effort as usize * self.get_round_count().clamp(1, MAX_STEP_COUNT)
+    }
+
+    pub fn get_size_factor(&self) -> usize {
+        MAX_SIZE_FACTOR.min(self.effort.isqrt() as usize)
     }
 
     pub fn start_round(&mut self) {
-        self.remaining_iteration_count = self.iteration_limit;
+        self.remaining_iteration_count = self.iteration_limit * u64::from(self.effort);
     }
 
     /// Returns whether further iterations are worth more than new cuts, which would disturb the duals.
@@ -98,14 +124,14 @@ impl RoundSchedule {
         if self.get_round_count().is_multiple_of(STALL_ROUND_COUNT / 2)
             && self.has_gained_less(SLOW_GAIN * bound.abs(), STALL_ROUND_COUNT)
         {
-            self.separation_factor = MAX_SEPARATION_FACTOR.min(2 * self.separation_factor);
+            self.effort = MAX_EFFORT.min(2 * self.effort);
         }
     }
 
-    pub fn has_stalled(&self) -> bool {
-        self.iteration_limit == LONG_ITERATION_LIMIT
-            && self.separation_factor == MAX_SEPARATION_FACTOR
-            && self.has_gained_less(STALL_GAIN * self.get_last_bound().abs(), STALL_ROUND_COUNT)
+    pub fn has_stalled(&self, is_small: bool) -> bool {
+        let gain = if is_small { SMALL_STALL_GAIN } else { STALL_GAIN };
+        self.effort >= STALL_EFFORT
+            && self.has_gained_less(gain * self.get_last_bound().abs(), STALL_ROUND_COUNT)
     }
 
     /// Returns whether further rounds are unlikely to raise `job_bound`. A simplex tree can end the job,
@@ -134,5 +160,27 @@ impl RoundSchedule {
             self.primal_objectives[earlier + round_count] - self.primal_objectives[earlier];
         (gain.is_nan() || gain.is_finite() && gain <= gain_limit)
             && (round_count == 1 || primal_gain <= gain_limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_rounds(round_count: u32, relative_gain: f64) -> RoundSchedule {
+        let mut schedule = RoundSchedule::new();
+        for bound in (0..round_count).map(|round| 1.0 + relative_gain * f64::from(round)) {
+            schedule.finish_round(bound, bound);
+        }
+        schedule
+    }
+
+    #[test]
+    fn slow_rounds_of_a_large_model_get_more_effort_and_end_only_without_gain() {
+        let (fast, slow) = (run_rounds(200, 1e-3), run_rounds(200, 1e-7));
+        assert_eq!((fast.effort, fast.get_size_factor()), (1, 1));
+        assert_eq!((slow.effort, slow.get_size_factor()), (MAX_EFFORT, MAX_SIZE_FACTOR));
+        assert!(slow.has_stalled(true) && !slow.has_stalled(false));
+        assert!(run_rounds(200, 0.0).has_stalled(false));
     }
 }

@@ -2,27 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 use shunter_cuts::Cut;
-use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 use shunter_task::RootRelaxation;
 
 use crate::{
     cut_loop::FirstOrderRoot,
+    cut_lp::CutLp,
     cut_rows::append_cuts,
     method_scores::MethodScores,
-    packing::{PackedCut, PackedVector},
+    packing::{PackedCut, PackedIterate},
     schedule::RoundSchedule,
 };
 
-/// The cuts are exact. The iterate only guides, so it has single precision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RootSnapshot {
     cuts: Vec<PackedCut>,
-    values: PackedVector,
-    row_duals: PackedVector,
-    primal_weight: f64,
-    step_adaptations: Vec<i8>,
+    iterate: PackedIterate,
     bound: f64,
     objective_limit: f64,
     schedule: RoundSchedule,
@@ -42,8 +38,8 @@ impl RootSnapshot {
     pub fn build_relaxation(&self, model: &Problem) -> RootRelaxation {
         RootRelaxation {
             problem: append_cuts(model, &self.unpack_cuts()),
-            values: self.values.unpack_vector(),
-            duals: self.row_duals.unpack_vector(),
+            values: self.iterate.values.unpack_vector(),
+            duals: self.iterate.duals.unpack_vector(),
             round_count: self.schedule.get_round_count(),
             bound: self.bound,
             objective_limit: self.objective_limit,
@@ -57,12 +53,17 @@ impl RootSnapshot {
 
 impl FirstOrderRoot {
     pub fn export_snapshot(&self) -> RootSnapshot {
+        let CutLp { cuts, solver, .. } = &self.lp;
+        let (columns, rows) =
+            (0..solver.get_primal_values().len(), 0..solver.get_row_duals().len());
         RootSnapshot {
-            cuts: self.cuts.iter().map(PackedCut::pack_cut).collect(),
-            values: PackedVector::pack_vector(self.solver.get_primal_values()),
-            row_duals: PackedVector::pack_vector(self.solver.get_row_duals()),
-            primal_weight: self.solver.get_primal_weight(),
-            step_adaptations: self.solver.export_step_adaptations(),
+            cuts: solver.get_executor().map(cuts.iter(), PackedCut::pack_cut),
+            iterate: PackedIterate::pack_iterate(
+                solver,
+                &solver.export_step_adaptations(),
+                columns,
+                rows,
+            ),
             bound: self.bound.get_value(),
             objective_limit: self.objective_limit,
             schedule: self.schedule.clone(),
@@ -72,18 +73,14 @@ impl FirstOrderRoot {
 
     /// Continues from a snapshot of the same `model`.
     pub fn from_snapshot(model: &Problem, snapshot: RootSnapshot) -> Self {
-        let relaxation = snapshot.build_relaxation(model);
-        let mut solver = FirstOrderSolver::new(&relaxation.problem);
-        solver.set_iterate(&relaxation.values, &relaxation.duals);
-        solver.set_primal_weight(snapshot.primal_weight);
-        solver.set_step_adaptations(&snapshot.step_adaptations);
+        let mut lp = CutLp::new(model, snapshot.unpack_cuts());
+        snapshot.iterate.load_into(&mut lp.solver);
         Self {
-            cuts: snapshot.unpack_cuts(),
             bound: snapshot.get_bound(),
             objective_limit: snapshot.objective_limit,
             schedule: snapshot.schedule,
             scores: snapshot.scores,
-            ..Self::from_solver(model, solver)
+            ..Self::from_lp(lp)
         }
     }
 }

@@ -1,0 +1,72 @@
+//! An LP whose cuts come and go: that of the whole model, or that of one region.
+
+use shunter_cuts::{Cut, CutPool};
+use shunter_first_order::FirstOrderSolver;
+use shunter_model::Problem;
+
+use crate::{cut_rows::append_cuts, method_scores::CutOrigin};
+
+/// A cut with at most this dual is inactive.
+const IDLE_DUAL: f64 = 1e-9;
+/// An inactive cut of up to this length stays while its slack is below this share of a coefficient.
+const MAX_SHORT_LENGTH: usize = 12;
+const MAX_RELATIVE_SLACK: f64 = 0.05;
+
+pub struct CutLp {
+    pub model: Problem,
+    /// The solver's rows after the model's.
+    pub cuts: Vec<Cut>,
+    /// By cut, until its method has been credited.
+    pub origins: Vec<Option<CutOrigin>>,
+    pub solver: FirstOrderSolver,
+    pub pool: CutPool,
+}
+
+impl CutLp {
+    pub fn new(model: &Problem, cuts: Vec<Cut>) -> Self {
+        Self {
+            model: model.clone(),
+            solver: FirstOrderSolver::new(&append_cuts(model, &cuts)),
+            origins: vec![None; cuts.len()],
+            cuts,
+            pool: CutPool::default(),
+        }
+    }
+
+    /// Returns the absolute dual of cut `index`, as the solver has scaled it.
+    pub fn get_cut_dual(&self, index: usize) -> f64 {
+        self.solver.get_row_duals()[self.model.row_count() + index].abs()
+    }
+
+    /// Returns whether cut `index` is active, or is cheap and likely to become active again.
+    pub fn is_cut_useful(&self, index: usize) -> bool {
+        let cut = &self.cuts[index];
+        let is_nearly_tight = || {
+            let slack = -cut.compute_violation(self.solver.get_primal_values());
+            cut.values.iter().any(|value| slack < MAX_RELATIVE_SLACK * value.abs())
+        };
+        self.get_cut_dual(index) > IDLE_DUAL
+            || cut.indices.len() <= MAX_SHORT_LENGTH && is_nearly_tight()
+    }
+
+    /// Moves the useless cuts after the first `kept_count` to the pool, and adds `new_cuts`.
+    pub fn replace_cuts(&mut self, kept_count: usize, new_cuts: Vec<(Cut, Option<CutOrigin>)>) {
+        let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
+        let is_kept = Vec::from_iter(
+            (0..self.cuts.len()).map(|index| index < kept_count || self.is_cut_useful(index)),
+        );
+        let (mut cuts, old_cuts) = (Vec::new(), std::mem::take(&mut self.cuts));
+        for (index, cut) in old_cuts.into_iter().enumerate() {
+            if is_kept[index] {
+                cuts.push((cut, self.origins[index]));
+                old_rows.push(Some(self.model.row_count() + index));
+            } else {
+                self.pool.add_cut(cut);
+            }
+        }
+        (self.cuts, self.origins) = cuts.into_iter().chain(new_cuts).unzip();
+        let problem = append_cuts(&self.model, &self.cuts);
+        old_rows.resize(problem.row_count(), None);
+        self.solver.replace_rows(&problem, &old_rows);
+    }
+}

@@ -1,0 +1,106 @@
+//! Divides the regions of a round among the processes, by the threads that each has recently spent on
+//! them, and sends them within the bandwidth of the leader's relay.
+
+use std::time::{Duration, Instant};
+
+use shunter_task::{Job, Recipient, TaskKind};
+
+use crate::{packing::encode_payload, separate_source::RegionBatch};
+
+const BYTES_PER_SECOND: f64 = 16e6;
+/// Unused bandwidth accumulates for at most this long.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(900);
+/// A process counts as having at least this many threads, so that it is tried again.
+const MIN_THREAD_COUNT: f64 = 0.25;
+/// The weight of the last round in the thread count of a process.
+const SMOOTHING: f64 = 0.5;
+
+#[derive(Clone, Copy)]
+struct ProcessLoad {
+    thread_count: f64,
+    /// What it has spent in the current round, if it has regions.
+    seconds: Option<f64>,
+}
+
+pub struct Distributor {
+    /// By process index.
+    loads: Vec<ProcessLoad>,
+    /// With the index of their process.
+    unsent_shares: Vec<(usize, RegionBatch)>,
+    divided_at: Instant,
+    /// When the bytes so far are paid for.
+    paid_at: Instant,
+}
+
+impl Distributor {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self { loads: Vec::new(), unsent_shares: Vec::new(), divided_at: now, paid_at: now }
+    }
+
+    /// Returns the mean number of threads that have recently separated.
+    pub fn estimate_thread_count(&self) -> f64 {
+        self.loads.iter().map(|load| load.thread_count).sum()
+    }
+
+    /// Returns the share of this process, which has at least `thread_count` threads for it.
+    pub fn divide_batch(
+        &mut self,
+        job: &Job,
+        mut batch: RegionBatch,
+        thread_count: usize,
+    ) -> RegionBatch {
+        let assignment = job.get_assignment();
+        self.loads
+            .resize(assignment.process_count, ProcessLoad { thread_count: 1.0, seconds: None });
+        let own_count = &mut self.loads[assignment.process_index].thread_count;
+        *own_count = own_count.max(thread_count as f64);
+        let regions_per_thread = batch.regions.len() as f64 / self.estimate_thread_count();
+        // The remainder varies, so that each process of a large cluster gets a region at times.
+        let mut quota = (0.618 * batch.settings.round_count as f64).fract();
+        for (index, load) in self.loads.iter_mut().enumerate() {
+            if index == assignment.process_index {
+                load.seconds = Some(0.0);
+                continue;
+            }
+            quota = quota.fract() + load.thread_count * regions_per_thread;
+            let regions =
+                batch.regions.split_off(batch.regions.len().saturating_sub(quota as usize));
+            load.seconds = (!regions.is_empty()).then_some(0.0);
+            if !regions.is_empty() {
+                let settings = batch.settings.clone();
+                self.unsent_shares.push((index, RegionBatch { regions, settings, ..batch }));
+            }
+        }
+        self.divided_at = Instant::now();
+        batch
+    }
+
+    /// Sends as many shares as the bandwidth allows now, each with the time that is left of the round.
+    pub fn send_shares(&mut self, job: &Job) {
+        self.paid_at += self.paid_at.elapsed().saturating_sub(MAX_BURST_DURATION);
+        while self.paid_at <= Instant::now()
+            && let Some((index, mut share)) = self.unsent_shares.pop()
+        {
+            share.duration = share.duration.saturating_sub(self.divided_at.elapsed());
+            let payload = encode_payload(&share);
+            self.paid_at += Duration::from_secs_f64(payload.len() as f64 / BYTES_PER_SECOND);
+            job.send_message(TaskKind::Separate, Recipient::Process(index), payload);
+        }
+    }
+
+    pub fn record_seconds(&mut self, process_index: usize, seconds: f64) {
+        if let Some(ProcessLoad { seconds: Some(total), .. }) = self.loads.get_mut(process_index) {
+            *total += seconds;
+        }
+    }
+
+    pub fn finish_round(&mut self, duration: Duration) {
+        self.unsent_shares.clear();
+        for load in &mut self.loads {
+            let Some(seconds) = load.seconds.take() else { continue };
+            let thread_count = (seconds / duration.as_secs_f64().max(1e-3)).max(MIN_THREAD_COUNT);
+            load.thread_count += SMOOTHING * (thread_count - load.thread_count);
+        }
+    }
+}
