@@ -48,10 +48,6 @@ impl PackedCut {
         Self { index_differences, values, upper: cut.upper, kind: cut.kind }
     }
 
-    pub fn get_length(&self) -> usize {
-        self.index_differences.len()
-    }
-
     pub fn unpack_cut(&self) -> Cut {
         let values = match &self.values {
             PackedValues::Fractions { numerators, denominator } => {

@@ -17,8 +17,9 @@ const STEPS_PER_SWEEP: usize = 20;
 const MIN_VARIANCE_GAIN: f32 = 1e-3;
 /// Keeps the inaccuracy of the point in an equation from scoring high.
 const VARIANCE_FLOOR: f32 = 0.02;
-const MIN_SCORE: f32 = 1.0;
-/// At most this share of the vectors is split on.
+const MIN_SCORE: f32 = 0.25;
+/// This many vectors are split on, and this share of all.
+const MIN_CANDIDATE_COUNT: usize = 4;
 const CANDIDATE_SHARE: f64 = 0.3;
 
 /// `(position in the window, coefficient)`.
@@ -151,12 +152,22 @@ pub fn list_thin_splits(point: &Point, window: &Cluster) -> Vec<Split> {
         lattice.vectors[index * (size + 1)] = 1.0;
         lattice.covariances.extend(positions.iter().map(|&second| get_covariance(first, second)));
     }
+    let column_scores = Vec::from_iter((0..size).map(|vector| lattice.compute_score(vector)));
     reduce_lattice(&mut lattice);
-    let scores = (0..size).map(|vector| (lattice.compute_score(vector), vector));
-    let mut candidates = Vec::from_iter(scores.filter(|candidate| candidate.0 > MIN_SCORE));
+    // The reduction ignores the values, so it can replace a good column by a vector with an integral value.
+    let mut candidates = Vec::new();
+    for (vector, column_score) in column_scores.into_iter().enumerate() {
+        let score = lattice.compute_score(vector);
+        candidates.push((score, vector, false));
+        candidates.extend((score != column_score).then_some((column_score, vector, true)));
+    }
+    candidates.retain(|candidate| candidate.0 > MIN_SCORE);
     candidates.sort_by(|first, second| second.0.total_cmp(&first.0));
-    candidates.truncate((CANDIDATE_SHARE * size as f64).ceil() as usize);
-    let list_terms = |(_, vector): (f32, usize)| {
+    candidates.truncate(MIN_CANDIDATE_COUNT + (CANDIDATE_SHARE * size as f64) as usize);
+    let list_terms = |(_, vector, is_column): (f32, usize, bool)| {
+        if is_column {
+            return vec![(positions[vector], 1.0)];
+        }
         let entries = positions.iter().zip(&lattice.vectors[vector * size..]);
         let entries = entries.filter(|entry| *entry.1 != 0.0);
         entries.map(|(&position, &value)| (position, f64::from(value))).collect()
