@@ -12,6 +12,9 @@ const BYTES_PER_SECOND: f64 = 16e6;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(900);
 /// A process counts as having at least this many threads, so that it is tried again.
 const MIN_THREAD_COUNT: f64 = 0.25;
+/// The first rounds guide the first dives, and are too short to wait for the threads of other processes.
+/// So the combiner separates all of their regions too.
+const REDUNDANT_ROUND_COUNT: usize = 4;
 /// The weight of the last round in the thread count of a process.
 const SMOOTHING: f64 = 0.5;
 
@@ -56,6 +59,7 @@ impl Distributor {
         let own_count = &mut self.loads[assignment.process_index].thread_count;
         *own_count = own_count.max(thread_count as f64);
         let regions_per_thread = batch.regions.len() as f64 / self.estimate_thread_count();
+        let mut copies = Vec::new();
         // The remainder varies, so that each process of a large cluster gets a region at times.
         let mut quota = (0.618 * batch.settings.round_count as f64).fract();
         for (index, load) in self.loads.iter_mut().enumerate() {
@@ -68,11 +72,15 @@ impl Distributor {
                 batch.regions.split_off(batch.regions.len().saturating_sub(quota as usize));
             load.seconds = (!regions.is_empty()).then_some(0.0);
             if !regions.is_empty() {
+                if batch.settings.round_count <= REDUNDANT_ROUND_COUNT {
+                    copies.extend_from_slice(&regions);
+                }
                 let settings = batch.settings.clone();
                 self.unsent_shares.push((index, RegionBatch { regions, settings, ..batch }));
             }
         }
         self.divided_at = Instant::now();
+        batch.regions.append(&mut copies);
         batch
     }
 

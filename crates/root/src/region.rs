@@ -16,7 +16,7 @@ use crate::{
 const CUT_LENGTH_LIMIT: usize = 300;
 
 /// The form in which a region travels.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PackedRegion {
     row_differences: Vec<u32>,
     cuts: Vec<PackedCut>,

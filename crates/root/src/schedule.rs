@@ -36,6 +36,7 @@ const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
 /// The early rounds move the duals too far for the LP of a region to predict the solution. So a region
 /// gets one step for each completed round, up to this limit.
 const MAX_STEP_COUNT: usize = 24;
+const STEPS_PER_LP_DURATION: f64 = 4.0;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
 const OVERTAKING_FACTOR: f64 = 3.0;
 /// The shorter history and the higher relative gain that apply beside a simplex tree.
@@ -77,10 +78,8 @@ impl RoundSchedule {
 
     /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
     pub fn compute_separation_duration(&self, lp_duration: Duration) -> Duration {
-        let factor = SEPARATION_FACTOR.min(self.get_step_limit() as f64 / 3.0);
-        lp_duration
-            .mul_f64(factor)
-            .min(self.effort * MAX_SEPARATION_DURATION)
+        let factor = SEPARATION_FACTOR.min(self.get_step_limit() as f64 / STEPS_PER_LP_DURATION);
+        lp_duration.mul_f64(factor).min(self.effort * MAX_SEPARATION_DURATION)
     }
 
     /// Returns the most steps of the loop of a region.
