@@ -1,13 +1,16 @@
 //! Sets each binary column to 0 and to 1 and propagates, to find fixings, equivalences and
 //! implications.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Literal,
+    number::Number,
     postsolve::Constraint,
     propagator::{Bound, Propagator},
-    working::{Conflict, Outcome, WorkingProblem},
+    working::{Conflict, Kind, Outcome, WorkingProblem},
 };
 
 /// If `literal` holds, `column` is at most (`is_upper`) or at least `bound`.
@@ -24,6 +27,11 @@ const IMPLICATION_LIMIT: usize = 64;
 /// With longer rows, the budget would last for a negligible share of the columns.
 const MEAN_ROW_LENGTH_LIMIT: u64 = 2000;
 
+/// Longer rows are rarely redundant in a probe.
+const STRENGTHENED_ROW_LENGTH_LIMIT: u32 = 50;
+/// Relative to the coefficient, a smaller slack is not worth a change.
+const MIN_SLACK_FRACTION: f64 = 0.01;
+
 /// What probing remembers between its calls.
 #[derive(Default)]
 pub struct ProbingState {
@@ -38,6 +46,14 @@ struct Equivalence {
     binary: usize,
     offset: f64,
     scale: f64,
+}
+
+/// The reductions that wait for the end of a pass.
+#[derive(Default)]
+struct Findings {
+    equivalences: Vec<Equivalence>,
+    /// By row: a literal, and the slack that it leaves in the row. Those of two literals do not add up.
+    slacks: BTreeMap<usize, (Literal, f64)>,
 }
 
 impl WorkingProblem<'_> {
@@ -67,7 +83,7 @@ impl WorkingProblem<'_> {
             (state.probe_counts[column], u32::MAX - score)
         });
         let mut propagator = Propagator::new(self);
-        let mut equivalences = Vec::new();
+        let mut findings = Findings::default();
         let mut work_limit = self.work + budget;
         for column in candidates {
             if self.should_stop(work_limit.min(hard_limit)) {
@@ -75,12 +91,15 @@ impl WorkingProblem<'_> {
             } else if !propagator.is_fixed(column) {
                 state.probe_counts[column] += 1;
                 let is_successful =
-                    self.probe_column(column, &mut propagator, state, &mut equivalences)?;
+                    self.probe_column(column, &mut propagator, state, &mut findings)?;
                 self.work += std::mem::take(&mut propagator.work);
                 if is_successful {
                     work_limit = (work_limit + budget / 8).min(self.work + budget);
                 }
             }
+        }
+        for (row, (literal, slack)) in findings.slacks {
+            self.strengthen_coefficient(row, literal, slack);
         }
         for column in self.list_active_columns() {
             let (lower, upper) = propagator.get_bounds(column);
@@ -89,7 +108,10 @@ impl WorkingProblem<'_> {
                 self.tighten_bounds(column, lower, upper);
             }
         }
-        equivalences.into_iter().try_for_each(|equivalence| self.apply_equivalence(equivalence))
+        findings
+            .equivalences
+            .into_iter()
+            .try_for_each(|equivalence| self.apply_equivalence(equivalence))
     }
 
     fn probe_column(
@@ -97,12 +119,15 @@ impl WorkingProblem<'_> {
         column: usize,
         propagator: &mut Propagator,
         state: &mut ProbingState,
-        equivalences: &mut Vec<Equivalence>,
+        findings: &mut Findings,
     ) -> Outcome<bool> {
         let bounds = [true, false].map(|value| Bound::from_literal(Literal::new(column, value)));
         let mut consequences = Vec::new();
         for (bound, opposite) in [(bounds[0], bounds[1]), (bounds[1], bounds[0])] {
-            let Some(changes) = propagator.probe_bound(bound) else {
+            let literal = Literal::new(column, !bound.is_upper());
+            let find_slacks =
+                |propagator: &mut Propagator| self.find_slacks(literal, propagator, findings);
+            let Some(changes) = propagator.probe_bound(bound, find_slacks) else {
                 return propagator.commit_bound(opposite).then_some(true).ok_or(Conflict(None));
             };
             consequences.push(changes);
@@ -145,7 +170,7 @@ impl WorkingProblem<'_> {
             {
                 let offset = other.get_column_value();
                 let scale = bound.get_column_value() - offset;
-                equivalences.push(Equivalence {
+                findings.equivalences.push(Equivalence {
                     column: bound.get_column(),
                     binary: column,
                     offset,
@@ -155,6 +180,50 @@ impl WorkingProblem<'_> {
             }
         }
         Ok(is_successful)
+    }
+
+    /// Records the inequalities that `literal` relaxes, and that have slack for all values within the
+    /// integer bounds that it implies in `propagator`.
+    fn find_slacks(&self, literal: Literal, propagator: &mut Propagator, findings: &mut Findings) {
+        for (row, value) in self.iterate_column(literal.get_column()) {
+            let sign = if literal.get_value() { -value.signum() } else { value.signum() };
+            let state = &self.rows[row];
+            if state.get_side(-sign).is_finite() || state.length > STRENGTHENED_ROW_LENGTH_LIMIT {
+                continue;
+            }
+            propagator.work += u64::from(state.length);
+            let terms = self.iterate_row(row).map(|(column, value)| {
+                let (lower, upper) = match &self.columns[column] {
+                    state if state.kind == Kind::Integer => propagator.get_bounds(column),
+                    state => (state.lower, state.upper),
+                };
+                (sign * value, if sign * value > 0.0 { upper } else { lower })
+            });
+            let maximum: f64 = terms.clone().map(|(value, bound)| value * bound).sum();
+            if state.get_side(sign) - maximum > MIN_SLACK_FRACTION * value.abs()
+                && self.is_row_exact(row)
+            {
+                let subtract_term =
+                    |slack: Number, (value, bound)| slack - Number::from(bound) * value;
+                let slack = terms.fold(state.get_side(sign).into(), subtract_term);
+                findings
+                    .slacks
+                    .extend(slack.get_exact_value().map(|slack| (row, (literal, slack))));
+            }
+        }
+    }
+
+    /// Tightens `row` by up to `slack` where `literal` holds.
+    fn strengthen_coefficient(&mut self, row: usize, literal: Literal, slack: f64) -> Option<()> {
+        let old_value = self.get_coefficient(row, literal.get_column());
+        let change = Number::from(slack.min(old_value.abs()).copysign(old_value));
+        let value = (-change + old_value).get_exact_value()?;
+        self.set_coefficient(row, literal.get_column(), value);
+        if !literal.get_value() {
+            self.rows[row].shift_sides(change, change);
+        }
+        self.change_count += 1;
+        Some(())
     }
 
     fn apply_equivalence(&mut self, equivalence: Equivalence) -> Outcome {

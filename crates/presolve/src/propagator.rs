@@ -134,9 +134,16 @@ impl Propagator {
     }
 
     /// Returns the bounds that `bound` implies, each with whether one row implies it directly, or
-    /// `None` if it is infeasible. The state is unchanged.
-    pub fn probe_bound(&mut self, bound: Bound) -> Option<Vec<(Bound, bool)>> {
+    /// `None` if it is infeasible. The state is unchanged. `inspect` sees the implied bounds, if any.
+    pub fn probe_bound(
+        &mut self,
+        bound: Bound,
+        inspect: impl FnOnce(&mut Self),
+    ) -> Option<Vec<(Bound, bool)>> {
         let is_feasible = self.propagate_bound(bound);
+        if is_feasible && self.bound_trail.len() > 1 {
+            inspect(self);
+        }
         let mut changes = Vec::with_capacity(self.bound_trail.len());
         // The first restoration of an index finds its final bound, and later ones are no-ops.
         for (position, old) in self.bound_trail.drain(..).enumerate() {

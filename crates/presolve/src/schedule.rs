@@ -12,6 +12,8 @@ const ROUND_LIMIT: usize = 12;
 const REPETITION_THRESHOLDS: [f64; 2] = [0.004, 0.04];
 /// Below this nonzero count a pass is so cheap that any change justifies it.
 const SMALL_NONZERO_COUNT: u64 = 10_000;
+/// In this range, a search takes far longer than several times the probing and clique merging.
+const THOROUGH_NONZERO_COUNTS: std::ops::Range<u64> = SMALL_NONZERO_COUNT..1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reduction {
@@ -21,19 +23,23 @@ enum Reduction {
     FreeColumns,
     DominatedColumns,
     NestedRows,
+    CliqueActivities,
     Probing,
     CliqueMerging,
+    Sparsification,
 }
 
-const REDUCTIONS: [Reduction; 8] = [
+const REDUCTIONS: [Reduction; 10] = [
     Reduction::Doubletons,
     Reduction::ParallelRows,
     Reduction::SwitchedColumns,
     Reduction::FreeColumns,
     Reduction::DominatedColumns,
     Reduction::NestedRows,
+    Reduction::CliqueActivities,
     Reduction::Probing,
     Reduction::CliqueMerging,
+    Reduction::Sparsification,
 ];
 
 impl WorkingProblem<'_> {
@@ -129,6 +135,9 @@ impl WorkingProblem<'_> {
         work_limit: u64,
     ) -> Outcome {
         let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
+        let is_thorough =
+            self.mode == Mode::Full && THOROUGH_NONZERO_COUNTS.contains(&self.nonzero_count);
+        let effort: u64 = if is_thorough { 4 } else { 1 };
         match reduction {
             Reduction::Doubletons => {
                 self.substitute_doubletons()?;
@@ -150,15 +159,21 @@ impl WorkingProblem<'_> {
                 self.fix_dominated_columns(self.get_work_limit(10, base_work));
             }
             Reduction::NestedRows => self.reduce_nested_rows(self.get_work_limit(5, base_work)),
-            Reduction::Probing | Reduction::CliqueMerging
+            Reduction::CliqueActivities | Reduction::Probing | Reduction::CliqueMerging
                 if self.mode == Mode::Fast || self.is_knapsack() || self.is_set_cover() => {}
+            Reduction::CliqueActivities => {
+                self.reduce_rows_by_cliques(self.get_work_limit(10, base_work))?
+            }
+            Reduction::Sparsification if self.mode != Mode::Full => {}
+            Reduction::Sparsification => self.cancel_nonzeros(self.get_work_limit(5, base_work)),
             Reduction::Probing => {
-                let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000);
+                let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000) * effort;
                 self.probe_binaries(probing, budget, work_limit)?;
             }
-            Reduction::CliqueMerging => {
-                self.merge_cliques(&probing.implications, self.get_work_limit(5, 2_000_000))
-            }
+            Reduction::CliqueMerging => self.merge_cliques(
+                &probing.implications,
+                self.get_work_limit(5, 2_000_000 * effort.pow(2)),
+            ),
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The most points in the box of one block.
-const VOLUME_LIMIT: f64 = 256.0;
+const VOLUME_LIMIT: f64 = 2048.0;
 /// The most rows by which one block may grow.
 const GROWTH_LIMIT: usize = 3;
 

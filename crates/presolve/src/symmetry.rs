@@ -92,14 +92,8 @@ impl WorkingProblem<'_> {
 
     /// Returns whether a set packing or partitioning row contains both columns.
     fn are_exclusive(&self, first: usize, second: usize) -> bool {
-        self.iterate_column(first).any(|(row, value)| {
-            value.abs() == 1.0
-                && self.rows[row].get_side(value) == 1.0
-                && self.get_coefficient(row, second) == value
-                && self
-                    .iterate_row(row)
-                    .all(|entry| entry.1 == value && self.columns[entry.0].is_binary())
-        })
+        (self.iterate_column(first))
+            .any(|(row, _)| self.get_coefficient(row, second) != 0.0 && self.is_packing_row(row))
     }
 
     /// Returns integer columns of one color. Exclusive ones come first, because all but their leader

@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::atomic::AtomicBool;
 
-use common::generate_structured_problem;
+use common::{generate_assignment_problem, generate_structured_problem};
 use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
@@ -26,6 +26,10 @@ fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, P
             (
                 format!("structured seed {seed}"),
                 generate_structured_problem(seed, allows_continuous),
+            ),
+            (
+                format!("assignment seed {seed}"),
+                generate_assignment_problem(seed, allows_continuous),
             ),
         ]
     })

@@ -221,3 +221,30 @@ fn large_shuffled_problem_is_renumbered_and_postsolved() {
     assert_eq!(postsolve.restore_solution(&reduced_values), values);
     assert_eq!(reduced.verify_solution(&mut reduced_values), problem.verify_solution(&mut values));
 }
+
+/// Returns the largest coefficient of `column` after the reductions that keep all columns.
+fn find_largest_coefficient(text: &str, column: usize) -> f64 {
+    let reduced = run_presolve(text, Mode::ColumnPreserving).unwrap().problem;
+    reduced.get_column(column).values.iter().fold(0.0, |largest, value| value.abs().max(largest))
+}
+
+#[test]
+fn big_m_shrinks_to_the_largest_weight_of_an_assignment() {
+    let text = "min; 9 y - a - b - c - d - e - f - g; st; a + b + c + d + e + f + g <= 1;
+        2 a + 3 b + 4 c + 5 d + 6 e + 7 f + 8 g - 100 y - s <= 0; binary; y a b c d e f g";
+    assert_eq!(find_largest_coefficient(text, 0), 8.0);
+}
+
+#[test]
+fn big_m_shrinks_to_the_bounds_that_its_binary_implies() {
+    let text = "min; y - a - b; st; a + b - 1000 y <= 50; a + 10 y <= 40; b + 10 y <= 40;
+        general; a b; binary; y";
+    assert_eq!(find_largest_coefficient(text, 0), 10.0);
+}
+
+#[test]
+fn equality_cancels_its_columns_in_a_longer_row() {
+    let text = "min; 3 a + 5 b + 8 c - 4 x - 7 y; st; 2 a + 3 b + 5 c = 310;
+        2 a + 3 b + 5 c + 7 x + 11 y <= 710; general; a b c x y";
+    assert_eq!(run_presolve(text, Mode::Full).unwrap().problem.nonzero_count(), 5);
+}

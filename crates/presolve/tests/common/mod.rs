@@ -89,3 +89,34 @@ pub fn generate_structured_problem(seed: u64, allows_continuous: bool) -> Proble
     }
     builder.build()
 }
+
+/// Returns a problem with overlapping assignment rows, and with rows that weight their columns.
+pub fn generate_assignment_problem(seed: u64, allows_continuous: bool) -> Problem {
+    const BINARY_COUNT: usize = 8;
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut builder = ProblemBuilder::default();
+    for column in 0..=BINARY_COUNT {
+        let is_binary = column < BINARY_COUNT;
+        let is_integer = is_binary || !allows_continuous || rng.random_bool(0.7);
+        let cost = f64::from(rng.random_range(-5..=5));
+        builder.add_column(cost, 0.0, if is_binary { 1.0 } else { 4.0 }, is_integer);
+    }
+    let groups = [0..3, rng.random_range(2..=3)..6];
+    for group in groups.clone() {
+        let (lower, upper, value) =
+            *[(1.0, 1.0, 1.0), (-INFINITY, 1.0, 1.0), (-1.0, -1.0, -1.0)].choose(&mut rng).unwrap();
+        builder.add_row(lower, upper, group.map(|column| (column, value)));
+    }
+    for _ in 0..rng.random_range(1..=5) {
+        let mut row = [0.0; BINARY_COUNT + 1];
+        row[groups.choose(&mut rng).unwrap().clone()].fill(f64::from(rng.random_range(-2..=2)));
+        let length = rng.random_range(1..=4);
+        for column in sample(&mut rng, row.len(), length) {
+            row[column] = f64::from(rng.random_range(-9..=9));
+        }
+        let upper = f64::from(rng.random_range(-1..=8));
+        let range = *[INFINITY, INFINITY, INFINITY, INFINITY, 6.0, 0.0].choose(&mut rng).unwrap();
+        builder.add_row(upper - range, upper, row.into_iter().enumerate());
+    }
+    builder.build()
+}
