@@ -28,6 +28,12 @@ const FAST_TREE_RATES: (f64, f64) = (2.0, 30.0);
 /// A dive gains nothing before its end, but then replaces a trivial incumbent, such as one that
 /// outsources every train. Between these relative gaps, it regains up to half of its initial weight.
 const TRIVIAL_INCUMBENT_GAPS: (f64, f64) = (0.2, 0.5);
+/// A tree with at least this node rate leads while no root gains more. It then gets this much more
+/// weight, and the relaxation keeps this fraction of its own (`journal/one-machine.md`).
+const MIN_LEADING_TREE_RATE: f64 = 0.3;
+const LEADING_TREE_WEIGHT: f32 = 1.5;
+const TRAILING_RELAXATION_FACTOR: f32 = 0.2;
+const NEGLIGIBLE_GAP_FRACTION: f64 = 1e-4;
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
@@ -118,6 +124,24 @@ impl GainTracker {
     }
 
     pub fn compute_weights(&self) -> ByKind<f32> {
+        let mut weights = self.weigh_gains();
+        if self.is_tree_leading() {
+            weights[TaskKind::Tree] += LEADING_TREE_WEIGHT + 0.5 * weights[TaskKind::Construct];
+            for kind in [TaskKind::Relax, TaskKind::Separate] {
+                weights[kind] *= TRAILING_RELAXATION_FACTOR;
+            }
+        }
+        weights
+    }
+
+    fn is_tree_leading(&self) -> bool {
+        let rate = self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0);
+        let relaxation_gain = self.gains[TaskKind::Relax] + self.gains[TaskKind::Decompose];
+        rate > MIN_LEADING_TREE_RATE
+            && relaxation_gain <= self.gains[TaskKind::Tree] + NEGLIGIBLE_GAP_FRACTION
+    }
+
+    fn weigh_gains(&self) -> ByKind<f32> {
         let Some(objective) = self.objective else {
             let mut weights = get_initial_weights();
             weights[TaskKind::Tree] += self.get_fast_tree_weight() as f32;
