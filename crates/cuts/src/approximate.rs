@@ -12,12 +12,12 @@ use crate::{
     generator::Generator,
     local::LocalSeparator,
     point::{Point, TOLERANCE},
+    pool::SelectionRule,
     variable_bounds::VariableBound,
 };
 
 const LENGTH_LIMIT: usize = 1000;
-/// The largest cosine between two cuts that are selected together.
-const PARALLELISM_LIMIT: f32 = 0.9;
+const SELECTION: SelectionRule = SelectionRule { parallelism_limit: 0.9, length_exponent: 0.25 };
 /// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
 const WORK_FACTOR: u64 = 3;
 
@@ -133,7 +133,7 @@ impl Separator<'_> {
         }
         let mut cuts = generator.cuts;
         cuts.iter_mut().for_each(|cut| cut.shorten_coefficients(&point));
-        self.select_from_pool(&mut CutPool::default(), cuts, &point, PARALLELISM_LIMIT)
+        self.select_from_pool(&mut CutPool::default(), cuts, &point, SELECTION)
     }
 
     /// Adds `cuts` to `pool`, and takes the best ones for `solution` out of it.
@@ -143,12 +143,7 @@ impl Separator<'_> {
         cuts: Vec<Cut>,
         solution: &ApproximateSolution,
     ) -> Vec<Cut> {
-        self.select_from_pool(
-            pool,
-            cuts,
-            &self.create_approximate_point(solution),
-            PARALLELISM_LIMIT,
-        )
+        self.select_from_pool(pool, cuts, &self.create_approximate_point(solution), SELECTION)
     }
 
     fn create_approximate_point<'p>(&self, solution: &ApproximateSolution<'p>) -> Point<'p> {

@@ -28,6 +28,13 @@ pub struct Cut {
     pub kind: CutKind,
 }
 
+/// Hashes the coefficients in single precision.
+pub fn hash_cut(entries: SparseVector) -> u64 {
+    let mut hasher = FxHasher::default();
+    entries.iter().for_each(|(column, value)| (column, (value as f32).to_bits()).hash(&mut hasher));
+    hasher.finish()
+}
+
 impl Cut {
     pub fn get_vector(&self) -> SparseVector<'_> {
         SparseVector { indices: &self.indices, values: &self.values }
@@ -49,13 +56,8 @@ impl Cut {
         );
     }
 
-    /// Hashes the coefficients in single precision.
     pub fn compute_hash(&self) -> u64 {
-        let mut hasher = FxHasher::default();
-        self.get_vector()
-            .iter()
-            .for_each(|(column, value)| (column, (value as f32).to_bits()).hash(&mut hasher));
-        hasher.finish()
+        hash_cut(self.get_vector())
     }
 
     pub fn compute_violation(&self, values: &[f64]) -> f64 {

@@ -41,7 +41,7 @@ mod zero_half;
 
 pub use approximate::{ApproximateSolution, SeparationMethod};
 pub use clusters::partition_rows;
-pub use cut::Cut;
+pub use cut::{Cut, hash_cut};
 pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
 pub use separator::Separator;

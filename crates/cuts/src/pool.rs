@@ -6,8 +6,14 @@ use crate::{Cut, point::Point};
 
 /// A cut is dropped after this many rounds without being selected.
 const AGE_LIMIT: u32 = 8;
-/// The score of a cut is its efficacy over this power of its length.
-const LENGTH_EXPONENT: f64 = 0.25;
+
+#[derive(Clone, Copy)]
+pub(crate) struct SelectionRule {
+    /// The largest cosine between two cuts that are selected together.
+    pub parallelism_limit: f32,
+    /// The score of a cut is its efficacy over this power of its length.
+    pub length_exponent: f64,
+}
 
 struct PooledCut {
     cut: Cut,
@@ -39,10 +45,11 @@ impl CutPool {
         point: &Point,
         count_limit: usize,
         nonzero_limit: usize,
-        parallelism_limit: f32,
+        rule: SelectionRule,
     ) -> Vec<Cut> {
         let get_score = |cut: &Cut| {
-            cut.compute_efficacy(point) / (10.0 + cut.indices.len() as f64).powf(LENGTH_EXPONENT)
+            cut.compute_efficacy(point)
+                / (10.0 + cut.indices.len() as f64).powf(rule.length_exponent)
         };
         let mut candidates: Vec<(f64, usize)> = self
             .cuts
@@ -59,7 +66,7 @@ impl CutPool {
                 || score < 1e-3 * candidates[0].0
             {
                 break;
-            } else if selection.try_add_cut(&self.cuts[position].cut, parallelism_limit) {
+            } else if selection.try_add_cut(&self.cuts[position].cut, rule.parallelism_limit) {
                 self.cuts[position].age = AGE_LIMIT;
             }
         }

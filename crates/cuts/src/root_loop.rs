@@ -1,16 +1,18 @@
 //! Alternates separation and reoptimization until the bound stalls.
 
+use std::sync::mpsc::Receiver;
+
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
-use crate::{Cut, CutKinds, Separator, progress::Progress, separator::SIMPLEX_PARALLELISM_LIMIT};
+use crate::{Cut, CutKinds, Separator, progress::Progress, separator::SIMPLEX_SELECTION};
 
 /// A cut returns to the pool after this many consecutive rounds with a basic slack.
 const SLACK_ROUND_LIMIT: u32 = 2;
 /// Changing the rows and refactorizing costs about as much as this many iterations.
 const ROUND_ITERATION_COUNT: u64 = 30;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct RootLoopOptions {
     pub round_limit: usize,
     /// The loop ends when the LP objective reaches this value. Cuts may remove points above it.
@@ -20,6 +22,8 @@ pub struct RootLoopOptions {
     pub kinds: CutKinds,
     /// Whether other threads search meanwhile, so that the loop can afford slow progress.
     pub is_concurrent: bool,
+    /// Valid cuts from other threads, which join the pool before each round.
+    pub external_cuts: Option<Receiver<Cut>>,
 }
 
 impl Default for RootLoopOptions {
@@ -30,6 +34,7 @@ impl Default for RootLoopOptions {
             work_limit: 30e6,
             kinds: CutKinds::ALL,
             is_concurrent: false,
+            external_cuts: None,
         }
     }
 }
@@ -76,6 +81,8 @@ impl Separator<'_> {
                     && !progress.has_converged(options.objective_limit, self.work))
         {
             self.effort = progress.choose_effort();
+            (options.external_cuts.iter().flat_map(Receiver::try_iter))
+                .for_each(|cut| self.pool.add_cut(cut));
             let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
             if cuts.is_empty() || should_stop() {
                 break;
@@ -122,7 +129,7 @@ impl Separator<'_> {
         self.select_cuts(
             cuts,
             &self.create_point(simplex.get_problem(), simplex),
-            SIMPLEX_PARALLELISM_LIMIT,
+            SIMPLEX_SELECTION,
         )
     }
 

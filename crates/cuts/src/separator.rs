@@ -14,7 +14,7 @@ use crate::{
     magnitudes::compute_magnitudes,
     network::Network,
     point::{Point, TOLERANCE},
-    pool::CutPool,
+    pool::{CutPool, SelectionRule},
     variable_bounds::{VariableBound, collect_variable_bounds},
 };
 
@@ -30,9 +30,9 @@ const LENGTH_FACTOR: usize = 5;
 /// The nonzeros that one round may add, relative to those of the model.
 const NONZERO_SHARE: f64 = 0.25;
 
-/// The largest cosine between two cuts that are selected together. Parallel rows make a basis
-/// ill-conditioned.
-pub(crate) const SIMPLEX_PARALLELISM_LIMIT: f32 = 0.5;
+/// Parallel rows make a basis ill-conditioned, and long rows make its factors and later cuts dense.
+pub(crate) const SIMPLEX_SELECTION: SelectionRule =
+    SelectionRule { parallelism_limit: 0.75, length_exponent: 1.25 };
 
 const MICROSECONDS_PER_WORK: f64 = 0.004;
 
@@ -207,10 +207,10 @@ impl<'a> Separator<'a> {
         &mut self,
         cuts: Vec<Cut>,
         point: &Point,
-        parallelism_limit: f32,
+        rule: SelectionRule,
     ) -> Vec<Cut> {
         let mut pool = std::mem::take(&mut self.pool);
-        let selected = self.select_from_pool(&mut pool, cuts, point, parallelism_limit);
+        let selected = self.select_from_pool(&mut pool, cuts, point, rule);
         self.pool = pool;
         selected
     }
@@ -220,7 +220,7 @@ impl<'a> Separator<'a> {
         pool: &mut CutPool,
         cuts: Vec<Cut>,
         point: &Point,
-        parallelism_limit: f32,
+        rule: SelectionRule,
     ) -> Vec<Cut> {
         if let Some(witness) = &self.witness {
             cuts.iter().for_each(|cut| cut.check_witness(witness, point));
@@ -230,7 +230,7 @@ impl<'a> Separator<'a> {
             point,
             200 + self.model_row_count / 4,
             2000 + (NONZERO_SHARE * self.model_nonzero_count as f64) as usize,
-            parallelism_limit,
+            rule,
         )
     }
 }

@@ -288,6 +288,17 @@ impl Relaxation {
 /// Smaller steps would add a trail entry for each wide integer column at each node of a path.
 const MAX_REMAINING_RANGE_FRACTION: f64 = 0.75;
 
+/// Returns the uncertified reduced cost of each column.
+pub(crate) fn compute_reduced_costs(lp: &mut Simplex) -> Vec<f64> {
+    let duals = lp.get_row_duals().to_vec();
+    let problem = lp.get_problem();
+    let get_reduced_cost = |column: usize| {
+        let entries = problem.get_column(column).iter();
+        problem.objective[column] - entries.map(|(row, value)| duals[row] * value).sum::<f64>()
+    };
+    (0..problem.column_count()).map(get_reduced_cost).collect()
+}
+
 /// Tightens `domain` by reduced costs that were certified for a region containing it.
 pub(crate) fn apply_reduced_costs(
     domain: &mut Domain,

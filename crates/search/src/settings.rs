@@ -53,7 +53,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             heuristic_share: 0.06,
-            cut_round_limit: 100,
+            cut_round_limit: 400,
             limits_cut_work: false,
             races_cuts: true,
             reliability: 4,

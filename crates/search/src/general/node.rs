@@ -113,7 +113,7 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<Option<NodeResult>, Infeasible> {
         if self.stack.get_depth() == 0 {
-            self.root.model.publish_node_solution(self.relaxation.lp.get_column_values());
+            self.root.model.publish_node_sample(&self.relaxation);
             if self.relaxation.get_iteration_work() > SLOW_ITERATION_WORK {
                 context.raise_task_bound(self.entry.bound.get_value());
             }

@@ -9,10 +9,11 @@ use shunter_tree::Side;
 
 use super::locks::Locks;
 use crate::{
+    domain::Infeasible,
     learning::{ConflictLimits, Learner},
     pool::{Heuristic, ThreadContext},
     relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
-    root::RootModel,
+    root::{NodeSample, RootModel},
 };
 
 /// A dive gives up after this many roundings that had to be reversed.
@@ -69,7 +70,10 @@ impl Heuristic for Diving {
         context.columns = Some(self.root.columns.clone());
         let (mut learner, mut relaxation) =
             Learner::new(context.shared, &self.root, ConflictLimits::TREE);
-        if learner.synchronize_root(&mut relaxation, context).is_ok() {
+        let node = (!call_index.is_multiple_of(4)).then(|| self.root.get_node_sample()).flatten();
+        if learner.synchronize_root(&mut relaxation, context).is_ok()
+            && node.is_none_or(|node| load_node(&mut relaxation, &node).is_ok())
+        {
             let is_first = call_index == 0 && context.shared.seed == 0;
             let incumbent = context.get_incumbent_values().unwrap_or_default();
             self.run_dive(context, &mut relaxation, &incumbent, if is_first { 0.0 } else { 1.0 });
@@ -78,6 +82,12 @@ impl Heuristic for Diving {
         learner.publish_conflicts(context);
         context.add_work(relaxation.take_work());
     }
+}
+
+fn load_node(relaxation: &mut Relaxation, node: &NodeSample) -> Result<(), Infeasible> {
+    relaxation.lp.set_basis(&node.basis);
+    node.changes.iter().try_for_each(|&change| relaxation.domain.tighten_bound(change))?;
+    relaxation.domain.propagate()
 }
 
 impl Diving {

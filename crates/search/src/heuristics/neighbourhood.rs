@@ -140,10 +140,9 @@ impl NeighbourhoodSearch {
 
     /// Returns the point to fix at, and each column's priority for being fixed.
     fn rank_columns(&self, context: &mut ThreadContext, call_index: u64) -> (Vec<f64>, Vec<f64>) {
-        let lp_values = match call_index % 2 {
-            0 => self.root.relaxation.lp.get_column_values().to_vec(),
-            _ => self.root.get_node_solution(),
-        };
+        let node = (call_index % 2 == 1).then(|| self.root.get_node_sample()).flatten();
+        let lp_values =
+            node.as_ref().map_or(self.root.relaxation.lp.get_column_values(), |node| &node.values);
         let incumbent = context.get_incumbent_values().filter(|_| self.kind != Neighbourhood::Rens);
         let reference =
             incumbent.unwrap_or_else(|| lp_values.iter().map(|value| value.round()).collect());

@@ -1,11 +1,10 @@
 //! Runs the cut loop on the root relaxation.
 
-use shunter_cuts::{RootLoopOptions, Separator};
+use shunter_cuts::RootLoopOptions;
 use shunter_engine::SearchContext;
-use shunter_presolve::Presolved;
 use shunter_relax::{Certificate, LpStatus, Simplex};
 
-use super::RootInput;
+use super::{RootInput, cut_sources::CutSources};
 use crate::{
     domain::{Domain, Infeasible},
     pool::ThreadContext,
@@ -18,6 +17,10 @@ const SUB_MIP_ITERATION_COUNT: f64 = 500.0;
 /// The limits for the cuts of a subtree. The work is in estimated microseconds.
 const LOCAL_ROUND_LIMIT: usize = 10;
 const LOCAL_WORK_LIMIT: f64 = 500_000.0;
+
+/// The threads that separate for the first root loop.
+const SEPARATION_THREAD_SHARE: f64 = 0.4;
+const MAX_SEPARATION_THREAD_COUNT: usize = 12;
 
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
 /// `on_round` sees the solution of each round, and returns whether to go on.
@@ -43,10 +46,21 @@ pub(super) fn separate_cuts(
         options.work_limit = SUB_MIP_ITERATION_COUNT * relaxation.get_iteration_work();
     }
     let shared = context.shared;
+    let mut sources = options.is_concurrent.then(|| {
+        // Threads are cheap only while their tree may be discarded.
+        let share =
+            if shared.lock_state().is_root_solved() { 0.0 } else { SEPARATION_THREAD_SHARE };
+        let job_count =
+            ((share * shared.thread_count as f64) as usize).min(MAX_SEPARATION_THREAD_COUNT);
+        let (sources, receiver) = CutSources::new(shared, input, job_count);
+        options.external_cuts = Some(receiver);
+        sources
+    });
     run_rounds(context, input, relaxation, &options, &mut |lp, domain, certificate| {
         if !certificate.uses_tolerance {
             shared.raise_root_bound(certificate.bound);
         }
+        sources.iter_mut().for_each(|sources| sources.finish_round(lp));
         on_round(lp, domain)
     })
 }
@@ -80,7 +94,6 @@ fn run_rounds(
     options: &RootLoopOptions,
     on_round: &mut dyn FnMut(&mut Simplex, &Domain, Certificate) -> bool,
 ) -> Result<(), Infeasible> {
-    let Presolved { cliques, implications, is_implied_integer, .. } = &*input.presolved;
     let (Relaxation { lp, domain, .. }, mut fixing) = (&mut *relaxation, Ok(()));
     let mut finish_round = |lp: &mut Simplex| {
         let threshold = context.get_threshold();
@@ -92,8 +105,12 @@ fn run_rounds(
         });
         fixing.is_ok() && should_continue
     };
-    let result = Separator::new(lp.get_problem(), cliques, implications, is_implied_integer)
-        .run_root_loop(lp, options, &|| context.should_stop(), &mut finish_round);
+    let result = input.create_separator(lp.get_problem()).run_root_loop(
+        lp,
+        options,
+        &|| context.should_stop(),
+        &mut finish_round,
+    );
     context.add_work(result.work);
     fixing
 }

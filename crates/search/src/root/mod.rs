@@ -6,6 +6,7 @@
 mod conflict;
 mod core_search;
 mod cover;
+mod cut_sources;
 mod cuts;
 mod dense;
 mod dense_guard;
@@ -29,7 +30,7 @@ pub(crate) use self::{
     conflict::report_conflict,
     exchange::RootExchange,
     local::{Derivation, LocalRoot},
-    model::RootModel,
+    model::{NodeSample, RootModel},
     restart::schedule_restart,
 };
 use self::{model::RootInput, race::CutRace};
@@ -171,8 +172,11 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     }
     if !have_cuts_won {
         race.root.should_separate.store(false, Relaxed);
+        race.root.is_superseded.store(false, Relaxed);
     }
-    let is_tree_kept = race.finish(!have_cuts_won);
+    let is_tree_kept = race.finish(
+        !matches!(&with_cuts, Ok(Some(root)) if race.is_restart_worthwhile(&root.relaxation.lp)),
+    );
     match with_cuts? {
         Some(root) => improve_incumbent(context, root, start_work),
         None if is_tree_kept => Err(RootEnd::Abandoned),

@@ -7,14 +7,15 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use shunter_cuts::Separator;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, Presolved, presolve_with_bounds};
 use shunter_relax::{Basis, ReducedCosts, State};
 
 use crate::{
     Settings,
-    domain::{Domain, Infeasible},
-    relaxation::Relaxation,
+    domain::{BoundChange, Domain, Infeasible},
+    relaxation::{Relaxation, compute_reduced_costs},
     restriction::Restriction,
 };
 
@@ -81,6 +82,12 @@ impl RootInput {
         Ok(Self { cuts: Some(columns.restrict_rows(with_cuts, cut_rows)), basis, ..input })
     }
 
+    /// `problem` is the presolved one, possibly with cuts.
+    pub fn create_separator(&self, problem: &Problem) -> Separator<'_> {
+        let Presolved { cliques, implications, is_implied_integer, .. } = &*self.presolved;
+        Separator::new(problem, cliques, implications, is_implied_integer)
+    }
+
     pub fn create_relaxation(&self, settings: &Settings) -> Relaxation {
         let mut relaxation = Relaxation::new(&self.presolved.problem);
         if settings.refuses_inexact_points {
@@ -110,7 +117,17 @@ pub(crate) struct RootModel {
     pub should_separate: AtomicBool,
     /// The column count of the root on which the current tree began.
     pub tree_column_count: AtomicUsize,
-    node_solution: Mutex<Vec<f64>>,
+    node_sample: Mutex<Option<Arc<NodeSample>>>,
+    /// Whether a heuristic has read `node_sample`, so that the tree should replace it.
+    is_sample_used: AtomicBool,
+}
+
+/// A solved node of the tree, from which heuristics start.
+pub(crate) struct NodeSample {
+    pub values: Vec<f64>,
+    /// The bounds of integer columns in which the node differs from the root.
+    pub changes: Vec<BoundChange>,
+    pub basis: Basis,
 }
 
 impl RootModel {
@@ -118,20 +135,15 @@ impl RootModel {
     pub fn new(input: &RootInput, relaxation: &mut Relaxation) -> Self {
         let mut lp_state = State::default();
         relaxation.lp.save_state(&mut lp_state);
-        let duals = relaxation.lp.get_row_duals().to_vec();
-        let problem = relaxation.lp.get_problem();
-        let get_price = |column: usize| {
-            let entries = problem.get_column(column).iter();
-            problem.objective[column] - entries.map(|(row, value)| duals[row] * value).sum::<f64>()
-        };
         Self {
-            column_prices: (0..problem.column_count()).map(get_price).collect(),
+            column_prices: compute_reduced_costs(&mut relaxation.lp),
             reduced_costs: relaxation.lp.get_reduced_costs().clone(),
-            node_solution: Mutex::new(relaxation.lp.get_column_values().to_vec()),
+            node_sample: Mutex::default(),
+            is_sample_used: AtomicBool::new(true),
             relaxation: relaxation.clone(),
             columns: input.columns.clone(),
             presolved: input.presolved.clone(),
-            tree_column_count: problem.column_count().into(),
+            tree_column_count: relaxation.problem.column_count().into(),
             is_superseded: AtomicBool::new(false),
             should_separate: AtomicBool::new(input.should_separate),
             lp_state,
@@ -150,15 +162,20 @@ impl RootModel {
         }
     }
 
-    /// Offers the LP solution of a tree node as a guide for heuristics.
-    pub fn publish_node_solution(&self, values: &[f64]) {
-        if let Some(mut solution) = self.node_solution.try_lock() {
-            solution.copy_from_slice(values);
+    /// Offers the solved node in `relaxation` to the heuristics.
+    pub fn publish_node_sample(&self, Relaxation { problem, lp, domain, .. }: &Relaxation) {
+        if self.is_sample_used.load(Relaxed) && self.is_sample_used.swap(false, Relaxed) {
+            let changes = (domain.iter_changes(0..domain.get_trail_length()))
+                .filter(|change| problem.is_integer[change.column as usize])
+                .collect();
+            let (values, basis) = (lp.get_column_values().to_vec(), lp.get_basis());
+            *self.node_sample.lock() = Some(Arc::new(NodeSample { values, changes, basis }));
         }
     }
 
-    pub fn get_node_solution(&self) -> Vec<f64> {
-        self.node_solution.lock().clone()
+    pub fn get_node_sample(&self) -> Option<Arc<NodeSample>> {
+        self.is_sample_used.store(true, Relaxed);
+        self.node_sample.lock().clone()
     }
 
     pub fn is_restart_worthwhile(&self, domain: &Domain) -> bool {

@@ -22,8 +22,10 @@ const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
 /// A tree that has closed this fraction of the gap that the cuts leave is not given up.
 const DECISIVE_GAP_FRACTION: f64 = 0.5;
 /// A provisional tree may be discarded, so heuristics get this multiple of their share.
-const HEURISTIC_SHARE_FACTOR: f64 = 4.0;
+const HEURISTIC_SHARE_FACTOR: f64 = 2.0;
 const FIRST_STAGE_ROUND_COUNT: usize = 3;
+/// The tree starts again only for this logarithm of the speedup. For less, it goes on with the new LP.
+const RESTART_LOG_SPEEDUP: f64 = 0.7;
 
 pub(super) struct CutRace<'a> {
     shared: &'a Shared,
@@ -67,7 +69,7 @@ impl<'a> CutRace<'a> {
         }
         if self.shared.thread_count >= MIN_THREAD_COUNT
             && self.round_count >= self.next_stage_round_count
-            && self.are_cuts_worthwhile(lp)
+            && self.is_restart_worthwhile(lp)
         {
             self.next_stage_round_count = 2 * self.round_count;
             self.root = Arc::new(create_root(lp));
@@ -79,7 +81,12 @@ impl<'a> CutRace<'a> {
 
     /// Returns whether the search should go on from `lp` rather than from [`Self::root`].
     pub fn are_cuts_worthwhile(&self, lp: &Simplex) -> bool {
-        !self.are_cuts_too_dense(lp) && !self.is_tree_ahead(lp)
+        self.estimate_log_speedup(lp) >= 0.0 && !self.is_tree_ahead(lp)
+    }
+
+    /// Returns whether a new tree on `lp` is expected to overtake the provisional one.
+    pub fn is_restart_worthwhile(&self, lp: &Simplex) -> bool {
+        self.estimate_log_speedup(lp) > RESTART_LOG_SPEEDUP
     }
 
     /// Ends the race. Returns whether a tree was kept, whose formulation is then published.
@@ -90,7 +97,6 @@ impl<'a> CutRace<'a> {
                 // Stopping the pool has already kept the tree.
                 if keeps_tree || state.is_stopped {
                     state.frontier.keep_provisional_subtrees();
-                    self.root.is_superseded.store(false, Relaxed);
                 } else {
                     state.frontier.discard_provisional_subtrees();
                     state.formulation = None;
@@ -122,11 +128,11 @@ impl<'a> CutRace<'a> {
         (gain, plausible_gap.min(self.shared.signals.threshold.load() - start))
     }
 
-    fn are_cuts_too_dense(&self, lp: &Simplex) -> bool {
+    fn estimate_log_speedup(&self, lp: &Simplex) -> f64 {
         let (gain, gap) = self.measure_progress(lp);
         let [old_size, new_size] =
             [&self.root.relaxation.lp, lp].map(|lp| 1.0 + lp.get_problem().nonzero_count() as f64);
-        (new_size / old_size).ln() * gap > LOG_TREE_SIZE * gain
+        LOG_TREE_SIZE * gain / gap.max(1e-9) - (new_size / old_size).ln()
     }
 
     fn is_tree_ahead(&self, lp: &Simplex) -> bool {
@@ -138,7 +144,12 @@ impl<'a> CutRace<'a> {
         if !state.frontier.iter_held_leaves().any(|leaf| Some(leaf) == self.tree_leaf) {
             return false;
         }
-        let tree_gain = state.frontier.get_lowest_bound() - state.cutoff_rule.round_bound(start);
+        let tree_bound = state.frontier.get_lowest_bound();
+        // The first-order root raises the bounds of the tree too.
+        if tree_bound <= state.cutoff_rule.round_bound(state.root_bound) {
+            return false;
+        }
+        let tree_gain = tree_bound - state.cutoff_rule.round_bound(start);
         // The first nodes gain quickly with or without cuts, so only a large lead counts.
         tree_gain - gain > DECISIVE_GAP_FRACTION * (gap - gain).max(0.0)
     }

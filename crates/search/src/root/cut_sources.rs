@@ -1,0 +1,219 @@
+//! Cuts for a root loop from other threads: those of the first-order root, and those of separators that
+//! are too slow for the loop's own thread.
+//!
+//! The loop never waits. Cuts for the solution of one round reach its pool one or two rounds later,
+//! where the strong ones are still violated (`journal/root-strength.md`).
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rustc_hash::FxHashMap;
+use shunter_cuts::{ApproximateSolution, Cut, CutKind, SeparationMethod, Separator, hash_cut};
+use shunter_model::Problem;
+use shunter_relax::Simplex;
+
+use super::RootInput;
+use crate::{
+    pool::{Shared, ThreadContext},
+    relaxation::compute_reduced_costs,
+};
+
+/// A shorter loop belongs to a problem whose tree needs the threads more.
+const START_DELAY: Duration = Duration::from_millis(50);
+/// A separator runs for the duration of the last round, within these limits.
+const SLICE_DURATIONS: (Duration, Duration) =
+    (Duration::from_millis(4), Duration::from_millis(500));
+/// The fraction of the time that is divided equally among the methods.
+const EXPLORATION_SHARE: f64 = 0.3;
+const TIGHT_ROW_SLACK: f64 = 0.05;
+const METHOD_COUNT: usize = SeparationMethod::ALL.len();
+
+/// The loop's end. Dropping it ends the separation jobs.
+pub(super) struct CutSources<'a> {
+    shared: &'a Shared,
+    input: &'a RootInput,
+    sender: mpsc::Sender<Cut>,
+    job_count: usize,
+    separation: Option<Arc<Separation>>,
+    first_order_round_count: usize,
+    started_at: Instant,
+    round_ended_at: Instant,
+}
+
+struct Separation {
+    separator: Separator<'static>,
+    sender: mpsc::Sender<Cut>,
+    target: Mutex<Arc<Target>>,
+    statistics: Mutex<MethodStatistics>,
+    is_finished: AtomicBool,
+}
+
+/// The LP solution to separate.
+struct Target {
+    /// The LP with its current bounds, and with the reduced costs as its objective.
+    problem: Problem,
+    values: Vec<f64>,
+    slice_duration: Duration,
+}
+
+#[derive(Default)]
+struct MethodStatistics {
+    seconds: [f64; METHOD_COUNT],
+    /// The cuts of each method that became binding in the LP.
+    binding_counts: [f64; METHOD_COUNT],
+    /// The method of each other cut, by its hash.
+    origins: FxHashMap<u64, usize>,
+}
+
+impl MethodStatistics {
+    /// Divides the time in proportion to the binding cuts per second, and charges `seconds` in advance.
+    fn choose_method(&mut self, seconds: f64) -> usize {
+        let get_rate =
+            |method: usize| self.binding_counts[method] / (self.seconds[method] + seconds);
+        let total_rate = (0..METHOD_COUNT).map(get_rate).sum::<f64>() + 1e-9;
+        let get_load = |&method: &usize| {
+            let share = get_rate(method) / total_rate + EXPLORATION_SHARE / METHOD_COUNT as f64;
+            (self.seconds[method] / share).to_bits()
+        };
+        let method = (0..METHOD_COUNT).min_by_key(get_load).expect("there are methods");
+        self.seconds[method] += seconds;
+        method
+    }
+}
+
+impl<'a> CutSources<'a> {
+    /// Up to `job_count` threads will separate. The receiver yields the cuts.
+    pub fn new(
+        shared: &'a Shared,
+        input: &'a RootInput,
+        job_count: usize,
+    ) -> (Self, mpsc::Receiver<Cut>) {
+        let ((sender, receiver), started_at) = (mpsc::channel(), Instant::now());
+        let sources = Self {
+            shared,
+            input,
+            sender,
+            job_count,
+            separation: None,
+            first_order_round_count: 0,
+            started_at,
+            round_ended_at: started_at,
+        };
+        (sources, receiver)
+    }
+
+    /// Is told the optimal `lp` of each round.
+    pub fn finish_round(&mut self, lp: &mut Simplex) {
+        self.send_first_order_cuts();
+        let duration = std::mem::replace(&mut self.round_ended_at, Instant::now()).elapsed();
+        if self.job_count == 0 || self.started_at.elapsed() < START_DELAY {
+            return;
+        }
+        let problem = Problem {
+            objective: compute_reduced_costs(lp).into(),
+            column_lower: lp.get_column_lower().to_vec().into(),
+            column_upper: lp.get_column_upper().to_vec().into(),
+            ..lp.get_problem().clone()
+        };
+        let slice_duration = duration.clamp(SLICE_DURATIONS.0, SLICE_DURATIONS.1);
+        let target = Target { problem, values: lp.get_column_values().to_vec(), slice_duration };
+        let Some(separation) = &self.separation else { return self.start_jobs(target) };
+        *separation.target.lock() = Arc::new(target);
+        let cut_rows = self.input.presolved.problem.row_count()..lp.get_problem().row_count();
+        let statistics = &mut *separation.statistics.lock();
+        for row in cut_rows.filter(|&row| !lp.is_row_basic(row)) {
+            if let Some(method) =
+                statistics.origins.remove(&hash_cut(lp.get_problem().get_row(row)))
+            {
+                statistics.binding_counts[method] += 1.0;
+            }
+        }
+    }
+
+    fn start_jobs(&mut self, target: Target) {
+        let problem = &self.input.presolved.problem;
+        let mut separator = self.input.create_separator(problem).into_owned();
+        separator.assume_objective_limit(problem, self.shared.signals.threshold.load().next_up());
+        let (sender, target) = (self.sender.clone(), Mutex::new(Arc::new(target)));
+        let separation = Separation {
+            separator,
+            sender,
+            target,
+            statistics: Mutex::default(),
+            is_finished: false.into(),
+        };
+        let separation = self.separation.insert(Arc::new(separation));
+        (0..self.job_count).for_each(|_| queue_slice(self.shared, separation.clone()));
+    }
+
+    fn send_first_order_cuts(&mut self) {
+        let Some(root) = self.shared.job.as_ref().and_then(|job| job.get_relaxation()) else {
+            return;
+        };
+        if self.shared.signals.threshold.load() <= root.objective_limit
+            && std::mem::replace(&mut self.first_order_round_count, root.round_count)
+                != root.round_count
+        {
+            let rows = self.shared.prepared.get_problem().row_count()..root.problem.row_count();
+            let cuts = self.input.columns.restrict_rows(&root.problem, rows);
+            for (row, &upper) in cuts.row_upper.iter().enumerate() {
+                let (indices, values) =
+                    (cuts.get_row(row).indices.to_vec(), cuts.get_row(row).values.to_vec());
+                _ = self.sender.send(Cut { indices, values, upper, kind: CutKind::Local });
+            }
+        }
+    }
+}
+
+impl Drop for CutSources<'_> {
+    fn drop(&mut self) {
+        if let Some(separation) = &self.separation {
+            separation.is_finished.store(true, Relaxed);
+            let MethodStatistics { seconds, binding_counts, .. } = &*separation.statistics.lock();
+            tracing::debug!(?binding_counts, "seconds of the separation methods: {seconds:.2?}");
+        }
+    }
+}
+
+/// Queues a job that runs one separator and then queues the next.
+fn queue_slice(shared: &Shared, separation: Arc<Separation>) {
+    let job = move |context: &mut ThreadContext| {
+        if separation.run_slice(context) {
+            queue_slice(context.shared, separation);
+        }
+    };
+    shared.update_state(|state| state.jobs.push_back(Box::new(job)));
+}
+
+impl Separation {
+    /// Returns whether the loop is still running.
+    fn run_slice(&self, context: &mut ThreadContext) -> bool {
+        let (target, started_at) = (self.target.lock().clone(), Instant::now());
+        let Target { problem, values, slice_duration } = &*target;
+        let method = self.statistics.lock().choose_method(slice_duration.as_secs_f64());
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::from_rng(&mut context.random);
+        let is_over = || self.is_finished.load(Relaxed) || context.should_stop();
+        let cuts = self.separator.separate_solution(
+            &ApproximateSolution { problem, values, tolerance: TIGHT_ROW_SLACK },
+            SeparationMethod::ALL[method],
+            &mut random,
+            &|| started_at.elapsed() > *slice_duration || is_over(),
+        );
+        let statistics = &mut *self.statistics.lock();
+        statistics.seconds[method] +=
+            started_at.elapsed().as_secs_f64() - slice_duration.as_secs_f64();
+        for cut in cuts {
+            statistics.origins.insert(hash_cut(cut.get_vector()), method);
+            _ = self.sender.send(cut);
+        }
+        !is_over()
+    }
+}
