@@ -38,7 +38,7 @@ fn generate_problem(seed: u64) -> Problem {
 fn local_roots_and_conflicts_keep_the_optimum() {
     let stop = AtomicBool::new(false);
     let mut node_count = 0;
-    for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(24, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(48, |count| count.parse().unwrap()) {
         let problem = generate_problem(seed);
         let settings = Settings {
             local_root_work_factor: None,

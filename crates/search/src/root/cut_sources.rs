@@ -217,3 +217,60 @@ impl Separation {
         !is_over()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_generate::Generator;
+    use shunter_relax::{Limits, LpStatus};
+
+    use super::*;
+    use crate::{PoolConfig, Settings, SolveOptions, prepare, solve};
+
+    #[test]
+    fn separation_jobs_send_cuts_that_keep_the_optimum_and_end_with_the_loop() {
+        let generator = Generator::parse_arguments("rail --variables 1500 --seed 1").unwrap();
+        let original = generator.generate_model().unwrap().problem;
+        let prepared = Arc::new(prepare(&original, &Default::default(), &AtomicBool::new(false)));
+        let optimum =
+            prepared.reduce_solution(&solve(&original, &SolveOptions::default()).values.unwrap());
+        let presolved = prepared.get_presolved().unwrap().clone();
+        let columns = Arc::new(crate::restriction::Restriction::identity(optimum.len()));
+        let input =
+            RootInput { presolved, columns, cuts: None, basis: None, should_separate: true };
+        let mut lp = Simplex::new(prepared.get_problem());
+        // Reduced costs fix columns during a loop.
+        for column in (0..optimum.len()).step_by(7) {
+            lp.set_column_bounds(column, optimum[column], optimum[column]);
+        }
+        assert_eq!(lp.solve(&Limits::default()), LpStatus::Optimal);
+        let config = PoolConfig {
+            original,
+            prepared,
+            cutoff_rule: Default::default(),
+            thread_count: 1,
+            seed: 0,
+            settings: Settings::default(),
+            max_open_node_count: 0,
+            job: None,
+        };
+        let shared = Shared::new(config, Box::new(|_| {}));
+        let (mut sources, receiver) = CutSources::new(&shared, &input, 1);
+        sources.started_at -= START_DELAY;
+        sources.round_ended_at -= SLICE_DURATIONS.1;
+        sources.finish_round(&mut lp);
+        let run_job = || {
+            let job = shared.lock_state().jobs.pop_front().unwrap();
+            job(&mut ThreadContext::new(&shared, 0, None));
+        };
+        (0..METHOD_COUNT).for_each(|_| run_job());
+        drop(sources);
+        run_job();
+        assert!(shared.lock_state().jobs.is_empty());
+        let cuts = Vec::from_iter(receiver.try_iter());
+        assert!(!cuts.is_empty());
+        for cut in cuts {
+            assert!(cut.compute_violation(lp.get_column_values()) > 0.0, "{cut:?}");
+            assert!(cut.compute_violation(&optimum) <= 1e-6, "{cut:?}");
+        }
+    }
+}
