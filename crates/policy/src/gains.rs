@@ -34,6 +34,11 @@ const MIN_LEADING_TREE_RATE: f64 = 0.3;
 const LEADING_TREE_WEIGHT: f32 = 1.5;
 const TRAILING_RELAXATION_FACTOR: f32 = 0.2;
 const NEGLIGIBLE_GAP_FRACTION: f64 = 1e-4;
+/// The regions of a round are due within seconds, and only a share of a whole thread preempts other
+/// tasks. They get this weight while the relaxation is within that fraction of the gap of the best bound
+/// (`journal/region-loops.md`).
+const LEADING_SEPARATE_WEIGHT: f64 = 0.3;
+const MAX_RELAXATION_LAG: f64 = 0.03;
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
@@ -41,7 +46,7 @@ pub(crate) fn get_initial_weights() -> ByKind<f32> {
         TaskKind::Construct => 5.0,
         TaskKind::Relax | TaskKind::Improve => 1.0,
         TaskKind::Tree => 0.7,
-        TaskKind::Separate => 0.2,
+        TaskKind::Separate => 1.0,
         TaskKind::Decompose => 3.0 * DECOMPOSE_WEIGHT as f32,
     })
 }
@@ -178,6 +183,13 @@ impl GainTracker {
         (0.5 * position / (1.0 + self.node_count)) as f32
     }
 
+    fn is_relaxation_bound_best(&self) -> bool {
+        let values = self.relaxation_bound.zip(self.bound).zip(self.objective);
+        values.is_some_and(|((relaxation_bound, bound), objective)| {
+            bound - relaxation_bound <= MAX_RELAXATION_LAG * (objective - bound)
+        })
+    }
+
     fn get_fast_tree_weight(&self) -> f64 {
         let (low_rate, high_rate) = FAST_TREE_RATES;
         let rate = self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0);
@@ -201,6 +213,7 @@ impl GainTracker {
                 TREELESS_IMPROVE_WEIGHT
             }
             TaskKind::Improve => 0.1,
+            TaskKind::Separate if self.is_relaxation_bound_best() => LEADING_SEPARATE_WEIGHT,
             TaskKind::Relax | TaskKind::Separate => 0.05,
             TaskKind::Decompose => DECOMPOSE_WEIGHT,
             TaskKind::Construct => 0.04,

@@ -88,6 +88,14 @@ fn a_new_policy_confirms_the_roles_that_the_processes_hold() {
 }
 
 #[test]
+fn separation_keeps_a_large_share_while_the_relaxation_has_the_best_bound() {
+    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+    report.usage[Relax] = Usage { bound: 950.0, ..report.usage[Improve] };
+    fixture.run_steps(100, &[(0, report)]);
+    assert!(fixture.get_weight(Separate) > 0.2 + fixture.get_weight(Relax));
+}
+
+#[test]
 fn weight_follows_the_gain_and_keeps_a_minimum() {
     let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
     report.usage[Construct] = Usage { gain: 5.0, ..report.usage[Improve] };
