@@ -47,8 +47,18 @@ impl Executor {
         tasks: impl Iterator<Item = Task>,
         run_task: impl Fn(Task) -> Output + Sync + Send,
     ) -> Vec<Output> {
+        self.map_weighted(tasks, &[], run_task)
+    }
+
+    /// Like [`Self::map`], but gives the threads equal work. `work_totals[k]` is that of the first `k` tasks.
+    pub(crate) fn map_weighted<Task: Send, Output: Send>(
+        &self,
+        tasks: impl Iterator<Item = Task>,
+        work_totals: &[usize],
+        run_task: impl Fn(Task) -> Output + Sync + Send,
+    ) -> Vec<Output> {
         match &self.team {
-            Some(team) => team.map_tasks(tasks, run_task),
+            Some(team) => team.map_tasks(tasks, work_totals, run_task),
             None => tasks.map(run_task).collect(),
         }
     }

@@ -38,6 +38,8 @@ struct Block {
 struct Side {
     ordering: Ordering,
     parts: Vec<SlicedMatrix>,
+    /// The work of the parts before each one, and then of all.
+    work_totals: Vec<usize>,
     blocks: Vec<Block>,
     /// The Halpern iterate.
     values: Vec<Lanes>,
@@ -50,8 +52,13 @@ impl Side {
     fn new(ordering: Ordering, parts: Vec<SlicedMatrix>) -> Self {
         let zeros = vec![ZEROS; ordering.blocks.len()];
         let blocks = vec![Block::default(); zeros.len()];
+        let mut work_totals = vec![0];
+        for (index, part) in parts.iter().enumerate() {
+            work_totals.push(work_totals[index] + part.estimate_work());
+        }
         Self {
             ordering,
+            work_totals,
             parts,
             blocks,
             values: zeros.clone(),
@@ -245,11 +252,21 @@ impl Iteration {
         let (columns, rows) = (&mut self.columns, &mut self.rows);
         let tasks =
             columns.values.chunks_mut(PART_SIZE).zip(self.reflected_columns.chunks_mut(PART_SIZE));
-        executor.map(tasks.enumerate(), |(task, (values, reflected))| {
-            multiply(&columns.parts[task], rows.values.as_flattened(), reflected);
-            update_values::<false>(&columns.blocks[task * PART_SIZE..], values, reflected, weight);
-        });
-        executor.map(rows.values.chunks_mut(PART_SIZE).enumerate(), |(task, values)| {
+        executor.map_weighted(
+            tasks.enumerate(),
+            &columns.work_totals,
+            |(task, (values, reflected))| {
+                multiply(&columns.parts[task], rows.values.as_flattened(), reflected);
+                update_values::<false>(
+                    &columns.blocks[task * PART_SIZE..],
+                    values,
+                    reflected,
+                    weight,
+                );
+            },
+        );
+        let tasks = rows.values.chunks_mut(PART_SIZE).enumerate();
+        executor.map_weighted(tasks, &rows.work_totals, |(task, values)| {
             let products = &mut [ZEROS; PART_SIZE][..values.len()];
             multiply(&rows.parts[task], self.reflected_columns.as_flattened(), products);
             update_values::<true>(&rows.blocks[task * PART_SIZE..], values, products, weight);

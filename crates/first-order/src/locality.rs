@@ -7,6 +7,9 @@ use shunter_model::{Problem, order_by_clusters};
 
 use crate::sliced_matrix::LONG_VECTOR_LENGTH;
 
+/// A longer row has no neighbourhood.
+const GLOBAL_ROW_LENGTH: usize = 384;
+
 #[derive(Clone, Debug)]
 pub struct Locality {
     pub columns: Vec<u32>,
@@ -17,9 +20,21 @@ pub struct Locality {
     column_ranks: Vec<u32>,
 }
 
+/// The first cluster reaches most long rows, and its task would delay all threads.
+fn spread_long_rows(problem: &Problem, rows: Vec<u32>) -> Vec<u32> {
+    let (mut long_rows, short_rows): (Vec<u32>, Vec<u32>) =
+        rows.iter().partition(|&&row| problem.get_row(row as usize).len() > GLOBAL_ROW_LENGTH);
+    if long_rows.is_empty() || long_rows.len() > short_rows.len() {
+        return rows;
+    }
+    let chunks = short_rows.chunks(short_rows.len() / long_rows.len());
+    chunks.flat_map(|chunk| chunk.iter().copied().chain(long_rows.pop())).collect()
+}
+
 impl Locality {
     pub fn new(problem: &Problem) -> Self {
         let (columns, rows) = order_by_clusters(problem);
+        let rows = spread_long_rows(problem, rows);
         let mut row_ranks = vec![0; rows.len()];
         (0..).zip(&rows).for_each(|(rank, &row)| row_ranks[row as usize] = rank);
         let get_rank = |column: usize| {

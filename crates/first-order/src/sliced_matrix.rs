@@ -192,6 +192,11 @@ impl SlicedMatrix {
         }
     }
 
+    /// Returns the time of a product and the update of its vectors, in gathers.
+    pub fn estimate_work(&self) -> usize {
+        self.packed.len() + self.general.len() + 2 * self.slices.len()
+    }
+
     pub fn get_packing(&self) -> Packing {
         self.packing
     }

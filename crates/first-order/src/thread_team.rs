@@ -21,10 +21,12 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 
 /// An idle thread spins for this many polls, then yields its core, and after the timeout sleeps.
-const SPIN_COUNT: usize = 1000;
+const SPIN_COUNT: usize = 1500;
 const SLEEP_TIMEOUT: Duration = Duration::from_millis(2);
-/// An idle thread looks at one other share after this many polls.
-const STEAL_INTERVAL: usize = 16;
+/// A stolen task misses the cache twice, so an idle thread waits this many polls for the owners. Then it
+/// looks at one other share in each interval.
+const STEAL_DELAY: usize = 400;
+const STEAL_INTERVAL: usize = 8;
 
 type Body<'a> = &'a (dyn Fn(usize) + Sync);
 type BackgroundTask = Box<dyn FnOnce() + Send>;
@@ -101,13 +103,14 @@ impl ThreadTeam {
     pub fn map_tasks<Task: Send, Output: Send>(
         &self,
         tasks: impl Iterator<Item = Task>,
+        work_totals: &[usize],
         run_task: impl Fn(Task) -> Output + Sync,
     ) -> Vec<Output> {
         let mut tasks: Vec<ManuallyDrop<Task>> = tasks.map(ManuallyDrop::new).collect();
         let mut outputs = Vec::<Output>::with_capacity(tasks.len());
         let (first_task, first_output) =
             (AtomicPtr::new(tasks.as_mut_ptr()), AtomicPtr::new(outputs.as_mut_ptr()));
-        self.run_loop(tasks.len(), &|index| {
+        self.run_loop(tasks.len(), work_totals, &|index| {
             // SAFETY: `run_loop` passes each index below the length once, so one thread accesses each
             // element. `tasks` drops none, and after a panic `outputs` leaks its elements.
             let task = unsafe { ManuallyDrop::take(&mut *first_task.load(Relaxed).add(index)) };
@@ -122,7 +125,7 @@ impl ThreadTeam {
 
     /// Calls `body` once for each index below `task_count`. Each thread starts with the same share in
     /// every loop, which keeps its data in its cache. A nested loop runs on its calling thread.
-    fn run_loop(&self, task_count: usize, body: Body) {
+    fn run_loop(&self, task_count: usize, work_totals: &[usize], body: Body) {
         let Some(_guard) = self.running_loop.try_lock().filter(|_| task_count > 1) else {
             return (0..task_count).for_each(body);
         };
@@ -130,11 +133,24 @@ impl ThreadTeam {
         let thread_count =
             self.get_thread_count() - usize::from(state.has_background_task.load(Relaxed));
         assert!(u32::try_from(task_count).is_ok(), "task count {task_count} exceeds 32 bits");
+        assert!(
+            work_totals.is_empty() || work_totals.len() == task_count + 1,
+            "expected no work totals, or one more than the task count {task_count}"
+        );
         state.body.store((&raw const body).cast_mut().cast(), Relaxed);
         state.unfinished_count.store(task_count, Relaxed);
-        let get_start = |thread: usize| (thread * task_count).div_ceil(thread_count) as u64;
-        for (thread, share) in state.shares[..thread_count].iter().enumerate() {
-            share.store(get_start(thread + 1) << 32 | get_start(thread), Release);
+        let mut start = 0;
+        for (thread, share) in (1..).zip(&state.shares[..thread_count]) {
+            let end = match work_totals.last() {
+                Some(total) if thread < thread_count => {
+                    let doubled_work = 2 * total * thread / thread_count;
+                    let pairs = work_totals[start..=task_count].windows(2);
+                    start + pairs.take_while(|pair| pair[0] + pair[1] < doubled_work).count()
+                }
+                _ => (thread * task_count).div_ceil(thread_count),
+            };
+            share.store((end as u64) << 32 | start as u64, Release);
+            start = end;
         }
         state.loop_count.fetch_add(1, SeqCst);
         if state.sleeping_count.load(SeqCst) > 0 {
@@ -202,8 +218,8 @@ impl TeamState {
     fn run_until(&self, thread: usize, mut is_done: impl FnMut(bool) -> bool) {
         self.run_share(thread, true);
         for poll_count in (1..).take_while(|&poll_count| !is_done(poll_count > SPIN_COUNT)) {
-            let offset = poll_count / STEAL_INTERVAL;
-            if poll_count % STEAL_INTERVAL == 0 && offset < self.shares.len() {
+            let offset = poll_count.saturating_sub(STEAL_DELAY) / STEAL_INTERVAL;
+            if poll_count % STEAL_INTERVAL == 0 && (1..self.shares.len()).contains(&offset) {
                 self.run_share((thread + offset) % self.shares.len(), false);
             } else if poll_count > SPIN_COUNT {
                 std::thread::yield_now();
@@ -247,8 +263,9 @@ mod tests {
         let team = ThreadTeam::new(5);
         for task_count in (0..40).cycle().take(4000) {
             let counts: Vec<AtomicUsize> = (0..task_count).map(|_| AtomicUsize::new(0)).collect();
-            team.run_loop(task_count, &|task| {
-                team.run_loop(2, &|_| _ = counts[task].fetch_add(1, Relaxed))
+            let work_totals = Vec::from_iter((0..=task_count).map(|task| task * task));
+            team.run_loop(task_count, &work_totals, &|task| {
+                team.run_loop(2, &[], &|_| _ = counts[task].fetch_add(1, Relaxed))
             });
             assert!(counts.iter().all(|count| count.load(Relaxed) == 2), "{counts:?}");
         }
@@ -259,7 +276,7 @@ mod tests {
         let (team, barrier) = (ThreadTeam::new(2), Arc::new(std::sync::Barrier::new(2)));
         let task_barrier = barrier.clone();
         team.spawn_task(Box::new(move || _ = task_barrier.wait()));
-        let lengths = team.map_tasks((0..9).map(|length| vec![0; length]), |task| task.len());
+        let lengths = team.map_tasks((0..9).map(|length| vec![0; length]), &[], |task| task.len());
         assert_eq!(lengths, Vec::from_iter(0..9));
         drop(team);
         barrier.wait();
@@ -272,8 +289,8 @@ mod tests {
             assert_ne!(task, 7);
             count.fetch_add(1, Relaxed);
         };
-        assert!(catch_unwind(AssertUnwindSafe(|| team.run_loop(9, &body))).is_err());
-        team.run_loop(5, &body);
+        assert!(catch_unwind(AssertUnwindSafe(|| team.run_loop(9, &[], &body))).is_err());
+        team.run_loop(5, &[], &body);
         assert_eq!(count.load(Relaxed), 13);
     }
 }
