@@ -96,7 +96,8 @@ class Case:
         if limit == TIME_LIMIT_SECONDS:
             shutil.rmtree(data, ignore_errors=True)
         require(run.returncode == 0, f"exit code {run.returncode}: {run.stderr[-300:]!r}")
-        require(b"panicked" not in run.stderr, f"panic: {run.stderr[-500:]!r}")
+        panic = run.stderr.partition(b"panicked")[2]
+        require(not panic, f"panic: {panic[:1000]!r}")
         result: dict[str, Any] = json.loads(run.stdout)
         require(result["elapsed_seconds"] < limit + 3, f"ran {result['elapsed_seconds']} s")
         self.point = None

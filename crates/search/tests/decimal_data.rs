@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use shunter_model::read_model;
+use shunter_model::{ProblemBuilder, read_model};
 use shunter_search::{SolveOptions, SolveStatus, solve};
 
 #[test]
@@ -26,7 +26,7 @@ fn optimum_is_that_of_the_decimal_data() {
 
 #[test]
 fn tolerance_does_not_undo_a_strict_inequality() {
-    let mut builder = shunter_model::ProblemBuilder::default();
+    let mut builder = ProblemBuilder::default();
     let [first, second] = [(); 2].map(|()| builder.add_column(0.0, 0.0, 1.0, false));
     let [is_near, is_far] = [-2.0, -3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
     builder.add_row(f64::NEG_INFINITY, 1.15, [(first, 1.0), (second, -1.0), (is_near, 1.0)]);
@@ -40,7 +40,7 @@ fn tolerance_does_not_undo_a_strict_inequality() {
 /// Each link passes on an eighth of its input, so the conflict of 1e-6 needs a violation of only 2e-9.
 #[test]
 fn small_violation_does_not_undo_a_strict_inequality_through_further_rows() {
-    let mut builder = shunter_model::ProblemBuilder::default();
+    let mut builder = ProblemBuilder::default();
     let chain = [(); 4].map(|()| builder.add_column(0.0, -9.0, 9.0, false));
     let [is_near, is_far] = [-2.0, -3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
     for link in chain.windows(2) {
@@ -57,7 +57,7 @@ fn small_violation_does_not_undo_a_strict_inequality_through_further_rows() {
 #[test]
 fn limit_includes_an_optimum_in_which_large_decimal_terms_cancel() {
     for (cost, offset) in [(774_875.03, -7_748_750_300.0), (135_853.08, -1_358_530_800.0)] {
-        let mut builder = shunter_model::ProblemBuilder::default();
+        let mut builder = ProblemBuilder::default();
         builder.objective_offset = offset;
         builder.add_column(cost, 1e4, 1e4, true);
         let columns = [0.03, 0.04, 0.05].map(|cost| builder.add_column(cost, 0.0, 9.0, true));
@@ -74,9 +74,37 @@ fn limit_includes_an_optimum_in_which_large_decimal_terms_cancel() {
 
 #[test]
 fn nothing_leaks_through_a_big_m_row_with_a_large_side() {
-    let mut builder = shunter_model::ProblemBuilder::default();
+    let mut builder = ProblemBuilder::default();
     let flow = builder.add_column(-1.0, 0.0, f64::INFINITY, false);
     let is_closed = builder.add_column(0.0, 1.0, 1.0, true);
     builder.add_row(f64::NEG_INFINITY, 1e12, [(flow, 0.5), (is_closed, 1e12)]);
     assert_eq!(solve(&builder.build(), &SolveOptions::default()).objective, Some(0.0));
+}
+
+#[test]
+fn ray_from_a_point_that_needs_the_tolerance_is_not_infeasible() {
+    let mut builder = ProblemBuilder::default();
+    let amount = builder.add_column(17.0, 0.0, 1.0, false);
+    builder.add_column(42.0, f64::NEG_INFINITY, f64::INFINITY, false);
+    builder.add_row(-0.00012, -0.00012, [(amount, 400.0)]);
+    assert_eq!(solve(&builder.build(), &SolveOptions::default()).status, SolveStatus::Unbounded);
+}
+
+#[test]
+fn large_model_keeps_the_tolerance_that_an_integer_coefficient_amplifies() {
+    let mut builder = ProblemBuilder::default();
+    let [amount, share] = [200.0, 1.0].map(|upper| builder.add_column(-1.0, 0.0, upper, false));
+    let [first, second] = [(); 2].map(|()| builder.add_column(0.0, -9.0, 9.0, false));
+    builder.add_row(203.0, 203.0, [(amount, 7.0)]);
+    builder.add_row(
+        f64::NEG_INFINITY,
+        29e6 - 1.0,
+        [(amount, 1e6), (share, -1.0), (first, 1.0), (second, 1.0)],
+    );
+    builder.add_row(f64::NEG_INFINITY, 0.9900003, [(share, 1.0), (first, -2.0)]);
+    builder.add_row(f64::NEG_INFINITY, 0.9900003, [(share, 1.0), (second, -2.0)]);
+    (0..5000).for_each(|_| _ = builder.add_row(-99.0, 99.0, [(first, 1.0)]));
+    let problem = builder.build();
+    assert!(problem.verify_solution(&mut [29.0 - 2e-8, 0.99, 0.0, 0.0]).is_ok());
+    assert_eq!(solve(&problem, &SolveOptions::default()).status, SolveStatus::Optimal);
 }

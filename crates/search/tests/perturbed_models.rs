@@ -120,18 +120,18 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
     })
 }
 
-fn check_models(seeds: impl Iterator<Item = u64>, perturbation: Perturbation) {
-    let failures = Vec::from_iter(seeds.filter_map(|seed| find_failure(seed, perturbation)));
+fn check_models(perturbation: Perturbation) {
+    let failures =
+        Vec::from_iter(seeds::list_seeds(1000).filter_map(|seed| find_failure(seed, perturbation)));
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
 }
 
 #[test]
 fn moved_sides_give_the_exact_result() {
-    check_models(seeds::list_seeds(1000).chain([1705, 19_944, 225_875]), Perturbation::MovedSides);
+    check_models(Perturbation::MovedSides);
 }
 
 #[test]
 fn nearly_parallel_rows_give_the_exact_result() {
-    let seeds = seeds::list_seeds(1000).chain([6124, 12_144, 17_949, 20_879, 29_989]);
-    check_models(seeds, Perturbation::NearlyParallelRows);
+    check_models(Perturbation::NearlyParallelRows);
 }
