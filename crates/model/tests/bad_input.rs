@@ -132,12 +132,18 @@ fn limits_refuse_small_files_that_would_need_much_memory() {
     assert!(get_error(members, None).message.contains("compression ratio"));
     for (row, expected) in [
         ("x>=1\n", " rows, which"),
+        ("sos\n s1:: x:1\n", " rows, which"),
+        ("x + 2 y = S1\n", " rows, which"),
         ("a+b+c+d+e+f+g+h+i+j+k+l+m+n+o+p+q+r+s+t>1\n", " nonzeros, which"),
     ] {
         let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
         write!(encoder, "min\n x\nst\n{}end", row.repeat(300_000)).unwrap();
         assert!(get_error(encoder.finish().unwrap(), None).message.contains(expected), "{row}");
     }
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    encoder.write_all("x,1\n".repeat(1_200_000).as_bytes()).unwrap();
+    let error = parse_solution(&encoder.finish().unwrap()[..], "start").unwrap_err();
+    assert!(error.message.contains(" lines, which"), "{error}");
     let endless_line = parse_model(std::io::repeat(b'x'), "model", None).unwrap_err();
     assert!(endless_line.message.contains("limit of 256 MiB"), "{endless_line}");
 }

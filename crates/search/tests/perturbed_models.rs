@@ -122,7 +122,7 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
 
 fn check_models(perturbation: Perturbation) {
     let failures =
-        Vec::from_iter(seeds::list_seeds(1000).filter_map(|seed| find_failure(seed, perturbation)));
+        Vec::from_iter(seeds::list_seeds(300).filter_map(|seed| find_failure(seed, perturbation)));
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
 }
 

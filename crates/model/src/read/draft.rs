@@ -5,6 +5,7 @@ use std::path::Path;
 use super::{
     ParsedModel,
     error::{ParseResult, bail},
+    lines::check_expansion,
     logic_draft::LogicDraft,
     names::NameTable,
     text::{check_visible, quote_text},
@@ -102,19 +103,15 @@ impl ModelDraft {
 
     /// Refuses a small compressed file that expands to a model that needs much memory.
     pub fn check_density(&self, stored_byte_count: u64) -> ParseResult {
-        for (kind, count, (base, per_byte)) in [
-            ("rows", self.row_lower.len(), ROW_DENSITY_LIMIT),
-            ("nonzeros", self.indices.len(), NONZERO_DENSITY_LIMIT),
-        ] {
-            if count as u64 > base + per_byte * stored_byte_count {
-                bail!(
-                    "{stored_byte_count} compressed bytes expand to {count} {kind}, which exceeds \
-                     the limit of {base} plus {per_byte} per byte; remove repeated rows, or \
-                     decompress the file"
-                );
-            }
-        }
-        Ok(())
+        // The linear form has a row for each member of a set.
+        let row_count = self.row_lower.len() + self.logic.sets.len() + self.logic.member_count;
+        check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT, stored_byte_count)?;
+        check_expansion(
+            "nonzeros",
+            self.indices.len() as u64,
+            NONZERO_DENSITY_LIMIT,
+            stored_byte_count,
+        )
     }
 
     /// Records that `convention` was applied to `subject`. Repeats are only counted.

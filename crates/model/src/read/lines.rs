@@ -56,6 +56,22 @@ pub(crate) fn parse_stream<T>(
     result.map_err(|error| error.add_location(file_name, lines.line_number))
 }
 
+/// Refuses more than `base` items of `kind` plus `per_byte` for each byte before decompression.
+pub(super) fn check_expansion(
+    kind: &str,
+    count: u64,
+    (base, per_byte): (u64, u64),
+    stored_byte_count: u64,
+) -> ParseResult {
+    if count > base + per_byte * stored_byte_count {
+        bail!(
+            "{stored_byte_count} compressed bytes expand to {count} {kind}, which exceeds the limit \
+             of {base} plus {per_byte} per byte; remove repeated {kind}, or decompress the file"
+        );
+    }
+    Ok(())
+}
+
 struct CountingReader<'a, R> {
     input: R,
     byte_count: &'a Cell<u64>,

@@ -14,6 +14,7 @@ pub(super) struct LogicDraft {
     /// The condition of a row, and its line number.
     indicators: BTreeMap<usize, (Condition, u64)>,
     pub sets: Vec<SetDraft>,
+    pub member_count: usize,
     pub semicontinuous_columns: BTreeSet<usize>,
 }
 
@@ -22,7 +23,7 @@ pub(super) struct SetDraft {
     order: usize,
     line_number: u64,
     /// `(column, weight)`.
-    pub members: Vec<(usize, f64)>,
+    members: Vec<(usize, f64)>,
 }
 
 /// Returns 1 for `S1` and 2 for `S2`.
@@ -40,6 +41,11 @@ impl LogicDraft {
         let name = name.map_or_else(|| format!("unnamed set {}", index + 1), decode_text);
         self.sets.push(SetDraft { name, order, line_number, members: Vec::new() });
         index
+    }
+
+    pub fn add_member(&mut self, set: usize, member: (usize, f64)) {
+        self.sets[set].members.push(member);
+        self.member_count += 1;
     }
 
     pub fn add_indicator(

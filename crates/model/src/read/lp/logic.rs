@@ -16,6 +16,7 @@ impl LpParser<'_, '_> {
         if label.is_some() {
             self.lexer.advance_token()?;
         }
+        self.draft.check_density(self.lexer.get_stored_byte_count())?;
         if let Token::SetOrder(order) = self.lexer.token {
             self.draft.logic.add_set(label.as_deref(), order, self.lexer.get_line_number());
             return self.lexer.advance_token();
@@ -27,7 +28,7 @@ impl LpParser<'_, '_> {
             bail!("set member {} is in no earlier section", quote_text(&name));
         };
         let weight = self.parse_limit()?;
-        self.draft.logic.sets[set].members.push((column, weight));
+        self.draft.logic.add_member(set, (column, weight));
         Ok(())
     }
 

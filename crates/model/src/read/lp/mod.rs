@@ -318,8 +318,8 @@ impl LpParser<'_, '_> {
             Statement::Row { interval, constant } => (interval, constant),
             Statement::Set { order } => {
                 let set = self.draft.logic.add_set(label.as_deref(), order, line_number);
-                self.draft.logic.sets[set].members.clone_from(&self.terms);
-                return Ok(());
+                self.terms.iter().for_each(|&member| self.draft.logic.add_member(set, member));
+                return self.draft.check_density(self.lexer.get_stored_byte_count());
             }
         };
         // The space keeps the name distinct from every label.

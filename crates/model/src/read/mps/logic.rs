@@ -45,7 +45,7 @@ impl MpsParser {
         let fields = self.strip_comment(fields);
         let order = fields.first().and_then(|field| parse_set_order(field));
         match (self.resolve_member(fields), order) {
-            (Ok((set, member)), _) => self.draft.logic.sets[set].members.push(member),
+            (Ok((set, member)), _) => self.draft.logic.add_member(set, member),
             (Err(_), Some(order)) => {
                 let has_keyword = fields.len() > 2 && is_keyword(fields[1], &["SOS"]);
                 let name = fields.get(1 + usize::from(has_keyword)).copied();

@@ -10,7 +10,7 @@ use quick_xml::events::{BytesStart, Event};
 
 use super::{
     error::{ParseError, ParseResult, ReadError, bail},
-    lines::{LineReader, open_file, parse_stream},
+    lines::{LineReader, check_expansion, open_file, parse_stream},
     text::{check_line_spacing, decode_text, is_invisible, parse_number, quote_text},
 };
 use crate::{
@@ -47,6 +47,9 @@ pub fn parse_solution(input: impl Read, file_name: &str) -> Result<NamedSolution
         })
     })
 }
+
+/// See [`check_expansion`]. A line with a distinct name takes about 2 compressed bytes.
+const LINE_DENSITY_LIMIT: (u64, u64) = (1_000_000, 2);
 
 struct SolutionParser<'a, 'b> {
     lines: &'a mut LineReader<'b>,
@@ -114,6 +117,12 @@ impl SolutionParser<'_, '_> {
         while let Some(line) = self.lines.read_line()? {
             let line = decode_text(line);
             self.line_number = self.lines.line_number;
+            check_expansion(
+                "lines",
+                self.line_number,
+                LINE_DENSITY_LIMIT,
+                self.lines.get_stored_byte_count(),
+            )?;
             if !line.trim().is_empty() {
                 return Ok(Some(line));
             }
