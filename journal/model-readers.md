@@ -61,3 +61,14 @@ One pass over the nonzero columns gives each row's activity and a rounding error
 this cannot accept is evaluated again, in `i128` if it is all-integer and as a compensated dot product
 otherwise. A plain absolute tolerance of 1e-6 could be unsatisfiable for continuous terms above 4.5e9,
 where adjacent doubles are further apart than that, so the tolerance grows with their magnitude there.
+
+## Random models from the makers' packages
+
+We wrote 200 random models with unusual names and bounds through each of Gurobi, CPLEX, Xpress, SCIP, HiGHS, OR-Tools, PuLP and
+Pyomo, and 300 with logical constraints through the first four, and compared the optimum with the package's own.
+
+| Finding | Decision |
+|---|---|
+| OR-Tools omits an infinite lower bound in LP files, against the format: 35 wrong results | Read as meant, by its header. It writes every finite lower bound |
+| Xpress writes a fixed binary as continuous, also if it is an indicator: 61 refusals | Accepted |
+| CPLEX negates a maximization in MPS, and OR-Tools rounds to 6 digits | The file has no trace of either, so `docs/formats.md` says it |

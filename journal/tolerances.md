@@ -60,9 +60,15 @@ Once every proof covered the tolerance, `rocI-4-11` ended as optimal at -6020303
 accepts that point: the model separates `<= 0.15` from `>= 0.150001`. Refusing every point that needs the tolerance would lose the intended
 solutions of rounded data. So only models with a side of that form refuse them, and only once they have a solution.
 
-The price: the relaxations still admit those points, and the heuristics keep ending at them. Five runs of 50 to 120 s on 8 threads
-reached -5050303 at best. The witness mode found no step that excludes the optimum in 80 s. Not tried: Farkas proofs without
-tolerance for such models.
+| Step, on 8 threads | `rocI-4-11` |
+|---|---|
+| Decide "needs the tolerance" in rational arithmetic, or else by a violation above 9e-8 | Many runs still returned -6020303. A chain of rows can shrink the violation far below that limit |
+| Decide it by iterative refinement: an LP in the corrections, magnified 16,384 times, whose certified ray is the proof | No such point in two runs of 60 s, which ended at -6020203 with the bound -6020303, and at -5050303 |
+| Also let rays cover only 1e-10 once there is an incumbent, in sub-MIPs too | Optimal in 2.6 and 3.3 s |
+
+The first test for such a model, any side of that form, also matched 1 in 500 random sides with 6 decimals. Now every number
+with 6 to 12 decimals must have that form. The narrow rays are not for other models, and the presolved data cannot tell which
+is which: fixing `0.333333 y` at 3 leaves a side of 0.000001.
 
 ## Wrong guesses
 
@@ -79,4 +85,30 @@ With a cost of 1e8 on `x` and the row `1e-4 x >= 1e-4`, a start with `x = 0.995`
 | Solve it again only if it undercuts the bound | Failed. There is no bound at submit, and one that covers the tolerance is 0.99e8. The job ended as `optimal` at 99,500,040 |
 | Give the failing test a well-scaled row | A mistake: it hid the fault until the promise check. The original case is a test again |
 | Solve every inexact start again | Not tried: rounded starts would no longer be the solution when `submit` returns |
-| Solve it again if its violations are worth over 1e-5 of the objective | Kept: 100,000,040. It misses a gain through further rows |
+| Solve it again if its violations are worth over 1e-5 of the objective | 100,000,040, but it misses a gain through further rows, where a violation of 5e-10 can be worth 5% |
+| Solve every inexact start again inside `submit`, for up to 2 s | Kept. A start that gains nothing is committed as given |
+
+## Faults that further seeds found
+
+Each was the only cause of the failures that it names.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| The sub-MIP that decides an unbounded problem used the fast presolve, which has no sensitive columns | 12 of 30,000 models with nearly parallel rows | Proofs use the full presolve: 0 |
+| Two rows that are parallel up to rounding have duals of 5e6, so the tolerance moves a binary by 1, but pruning used the exact bound | Planted seed 34118 | One solve with the basis shows whether the tolerance moves an integer column by 0.01. Then pruning covers it |
+| A side of 1e12 is rounded by 1e-4, which the check allows. Fixing an integer column cancelled the side and lost that | 12 of 200,000 planted seeds | Rays cover that error, and presolve adds it to rows with a large general integer term |
+| A bound 4e-6 above a lattice point was rounded up. The conflict search also pruned with the heuristics' threshold, which had no margin | Planted seed 454382 | Both get the engines' margin, on rounded data only: a bin packing bound of 9.001 has to become 10 |
+| Decimal costs of 4e9 cancelled in the offset, and their rounding exceeded the lattice's slack, so `--cutoff` excluded its own value | 1 of 3,600 differential cases | No lattice in that case |
+| An eliminated column had an integer coefficient of 1e6 beside rounded sides | 2 models with moved sides and over 5,000 nonzeros | The 500-fold rule covers integer data in such models. All 116 public models presolve to the same size |
+| A leaf that needs the tolerance was widened on all bounds, and gained 1.3e-4 | 1 of 30,000 models with huge bounds | It minimizes the violation first |
+| A feasible LP with sides of 1e12 looked infeasible, and the search for a conflict took its 10 s | Planted seeds 129563 and 326171 | Rational arithmetic refutes the suspicion first |
+
+Wrong guesses:
+
+- Bounds that cover only rows with rounded numbers make `1e-4 x >= 1e-4` tight. But 8 of 200,000 models with mixed magnitudes then
+  ended as infeasible, and in the one that we traced the only solution undercut the bound. So the cover narrows only once there is an incumbent.
+- The error of a large side first went to every row with a sensitive column. In `x + 1e12 y <= 1e12` that lets 1e-4 through:
+  5 of 3,600 differential cases had violations of up to 2.6e-5.
+
+Left: derived bounds and cuts that carry the tolerance can hold the bound 5e-6 to 2e-3 below a degenerate optimum. About 1 in 1,000
+differential cases then runs to its time limit with the right solution.

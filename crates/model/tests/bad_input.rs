@@ -133,7 +133,7 @@ fn limits_refuse_small_files_that_would_need_much_memory() {
     for (row, expected) in [
         ("x>=1\n", " rows, which"),
         ("sos\n s1:: x:1\n", " rows, which"),
-        ("x + 2 y = S1\n", " rows, which"),
+        ("\\FICO Xpress\nx + 2 y = S1\n", " rows, which"),
         ("a+b+c+d+e+f+g+h+i+j+k+l+m+n+o+p+q+r+s+t>1\n", " nonzeros, which"),
     ] {
         let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
