@@ -27,6 +27,19 @@ def test_solve_passes_start_fix_cutoff_and_deadline(small_model, endless_model, 
     assert shunter.solve(endless_model, deadline=deadline, **location).job.status == "time_limit"
 
 
+def test_solve_passes_the_decomposition_file(tmp_path, location):
+    model, blocks = tmp_path / "regions.lp", tmp_path / "regions.dec"
+    model.write_text("Min\n x + y\nst\n north: 2 x >= 1\n south: 2 y >= 3\nGeneral\n x y\nEnd\n")
+    blocks.write_text("NBLOCKS\n2\nBLOCK 1\nnorth\nBLOCK 2\nsouth\n")
+    assert shunter.solve(model, decomposition=blocks, **location).values == {"x": 1, "y": 2}
+
+    blocks.write_text(blocks.read_text().replace("south", "east"))
+    for path, expected in [(blocks, r"regions\.dec:6: .*east"), ("absent.dec", r"absent\.dec")]:
+        with pytest.raises(shunter.ShunterError, match=expected) as raised:
+            shunter.solve(model, decomposition=path, **location)
+        assert raised.value.code == "bad_file"
+
+
 def test_errors_name_their_cause(tmp_path, small_model, location):
     (tmp_path / "bad.lp").write_text("Maximize\n x\nSubject To\n c: x <= <=\nEnd\n")
     for file_name, expected in [("bad.lp", r"bad\.lp:4:"), ("absent.lp", r"absent\.lp")]:

@@ -37,6 +37,7 @@ mod root_loop;
 mod separator;
 mod splits;
 mod variable_bounds;
+mod window_rounds;
 mod zero_half;
 
 pub use approximate::{ApproximateSolution, SeparationMethod};

@@ -5,7 +5,10 @@ use std::sync::mpsc::Receiver;
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
-use crate::{Cut, CutKinds, Separator, progress::Progress, separator::SIMPLEX_SELECTION};
+use crate::{
+    Cut, CutKinds, Separator, progress::Progress, separator::SIMPLEX_SELECTION,
+    window_rounds::WindowRounds,
+};
 
 /// A cut returns to the pool after this many consecutive rounds with a basic slack.
 const SLACK_ROUND_LIMIT: u32 = 2;
@@ -15,6 +18,8 @@ const ROUND_ITERATION_COUNT: u64 = 30;
 #[derive(Debug)]
 pub struct RootLoopOptions {
     pub round_limit: usize,
+    /// The limit on further rounds with the separators of [`Separator::separate_solution`].
+    pub window_round_limit: usize,
     /// The loop ends when the LP objective reaches this value. Cuts may remove points above it.
     pub objective_limit: f64,
     /// No round starts after this much [`RootLoopResult::work`].
@@ -30,6 +35,7 @@ impl Default for RootLoopOptions {
     fn default() -> Self {
         Self {
             round_limit: 100,
+            window_round_limit: 0,
             objective_limit: f64::INFINITY,
             work_limit: 30e6,
             kinds: CutKinds::ALL,
@@ -92,6 +98,18 @@ impl Separator<'_> {
             if status != LpStatus::Optimal || !on_round(simplex) {
                 break;
             }
+        }
+        let mut window_rounds = WindowRounds::new(simplex.get_iteration_count());
+        for _ in 0..options.window_round_limit {
+            if status != LpStatus::Optimal || !on_round(simplex) {
+                break;
+            }
+            let cuts = window_rounds.choose_cuts(self, simplex, should_stop);
+            if cuts.is_empty() || should_stop() {
+                break;
+            }
+            status = self.apply_cuts(simplex, cuts, &limits);
+            progress.record_round(simplex.get_objective_value());
         }
         if matches!(status, LpStatus::Optimal | LpStatus::NumericalFailure) {
             // Cuts that do not move the bound only slow down every node.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shunter_model::{FEASIBILITY_TOLERANCE, decode_solution};
+use shunter_model::FEASIBILITY_TOLERANCE;
 
 use crate::{bundle::Bundle, pool::Point, structure::Structure};
 
@@ -83,6 +83,35 @@ impl Assembly {
         Self::new(structure, points, master_values)
     }
 
+    /// Converts `change`, a move from `base`. Where both have changed a block, the differences are added
+    /// if that is feasible.
+    pub fn rebase_move(&self, structure: &Structure, base: &Self, change: &Move) -> Move {
+        let add_differences = |index: usize, point: &Arc<Point>| {
+            let (block, own, old) =
+                (&structure.blocks[index], &self.points[index], &base.points[index]);
+            if own.encoded_values == old.encoded_values {
+                return None;
+            }
+            let [mut values, own, old] = [point, own, old].map(|point| point.decode_values(block));
+            values
+                .iter_mut()
+                .zip(own.iter().zip(old))
+                .for_each(|(value, (own, old))| *value += own - old);
+            block
+                .problem
+                .verify_solution(&mut values)
+                .ok()
+                .map(|_| Point::from_values(block, &values))
+        };
+        let rebase_point = |(index, point): &(usize, Arc<Point>)| {
+            (*index, add_differences(*index, point).unwrap_or_else(|| point.clone()))
+        };
+        Move {
+            points: change.points.iter().map(rebase_point).collect(),
+            master_changes: change.master_changes.clone(),
+        }
+    }
+
     /// Returns by how much the activity of `link` may fall (as a negative number) and rise.
     pub fn get_slacks(&self, structure: &Structure, link: usize) -> (f64, f64) {
         let (sides, activity) = (&structure.links[link], self.activities[link]);
@@ -96,8 +125,7 @@ impl Assembly {
             columns.iter().zip(block_values).for_each(|(&column, &value)| values[column] = value);
         };
         for (block, point) in structure.blocks.iter().zip(&self.points).rev() {
-            let block_values = decode_solution(&point.encoded_values, block.columns.len());
-            scatter_values(&block.columns, &block_values.expect("a point encodes its own values"));
+            scatter_values(&block.columns, &point.decode_values(block));
         }
         scatter_values(&structure.master.columns, &self.master_values);
         values

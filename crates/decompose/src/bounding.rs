@@ -3,22 +3,15 @@
 use serde::{Deserialize, Serialize};
 use shunter_tree::get_optimality_tolerance;
 
-use crate::{
-    bundle::Bundle,
-    evaluation::{Evaluation, ProofTarget},
-    pool::Point,
-    structure::Structure,
-};
+use crate::{bundle::Bundle, evaluation::Evaluation, pool::Point, structure::Structure};
 
 const SAMPLE_SIZE: usize = 8;
 /// An evaluation is tractable if this fraction of its blocks is.
 const TRACTABLE_FRACTION: f64 = 0.7;
 /// New multipliers discard the trees, so they have to gain this fraction of the trees' open gap, and
-/// this fraction of the job's gap.
-const OPEN_GAP_FRACTION: f64 = 0.25;
-const JOB_GAP_FRACTION: f64 = 0.15;
-/// About this part of a pass over hard blocks is spent on those that close at once.
-const EASY_PASS_FRACTION: f64 = 0.15;
+/// this fraction of the job's gap if the cluster has had time for only one pass.
+const OPEN_GAP_FRACTION: f64 = 0.15;
+const JOB_GAP_FRACTION: f64 = 0.5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Bounding {
@@ -29,15 +22,16 @@ pub(crate) struct Bounding {
     pub best_bound: f64,
     /// Multiplies the first time limit of each block.
     time_factor: f64,
-    /// The thread time of pricing since the start of the evaluation, and that of its first tasks.
-    pub pricing_seconds: f64,
+    /// The thread time of the cluster since the start of the evaluation, and that of its first tasks.
+    pub elapsed_thread_seconds: f64,
     pub first_pass_seconds: f64,
+    /// The bound of the first complete pass since the latest duals of the root.
+    pub initial_bound: Option<f64>,
     /// The highest cost of a pass so far.
     pass_seconds: f64,
     /// Whether the evaluation only repeats its predecessor with tighter tolerances.
     is_repetition: bool,
-    /// The best multipliers of a complete pass, and the generation of the latest such pass.
-    anchor: Option<(Vec<f64>, u64)>,
+    is_completion_taken: bool,
 }
 
 /// Uncertified figures, for decisions only.
@@ -52,8 +46,8 @@ pub(crate) struct Estimates {
     /// The sum of the gaps of the blocks with a result.
     pub open_gap: f64,
     pub is_tractable: bool,
-    /// The fraction of the size of the blocks that is closed.
-    pub closed_fraction: f64,
+    /// The fraction of the size of the blocks with a result that is not closed.
+    pub open_fraction: f64,
     /// The thread time for bounding each block once.
     pub pass_seconds: f64,
 }
@@ -65,11 +59,12 @@ impl Bounding {
             sample: select_sample(&bundle.structure, thread_count),
             best_bound: f64::NEG_INFINITY,
             time_factor: 1.0,
-            pricing_seconds: 0.0,
+            elapsed_thread_seconds: 0.0,
             first_pass_seconds: 0.0,
+            initial_bound: None,
             pass_seconds: 0.0,
             is_repetition: false,
-            anchor: None,
+            is_completion_taken: false,
         }
     }
 
@@ -94,15 +89,15 @@ impl Bounding {
     }
 
     /// No tree of a sample is continued before `estimates` cover the whole sample.
-    pub fn select_target(&self, estimates: &Estimates) -> Option<ProofTarget> {
+    pub fn select_block(&self, estimates: &Estimates) -> Option<usize> {
         let evaluation = &self.evaluation;
         let is_sample_pending = self.is_sampling() && estimates.result_fraction < 1.0;
         let blocks = self
             .iter_blocks()
             .filter(|&block| !(is_sample_pending && evaluation.proofs[block].has_result));
         evaluation
-            .select_lp()
-            .or_else(|| evaluation.select_part(blocks, self.get_block_tolerance()))
+            .select_unbounded_block()
+            .or_else(|| evaluation.select_block(blocks, self.get_block_tolerance()))
     }
 
     /// `lp_values` is a solution of the root relaxation, which serves as a control variate for a sample.
@@ -110,8 +105,7 @@ impl Bounding {
         self.evaluation.update_best_values(bundle);
         let proofs = self.iter_blocks().map(|block| &self.evaluation.proofs[block]);
         let results = proofs.clone().filter(|proof| proof.has_result);
-        let open_gap: f64 =
-            results.clone().map(|proof| (proof.best_value - proof.get_bound()).max(0.0)).sum();
+        let open_gap: f64 = results.clone().map(|proof| proof.get_gap()).sum();
         let tractable_count = results.clone().filter(|proof| proof.is_tractable).count();
         let result_count = results.count() as f64;
         let result_fraction = result_count / proofs.count() as f64;
@@ -119,11 +113,16 @@ impl Bounding {
             let seconds =
                 self.first_pass_seconds * self.evaluation.proofs.len() as f64 / result_count;
             self.pass_seconds = self.pass_seconds.max(seconds);
+            if !self.is_sampling() {
+                self.initial_bound.get_or_insert(self.evaluation.compute_bound().get_value());
+            }
         }
         let get_size = |block: usize| bundle.structure.blocks[block].get_size();
-        let closed_blocks =
-            self.iter_blocks().filter(|&block| self.evaluation.proofs[block].is_closed());
-        let closed_size: f64 = closed_blocks.map(get_size).sum();
+        let searched_blocks =
+            self.iter_blocks().filter(|&block| self.evaluation.proofs[block].has_result);
+        let open_blocks =
+            searched_blocks.clone().filter(|&block| !self.evaluation.proofs[block].is_closed);
+        let open_size: f64 = open_blocks.map(get_size).sum();
         let multiplier_gain = bundle.compute_model_value(&bundle.centre)
             - bundle.compute_model_value(&self.evaluation.multipliers);
         Estimates {
@@ -134,7 +133,7 @@ impl Bounding {
             },
             multiplier_gain: multiplier_gain.max(0.0),
             open_gap,
-            closed_fraction: closed_size / self.iter_blocks().map(get_size).sum::<f64>(),
+            open_fraction: open_size / searched_blocks.map(get_size).sum::<f64>().max(1.0),
             pass_seconds: self.pass_seconds,
             is_tractable: tractable_count as f64 > TRACTABLE_FRACTION * result_count,
         }
@@ -150,47 +149,26 @@ impl Bounding {
             value += block_value;
             total_size += block.get_size();
             if proofs[index].has_result {
-                gain += proofs[index].get_bound() - block_value;
+                gain += proofs[index].bound - block_value;
                 sample_size += block.get_size();
             }
         }
         value + gain * total_size / sample_size
     }
 
-    /// Heuristic pricing overrates multipliers. Once for each complete pass, this returns those of an
-    /// earlier pass if they have turned out better.
-    pub fn check_multipliers(&mut self, bundle: &Bundle) -> Option<Vec<f64>> {
-        let Evaluation { generation, ref multipliers, .. } = self.evaluation;
-        if self.is_sampling() {
-            return None;
-        }
-        let (anchor, checked_generation) =
-            self.anchor.get_or_insert_with(|| (multipliers.clone(), generation));
-        if std::mem::replace(checked_generation, generation) == generation {
-            None
-        } else if bundle.compute_model_value(anchor) > bundle.compute_model_value(multipliers) {
-            Some(anchor.clone())
-        } else {
-            anchor.clone_from(multipliers);
-            None
-        }
+    /// Returns true once for each evaluation of all blocks.
+    pub fn take_completion(&mut self) -> bool {
+        !self.is_sampling() && !std::mem::replace(&mut self.is_completion_taken, true)
     }
 
     /// Starts an evaluation for the new partition of `bundle`.
     pub fn change_partition(&mut self, bundle: &Bundle) {
         self.start_evaluation(bundle);
-        self.evaluation.release_all_parts();
-        self.anchor = None;
+        self.evaluation.release_all_targets();
     }
 
     /// Returns whether the centre should replace the multipliers of the evaluation.
-    pub fn is_evaluation_due(
-        &self,
-        estimates: &Estimates,
-        gap: f64,
-        are_trees_kept: bool,
-        is_converged: bool,
-    ) -> bool {
+    pub fn is_evaluation_due(&self, estimates: &Estimates, gap: f64, is_converged: bool) -> bool {
         let Estimates { result_fraction, multiplier_gain, open_gap, .. } = *estimates;
         let block_count = self.evaluation.proofs.len() as f64;
 
@@ -198,28 +176,30 @@ impl Bounding {
         if result_fraction < 1.0 || self.is_sampling() {
             return false;
         }
-        let is_closed = self.evaluation.proofs.iter().all(|proof| proof.is_closed());
-        // The required gain falls as pricing goes on.
-        let effort =
-            if is_converged { f64::INFINITY } else { self.pricing_seconds / self.pass_seconds };
-        let (lost_gap, effort) =
-            if are_trees_kept { (0.0, effort / EASY_PASS_FRACTION) } else { (open_gap, effort) };
+        let is_closed = self.evaluation.proofs.iter().all(|proof| proof.is_closed);
         (is_closed && open_gap > tolerance && !self.is_repetition)
-            || (multiplier_gain > tolerance.max(OPEN_GAP_FRACTION * lost_gap)
-                && effort * multiplier_gain > JOB_GAP_FRACTION * gap)
+            || (multiplier_gain > tolerance.max(OPEN_GAP_FRACTION * open_gap)
+                && (is_converged || self.is_pass_worthwhile(multiplier_gain, gap)))
+    }
+
+    /// The required `gain` falls with the age of the evaluation.
+    pub fn is_pass_worthwhile(&self, gain: f64, gap: f64) -> bool {
+        gain * self.elapsed_thread_seconds > JOB_GAP_FRACTION * gap * self.pass_seconds
     }
 
     pub fn start_evaluation(&mut self, bundle: &Bundle) {
         let previous = &self.evaluation;
-        let open_count = previous.proofs.iter().filter(|proof| !proof.is_closed()).count();
+        let open_count = previous.proofs.iter().filter(|proof| !proof.is_closed).count();
         if !self.is_sampling() && 4 * open_count > previous.proofs.len() {
             self.time_factor *= 2.0;
         }
+        self.is_completion_taken = false;
         self.is_repetition = previous.multipliers == bundle.centre && !self.is_sampling();
         // Before the first bound, the magnitude that the tolerance depends on is unknown.
         let tolerance = if self.is_sampling() { f64::INFINITY } else { self.get_block_tolerance() };
         self.evaluation = Evaluation::new(bundle, Some(previous), tolerance, self.time_factor);
-        (self.sample, self.pricing_seconds, self.first_pass_seconds) = (Vec::new(), 0.0, 0.0);
+        (self.sample, self.elapsed_thread_seconds, self.first_pass_seconds) =
+            (Vec::new(), 0.0, 0.0);
     }
 }
 

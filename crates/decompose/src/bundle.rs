@@ -13,7 +13,7 @@ use crate::{
     Partition,
     pool::{Point, Pool},
     root_cuts::RootCuts,
-    structure::{Block, Structure},
+    structure::{Block, LinkOrigin, Structure},
 };
 
 /// The exchanges of weight in one visit of a block.
@@ -22,8 +22,10 @@ const EXCHANGE_COUNT: usize = 4;
 pub(crate) struct Bundle {
     pub structure: Arc<Structure>,
     pub pools: Vec<Pool>,
-    /// The stability centre: the best multipliers so far.
+    /// The multipliers with the best model value so far.
     pub centre: Vec<f64>,
+    /// The stability centre: the best multipliers at which the blocks were bounded, or the first ones.
+    pub anchor: Vec<f64>,
     /// The points that the pools have accepted so far.
     pub added_count: usize,
 }
@@ -56,19 +58,22 @@ impl Bundle {
         Self {
             pools: structure.blocks.iter().map(|_| Pool::default()).collect(),
             structure,
+            anchor: centre.clone(),
             centre,
             added_count: 0,
         }
     }
 
-    /// Takes the cuts and the multipliers from `relaxation`.
+    /// Takes the cuts and the multipliers from `relaxation`. With `previous`, a bundle of the same
+    /// partition and a weight, the centre is a convex combination with that bundle's.
     pub fn from_relaxation(
         problem: &Problem,
         partition: Partition,
         relaxation: Option<&RootRelaxation>,
         incumbent: Option<Solution>,
+        previous: Option<(&Self, f64)>,
     ) -> Self {
-        let (cuts, duals) = match relaxation {
+        let (mut cuts, mut duals) = match relaxation {
             Some(relaxation) => RootCuts::from_relaxation(
                 problem,
                 relaxation,
@@ -76,8 +81,31 @@ impl Bundle {
             ),
             None => (RootCuts::NONE, vec![0.0; problem.row_count()]),
         };
-        let structure = Structure::new(problem, partition, cuts);
-        let centre = structure.derive_multipliers(&duals);
+        let previous =
+            previous.filter(|(old, _)| old.structure.cuts.objective_limit >= cuts.objective_limit);
+        let mut old_centre = FxHashMap::default();
+        if let Some((old, _)) = previous {
+            let rows = Vec::from_iter(old.structure.cuts.iter_rows(problem));
+            for (link, &multiplier) in
+                old.structure.links.iter().zip(&old.centre).filter(|entry| *entry.1 != 0.0)
+            {
+                let mut origin = link.origin;
+                if let LinkOrigin::Row(row) = &mut origin
+                    && *row >= problem.row_count()
+                {
+                    *row = problem.row_count() + cuts.insert_cut(rows[*row]);
+                    duals.resize(duals.len().max(*row + 1), 0.0);
+                }
+                old_centre.insert(origin, multiplier);
+            }
+        }
+        let (structure, weight) =
+            (Structure::new(problem, partition, cuts), previous.map_or(0.0, |entry| entry.1));
+        let mut centre = structure.derive_multipliers(&duals);
+        for (multiplier, link) in centre.iter_mut().zip(&structure.links) {
+            *multiplier += weight * (old_centre.get(&link.origin).unwrap_or(&0.0) - *multiplier);
+        }
+        let centre = structure.round_multipliers(centre);
         Self::new(structure.into(), centre)
     }
 
@@ -150,11 +178,11 @@ impl Bundle {
 
     pub fn compute_multiplier(&self, iterate: &MasterIterate, index: usize) -> f64 {
         if iterate.is_frozen[index] {
-            return self.centre[index];
+            return self.anchor[index];
         }
         let link = &self.structure.links[index];
         let step_to = |side: f64| {
-            self.centre[index] + iterate.step_sizes[index] * (side - iterate.activities[index])
+            self.anchor[index] + iterate.step_sizes[index] * (side - iterate.activities[index])
         };
         step_to(link.lower).max(0.0) + step_to(link.upper).min(0.0)
     }

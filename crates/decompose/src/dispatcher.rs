@@ -27,9 +27,15 @@ struct Lease<Purpose> {
 }
 
 struct Process {
-    running_count: usize,
+    thread_count: usize,
     task_count: usize,
     reported_at: Instant,
+}
+
+pub(crate) struct Slot {
+    pub process_index: usize,
+    /// The earlier tasks per thread of the process. From 1 on, the task is queued.
+    pub load: f64,
 }
 
 pub(crate) struct Dispatcher<Purpose> {
@@ -43,9 +49,9 @@ impl<Purpose> Dispatcher<Purpose> {
     }
 
     pub fn handle_report(&mut self, process_index: usize, report: &Report, now: Instant) {
-        let (running_count, task_count) = (report.running_count, report.task_ids.len());
+        let (thread_count, task_count) = (report.thread_count, report.task_ids.len());
         self.processes
-            .insert(process_index, Process { running_count, task_count, reported_at: now });
+            .insert(process_index, Process { thread_count, task_count, reported_at: now });
         for id in &report.task_ids {
             if let Some(lease) = self.leases.get_mut(id) {
                 (lease.process_index, lease.confirmed_at) = (process_index, now);
@@ -105,17 +111,21 @@ impl<Purpose> Dispatcher<Purpose> {
         ids
     }
 
-    /// Returns each process that should get further tasks, with their count. A process has more tasks
-    /// than it runs, which hides the latency and lets its share of the threads grow.
-    pub fn list_capacities(&self) -> Vec<(usize, usize)> {
+    /// Returns a process for each further task, the free threads first. A process queues some tasks,
+    /// which hides the latency and lets its share of the threads grow.
+    pub fn list_slots(&self) -> Vec<Slot> {
         let mut lease_counts = FxHashMap::<usize, usize>::default();
         for lease in self.leases.values().filter(|lease| !lease.is_expired) {
             *lease_counts.entry(lease.process_index).or_default() += 1;
         }
-        let get_capacity = |(&index, process): (&usize, &Process)| {
-            let task_count = process.task_count.max(lease_counts.get(&index).copied().unwrap_or(0));
-            (index, (2 + process.running_count * 3 / 2).saturating_sub(task_count))
-        };
-        self.processes.iter().map(get_capacity).filter(|(_, count)| *count > 0).collect()
+        let mut slots = Vec::new();
+        for (&process_index, &Process { thread_count, task_count, .. }) in &self.processes {
+            let task_count = task_count.max(lease_counts.get(&process_index).copied().unwrap_or(0));
+            let create_slot =
+                |index| Slot { process_index, load: index as f64 / thread_count.max(1) as f64 };
+            slots.extend((task_count..=thread_count.max(1) * 5 / 4).map(create_slot));
+        }
+        slots.sort_by(|left, right| left.load.total_cmp(&right.load));
+        slots
     }
 }

@@ -1,46 +1,28 @@
-//! The certified Lagrangian bound at one vector of multipliers: a tree for each block.
-//!
-//! The parts of a block and its closed leaves always cover the block. A result replaces the part that it
-//! was requested for, so a second result for that part finds nothing to replace.
+//! The certified Lagrangian bound at one vector of multipliers: a proof for each block.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_relax::CertifiedBound;
-use shunter_task::SubMipTree;
-use shunter_tree::{Subtree, SubtreeNode};
 
 use crate::{
+    block_tree::{BlockTree, LeafSet},
     bundle::Bundle,
     costs::sum_bounds,
-    proof::{ProofRequest, ProofResult, Region},
+    proof::{ProofRequest, ProofResult},
     protocol::{ContentHash, encode_value},
     structure::Block,
 };
 
 const SECONDS_PER_SIZE: f64 = 300e-6;
-/// Time limits double up to this value, and beyond it only while a task ends before its first branch.
+/// Time limits double up to this value, and beyond it only while a task ends in its root.
 const CHECKPOINT_SECONDS: f64 = 12.0;
-/// A part that reaches this limit keeps its bound. An unbounded block does so at once.
+/// A block that reaches this limit keeps its bound. An unbounded block does so at once.
 const MAX_TIME_LIMIT_SECONDS: f64 = 3600.0;
-/// Each part repeats the root of its block, so it has at least this many leaves.
-const MIN_LEAF_COUNT: usize = 2;
-const MAX_SPLIT_COUNT: usize = 6;
-/// A task with fewer new nodes has spent most of its time on the root.
-const MIN_NODE_COUNT: usize = 32;
+const MAX_TASKS_PER_BLOCK: usize = 16;
+/// A task with fewer new nodes has ended in its root.
+const MIN_NODE_COUNT: usize = 2;
 /// A block whose tree has more nodes is tractable.
 const TRACTABLE_NODE_COUNT: usize = 4;
-
-/// The leaves of a block that one task searches.
-#[derive(Clone, Serialize, Deserialize)]
-struct Part {
-    /// Unique within its [`BlockProof`].
-    number: u64,
-    region: Option<Region>,
-    bound: f64,
-    time_limit_seconds: f64,
-    #[serde(skip)]
-    is_assigned: bool,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BlockProof {
@@ -48,28 +30,38 @@ pub(crate) struct BlockProof {
     problem_hash: ContentHash,
     /// The evaluation that created this proof.
     generation: u64,
-    parts: Vec<Part>,
-    part_count: u64,
-    closed_bound: f64,
-    pub lp_bound: f64,
+    /// `None` until a task has left several open leaves.
+    pub tree: Option<BlockTree>,
+    /// Certified.
+    pub bound: f64,
     /// The lowest Lagrangian cost of a known point.
     pub best_value: f64,
     pub has_result: bool,
-    /// Whether a task has closed its part or built a tree.
+    pub is_closed: bool,
+    /// Whether a task has closed the block or built a tree.
     pub is_tractable: bool,
-    /// The time limits of all tasks so far.
-    assigned_seconds: f64,
+    /// Of the next task.
+    time_limit_seconds: f64,
+    /// The time of the finished tasks.
+    pub spent_seconds: f64,
+    #[serde(skip)]
+    running_count: usize,
     #[serde(skip)]
     is_lp_assigned: bool,
 }
 
 /// What a proof task is for.
-#[derive(Clone, Copy)]
 pub(crate) struct ProofTarget {
     pub block: usize,
     generation: u64,
-    /// `None` for the LP bound.
-    part_number: Option<u64>,
+    scope: Scope,
+}
+
+enum Scope {
+    Lp,
+    Root,
+    /// With the node count of the tree in the request.
+    Leaves(LeafSet, usize),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,116 +78,72 @@ pub(crate) fn get_first_time_limit(block_size: f64) -> f64 {
 
 impl BlockProof {
     fn new(block: &Block, problem_hash: ContentHash, generation: u64, time_factor: f64) -> Self {
-        let time_limit_seconds = get_first_time_limit(time_factor * block.get_size());
-        let bound = f64::NEG_INFINITY;
         Self {
             problem_hash,
             generation,
-            parts: vec![Part {
-                number: 0,
-                region: None,
-                bound,
-                time_limit_seconds,
-                is_assigned: false,
-            }],
-            part_count: 1,
-            closed_bound: f64::INFINITY,
-            lp_bound: bound,
+            tree: None,
+            bound: f64::NEG_INFINITY,
             best_value: f64::INFINITY,
             has_result: false,
+            is_closed: false,
             is_tractable: false,
-            assigned_seconds: 0.0,
+            time_limit_seconds: get_first_time_limit(time_factor * block.get_size()),
+            spent_seconds: 0.0,
+            running_count: 0,
             is_lp_assigned: false,
         }
     }
 
-    pub fn get_bound(&self) -> f64 {
-        self.parts
-            .iter()
-            .map(|part| part.bound)
-            .fold(self.closed_bound, f64::min)
-            .max(self.lp_bound)
+    pub fn get_gap(&self) -> f64 {
+        (self.best_value - self.bound).max(0.0)
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.parts.is_empty()
+    /// Returns the bound of the part of the block that needs a task, if there is one.
+    fn get_free_bound(&self) -> Option<f64> {
+        match &self.tree {
+            _ if self.is_closed => None,
+            Some(tree) => tree.get_free_bound(),
+            None => (self.running_count == 0).then_some(self.bound),
+        }
     }
 
-    pub fn is_closed_at_once(&self) -> bool {
-        self.is_closed() && self.part_count == 1
-    }
-
-    /// Replaces `part` with what `result` leaves of it, in up to `split_count` parts.
-    fn refine_part(
+    fn apply_result(
         &mut self,
-        part: Part,
+        scope: &Scope,
         result: ProofResult,
-        split_count: usize,
-        time_factor: f64,
+        is_preempted: bool,
+        is_audited: bool,
     ) {
-        let bound = part.bound.max(result.bound);
-        self.is_tractable |= (result.remainder.iter())
-            .all(|region| region.tree.subtree.nodes().len() > TRACTABLE_NODE_COUNT);
-        let Some(Region { tree, scaling }) =
-            result.remainder.filter(|_| part.time_limit_seconds < MAX_TIME_LIMIT_SECONDS)
-        else {
-            self.closed_bound = self.closed_bound.min(bound);
-            return;
-        };
-        let convert_bound = |value: f64| scaling.convert_bound(value).get_value().max(bound);
-        self.closed_bound = self.closed_bound.min(convert_bound(tree.cutoff));
-        let previous_size = part.region.map_or(1, |region| region.tree.subtree.nodes().len());
-        let mut time_limit_seconds = time_factor * part.time_limit_seconds;
-        if tree.subtree.nodes().len().abs_diff(previous_size) > MIN_NODE_COUNT {
-            time_limit_seconds =
-                time_limit_seconds.min(CHECKPOINT_SECONDS.max(part.time_limit_seconds));
-        }
-        let has_changed = tree.subtree.nodes().len() != previous_size;
-        let subtrees = split_subtree(&tree.subtree, if has_changed { split_count } else { 1 });
-        // While threads are free, a short limit leads to the next split sooner.
-        if subtrees.len() > 1 || (previous_size == 1 && tree.subtree.nodes().len() > MIN_NODE_COUNT)
-        {
-            time_limit_seconds = part.time_limit_seconds;
-        }
-        for (leaf_bound, subtree) in subtrees {
-            self.parts.push(Part {
-                number: self.part_count,
-                region: Some(Region {
-                    tree: SubMipTree { subtree, pseudocosts: tree.pseudocosts.clone(), ..tree },
-                    scaling,
-                }),
-                bound: convert_bound(leaf_bound),
-                time_limit_seconds,
-                is_assigned: false,
-            });
-            self.part_count += 1;
-        }
-    }
-}
-
-/// Distributes the open leaves round-robin by bound. Returns each subtree with its lowest bound.
-fn split_subtree(subtree: &Subtree, max_count: usize) -> Vec<(f64, Subtree)> {
-    const CLOSED: SubtreeNode = SubtreeNode::Closed { solution_count: 0 };
-    let get_leaf = |(index, node): (usize, &SubtreeNode)| match *node {
-        SubtreeNode::Open { bound } => Some((bound, index)),
-        _ => None,
-    };
-    let mut leaves: Vec<_> = subtree.nodes().iter().enumerate().filter_map(get_leaf).collect();
-    leaves.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let count = (leaves.len() / MIN_LEAF_COUNT).clamp(1, max_count).min(leaves.len());
-    let mut owners = vec![None; subtree.nodes().len()];
-    leaves.iter().enumerate().for_each(|(rank, leaf)| owners[leaf.1] = Some(rank % count));
-    let extract_part = |part: usize| {
-        let mut nodes = Vec::new();
-        for (&node, owner) in subtree.nodes().iter().zip(&owners) {
-            nodes.push(if owner.is_none_or(|owner| owner == part) { node } else { CLOSED });
-            while let [.., SubtreeNode::Branch(_), CLOSED, CLOSED] = nodes[..] {
-                nodes.splice(nodes.len() - 3.., [CLOSED]);
+        let node_count =
+            result.region.as_ref().map_or(1, |region| region.tree.subtree.nodes().len());
+        let is_exhausted =
+            result.region.iter().all(|region| region.tree.subtree.count_open_leaves() == 0);
+        let mut new_node_count = node_count;
+        if let (Scope::Leaves(ids, previous_count), Some(tree)) = (scope, &mut self.tree) {
+            new_node_count = node_count.abs_diff(*previous_count);
+            result.region.into_iter().for_each(|region| tree.refine_leaves(ids, region.tree));
+            self.bound = self.bound.max(tree.compute_bound());
+            self.is_closed |= tree.region.tree.subtree.count_open_leaves() == 0;
+        } else {
+            self.bound = self.bound.max(result.bound);
+            self.is_closed |= is_exhausted;
+            if self.tree.is_none() && !is_exhausted && node_count > 1 {
+                self.tree = result.region.map(|region| BlockTree::new(region, is_audited));
             }
         }
-        (leaves[part].0, Subtree::try_from(nodes).expect("closing leaves keeps the tree full"))
-    };
-    (0..count).map(extract_part).collect()
+        // While other threads share the block, a short limit leads to the next split sooner.
+        if !is_preempted && !is_exhausted && self.running_count == 0 {
+            let seconds = self.time_limit_seconds;
+            if new_node_count < MIN_NODE_COUNT {
+                self.time_limit_seconds *= 2.0;
+            } else if self.has_result {
+                self.time_limit_seconds = seconds.max(CHECKPOINT_SECONDS.min(2.0 * seconds));
+            }
+        }
+        self.is_closed |= self.time_limit_seconds > MAX_TIME_LIMIT_SECONDS;
+        self.is_tractable |= is_exhausted || node_count > TRACTABLE_NODE_COUNT;
+        self.has_result |= !is_preempted || self.is_closed;
+    }
 }
 
 impl Evaluation {
@@ -205,7 +153,7 @@ impl Evaluation {
         let generation = previous.map_or(0, |previous| previous.generation + 1);
         let reusable: rustc_hash::FxHashMap<_, _> =
             (previous.iter().flat_map(|previous| &previous.proofs))
-                .filter(|proof| proof.best_value - proof.closed_bound <= tolerance)
+                .filter(|proof| !proof.is_closed || proof.get_gap() <= tolerance)
                 .map(|proof| (proof.problem_hash, proof))
                 .collect();
         let create_proof = |block: &Block| {
@@ -238,135 +186,132 @@ impl Evaluation {
     }
 
     pub fn compute_bound(&self) -> CertifiedBound {
-        let terms = self.proofs.iter().map(BlockProof::get_bound).chain([self.constant_term]);
+        let terms = self.proofs.iter().map(|proof| proof.bound).chain([self.constant_term]);
         sum_bounds(terms.map(CertifiedBound::from_remote_bound))
     }
 
-    /// Selects the next part among `blocks`: the largest block without a result, and then the one with
-    /// the most gap per second so far. A part within `tolerance` of the best point needs no search.
-    pub fn select_part(
+    /// Selects the next of `blocks`: the largest one without a result, and then the one with the most
+    /// gap per second so far. Leaves within `tolerance` of the best point need no search.
+    pub fn select_block(
         &self,
         blocks: impl Iterator<Item = usize>,
         tolerance: f64,
-    ) -> Option<ProofTarget> {
+    ) -> Option<usize> {
         let rate_block = |block: usize| {
             let proof = &self.proofs[block];
-            let parts = proof.parts.iter().filter(|part| !part.is_assigned);
-            let part = parts.min_by(|left, right| left.bound.total_cmp(&right.bound))?;
-            let gap = proof.best_value - part.bound;
+            let gap = proof.best_value - proof.get_free_bound()?;
+            let assigned_seconds = (proof.running_count + 1) as f64 * proof.time_limit_seconds;
             let priority = match proof.has_result {
-                true => gap.min(1e30) / (proof.assigned_seconds + part.time_limit_seconds),
-                false => part.time_limit_seconds,
+                true => gap.min(1e30) / (proof.spent_seconds + assigned_seconds),
+                false => proof.time_limit_seconds,
             };
-            let target =
-                ProofTarget { block, generation: proof.generation, part_number: Some(part.number) };
-            (gap > tolerance).then_some((!proof.has_result, priority, target))
+            (gap > tolerance).then_some((!proof.has_result, priority, block))
         };
         let best = blocks
             .filter_map(rate_block)
             .max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
-        best.map(|(_, _, target)| target)
+        best.map(|(_, _, block)| block)
     }
 
     /// Selects a block that lacks a bound although each block has been assigned.
-    pub fn select_lp(&self) -> Option<ProofTarget> {
+    pub fn select_unbounded_block(&self) -> Option<usize> {
         let lacks_bound = |proof: &BlockProof| {
-            !proof.has_result && !proof.is_lp_assigned && proof.lp_bound == f64::NEG_INFINITY
+            !proof.has_result && !proof.is_lp_assigned && proof.bound == f64::NEG_INFINITY
         };
         let block = self.proofs.iter().position(lacks_bound)?;
-        let target =
-            ProofTarget { block, generation: self.proofs[block].generation, part_number: None };
-        self.proofs.iter().all(|proof| proof.assigned_seconds > 0.0).then_some(target)
+        self.proofs.iter().all(|proof| proof.has_result || proof.running_count > 0).then_some(block)
     }
 
-    /// Marks `target` as assigned, and returns its request and time limit.
+    /// Returns a task for `block` and its time limit: a search of its part of `thread_count` threads, or
+    /// only its LP if no part is free.
     pub fn create_request(
         &mut self,
         bundle: &Bundle,
-        target: ProofTarget,
+        block: usize,
         objective_magnitude: f64,
-    ) -> (ProofRequest, f64) {
-        let block = target.block;
-        let index = self.find_part(target);
-        let proof = &mut self.proofs[block];
-        let part = &mut proof.parts[index.unwrap_or(0)];
-        if index.is_some() {
-            part.is_assigned = true;
-            proof.assigned_seconds += part.time_limit_seconds;
-        } else {
-            proof.is_lp_assigned = true;
-        }
+        thread_count: usize,
+    ) -> (ProofTarget, ProofRequest, f64) {
+        let open_count = self.proofs.iter().filter(|proof| !proof.is_closed).count();
+        let task_count = thread_count.div_ceil(open_count.max(1)).min(MAX_TASKS_PER_BLOCK);
+        let (proof, mut region) = (&mut self.proofs[block], None);
+        let is_lp_only = proof.get_free_bound().is_none();
+        let scope = match &mut proof.tree {
+            _ if is_lp_only => Scope::Lp,
+            None => Scope::Root,
+            Some(tree) => {
+                let (ids, leaves) =
+                    tree.assign_leaves(task_count.saturating_sub(proof.running_count));
+                Scope::Leaves(ids, region.insert(leaves).tree.subtree.nodes().len())
+            }
+        };
+        proof.is_lp_assigned |= is_lp_only;
+        proof.running_count += usize::from(!is_lp_only);
         let multipliers = bundle.structure.blocks[block].gather_multipliers(&self.multipliers);
         let request = ProofRequest {
             block,
             start: bundle.pools[block].list_best_points(&multipliers, 1).pop(),
             multipliers,
-            region: index.and_then(|_| part.region.clone()),
+            region,
             objective_magnitude,
-            is_lp_only: index.is_none(),
+            is_lp_only,
         };
-        (request, part.time_limit_seconds)
-    }
-
-    fn find_part(&self, target: ProofTarget) -> Option<usize> {
-        let proof = Some(&self.proofs[target.block])
-            .filter(|proof| proof.generation == target.generation)?;
-        proof.parts.iter().position(|part| Some(part.number) == target.part_number)
+        (
+            ProofTarget { block, generation: proof.generation, scope },
+            request,
+            proof.time_limit_seconds,
+        )
     }
 
     /// Returns whether a result for `target` would still count.
-    pub fn is_open(&self, target: ProofTarget) -> bool {
+    pub fn is_open(&self, target: &ProofTarget) -> bool {
         let proof = &self.proofs[target.block];
-        match target.part_number {
-            Some(_) => self.find_part(target).is_some(),
-            None => proof.generation == target.generation && !proof.has_result,
+        let is_superseded = proof.has_result && matches!(target.scope, Scope::Lp);
+        proof.generation == target.generation && !proof.is_closed && !is_superseded
+    }
+
+    fn find_proof(&mut self, target: &ProofTarget) -> Option<&mut BlockProof> {
+        Some(&mut self.proofs[target.block]).filter(|proof| proof.generation == target.generation)
+    }
+
+    /// Lets another task work on `target`. It is called once for each task.
+    pub fn release_target(&mut self, target: &ProofTarget) {
+        let Some(proof) = self.find_proof(target) else { return };
+        if let (Scope::Leaves(ids, _), Some(tree)) = (&target.scope, &mut proof.tree) {
+            tree.release_leaves(|id| ids.contains(id));
+        }
+        proof.running_count -= usize::from(!matches!(target.scope, Scope::Lp));
+    }
+
+    /// Forgets all tasks.
+    pub fn release_all_targets(&mut self) {
+        for proof in &mut self.proofs {
+            proof.running_count = 0;
+            proof.tree.iter_mut().for_each(|tree| tree.release_leaves(|_| true));
         }
     }
 
-    /// Lets another task work on `target`.
-    pub fn release_part(&mut self, target: ProofTarget) {
-        if let Some(index) = self.find_part(target) {
-            self.proofs[target.block].parts[index].is_assigned = false;
-        }
-    }
-
-    pub fn release_all_parts(&mut self) {
-        let parts = self.proofs.iter_mut().flat_map(|proof| &mut proof.parts);
-        parts.for_each(|part| part.is_assigned = false);
-    }
-
-    /// Parts are split while there are fewer than `thread_count`.
     pub fn handle_result(
         &mut self,
-        target: ProofTarget,
+        target: &ProofTarget,
         result: ProofResult,
+        seconds: f64,
         is_preempted: bool,
-        thread_count: usize,
+        is_audited: bool,
     ) {
-        // The blocks without a result are expected to leave as many parts as the others.
-        let searched = self.proofs.iter().filter(|proof| proof.has_result);
-        let part_count = searched.clone().map(|proof| proof.parts.len()).sum::<usize>() + 1;
-        let part_count = part_count * self.proofs.len() / (searched.count() + 1);
-        let split_count = thread_count.div_ceil(part_count.max(1)).clamp(1, MAX_SPLIT_COUNT);
-        let index = self.find_part(target);
-        let proof = &mut self.proofs[target.block];
-        if proof.generation == target.generation {
-            proof.lp_bound = proof.lp_bound.max(result.lp_bound);
-        }
-        if let Some(index) = index {
-            let part = proof.parts.swap_remove(index);
+        let Some(proof) = self.find_proof(target) else { return };
+        if matches!(target.scope, Scope::Lp) {
+            proof.bound = proof.bound.max(result.bound);
+        } else {
+            proof.spent_seconds += seconds;
+            proof.apply_result(&target.scope, result, is_preempted, is_audited);
             tracing::trace!(
                 target.block,
-                result.lp_bound,
-                result.bound,
+                proof.bound,
                 proof.best_value,
-                part.time_limit_seconds,
-                leaf_count =
-                    result.remainder.as_ref().map(|region| region.tree.subtree.count_open_leaves()),
+                proof.spent_seconds,
+                proof.is_closed,
                 "block bound"
             );
-            proof.refine_part(part, result, split_count, if is_preempted { 1.0 } else { 2.0 });
-            proof.has_result |= !is_preempted || proof.is_closed();
         }
     }
 }

@@ -2,25 +2,25 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rand::{Rng, seq::IndexedRandom};
+use rand::{Rng, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::{
     assembly::{Assembly, Move},
     bundle::Bundle,
+    evaluation::BlockProof,
     master::{MasterColumns, MasterRequest},
-    neighbourhood::{BlockInput, NeighbourhoodSize, SearchRequest, SearchResult},
+    neighbourhood::{BlockInput, SearchRequest, SearchResult},
+    search_methods::{SearchMethod, SearchMethods},
     structure::Structure,
 };
 
-const SECONDS_PER_SIZE: f64 = 25e-6;
-const MAX_GROUP_SIZE: usize = 3;
-const REFERENCE_COUNT: usize = 4;
 /// A priced search dualizes the links with more blocks, whose slack all searches compete for.
 const MAX_NARROW_BLOCK_COUNT: usize = 6;
 /// The assembly stagnates if this many searches per block close less than this fraction of the gap.
 const STAGNATION_SEARCH_COUNT: usize = 3;
 const STAGNATION_GAP_FRACTION: f64 = 0.1;
+const GAP_SAMPLE_SIZE: usize = 128;
 const POINTS_PER_MASTER: usize = 3;
 const MASTER_SECONDS: f64 = 1.0;
 const MASTER_POINT_COUNTS: [usize; 3] = [4, 10, 25];
@@ -30,6 +30,7 @@ pub(crate) struct GroupTarget {
     base: Arc<Assembly>,
     blocks: Vec<usize>,
     master_columns: Vec<usize>,
+    method_index: usize,
 }
 
 pub(crate) struct MasterTarget {
@@ -41,7 +42,7 @@ pub(crate) struct MasterTarget {
 pub(crate) struct Improvement {
     /// Always feasible.
     pub best: Option<Arc<Assembly>>,
-    size: NeighbourhoodSize,
+    methods: SearchMethods,
     /// The blocks of a master that its time limit suffices for.
     master_block_count: f64,
     /// The part of [`Bundle::added_count`] that masters have been created for.
@@ -58,7 +59,7 @@ impl Improvement {
     pub fn new(block_count: usize, random: Xoshiro256PlusPlus) -> Self {
         Self {
             best: None,
-            size: NeighbourhoodSize::default(),
+            methods: SearchMethods::default(),
             master_block_count: block_count.min(30) as f64,
             attempt_counts: vec![0; block_count],
             reference_objective: f64::INFINITY,
@@ -66,6 +67,10 @@ impl Improvement {
             used_point_count: 0,
             random,
         }
+    }
+
+    pub fn inherit_methods(&mut self, previous: Self) {
+        self.methods = previous.methods;
     }
 
     pub fn get_objective(&self) -> f64 {
@@ -95,28 +100,46 @@ impl Improvement {
 
     /// The best assembly can have changed since `base`, and then may conflict with `change`.
     fn offer_move(&mut self, structure: &Structure, base: &Assembly, change: &Move) {
-        let rebased = self.best.as_ref().map(|best| best.apply_move(structure, change));
+        let rebased = self
+            .best
+            .as_ref()
+            .map(|best| best.apply_move(structure, &best.rebase_move(structure, base, change)));
         let is_rebased = rebased.is_some_and(|assembly| self.offer_assembly(assembly));
         if self.offer_assembly(base.apply_move(structure, change)) || is_rebased {
             change.points.iter().for_each(|(block, _)| self.attempt_counts[*block] = 0);
         }
     }
 
+    /// Draws blocks in proportion to their part of the gap.
+    pub fn sample_gap_blocks(
+        &mut self,
+        bundle: &Bundle,
+        proofs: &[BlockProof],
+    ) -> Option<Vec<usize>> {
+        let best = self.best.as_ref()?;
+        let gaps = (0..proofs.len()).map(|block| compute_block_gap(bundle, proofs, best, block));
+        Some(
+            (&mut self.random)
+                .sample_iter(WeightedIndex::new(gaps).ok()?)
+                .take(GAP_SAMPLE_SIZE)
+                .collect(),
+        )
+    }
+
     /// Returns up to `block_count` connected blocks. A block is preferred if the centre prices its
-    /// point far above its best one.
+    /// point far above its bound.
     fn select_blocks(
         &mut self,
         bundle: &Bundle,
+        proofs: &[BlockProof],
         base: &Assembly,
         block_count: usize,
     ) -> Vec<usize> {
         let Structure { blocks, links, .. } = &*bundle.structure;
         let compute_priority = |block: usize| {
-            let centre = bundle.get_block_centre(block);
-            let excess = base.points[block].compute_value(&centre)
-                - bundle.pools[block].compute_minimum(&centre);
-            let floor = 1e-2 * bundle.structure.cost_scale;
-            (excess + floor) / f64::from(1 + self.attempt_counts[block]) / blocks[block].get_size()
+            compute_block_gap(bundle, proofs, base, block)
+                / f64::from(1 + self.attempt_counts[block])
+                / blocks[block].get_size()
         };
         let candidates = (0..4).map(|_| self.random.random_range(0..blocks.len()));
         let candidates = candidates.map(|block| (compute_priority(block), block));
@@ -142,27 +165,36 @@ impl Improvement {
     }
 
     /// Returns a search of adjacent blocks within the slack of the links, and its time limit.
-    pub fn create_search(&mut self, bundle: &Bundle) -> Option<(GroupTarget, SearchRequest, f64)> {
+    pub fn create_search(
+        &mut self,
+        bundle: &Bundle,
+        proofs: &[BlockProof],
+    ) -> Option<(GroupTarget, SearchRequest, f64)> {
         let (structure, base) = (&*bundle.structure, self.best.clone()?);
-        let block_count = self.random.random_range(1..=MAX_GROUP_SIZE);
-        let mut blocks = self.select_blocks(bundle, &base, block_count);
-        blocks.truncate(1 + self.attempt_counts[blocks[0]] as usize);
+        let (method_index, method, size) = self.methods.choose_method(&mut self.random);
+        let SearchMethod { block_count, is_crossover, .. } = method;
+        let blocks = self.select_blocks(bundle, proofs, &base, block_count);
         let is_priced = self.random.random_bool(0.5);
         let is_dropped =
             |link: usize| is_priced && structure.links[link].blocks.len() > MAX_NARROW_BLOCK_COUNT;
         let get_multiplier = |&link: &usize| {
             if is_dropped(link) { bundle.centre[link] } else { 0.0 }
         };
-        let mut request =
-            SearchRequest { free_fraction: self.size.free_fraction, ..SearchRequest::default() };
+        let mut request = SearchRequest {
+            free_fraction: size.free_fraction,
+            is_crossover,
+            ..SearchRequest::default()
+        };
         let mut activities = BTreeMap::<usize, f64>::new();
         for &index in &blocks {
             let (block, point) = (&structure.blocks[index], &base.points[index]);
             for (&link, activity) in block.links.iter().zip(&point.activities) {
                 *activities.entry(link).or_default() += activity;
             }
-            let mut points = bundle.pools[index]
-                .list_best_points(&bundle.get_block_centre(index), REFERENCE_COUNT);
+            let mut points = bundle.pools[index].list_best_points(
+                &bundle.get_block_centre(index),
+                method.get_reference_count(size),
+            );
             points.insert(0, point.encoded_values.clone());
             let multipliers = block.links.iter().map(get_multiplier).collect();
             request.blocks.push(BlockInput { block: index, multipliers, points });
@@ -185,9 +217,9 @@ impl Improvement {
             let (lower, upper) = base.get_slacks(structure, link);
             request.constraints.push((link, activity + lower, activity + upper));
         }
-        let size: f64 = blocks.iter().map(|&block| structure.blocks[block].get_size()).sum();
-        let seconds = SECONDS_PER_SIZE * self.size.time_factor * size;
-        Some((GroupTarget { base, blocks, master_columns }, request, seconds))
+        let total_size: f64 = blocks.iter().map(|&block| structure.blocks[block].get_size()).sum();
+        let seconds = method.seconds_per_size * size.time_factor * total_size;
+        Some((GroupTarget { base, blocks, master_columns, method_index }, request, seconds))
     }
 
     pub fn handle_search_result(
@@ -195,10 +227,11 @@ impl Improvement {
         bundle: &mut Bundle,
         target: GroupTarget,
         result: SearchResult,
+        seconds: f64,
     ) {
-        self.size.record_result(&result, 30);
+        let objective = self.get_objective();
         self.search_count += 1;
-        let GroupTarget { base, blocks, master_columns } = target;
+        let GroupTarget { base, blocks, master_columns, method_index } = target;
         for solution in result.solutions.iter().rev().take(2) {
             let add_point = |(&block, bytes): (&usize, &bytes::Bytes)| {
                 Some((block, bundle.add_encoded_point(block, bytes)?))
@@ -212,12 +245,19 @@ impl Improvement {
             };
             self.offer_move(&bundle.structure, &base, &change);
         }
+        self.methods.record_result(
+            method_index,
+            objective - self.get_objective(),
+            seconds,
+            result.is_exhausted,
+        );
     }
 
     /// Returns a restricted master, over all blocks unless `is_partial`, and its time limit.
     pub fn create_master(
         &mut self,
         bundle: &Bundle,
+        proofs: &[BlockProof],
         is_partial: bool,
     ) -> Option<(MasterTarget, MasterRequest, f64)> {
         if bundle.added_count <= self.used_point_count {
@@ -230,7 +270,8 @@ impl Improvement {
             self.best.clone().or_else(|| Assembly::from_best_points(bundle).map(Arc::new))?;
         let (structure, is_partial) = (&*bundle.structure, is_partial && base.is_feasible);
         let (blocks, master_columns) = if is_partial {
-            let blocks = self.select_blocks(bundle, &base, self.master_block_count as usize);
+            let blocks =
+                self.select_blocks(bundle, proofs, &base, self.master_block_count as usize);
             let master_columns = list_master_columns(structure, &blocks);
             (blocks, master_columns)
         } else {
@@ -258,6 +299,20 @@ impl Improvement {
             self.offer_move(structure, &target.base, &change);
         }
     }
+}
+
+/// Returns the positive part of the gap of `assembly` that lies in `block`: its cost above its bound.
+fn compute_block_gap(
+    bundle: &Bundle,
+    proofs: &[BlockProof],
+    assembly: &Assembly,
+    block: usize,
+) -> f64 {
+    let centre = bundle.get_block_centre(block);
+    let excess = assembly.points[block].compute_value(&centre)
+        - bundle.pools[block].compute_minimum(&centre);
+    let open_gap = Some(proofs[block].get_gap()).filter(|gap| gap.is_finite()).unwrap_or(0.0);
+    excess.max(0.0) + open_gap + 1e-2 * bundle.structure.cost_scale
 }
 
 /// Returns the master columns that share a link with one of `blocks`.

@@ -10,11 +10,14 @@
 //! - A result carries the hash of its request and counts once, so a late, duplicate, misdelivered or
 //!   lost message costs only time.
 //! - The published state is all that a new combiner needs. An unreadable state is ignored.
+//! - An audited job gets a bound only after a state with its certificate is committed.
 
 mod assembly;
+mod block_tree;
 mod bounding;
 mod budget;
 mod bundle;
+mod certificate;
 mod combiner;
 mod costs;
 mod detection;
@@ -31,10 +34,13 @@ mod pricing;
 mod proof;
 mod protocol;
 mod root_cuts;
+mod search_methods;
+mod shares;
 mod snapshot;
 mod source;
 mod structure;
 
+pub use certificate::{BlockRecord, Certificate, CutRecord, TreeRecord, read_certificate};
 pub use detection::detect_partition;
 pub use partition::{Partition, PartitionSummary};
 pub use source::DecomposeSource;

@@ -38,6 +38,8 @@ pub(crate) struct SearchRequest {
     pub basis: Option<Basis>,
     /// Of the integer columns on which the start agrees with the LP solution.
     pub free_fraction: f64,
+    /// Whether the search solves no LP, and frees the columns on which the points disagree.
+    pub is_crossover: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,10 +73,10 @@ impl Default for NeighbourhoodSize {
 
 impl NeighbourhoodSize {
     /// About `task_count` results arrive before a change takes effect.
-    pub fn record_result(&mut self, result: &SearchResult, task_count: usize) {
+    pub fn record_result(&mut self, is_exhausted: bool, task_count: usize) {
         const MIN_FREE_FRACTION: f64 = 0.05;
         const MAX_TIME_FACTOR: f64 = 8.0;
-        let exponent: f64 = if result.is_exhausted { 0.3 } else { -0.6 };
+        let exponent: f64 = if is_exhausted { 0.3 } else { -0.6 };
         let factor = (exponent / task_count.max(5) as f64).exp();
         if self.time_factor > 1.0 || factor * self.free_fraction < MIN_FREE_FRACTION {
             self.time_factor = (self.time_factor / factor).clamp(1.0, MAX_TIME_FACTOR);
@@ -118,15 +120,21 @@ impl SearchRequest {
     ) -> SearchResult {
         let mut problem = self.build_problem(structure);
         let (start, is_disputed) = self.decode_points(structure).unzip();
-        let mut lp = Simplex::new(&problem);
-        self.basis.iter().for_each(|basis| lp.set_basis(basis));
-        if limits.solve_lp(context, &mut lp) == LpStatus::Unbounded {
-            bound_columns(&mut problem, start.as_deref().unwrap_or(lp.get_column_values()));
-            lp = Simplex::new(&problem);
-            limits.solve_lp(context, &mut lp);
-        }
+        let (points, mut basis) = (start.as_deref().zip(is_disputed.as_deref()), None);
         let (lower, upper) =
-            self.fix_columns(context, &mut lp, start.as_deref().zip(is_disputed.as_deref()));
+            if let Some((start, is_disputed)) = points.filter(|_| self.is_crossover) {
+                fix_undisputed_columns(&problem, start, is_disputed)
+            } else {
+                let mut lp = Simplex::new(&problem);
+                self.basis.iter().for_each(|basis| lp.set_basis(basis));
+                if limits.solve_lp(context, &mut lp) == LpStatus::Unbounded {
+                    bound_columns(&mut problem, start.as_deref().unwrap_or(lp.get_column_values()));
+                    lp = Simplex::new(&problem);
+                    limits.solve_lp(context, &mut lp);
+                }
+                basis = Some(lp.get_basis().clone());
+                self.fix_columns(context, &mut lp, points)
+            };
         let threshold = start.map_or(f64::MAX, |start| {
             let objective = problem.compute_objective(&start);
             objective - 10.0 * get_optimality_tolerance(objective)
@@ -139,7 +147,7 @@ impl SearchRequest {
             solutions: solutions
                 .map(|solution| self.split_values(structure, &solution.values))
                 .collect(),
-            basis: self.constraints.is_empty().then(|| lp.get_basis().clone()),
+            basis: basis.filter(|_| self.constraints.is_empty()),
             is_exhausted: result.is_exhausted,
         }
     }
@@ -247,6 +255,20 @@ impl SearchRequest {
         let points = self.blocks.iter().map(take_point).collect();
         SearchSolution { points, master_values: values.to_vec() }
     }
+}
+
+fn fix_undisputed_columns(
+    problem: &Problem,
+    start: &[f64],
+    is_disputed: &[bool],
+) -> (Vec<f64>, Vec<f64>) {
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for column in
+        (0..start.len()).filter(|&column| problem.is_integer[column] && !is_disputed[column])
+    {
+        (lower[column], upper[column]) = (start[column], start[column]);
+    }
+    (lower, upper)
 }
 
 fn bound_columns(problem: &mut Problem, centre: &[f64]) {

@@ -35,6 +35,11 @@ impl Point {
         block.problem.verify_solution(&mut values).ok().map(|_| Self::from_values(block, &values))
     }
 
+    pub fn decode_values(&self, block: &Block) -> Vec<f64> {
+        decode_solution(&self.encoded_values, block.columns.len())
+            .expect("a point encodes its own values")
+    }
+
     /// Returns the Lagrangian cost. `multipliers` are those of the block.
     pub fn compute_value(&self, multipliers: &[f64]) -> f64 {
         self.cost - compute_dot_product(&self.activities, multipliers)

@@ -1,7 +1,8 @@
 //! The rounds of the bundle method: trial multipliers, heuristic block solutions, and the step decision.
 //!
 //! Both the trial and the centre are valued on the current pools, so a value that was too high is
-//! corrected as soon as any task finds a better point.
+//! corrected as soon as any task finds a better point. Heuristics overrate distant multipliers, so only
+//! a pass of proofs moves the anchor of the steps.
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,10 @@ const MASTER_GAP_FRACTION: f64 = 0.1;
 const MASTER_SLICE: Duration = Duration::from_millis(15);
 const MAX_SWEEP_COUNT: usize = 400;
 /// A step that predicts less than this fraction of the job's gap is not tried.
-const MIN_GAIN_FRACTION: f64 = 0.002;
+const MIN_GAIN_FRACTION: f64 = 0.005;
+/// The step size doubles up to this often between passes while a step closes less than this of the gap.
+const MAX_INCREASE_COUNT: usize = 2;
+const SHORT_STEP_FRACTION: f64 = 0.05;
 const SECONDS_PER_SIZE: f64 = 20e-6;
 const REFERENCE_COUNT: usize = 5;
 
@@ -32,7 +36,8 @@ const REFERENCE_COUNT: usize = 5;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PricingState {
     step_fraction: f64,
-    max_step_fraction: f64,
+    /// What the model predicted for the current pass over the anchor.
+    step_gain: f64,
     size: NeighbourhoodSize,
     /// A moving average of the gain per round.
     pub round_gain: f64,
@@ -44,7 +49,7 @@ impl Default for PricingState {
         let size = NeighbourhoodSize::default();
         Self {
             step_fraction: INITIAL_STEP_FRACTION,
-            max_step_fraction: STEP_FRACTION_RANGE.1,
+            step_gain: 0.0,
             size,
             round_gain: 0.0,
             round_count: 0,
@@ -72,7 +77,7 @@ pub(crate) struct Pricing {
     iterate: MasterIterate,
     sweep_count: usize,
     is_block_frozen: Vec<bool>,
-    /// The consecutive increases of the step size without a round.
+    /// The increases of the step size since the latest pass.
     increase_count: usize,
     /// By block: the multipliers of its latest task, and the basis of its latest result.
     warm_starts: Vec<(Option<Vec<f64>>, Option<Basis>)>,
@@ -123,17 +128,32 @@ impl Pricing {
         }
     }
 
-    pub fn has_frozen_blocks(&self) -> bool {
-        self.is_block_frozen.contains(&true)
+    /// Records the prediction for a pass at the centre.
+    pub fn start_step(&mut self, bundle: &Bundle) {
+        self.state.step_gain =
+            bundle.compute_model_value(&bundle.centre) - bundle.compute_model_value(&bundle.anchor);
     }
 
-    /// Abandons the round, and lowers the limit of the step size.
-    pub fn restart_with_shorter_steps(&mut self) {
-        let state = &mut self.state;
-        state.scale_step(0.25);
-        (state.max_step_fraction, state.round_gain) = (2.0 * state.step_fraction, 0.0);
+    /// After a pass at `multipliers`, moves the anchor there if they are better, and adapts the step size.
+    pub fn finish_step(&mut self, bundle: &mut Bundle, multipliers: &[f64]) {
+        let gain =
+            bundle.compute_model_value(multipliers) - bundle.compute_model_value(&bundle.anchor);
+        let (predicted_gain, state) = (std::mem::take(&mut self.state.step_gain), &mut self.state);
+        if predicted_gain > 0.0 {
+            state.scale_step(match gain / predicted_gain {
+                0.6.. => 2.0,
+                0.25.. => 1.0,
+                0.0.. => 0.5,
+                _ => 0.25,
+            });
+        }
+        tracing::debug!(gain, predicted_gain, state.step_fraction, "new step");
+        if gain > 0.0 {
+            bundle.anchor = multipliers.into();
+        }
+        bundle.centre.clone_from(&bundle.anchor);
         state.round_count += 1;
-        (self.round, self.is_converged) = (None, false);
+        (self.round, self.is_converged, self.increase_count) = (None, bundle.centre.is_empty(), 0);
     }
 
     /// Ends a complete round, and works on the master of the next one. `gap` is that of the job.
@@ -157,14 +177,6 @@ impl Pricing {
 
         let value = bundle.compute_model_value(&bundle.centre);
         let gain = bundle.compute_model_value(&trial) - value;
-        let factor = match gain / predicted_gain {
-            _ if predicted_gain == 0.0 => 1.0,
-            0.6.. => 1.6,
-            0.0.. => 1.0,
-            -1.0.. => 0.85,
-            _ => 0.6,
-        };
-        state.scale_step(factor);
         tracing::debug!(value, predicted_gain, gain, state.step_fraction, ?state.size, "pricing round");
         let gain = gain.max(0.0);
         if gain > 0.0 {
@@ -199,9 +211,10 @@ impl Pricing {
         tracing::trace!(self.sweep_count, master_gap, predicted_gain, "master");
         self.sweep_count = 0;
         if predicted_gain > MIN_GAIN_FRACTION * gap {
-            self.increase_count = 0;
             self.start_round(bundle, trial, predicted_gain);
-        } else if self.increase_count == 0 {
+        } else if self.increase_count < MAX_INCREASE_COUNT
+            && value - bundle.compute_model_value(&bundle.anchor) < SHORT_STEP_FRACTION * gap
+        {
             // The step size alone can be what limits the prediction.
             self.increase_count += 1;
             self.state.scale_step(2.0);
@@ -248,7 +261,7 @@ impl Pricing {
     }
 
     pub fn handle_result(&mut self, bundle: &mut Bundle, block: usize, result: SearchResult) {
-        self.state.size.record_result(&result, bundle.pools.len());
+        self.state.size.record_result(result.is_exhausted, bundle.pools.len());
         for point in result.solutions.iter().flat_map(|solution| &solution.points) {
             bundle.add_encoded_point(block, point);
         }
@@ -259,6 +272,6 @@ impl Pricing {
 impl PricingState {
     fn scale_step(&mut self, factor: f64) {
         self.step_fraction =
-            (factor * self.step_fraction).clamp(STEP_FRACTION_RANGE.0, self.max_step_fraction);
+            (factor * self.step_fraction).clamp(STEP_FRACTION_RANGE.0, STEP_FRACTION_RANGE.1);
     }
 }

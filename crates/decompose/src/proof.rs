@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_model::{Problem, decode_solution, encode_solution};
+use shunter_model::{Problem, SparseVector, decode_solution, encode_solution};
 use shunter_relax::{CertifiedBound, Simplex};
 use shunter_task::{SubMip, SubMipEffort, SubMipTree, TaskContext};
 use shunter_tree::get_optimality_tolerance;
@@ -10,23 +10,29 @@ use shunter_tree::get_optimality_tolerance;
 use crate::{
     costs::{BlockCosts, sum_bounds},
     neighbourhood::TaskLimits,
-    structure::Structure,
+    structure::{Block, LinkOrigin, Structure},
 };
 
 /// The tolerances of all blocks sum to about this fraction of the job's.
 const TOLERANCE_FRACTION: f64 = 0.25;
+const MAX_MEAN_COUNT_COEFFICIENT: f64 = 1.5;
 
 /// A sub-MIP minimizes `factor * costs + offset`, which tightens its absolute and relative tolerance.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Scaling {
     /// A power of two.
-    factor: f64,
-    offset: f64,
+    pub factor: f64,
+    pub offset: f64,
     /// See [`BlockCosts::correction`].
-    correction: f64,
+    pub correction: f64,
 }
 
 impl Scaling {
+    pub fn scale_problem(self, problem: Problem) -> Problem {
+        let objective = problem.objective.iter().map(|cost| cost * self.factor).collect();
+        Problem { objective, objective_offset: self.offset, ..problem }
+    }
+
     /// Converts a certified bound of the sub-MIP to one on the block's exact Lagrangian cost.
     pub fn convert_bound(self, bound: f64) -> CertifiedBound {
         let terms = [bound / self.factor, -self.offset / self.factor, self.correction];
@@ -57,11 +63,37 @@ pub(crate) struct ProofRequest {
 pub(crate) struct ProofResult {
     /// Certified for the region of the request.
     pub bound: f64,
-    /// The certified LP bound, for a request without a region.
-    pub lp_bound: f64,
-    /// What is left of the region.
-    pub remainder: Option<Region>,
+    /// What is left of that region.
+    pub region: Option<Region>,
     pub points: Vec<Bytes>,
+}
+
+/// Returns `block` with its Lagrangian costs, and [`BlockCosts::correction`].
+pub(crate) fn build_block_problem(block: &Block, multipliers: &[f64]) -> (Problem, CertifiedBound) {
+    let BlockCosts { costs, correction } = block.compute_costs(multipliers);
+    (Problem { objective: costs.into(), ..block.problem.clone() }, correction)
+}
+
+/// Returns the terms of `block` in the linking rows that count something, such as a fleet.
+pub(crate) fn list_branching_sums<'a>(
+    structure: &Structure,
+    block: &'a Block,
+) -> Vec<SparseVector<'a>> {
+    let is_model_row = |&index: &usize| matches!(structure.links[block.links[index]].origin, LinkOrigin::Row(row) if row < structure.problem.row_count());
+    let is_count = |sum: &SparseVector| {
+        let magnitude: f64 = sum.values.iter().map(|value| value.abs()).sum();
+        sum.values.iter().all(|value| value.fract() == 0.0)
+            && magnitude <= MAX_MEAN_COUNT_COEFFICIENT * sum.len() as f64
+    };
+    (0..block.links.len())
+        .filter(is_model_row)
+        .map(|index| block.coupling.get_row(index))
+        .filter(is_count)
+        .collect()
+}
+
+pub(crate) fn describe_proof<'a>(sub_mip: SubMip<'a>, sums: &'a [SparseVector]) -> SubMip<'a> {
+    SubMip { effort: SubMipEffort::Proof, sums, ..sub_mip }
 }
 
 impl ProofRequest {
@@ -72,41 +104,40 @@ impl ProofRequest {
         limits: TaskLimits,
     ) -> ProofResult {
         let block = &structure.blocks[self.block];
-        let BlockCosts { costs, correction } = block.compute_costs(&self.multipliers);
-        let mut problem = Problem { objective: costs.into(), ..block.problem.clone() };
+        let (problem, correction) = build_block_problem(block, &self.multipliers);
         let start = self.start.as_ref().and_then(|bytes| {
             let mut values = decode_solution(bytes, problem.column_count()).ok()?;
             problem.verify_solution(&mut values).ok().map(|objective| (objective, values))
         });
-        let mut lp_bound = CertifiedBound::TRIVIAL;
-        let scaling = self.region.as_ref().map(|region| region.scaling).unwrap_or_else(|| {
+        let (mut lp_bound, mut estimate) =
+            (CertifiedBound::TRIVIAL, start.as_ref().map_or(0.0, |start| start.0));
+        if self.is_lp_only || (start.is_none() && self.region.is_none()) {
             let mut lp = Simplex::new(&problem);
             limits.solve_lp(context, &mut lp);
             let certificate = lp.certify(f64::INFINITY);
             if !certificate.uses_tolerance {
                 lp_bound = sum_bounds([certificate.bound, correction]);
             }
-            let estimate = start.as_ref().map_or(lp.get_objective_value(), |start| start.0);
-            self.choose_scaling(estimate, structure.blocks.len() as f64, correction)
-        });
+            estimate = lp.get_objective_value();
+        }
         let lp_bound = lp_bound.get_value();
         if self.is_lp_only {
-            return ProofResult { bound: lp_bound, lp_bound, remainder: None, points: Vec::new() };
+            return ProofResult { bound: lp_bound, region: None, points: Vec::new() };
         }
-        problem.objective = problem.objective.iter().map(|cost| cost * scaling.factor).collect();
-        problem.objective_offset = scaling.offset;
+        let scaling = self.region.as_ref().map(|region| region.scaling).unwrap_or_else(|| {
+            self.choose_scaling(estimate, structure.blocks.len() as f64, correction)
+        });
+        let (problem, sums) =
+            (scaling.scale_problem(problem), list_branching_sums(structure, block));
         let result = context.solve_sub_mip(&SubMip {
             start: start.as_ref().map(|start| &*start.1),
-            effort: SubMipEffort::Proof,
             tree: self.region.as_ref().map(|region| &region.tree),
-            ..limits.create_sub_mip(&problem)
+            ..describe_proof(limits.create_sub_mip(&problem), &sums)
         });
-        let tree = result.tree.filter(|tree| tree.subtree.count_open_leaves() > 0);
         let solutions = result.solutions.iter();
         ProofResult {
             bound: scaling.convert_bound(result.bound.get_value()).get_value().max(lp_bound),
-            lp_bound,
-            remainder: tree.map(|tree| Region { tree, scaling }),
+            region: result.tree.map(|tree| Region { tree, scaling }),
             points: solutions.map(|solution| encode_solution(&solution.values).into()).collect(),
         }
     }

@@ -9,6 +9,7 @@ use crate::{
     master::MasterRequest,
     neighbourhood::{SearchRequest, SearchResult},
     proof::{ProofRequest, ProofResult},
+    shares::Shares,
 };
 
 /// A 128-bit hash of encoded data.
@@ -63,18 +64,23 @@ pub(crate) struct Report {
     pub structure_hash: ContentHash,
     /// The queued and the running tasks.
     pub task_ids: Vec<ContentHash>,
-    pub running_count: usize,
+    /// The tasks that the process expects to run at a time.
+    pub thread_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Asks a process to load the partition from the published state, and to report.
     Poll {
-        structure_hash: ContentHash,
+        /// `None` only sets the shares.
+        structure_hash: Option<ContentHash>,
+        shares: Shares,
     },
     /// Encoded [`Task`]s.
     Assign(Vec<Bytes>),
     Cancel(Vec<ContentHash>),
+    /// A sample of the blocks that follows the distribution of the gap.
+    GapBlocks(Vec<usize>),
     Report(Report, Option<Box<TaskResult>>),
 }
 

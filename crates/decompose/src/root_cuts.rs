@@ -75,6 +75,15 @@ impl RootCuts {
         )
     }
 
+    /// Returns the index of `cut` among the cuts, to which it is added unless it is there.
+    pub fn insert_cut(&mut self, Row { lower, upper, entries }: Row) -> usize {
+        let cut = (lower, upper, entries.indices.into(), entries.values.into());
+        self.rows.iter().position(|known| *known == cut).unwrap_or_else(|| {
+            self.rows.push(cut);
+            self.rows.len() - 1
+        })
+    }
+
     /// Iterates over the rows of `problem`, and then over the cuts.
     pub fn iter_rows<'a>(&'a self, problem: &'a Problem) -> impl Iterator<Item = Row<'a>> {
         let get_row = |row| Row {

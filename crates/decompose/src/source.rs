@@ -49,6 +49,7 @@ struct Queue {
     tasks: VecDeque<(ContentHash, Task, Arc<Structure>)>,
     /// With the flag that cancels each.
     running: Vec<(ContentHash, Arc<AtomicBool>)>,
+    claimed_thread_count: usize,
 }
 
 /// The search for the partition of a first combiner.
@@ -162,10 +163,6 @@ impl DecomposeSource {
                 control.combiner = snapshot.and_then(|snapshot| {
                     Combiner::from_snapshot(self.job.clone(), structure, snapshot, seed)
                 });
-                control
-                    .combiner
-                    .iter()
-                    .for_each(|combiner| context.raise_bound(combiner.get_bound()));
             }
         }
         if control.combiner.is_some() {
@@ -185,6 +182,7 @@ impl DecomposeSource {
                 partition.clone(),
                 relaxation.as_deref(),
                 self.job.get_incumbent(),
+                None,
             );
             control.combiner = Some(Combiner::new(
                 self.job.clone(),
@@ -246,9 +244,12 @@ impl DecomposeSource {
         let mut is_polled = false;
         for message in self.job.take_messages(TaskKind::Decompose) {
             match (postcard::from_bytes(&message.payload), &control.structure) {
-                (Ok(Message::Poll { structure_hash }), structure) => {
+                (Ok(Message::Poll { structure_hash, shares }), structure) => {
+                    let thread_count = shares.claim_threads(&self.job);
+                    self.queue.lock().claimed_thread_count = thread_count;
                     let own_hash = structure.as_ref().map(|structure| structure.structure_hash);
-                    control.is_structure_outdated = own_hash != Some(structure_hash);
+                    control.is_structure_outdated =
+                        structure_hash.is_some() && own_hash != structure_hash;
                     is_polled = true;
                 }
                 (Ok(Message::Assign(tasks)), Some(structure)) => {
@@ -261,6 +262,9 @@ impl DecomposeSource {
                             );
                         }
                     }
+                }
+                (Ok(Message::GapBlocks(blocks)), Some(structure)) => {
+                    self.job.set_gap_columns(structure.sample_columns(&blocks));
                 }
                 (Ok(Message::Cancel(ids)), _) => self.queue.lock().cancel_tasks(&ids),
                 (Ok(Message::Report(report, result)), _) => {
@@ -372,14 +376,15 @@ impl Queue {
     /// The report still counts the thread of the task as running.
     fn finish_task(&mut self, id: ContentHash, structure: &Structure) -> Report {
         self.running.retain(|task| task.0 != id);
-        Report { running_count: self.running.len() + 1, ..self.create_report(structure) }
+        let thread_count = self.claimed_thread_count.max(self.running.len() + 1);
+        Report { thread_count, ..self.create_report(structure) }
     }
 
     fn create_report(&self, structure: &Structure) -> Report {
         Report {
             structure_hash: structure.structure_hash,
             task_ids: self.iter_task_ids().collect(),
-            running_count: self.running.len(),
+            thread_count: self.claimed_thread_count.max(self.running.len()),
         }
     }
 }

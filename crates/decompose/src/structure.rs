@@ -4,6 +4,9 @@
 //! and its entries in linking rows, and an equality links each other copy to the owner's. A row is in
 //! each block that has all its columns, and it is a link if there is none.
 
+use std::sync::Arc;
+
+use shunter_defects::{Defect, is_enabled};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::ImpliedBounds;
 
@@ -15,6 +18,7 @@ use crate::{
 
 /// A larger implied bound would only harm the numerics of a block.
 const MAX_IMPLIED_BOUND: f64 = 1e7;
+const SAMPLED_COLUMN_COUNT: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum LinkOrigin {
@@ -91,6 +95,16 @@ impl Block {
 }
 
 impl Structure {
+    /// Returns about equally many columns for each entry of `blocks`, and other ones for a repeated entry.
+    pub fn sample_columns(&self, blocks: &[usize]) -> Arc<[u32]> {
+        let blocks = blocks.iter().filter_map(|&block| self.blocks.get(block)).enumerate();
+        let columns = blocks.flat_map(|(index, Block { columns, .. })| {
+            let stride = (columns.len() / SAMPLED_COLUMN_COUNT).max(1);
+            columns.iter().skip(index % stride).step_by(stride)
+        });
+        columns.map(|&column| column as u32).collect()
+    }
+
     pub fn new(problem: &Problem, partition: Partition, cuts: RootCuts) -> Self {
         let mut builders = vec![BlockBuilder::default(); partition.block_count + 1];
         let copies = add_columns(problem, &partition, cuts.objective_limit, &mut builders);
@@ -189,7 +203,8 @@ fn add_columns(
             let builder = &mut builders[block as usize];
             builder.columns.push(column);
             builder.coupling.add_column(0.0, lower, upper, is_integer);
-            let cost = std::mem::take(&mut cost);
+            let cost =
+                if is_enabled(Defect::RepeatSharedCost) { cost } else { std::mem::take(&mut cost) };
             (block, builder.problem.add_column(cost, lower, upper, is_integer) as u32)
         };
         blocks.into_iter().map(add_copy).collect()

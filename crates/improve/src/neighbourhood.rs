@@ -22,6 +22,8 @@ use crate::{
     strategy::{Selection, Strategy},
 };
 
+/// Enough to contain a column in which two points differ.
+const SEED_COLUMN_COUNT: usize = 256;
 /// The result of a smaller neighbourhood rarely meets a conflicting move.
 const MIN_REBASED_SIZE: usize = 16_000;
 
@@ -229,6 +231,7 @@ impl NeighbourhoodSearch<'_> {
                 donors.map(|donor| &donor[..]).collect()
             }
         };
-        select_difference(point, &targets, self.structure, size, random)
+        let seed_columns = self.guide.draw_seed_columns(SEED_COLUMN_COUNT, random);
+        select_difference(point, &targets, &seed_columns, self.structure, size, random)
     }
 }

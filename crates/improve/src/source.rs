@@ -87,13 +87,16 @@ impl ImproveSource {
     }
 
     fn get_guide(&self) -> Arc<Guide> {
+        let seed_columns = self.job.get_gap_columns();
         if let Some(relaxation) = self.job.get_relaxation()
             && let Some(mut known) = self.relaxation.try_lock()
-            && known.as_ptr() != Arc::as_ptr(&relaxation)
+            && (known.as_ptr() != Arc::as_ptr(&relaxation)
+                || self.guide.load().iter().any(|guide| guide.seed_columns != seed_columns))
         {
             *known = Arc::downgrade(&relaxation);
             let RootRelaxation { problem, values, duals, .. } = &*relaxation;
-            self.guide.store(Some(Guide::new(problem, values.clone(), duals).into()));
+            let guide = Guide::new(problem, values.clone(), duals).with_seeds(seed_columns);
+            self.guide.store(Some(guide.into()));
         }
         self.guide.load_full().expect("the guide is set before the main lineage")
     }

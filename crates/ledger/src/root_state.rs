@@ -35,6 +35,11 @@ impl RootState {
         is_successor
     }
 
+    /// Returns the part that the audit export reads.
+    pub fn get_audited_part(&self) -> Option<RootPart> {
+        self.parts[TaskKind::Decompose]
+    }
+
     /// Drops the parts of a job that cannot resume, except the one that its audit export reads.
     pub(crate) fn release_parts(&mut self, is_audited: bool) {
         for (kind, part) in &mut self.parts {

@@ -17,9 +17,11 @@ const MIN_DIFFERENCE: f64 = 0.02;
 
 /// Returns, in ascending order, columns with about `size` matrix entries in which `point` differs
 /// from one of `targets`, and the columns that have all their short rows in common with those.
+/// The selection starts at `seed_columns`, if any of them differs.
 pub fn select_difference(
     point: &WorkingPoint,
     targets: &[&[f64]],
+    seed_columns: &[u32],
     structure: &RowStructure,
     size: usize,
     random: &mut impl Rng,
@@ -34,7 +36,8 @@ pub fn select_difference(
         rows.filter(|&row| structure.is_in_classes(row as usize, ClassSet::ALL))
     };
     let first_seed = random.random_range(0..column_count);
-    let mut seeds = (first_seed..column_count).chain(0..first_seed).filter(is_different);
+    let all_columns = (first_seed..column_count).chain(0..first_seed);
+    let mut seeds = seed_columns.iter().copied().chain(all_columns).filter(is_different);
     let (mut queued_columns, mut open_rows) = (FxHashSet::default(), FxHashSet::default());
     let (mut queue, mut columns, mut entry_count) = (BinaryHeap::new(), Vec::new(), 0);
     while entry_count < size {

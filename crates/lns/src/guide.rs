@@ -1,10 +1,13 @@
 //! What a relaxation says about where a point can improve.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
+use rand::{Rng, seq::IndexedRandom};
 use shunter_model::Problem;
 
 use crate::{RowStructure, point::is_slack_candidate};
+
+const SEED_PROBABILITY: f64 = 0.9;
 
 /// An approximate solution of the relaxation. Nothing relies on its accuracy.
 pub struct Guide {
@@ -19,6 +22,8 @@ pub struct Guide {
     pub objective: Option<f64>,
     /// Most neighbourhoods start at one of these columns, if the point uses any.
     pub(crate) focus_columns: Range<usize>,
+    /// A sample of the columns, drawn in proportion to what their surroundings can gain. It can be empty.
+    pub seed_columns: Arc<[u32]>,
 }
 
 impl Guide {
@@ -36,6 +41,7 @@ impl Guide {
         let price_scale = total / columns.count().max(1) as f64 + 1e-9;
         Self {
             focus_columns: 0..0,
+            seed_columns: Arc::default(),
             objective: Some(problem.compute_objective(&values)),
             relaxation: problem.clone(),
             values,
@@ -47,6 +53,20 @@ impl Guide {
 
     pub fn with_focus(self, focus_columns: Range<usize>) -> Self {
         Self { focus_columns, ..self }
+    }
+
+    pub fn with_seeds(self, seed_columns: Arc<[u32]>) -> Self {
+        Self { seed_columns, ..self }
+    }
+
+    /// Returns up to `count` of [`Self::seed_columns`], and sometimes none, so that no column is excluded.
+    pub fn draw_seed_columns(&self, count: usize, random: &mut impl Rng) -> Vec<u32> {
+        let is_used = !self.seed_columns.is_empty() && random.random_bool(SEED_PROBABILITY);
+        if is_used {
+            self.seed_columns.choose_multiple(random, count).copied().collect()
+        } else {
+            Vec::new()
+        }
     }
 
     pub fn get_values(&self) -> &[f64] {

@@ -174,8 +174,11 @@ impl<R: Rng> Growth<'_, R> {
         let max_count = if self.size == 0 { MAX_SAMPLE_COUNTS.0 } else { MAX_SAMPLE_COUNTS.1 };
         let sample_count = max_count.powf(self.random.random()) as usize;
         let mut best = (f64::NEG_INFINITY, 0);
+        let mut seed_columns = self.guide.draw_seed_columns(sample_count, self.random);
         for _ in 0..sample_count {
-            let column = self.random.random_range(0..problem.column_count());
+            let column = seed_columns.pop().map(|column| column as usize);
+            let column =
+                column.unwrap_or_else(|| self.random.random_range(0..problem.column_count()));
             let distance = (self.point.values[column] - self.guide.values[column]).abs();
             let loss =
                 distance * (self.guide.reduced_costs[column].abs() + 0.05 * self.guide.price_scale);

@@ -74,8 +74,14 @@ fn difference_has_only_the_columns_in_which_a_target_differs() {
     let (point, mut random) =
         (create_point([1.0, 0.0, 1.0, 0.0, 1.0, 0.0]), Xoshiro256PlusPlus::seed_from_u64(0));
     let targets: [&[f64]; 2] = [&[0.0, 1.0, 1.0, 0.0, 1.0, 0.0], &[1.0, 0.0, 1.0, 0.0, 0.5, 0.5]];
-    let columns =
-        select_difference(&point, &targets, &RowStructure::new(&build_problem()), 100, &mut random);
+    let columns = select_difference(
+        &point,
+        &targets,
+        &[],
+        &RowStructure::new(&build_problem()),
+        100,
+        &mut random,
+    );
     assert_eq!(columns, [0, 1, 4, 5]);
 }
 
@@ -109,7 +115,7 @@ fn columns_behind_a_long_row_are_free_with_its_other_columns() {
     let target = Vec::from_iter((0..202).map(|column| f64::from(column == 50)));
     let point = WorkingPoint::new(&problem, vec![0.0; 202]);
     assert_eq!(
-        select_difference(&point, &[&target], &RowStructure::new(&problem), 9, random),
+        select_difference(&point, &[&target], &[], &RowStructure::new(&problem), 9, random),
         [0, 1, 50]
     );
 }

@@ -99,8 +99,11 @@ impl ThreadAllocator {
         let seconds = now.saturating_sub(self.now).as_secs_f64();
         self.now = self.now.max(now);
         for state in self.kinds.values_mut() {
+            // No debt takes the last thread of a kind that is allotted a whole one.
+            let is_starved = state.target >= 1.0 && state.count_threads() == 0;
+            let min_credit = if is_starved { 0.0 } else { -MAX_CREDIT };
             state.credit =
-                (state.credit + seconds * state.get_deficit()).clamp(-MAX_CREDIT, MAX_CREDIT);
+                (state.credit + seconds * state.get_deficit()).clamp(min_credit, MAX_CREDIT);
             state.unreported_seconds += seconds * (state.task_count + state.granted_count) as f64;
             if now >= state.retained_request.1 {
                 state.retained_request.0 = 0;

@@ -15,9 +15,9 @@ const REFERENCE_GAP_FRACTION: f64 = 0.02;
 /// A tree can be near its end while its bound is constant, so its base weight follows its nodes per
 /// thread-second instead: logarithmically between these two (rate, weight) points.
 const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
-/// A pass over the blocks gains nothing before its end, and the source drops its demand where it does
-/// not pay (`journal/decomposition.md`).
-const DECOMPOSE_WEIGHT: f64 = 1.5;
+/// The source claims a larger share where blocks pay, and drops its demand where they do not
+/// (`journal/decomposition.md`).
+const DECOMPOSE_WEIGHT: f64 = 0.4;
 /// While the simplex root has had these thread-seconds in a window without a node, the improvement gets
 /// the threads that a tree would have (`journal/population.md`).
 const LONG_ROOT_SECONDS: f64 = 3.0;

@@ -109,8 +109,9 @@ fn weight_follows_the_gain_and_keeps_a_minimum() {
     (report.usage[Construct].gain, report.usage[Improve].gain) = (0.0, 5.0);
     fixture.run_steps(30, &[(0, report)]);
     assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Construct));
-    // The decomposition limits its own demand.
-    assert!(fixture.get_weight(Decompose) > fixture.get_weight(Improve));
+    // The decomposition limits its own demand, and claims a larger share where it pays.
+    let range = fixture.get_weight(Construct)..fixture.get_weight(Improve);
+    assert!(range.contains(&fixture.get_weight(Decompose)));
 }
 
 #[test]

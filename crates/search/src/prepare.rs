@@ -110,7 +110,10 @@ impl Prepared {
     /// Projects a point on the presolved columns. Presolve may have excluded the result.
     pub fn reduce_solution(&self, original_values: &[f64]) -> Vec<f64> {
         match self.get_presolved() {
-            Some(presolved) => presolved.postsolve.reduce_solution(original_values),
+            Some(presolved) => crate::sum_columns::append_sum_values(
+                &presolved.problem,
+                presolved.postsolve.reduce_solution(original_values),
+            ),
             None => original_values.to_vec(),
         }
     }

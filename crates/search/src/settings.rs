@@ -10,6 +10,10 @@ pub struct Settings {
     pub heuristic_share: f64,
     /// The limit on rounds of cuts at the root.
     pub cut_round_limit: usize,
+    /// The limit on further rounds with lift-and-project and the other cuts on windows of rows. They
+    /// shorten the proof of a block by a third, and are measured only there (`journal/decomposition.md`).
+    /// Raise it for a small model with a slow tree.
+    pub window_round_limit: usize,
     /// Whether those rounds may cost only as much as a few dozen nodes.
     pub limits_cut_work: bool,
     /// Whether the other threads search a provisional tree during the cut loop.
@@ -54,6 +58,7 @@ impl Default for Settings {
         Self {
             heuristic_share: 0.06,
             cut_round_limit: 400,
+            window_round_limit: 0,
             limits_cut_work: false,
             races_cuts: true,
             reliability: 4,

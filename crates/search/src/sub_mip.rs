@@ -27,6 +27,7 @@ use crate::{
     restriction::Restriction,
     root::process_root,
     solve::add_root_leaf,
+    sum_columns::append_sum_columns,
 };
 
 /// The search of a [`SubMip`], with the options that only this crate can set.
@@ -51,6 +52,12 @@ pub(crate) enum SubMipEnd {
     /// The neighbourhood holds no better solution than those reported.
     Exhausted,
     LimitReached,
+}
+
+/// Returns the [`SubMipTree::root_id`] of a proof of `sub_mip`, and the problem that its tree refers to.
+pub fn presolve_proof(sub_mip: &SubMip) -> Option<(LeafId, Problem)> {
+    let prepared = SubMipSearch::from(*sub_mip).prepare_problem(&AtomicBool::new(false))?;
+    Some((LeafId::derive_root(&prepared.encode()), prepared.get_problem().clone()))
 }
 
 impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
@@ -101,25 +108,14 @@ impl<'a> SubMipSearch<'a> {
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipOutcome {
-        let SubMip { problem, lower, upper, .. } = self.sub_mip;
+        let problem = self.sub_mip.problem;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
-        // The fast mode drops the tolerance of the columns that it eliminates.
-        let options =
-            Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
-        let Ok(presolved) = presolve_with_bounds(
-            problem,
-            lower,
-            upper,
-            &options,
-            &context.shared.signals.is_finished,
-        ) else {
+        let Some(prepared) = self.prepare_problem(&context.shared.signals.is_finished) else {
             let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
             return SubMipOutcome { end, bound, uncertified_bound_count: 0, tree: None };
         };
-        let lattice = presolved.lattice;
-        let prepared =
-            Prepared::from(if is_proof { declare_slacks_integer(presolved) } else { presolved });
+        let lattice = prepared.get_lattice();
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
         let objective_limit = (self.sub_mip.threshold < f64::MAX).then_some(self.sub_mip.threshold);
         let config = PoolConfig {
@@ -156,10 +152,15 @@ impl<'a> SubMipSearch<'a> {
         if let Some(start) = self.sub_mip.start {
             shared.set_incumbent(problem.compute_objective(start), Some(start.into()));
         }
+        let tree = self.sub_mip.tree.filter(|tree| Some(tree.root_id) == root_id);
+        let roots = &context.shared.proof_roots;
+        let has_root = tree.is_some_and(|tree| roots.restore_root(tree.root_id, &shared));
         shared.update_state(|state| {
-            state.jobs.push_back(Box::new(process_root));
+            if !has_root {
+                state.jobs.push_back(Box::new(process_root));
+            }
             add_root_leaf(&mut state.frontier);
-            if let Some(tree) = self.sub_mip.tree.filter(|tree| Some(tree.root_id) == root_id)
+            if let Some(tree) = tree
                 && let Some(root) = state.frontier.take_task(Selection::BestBound)
             {
                 state.frontier.complete_task(root.id, tree.subtree.clone().into(), Cutoff::NONE);
@@ -177,6 +178,9 @@ impl<'a> SubMipSearch<'a> {
         let should_stop = || context.should_stop() || is_late() || is_cancelled();
         let work = run_thread(&shared, self.sub_mip.work_limit, &should_stop);
         context.add_work(work);
+        if let Some(root_id) = root_id.filter(|_| shared.lock_state().frontier.queued_count() > 0) {
+            roots.store_root(root_id, &shared, context.shared.thread_count);
+        }
         let mut state = shared.lock_state();
         let frontier = &mut state.frontier;
         let bound = frontier.get_lowest_open_bound().min(frontier.get_cutoff().value);
@@ -202,10 +206,23 @@ impl<'a> SubMipSearch<'a> {
         }
     }
 
+    /// Returns `None` if presolve proves infeasibility.
+    fn prepare_problem(&self, stop: &AtomicBool) -> Option<Prepared> {
+        let SubMip { problem, lower, upper, effort, sums, .. } = self.sub_mip;
+        let is_proof = effort == SubMipEffort::Proof;
+        // The fast mode drops the tolerance of the columns that it eliminates.
+        let options =
+            Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
+        let mut presolved = presolve_with_bounds(problem, lower, upper, &options, stop).ok()?;
+        append_sum_columns(&mut presolved, sums);
+        Some(if is_proof { declare_slacks_integer(presolved) } else { presolved }.into())
+    }
+
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
         if self.sub_mip.effort == SubMipEffort::Proof {
             let sub_mip_depth = parent_settings.sub_mip_depth + 1;
-            let settings = Settings { sub_mip_depth, ..Settings::default() };
+            let settings =
+                Settings { sub_mip_depth, window_round_limit: 20, ..Settings::default() };
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
             return match self.sub_mip.tree {
                 Some(_) => {
@@ -218,6 +235,7 @@ impl<'a> SubMipSearch<'a> {
         Settings {
             limits_cut_work: true,
             cut_round_limit: parent_settings.cut_round_limit.min(if is_quick { 1 } else { 5 }),
+            window_round_limit: 0,
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,

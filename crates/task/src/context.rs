@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use shunter_engine::Submission;
-use shunter_model::Problem;
+use shunter_model::{Problem, SparseVector};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{LeafId, Subtree};
 
@@ -99,6 +99,8 @@ pub struct SubMip<'a> {
     /// Continues a [`SubMipEffort::Proof`] of the same problem and bounds in the open leaves of this
     /// tree. The result then holds for those leaves only.
     pub tree: Option<&'a SubMipTree>,
+    /// Sums of columns with integer coefficients, on which the search may branch.
+    pub sums: &'a [SparseVector<'a>],
     /// Polled during the search, with the context of the calling task.
     pub should_cancel: Option<CancelCondition<'a>>,
 }
@@ -117,6 +119,7 @@ impl<'a> SubMip<'a> {
             solved_deadline: None,
             effort: SubMipEffort::Solutions,
             tree: None,
+            sums: &[],
             should_cancel: None,
         }
     }

@@ -64,10 +64,12 @@ struct Mailbox {
 
 struct JobState {
     assignment: Assignment,
+    minimum_shares: ByKind<f32>,
     incumbent: Option<Solution>,
     bound: f64,
     committed_threshold: f64,
     relaxation: Option<Arc<RootRelaxation>>,
+    gap_columns: Arc<[u32]>,
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
@@ -85,7 +87,33 @@ pub struct Job {
 /// The side of the task sources.
 impl Job {
     pub fn get_assignment(&self) -> Assignment {
-        self.state.lock().assignment
+        let JobState { mut assignment, minimum_shares, .. } = *self.state.lock();
+        let mut total_weight: f32 = assignment.weights.values().sum();
+        // Each raised weight can push another kind below its share.
+        for _ in minimum_shares.values().filter(|&&share| share > 0.0) {
+            let (mut free_weight, mut free_share) = (0.0, 1.0);
+            for (kind, weight) in assignment.weights {
+                match weight < minimum_shares[kind] * total_weight {
+                    true => free_share -= minimum_shares[kind],
+                    false => free_weight += weight,
+                }
+            }
+            total_weight = free_weight / free_share;
+        }
+        for (kind, weight) in &mut assignment.weights {
+            *weight = weight.max(minimum_shares[kind] * total_weight);
+        }
+        assignment
+    }
+
+    /// Raises the weight of `kind` in this process to `share` of all weights. The shares sum to less
+    /// than 1. It is for work whose gain comes late or through another kind, so that the policy cannot rate it.
+    pub fn set_minimum_share(&self, kind: TaskKind, share: f32) {
+        self.state.lock().minimum_shares[kind] = share;
+    }
+
+    pub fn has_minimum_share(&self, kind: TaskKind) -> bool {
+        self.state.lock().minimum_shares[kind] > 0.0
     }
 
     /// Returns the best solution whose values this process has. Presolve may have removed it, if it
@@ -110,6 +138,16 @@ impl Job {
 
     pub fn set_relaxation(&self, relaxation: Arc<RootRelaxation>) {
         self.state.lock().relaxation = Some(relaxation);
+    }
+
+    /// Returns a sample of the columns that follows the distribution of the gap over the blocks, or
+    /// none if that is unknown.
+    pub fn get_gap_columns(&self) -> Arc<[u32]> {
+        self.state.lock().gap_columns.clone()
+    }
+
+    pub fn set_gap_columns(&self, columns: Arc<[u32]>) {
+        self.state.lock().gap_columns = columns;
     }
 
     /// Offers a feasible point, better than the incumbent or not, to the population of this process.
@@ -182,10 +220,12 @@ impl Job {
     ) -> Self {
         let state = JobState {
             assignment: Assignment::for_single_process(thread_count, is_combiner),
+            minimum_shares: ByKind::default(),
             incumbent: None,
             bound: f64::NEG_INFINITY,
             committed_threshold: f64::MAX,
             relaxation: None,
+            gap_columns: Arc::default(),
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
             states: ByKind::default(),
@@ -235,6 +275,26 @@ impl Job {
         let current = &mut self.state.lock().states[kind];
         if current.as_ref().is_none_or(|current| current.version < state.version) {
             *current = Some(state);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_gets_its_minimum_share_of_the_weights() {
+        let job = Job::new(8, true, |_| {});
+        job.set_assignment(Assignment {
+            weights: ByKind::from_fn(|_| 1.0),
+            ..job.get_assignment()
+        });
+        let shares = [(TaskKind::Decompose, 0.8), (TaskKind::Relax, 0.1)];
+        shares.into_iter().for_each(|(kind, share)| job.set_minimum_share(kind, share));
+        let weights = job.get_assignment().weights;
+        for (kind, expected) in shares {
+            assert!((weights[kind] / weights.values().sum::<f32>() - expected).abs() < 1e-6);
         }
     }
 }

@@ -1,6 +1,8 @@
 """Re-solves one claim. Each function returns whether it decided, and raises if it refutes."""
 
 import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from .counting import count_points
 from .export import AuditError, Export, require
@@ -11,6 +13,14 @@ from .replay import Claim, create_box
 COUNTEREXAMPLE_TOLERANCE = 1e-9
 #: Converts the time limit into a deterministic limit for the counter.
 COUNTING_STEPS_PER_SECOND = 1_000_000
+
+
+@dataclass(frozen=True)
+class Check:
+    """A claim that may be sampled. `solve_claim` takes the time limit."""
+
+    kind: str
+    solve_claim: Callable[[float], bool]
 
 
 def check_empty_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:

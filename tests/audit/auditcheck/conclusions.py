@@ -91,8 +91,7 @@ def check_bound(export: Export, tree: Tree) -> None:
     """Checks the reported bound against the weakest claim among the leaves."""
     if export.is_counting:
         return
-    proven = min([tree.closed_bound, *(leaf.bound for leaf in tree.open_leaves.values())])
-    proven, bound = export.round_up(proven), export.get_value("bound", -math.inf)
+    proven, bound = export.round_up(tree.get_bound()), export.get_value("bound", -math.inf)
     require(is_at_least(export, proven, bound), f"the bound is {bound}, but {proven} is proven")
     if export.job["status"] in ("infeasible", "cutoff"):
         limit = compute_limit_cutoff(export)

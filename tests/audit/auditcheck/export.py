@@ -3,13 +3,13 @@
 import gzip
 import json
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
 JsonObject = dict[str, Any]
-FORMAT_VERSION = 1
+FORMAT_VERSIONS = (1, 2)
 
 
 class AuditError(Exception):
@@ -33,6 +33,7 @@ class Export:
     header: JsonObject
     refinements: list[JsonObject]
     open_leaves: list[JsonObject]
+    decompositions: list[JsonObject] = field(default_factory=list)
 
     @property
     def job(self) -> JsonObject:
@@ -72,11 +73,12 @@ def read_export(path: Path) -> Export:
     require(bool(records) and records[0]["type"] == "header", "the first line is not a header")
     header, end = records[0], records[-1]
     version = header["format_version"]
-    require(version == FORMAT_VERSION, f"format_version is {version}, not {FORMAT_VERSION}")
+    require(version in FORMAT_VERSIONS, f"format_version is {version}, not in {FORMAT_VERSIONS}")
     require(end["type"] == "end", "the export is truncated: the last line is not of type end")
-    refinements = [record for record in records if record["type"] == "refinement"]
-    open_leaves = [record for record in records if record["type"] == "open_leaf"]
-    require(len(refinements) + len(open_leaves) + 2 == len(records), "a line has an unknown type")
-    for name, listed in (("refinement_count", refinements), ("open_leaf_count", open_leaves)):
-        require(end[name] == len(listed), f"{name} is {end[name]}, but {len(listed)} are listed")
-    return Export(header, refinements, open_leaves)
+    lists = []
+    for name in ["refinement", "open_leaf"] + ["decomposition"] * (version > 1):
+        lists.append([record for record in records if record["type"] == name])
+        expected, actual = end[f"{name}_count"], len(lists[-1])
+        require(expected == actual, f"{name}_count is {expected}, but {actual} are listed")
+    require(sum(map(len, lists)) + 2 == len(records), "a line has an unknown type")
+    return Export(header, *lists)

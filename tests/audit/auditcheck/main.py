@@ -6,12 +6,15 @@ import random
 import sys
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from . import conclusions
-from .claims import check_counted_region, check_empty_region, check_unboundedness
+from .block_claims import list_block_checks
+from .claims import Check, check_counted_region, check_empty_region, check_unboundedness
+from .decomposition import Decomposition
 from .export import AuditError, Export, read_export, require
-from .model import Model
+from .model import Model, read_model, read_presolved_model
 from .replay import Claim, replay_refinements
 
 #: These statuses claim no bound, and the ledger discards their trees.
@@ -29,7 +32,7 @@ class Options:
 def check_export(export: Export, options: Options) -> Counter[str]:
     """Returns how many claims were confirmed, undecided and not sampled. Raises AuditError."""
     counts = Counter({"exports": 1, "refinements": len(export.refinements)})
-    original = Model(export.header["original_mps"])
+    original = read_model(export.header["original_mps"])
     conclusions.check_user_values(export, original)
     conclusions.check_solution(export, original)
     conclusions.check_status(export)
@@ -44,25 +47,45 @@ def check_export(export: Export, options: Options) -> Counter[str]:
 
 
 def check_tree(export: Export, options: Options) -> Counter[str]:
-    model = Model(export.header["presolved_mps"])
-    is_ordered = all(name == f"c{index}" for index, name in enumerate(model.names))
-    require(is_ordered and model.sign == 1, "the presolved model must minimize over c0, c1, ...")
+    model = read_presolved_model(export.header["presolved_mps"])
     tree = replay_refinements(export, model)
     counts = Counter({"lattices undecided": int(not conclusions.check_lattice(export, model))})
     conclusions.check_cutoffs(export)
     conclusions.check_bound(export, tree)
     conclusions.check_count(export, tree)
     check_closed = check_counted_region if export.is_counting else check_empty_region
-    generator = random.Random(options.seed)
+    checks: list[Check] = []
+    block_bound = -math.inf
+    for record in export.decompositions:
+        decomposition = Decomposition(record, model)
+        block_bound = max(block_bound, export.round_up(decomposition.derive_bound()))
+        checks += list_block_checks(decomposition)
+        counts["decompositions"] += 1
     for name, claims, check_claim in (
         ("closed regions", tree.closed_claims, check_closed),
         ("open bounds", tree.bound_claims, check_empty_region),
     ):
-        sample = generator.sample(claims, min(len(claims), options.sample_size))
-        counts[f"{name} not sampled"] += len(claims) - len(sample)
-        for claim in sample:
-            is_decided = check_claim(export, model, claim, options.time_limit_seconds)
-            counts[f"{name} {'confirmed' if is_decided else 'undecided'}"] += 1
+        for claim in claims:
+            if (
+                export.decompositions
+                and conclusions.is_at_least(export, block_bound, claim.threshold)
+                and claim.point_count == 0
+            ):
+                counts[f"{name} implied by blocks"] += 1
+            else:
+                checks.append(Check(name, partial(check_claim, export, model, claim)))
+    return counts + run_sample(checks, options)
+
+
+def run_sample(checks: list[Check], options: Options) -> Counter[str]:
+    counts, generator = Counter[str](), random.Random(options.seed)
+    for kind in dict.fromkeys(check.kind for check in checks):
+        population = [check for check in checks if check.kind == kind]
+        sample = generator.sample(population, min(len(population), options.sample_size))
+        counts[f"{kind} not sampled"] += len(population) - len(sample)
+        for check in sample:
+            is_decided = check.solve_claim(options.time_limit_seconds)
+            counts[f"{kind} {'confirmed' if is_decided else 'undecided'}"] += 1
     return counts
 
 
@@ -89,7 +112,7 @@ def parse_arguments() -> argparse.Namespace:
         "--sample",
         type=int,
         default=Options.sample_size,
-        help="re-solve up to this many closed regions, and as many open bounds (default 1000)",
+        help="re-solve up to this many claims of each kind (default 1000)",
     )
     parser.add_argument(
         "--time-limit",

@@ -31,18 +31,37 @@ class SolveResult:
     is_unbounded: bool = False
 
 
+@dataclass(frozen=True)
+class Row:
+    lower: float
+    upper: float
+    #: The coefficients by column.
+    entries: dict[int, float]
+
+
+def read_model(mps_text: str) -> "Model":
+    highs = highspy.Highs()
+    highs.silent()
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "model.mps")
+        path.write_text(mps_text, encoding="utf-8")
+        is_read = highs.readModel(str(path)) != highspy.HighsStatus.kError
+    require(is_read, "HiGHS cannot read a model of the export")
+    return Model(highs.getLp())
+
+
+def read_presolved_model(mps_text: str) -> "Model":
+    model = read_model(mps_text)
+    is_ordered = all(name == f"c{index}" for index, name in enumerate(model.names))
+    require(is_ordered and model.sign == 1, "the presolved model must minimize over c0, c1, ...")
+    return model
+
+
 class Model:
     """Minimizes `costs * x + offset`. `sign` is -1 if the file maximizes the negative."""
 
-    def __init__(self, mps_text: str) -> None:
-        highs = highspy.Highs()
-        highs.silent()
-        with tempfile.TemporaryDirectory() as directory:
-            path = Path(directory, "model.mps")
-            path.write_text(mps_text, encoding="utf-8")
-            is_read = highs.readModel(str(path)) != highspy.HighsStatus.kError
-        require(is_read, "HiGHS cannot read a model of the export")
-        lp = self._lp = highs.getLp()
+    def __init__(self, lp: highspy.HighsLp) -> None:
+        self._lp = lp
         self.sign = -1 if lp.sense_ == highspy.ObjSense.kMaximize else 1
         self.costs = [self.sign * float(cost) for cost in lp.col_cost_]
         self.offset: float = self.sign * lp.offset_
@@ -58,6 +77,32 @@ class Model:
             [(rows[entry], values[entry]) for entry in range(starts[index], starts[index + 1])]
             for index in range(len(self.names))
         ]
+
+    def list_rows(self) -> list[Row]:
+        sides = zip(self.row_box.lower, self.row_box.upper, strict=True)
+        rows = [Row(lower, upper, {}) for lower, upper in sides]
+        for column, entries in enumerate(self.columns):
+            for row, coefficient in entries:
+                rows[row].entries[column] = coefficient
+        return rows
+
+    def create_submodel(self, costs: dict[int, float], box: Box, rows: list[Row]) -> "Model":
+        """Returns the model of `rows`, over the columns that occur in them or in `costs`."""
+        columns = sorted(set(costs).union(*(row.entries for row in rows)))
+        indices = {column: index for index, column in enumerate(columns)}
+        highs = highspy.Highs()
+        highs.silent()
+        for index, column in enumerate(columns):
+            highs.addCol(costs.get(column, 0.0), box.lower[column], box.upper[column], 0, [], [])
+            highs.passColName(index, self.names[column])
+            if self.is_integer[column]:
+                highs.changeColIntegrality(index, highspy.HighsVarType.kInteger)
+        for index, row in enumerate(rows):
+            row_indices, values = [indices[column] for column in row.entries], row.entries.values()
+            highs.addRow(row.lower, row.upper, len(row_indices), row_indices, list(values))
+            highs.passRowName(index, f"r{index}")
+        highs.ensureColwise()
+        return Model(highs.getLp())
 
     def compute_objective(self, values: Sequence[float]) -> float:
         terms = (cost * value for cost, value in zip(self.costs, values, strict=True))

@@ -60,6 +60,10 @@ class Tree:
     closed_bound: float = math.inf
     known_ids: set[str] = field(default_factory=set)
 
+    def get_bound(self) -> float:
+        """Returns the weakest claim among the leaves."""
+        return min([self.closed_bound, *(leaf.bound for leaf in self.open_leaves.values())])
+
 
 def replay_refinements(export: Export, model: Model) -> Tree:
     root_id = export.header["root_leaf_id"]

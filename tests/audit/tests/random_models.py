@@ -57,3 +57,28 @@ def create_job(seed):
         objective = constant + sum(cost * value for cost, value in zip(costs, point, strict=True))
         options = [*options, f"--cutoff={objective + generator.choice([0, 0, -9.5, 9]):.2f}"]
     return "\n".join(lines), options
+
+
+def create_block_model(is_linked):
+    """Returns the LP and the .dec text of covering blocks, which are too many for one tree."""
+    generator, block_count, costs, rows, sections = random.Random(1), 12, {}, [], []
+
+    def add_row(columns):
+        terms = {column: generator.randint(3, 9) for column in columns}
+        expression = " + ".join(f"{value} x{column}" for column, value in terms.items())
+        rows.append(f"r{len(rows)}: {expression} >= {round(0.45 * sum(terms.values()))}")
+        return f"r{len(rows) - 1}"
+
+    for block in range(block_count):
+        # The first block usually takes several tasks. Linked blocks share a column with the next.
+        first_column = max(0, len(costs) - is_linked)
+        columns = range(first_column, first_column + (30 if block else 50))
+        costs |= {column: generator.randint(500, 900) / 100 for column in columns}
+        names = [add_row(generator.sample(columns, 6)) for _ in range(2 * len(columns))]
+        sections += [f"BLOCK {block}", *names]
+    if is_linked:
+        add_row(generator.sample(list(costs), 60))
+    objective = " + ".join(f"{cost} x{column}" for column, cost in costs.items())
+    binaries = [f"x{column}" for column in costs]
+    lines = ["Minimize", objective, "Subject To", *rows, "Binaries", *binaries, "End"]
+    return "\n".join(lines), "\n".join(["NBLOCKS", str(block_count), *sections])

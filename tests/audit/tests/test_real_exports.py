@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from random_models import create_job
+from random_models import create_block_model, create_job
 
 from auditcheck.export import read_export
 from auditcheck.main import Options, check_export
@@ -71,3 +71,18 @@ def test_random_model_is_confirmed(run_command, tmp_path, seed):
     run_command("audit", job["job_id"], "--output", export_path)
     counts = check_export(read_export(export_path), Options(time_limit_seconds=300))
     assert counts["original models confirmed"] == 1
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_block_bound_is_confirmed(run_command, tmp_path, is_linked):
+    model_path, blocks_path = tmp_path / "model.lp", tmp_path / "model.dec"
+    for path, text in zip([model_path, blocks_path], create_block_model(is_linked), strict=True):
+        path.write_text(text)
+    options = ["--audit", "--decomposition", blocks_path, "--gap", "0.01" if is_linked else "0"]
+    job = run_command("solve", model_path, *options)
+    assert job["status"] in ("optimal", "gap_limit")
+    run_command("audit", job["job_id"], "--output", tmp_path / "audit.jsonl")
+    limits = Options(sample_size=30, time_limit_seconds=60, is_original_skipped=True)
+    counts = check_export(read_export(tmp_path / "audit.jsonl"), limits)
+    assert counts["block bounds confirmed"] and not counts["block bounds undecided"]
+    assert counts["open bounds implied by blocks"] + counts["closed regions implied by blocks"]

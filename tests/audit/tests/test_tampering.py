@@ -57,6 +57,7 @@ class Proof:
         self.objective, self.bound, self.solution = -8, -8, "=obj= -8\nc0 1\nc2 1\n"
         self.original_mps = self.presolved_mps = PURE_INTEGER_MPS if is_counting else MPS
         self.lattice, self.open_leaves = {"step": 1.0, "offset": 0.0}, []
+        self.decompositions = []
         cutoff, counts = ("inf", (4, 2, 0)) if is_counting else (-8, (0, 0, 0))
         first_nodes = [create_branch(0), create_closed(counts[0]), create_open("up", -10.5)]
         second_nodes = [create_branch(1), create_closed(counts[1]), create_closed(counts[2])]
@@ -78,10 +79,13 @@ class Proof:
         header |= {"objective_lattice": self.lattice, "solution": self.solution}
         header |= {"original_mps": self.original_mps, "presolved_mps": self.presolved_mps}
         end = {"refinement_count": len(self.refinements), "open_leaf_count": len(self.open_leaves)}
+        if self.decompositions:
+            header["format_version"], end["decomposition_count"] = 2, len(self.decompositions)
         records = [
             header,
             *({"type": "refinement", **refinement} for refinement in self.refinements),
             *({"type": "open_leaf", **leaf} for leaf in self.open_leaves),
+            *({"type": "decomposition", **record} for record in self.decompositions),
             {"type": "end", **end},
         ]
         path.write_text("".join(json.dumps(record) + "\n" for record in records))
@@ -178,7 +182,7 @@ def test_tampered_proof_is_refuted(tmp_path, kind, tamper, message):
         (lambda lines: lines[:-1], "truncated"),
         (lambda lines: lines[1:], "not a header"),
         (lambda lines: lines[:2] + lines[3:], "refinement_count"),
-        (lambda lines: [lines[0].replace('version": 1', 'version": 2'), *lines[1:]], "version"),
+        (lambda lines: [lines[0].replace('version": 1', 'version": 3'), *lines[1:]], "version"),
         (lambda lines: [lines[0].replace('"bound": -8', '"bound": -7', 1), *lines[1:]], "header's"),
     ],
 )

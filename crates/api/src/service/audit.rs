@@ -3,15 +3,18 @@
 use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
-use shunter_ledger::{AuditLog, Job, JobRecord};
+use shunter_decompose::read_certificate;
+use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, write_mps, write_solution};
-use shunter_search::Prepared;
+use shunter_search::{Prepared, presolve_proof};
 use shunter_transport::run_blocking;
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
 
-use super::{Service, parse_job_id, solution::format_text};
+use super::{
+    Service, audit_decomposition::convert_certificate, parse_job_id, solution::format_text,
+};
 
-const AUDIT_FORMAT_VERSION: u32 = 1;
+const AUDIT_FORMAT_VERSION: u32 = 2;
 
 /// The state of a job at one instant.
 struct AuditSnapshot {
@@ -19,11 +22,12 @@ struct AuditSnapshot {
     root_id: Option<LeafId>,
     refinements: AuditLog,
     open_leaves: Vec<(LeafId, f64)>,
+    decomposition_blob: Option<BlobHash>,
 }
 
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-enum AuditNode {
+pub(super) enum AuditNode {
     Branch { column: u32, value: i64 },
     Closed { solution_count: u128 },
     Open { leaf_id: String, bound: Value },
@@ -31,7 +35,7 @@ enum AuditNode {
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
-enum AuditLine {
+pub(super) enum AuditLine {
     Header {
         format_version: u32,
         job: Box<JobStatus>,
@@ -53,7 +57,9 @@ enum AuditLine {
         leaf_id: String,
         bound: Value,
     },
+    Decomposition(Value),
     End {
+        decomposition_count: usize,
         refinement_count: usize,
         open_leaf_count: usize,
     },
@@ -76,7 +82,14 @@ impl Service {
             presolved =
                 Some(Prepared::decode(blob).map_err(ApiError::failed)?.get_problem().clone());
         }
+        let mut decomposition_state = None;
+        if let Some(hash) = snapshot.decomposition_blob {
+            decomposition_state = Some(self.get_blob(hash).await?);
+        }
         run_blocking(move || {
+            let certificate = (decomposition_state.zip(presolved.as_ref()))
+                .and_then(|(state, problem)| read_certificate(&state, problem, presolve_proof));
+            let decomposition = certificate.map(convert_certificate).transpose()?;
             let header = AuditLine::Header {
                 format_version: AUDIT_FORMAT_VERSION,
                 job: job.into(),
@@ -86,14 +99,12 @@ impl Service {
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
                 original_mps: format_mps(&model.linear)?,
-                presolved_mps: presolved
-                    .map(|problem| format_mps(&name_problem(problem)))
-                    .transpose()?,
+                presolved_mps: presolved.map(format_presolved_mps).transpose()?,
                 solution: values
                     .map(|values| format_text(|text| write_solution(&model.linear, &values, text)))
                     .transpose()?,
             };
-            encode_lines(header, &snapshot).map_err(ApiError::failed)
+            encode_lines(header, &snapshot, decomposition).map_err(ApiError::failed)
         })
         .await
     }
@@ -106,28 +117,36 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
         root_id: job.get_root_id(),
         refinements: job.audit_log.clone(),
         open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
+        decomposition_blob: job.root.get_audited_part().map(|part| part.blob),
     }
 }
 
-fn encode_lines(header: AuditLine, snapshot: &AuditSnapshot) -> serde_json::Result<Vec<u8>> {
-    let open_leaves = snapshot.open_leaves.iter().map(|&(id, bound)| AuditLine::OpenLeaf {
-        leaf_id: id.to_string(),
-        bound: encode_number(bound),
-    });
+fn encode_lines(
+    header: AuditLine,
+    snapshot: &AuditSnapshot,
+    decomposition: Option<Value>,
+) -> serde_json::Result<Vec<u8>> {
+    let open_leaves = snapshot.open_leaves.iter().map(convert_open_leaf);
     let end = AuditLine::End {
+        decomposition_count: decomposition.iter().count(),
         refinement_count: snapshot.refinements.refinement_count(),
         open_leaf_count: snapshot.open_leaves.len(),
     };
     let refinements = snapshot.refinements.iter_refinements().map(convert_refinement);
     let mut export = Vec::new();
-    for line in [header].into_iter().chain(refinements).chain(open_leaves).chain([end]) {
+    let lines = [header].into_iter().chain(refinements).chain(open_leaves);
+    for line in lines.chain(decomposition.map(AuditLine::Decomposition)).chain([end]) {
         serde_json::to_writer(&mut export, &line)?;
         export.push(b'\n');
     }
     Ok(export)
 }
 
-fn convert_refinement(refinement: &Refinement) -> AuditLine {
+pub(super) fn convert_open_leaf(&(id, bound): &(LeafId, f64)) -> AuditLine {
+    AuditLine::OpenLeaf { leaf_id: id.to_string(), bound: encode_number(bound) }
+}
+
+pub(super) fn convert_refinement(refinement: &Refinement) -> AuditLine {
     let mut open_leaves = refinement.subtree.list_open_leaves(refinement.leaf_id).into_iter();
     let nodes = refinement.subtree.nodes().iter().map(|node| match *node {
         SubtreeNode::Branch(branch) => {
@@ -147,18 +166,18 @@ fn convert_refinement(refinement: &Refinement) -> AuditLine {
 }
 
 /// JSON has no infinity, so it becomes the string `inf` or `-inf`.
-fn encode_number(value: f64) -> Value {
+pub(super) fn encode_number(value: f64) -> Value {
     if value.is_finite() { json!(value) } else { json!(value.to_string()) }
 }
 
-fn name_problem(problem: Problem) -> Model {
-    Model {
+pub(super) fn format_presolved_mps(problem: Problem) -> Result<String, ApiError> {
+    format_mps(&Model {
         name: "presolved".to_owned(),
         sense: Sense::Minimize,
         column_names: (0..problem.column_count()).map(|column| format!("c{column}")).collect(),
         row_names: (0..problem.row_count()).map(|row| format!("r{row}")).collect(),
         problem,
-    }
+    })
 }
 
 fn format_mps(model: &Model) -> Result<String, ApiError> {

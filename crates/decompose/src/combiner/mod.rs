@@ -1,6 +1,7 @@
 //! The state of the process that creates the tasks and combines their results.
 
 mod planning;
+mod publication;
 mod tasks;
 
 use std::{
@@ -12,10 +13,10 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_relax::CertifiedBound;
-use shunter_task::{Job, TaskContext, TaskKind};
+use shunter_task::{Job, TaskContext};
 use shunter_tree::get_optimality_tolerance;
 
-use self::{planning::SIGNIFICANT_FRACTION, tasks::Purpose};
+use self::tasks::Purpose;
 use crate::{
     assembly::Assembly,
     bounding::{Bounding, Estimates},
@@ -25,12 +26,12 @@ use crate::{
     evaluation::get_first_time_limit,
     improvement::Improvement,
     pricing::{Pricing, PricingState},
-    snapshot::{Snapshot, encode_state},
+    shares::Shares,
+    snapshot::{Snapshot, encode_partition},
     structure::Structure,
 };
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
-const PUBLICATION_INTERVAL: Duration = Duration::from_secs(8);
 /// A pass over the whole problem is followed by a pause of this many times its duration.
 const PAUSE_FACTOR: u32 = 10;
 /// Blocks of a typical size above this are tried only within the exploration share.
@@ -42,7 +43,6 @@ const LARGE_ROW_COUNT: usize = 8000;
 const LARGE_NONZERO_COUNT: usize = 80_000;
 /// Stands in for the relative gap of a job without an incumbent.
 const DEFAULT_RELATIVE_GAP: f64 = 0.01;
-const SAVED_POINT_COUNT: usize = 6;
 
 pub(crate) struct Combiner {
     job: Arc<Job>,
@@ -66,7 +66,15 @@ pub(crate) struct Combiner {
     planned_at: Instant,
     next_adoption_at: Instant,
     next_poll_at: Instant,
-    next_publication_at: Instant,
+    next_gap_sample_at: Instant,
+    /// The time and the duration of the latest publication.
+    publication: Option<(Instant, Duration)>,
+    encoded_partition: Bytes,
+    /// See [`crate::snapshot::encode_state`].
+    certificate: [Bytes; 2],
+    reported_bound: f64,
+    /// Those of the latest poll.
+    shares: Option<Shares>,
 }
 
 fn is_large(problem: &shunter_model::Problem) -> bool {
@@ -94,7 +102,7 @@ impl Combiner {
     pub fn from_snapshot(
         job: Arc<Job>,
         structure: Arc<Structure>,
-        snapshot: Snapshot,
+        (snapshot, certificate): (Snapshot, [Bytes; 2]),
         seed: u64,
     ) -> Option<Self> {
         let Snapshot { centre, points, pricing, bounding, budget } = snapshot;
@@ -109,7 +117,7 @@ impl Combiner {
         for (block, points) in points.iter().enumerate() {
             points.iter().for_each(|bytes| _ = bundle.add_encoded_point(block, bytes));
         }
-        Some(Self::from_parts(job, bundle, pricing, bounding, budget, seed))
+        Some(Self { certificate, ..Self::from_parts(job, bundle, pricing, bounding, budget, seed) })
     }
 
     fn from_parts(
@@ -129,6 +137,7 @@ impl Combiner {
                 bundle.pools.len(),
                 Xoshiro256PlusPlus::seed_from_u64(seed),
             ),
+            encoded_partition: encode_partition(&bundle.structure),
             bundle,
             bounding,
             dispatcher: Dispatcher::new(),
@@ -143,7 +152,11 @@ impl Combiner {
             planned_at: now,
             next_adoption_at: now,
             next_poll_at: now,
-            next_publication_at: now,
+            next_gap_sample_at: now,
+            publication: None,
+            certificate: Default::default(),
+            reported_bound: f64::NEG_INFINITY,
+            shares: None,
         }
     }
 
@@ -180,7 +193,10 @@ impl Combiner {
         } else {
             PLANNING_INTERVAL
         };
-        self.planned_at + interval + self.budget.get_delay(self.get_thread_count())
+        let delay = self.budget.get_delay(self.get_thread_count());
+        self.planned_at
+            + interval
+            + if self.has_unreported_bound() { Duration::ZERO } else { delay }
     }
 
     /// Returns the values of the best assembly, if it improves on the incumbent and on earlier results.
@@ -197,15 +213,8 @@ impl Combiner {
     /// Draws the conclusions from the results so far, and assigns further tasks.
     pub fn run_step(&mut self, context: &dyn TaskContext) {
         let now = Instant::now();
-        let limit = CertifiedBound::from_remote_bound(self.bundle.structure.cuts.objective_limit);
-        let bound = self.bounding.evaluation.compute_bound().min(limit);
-        if bound > self.get_bound() {
-            self.budget.record_gain(bound.get_value() - self.bounding.best_bound, self.get_gap());
-            self.has_raised_bound |=
-                bound.get_value() > self.get_job_bound() + SIGNIFICANT_FRACTION * self.get_gap();
-            self.bounding.best_bound = bound.get_value();
-            context.raise_bound(bound);
-        }
+        self.update_bound();
+        self.report_bound(context);
         if now >= self.next_adoption_at {
             self.adopt_incumbent();
             self.next_adoption_at = now + PLANNING_INTERVAL.max(PAUSE_FACTOR * now.elapsed());
@@ -213,6 +222,7 @@ impl Combiner {
         if now >= self.planned_at + PLANNING_INTERVAL {
             self.update_plan(now);
         }
+        self.poll_processes(now);
         if self.budget.get_task_limit(self.get_thread_count()) > 0 && !self.is_waiting_for_root {
             if self.is_pricing_useful() {
                 let gap = self.get_gap();
@@ -223,10 +233,7 @@ impl Combiner {
             }
             self.assign_tasks(now);
         }
-        if self.has_unpublished_results && now >= self.next_publication_at {
-            self.publish_state();
-            self.next_publication_at = now + PUBLICATION_INTERVAL;
-        }
+        self.publish_state_if_due();
         self.budget.record_task(now.elapsed().as_secs_f64());
     }
 
@@ -240,27 +247,5 @@ impl Combiner {
         for assembly in split.into_iter().chain(Assembly::from_best_points(&self.bundle)) {
             self.improvement.offer_assembly(assembly);
         }
-    }
-
-    fn publish_state(&mut self) {
-        let bundle = &self.bundle;
-        let list_points = |block: usize| -> Vec<Bytes> {
-            bundle.pools[block].list_best_points(&bundle.get_block_centre(block), SAVED_POINT_COUNT)
-        };
-        let snapshot = Snapshot {
-            centre: bundle.centre.clone(),
-            points: (0..bundle.pools.len()).map(list_points).collect(),
-            pricing: self.pricing.state.clone(),
-            bounding: self.bounding.clone(),
-            budget: self.budget.clone(),
-        };
-        let payload = encode_state(&bundle.structure, &snapshot);
-        tracing::debug!(
-            byte_count = payload.len(),
-            bound = self.bounding.best_bound,
-            "decomposition state"
-        );
-        self.job.publish_state(TaskKind::Decompose, self.bounding.best_bound, payload);
-        self.has_unpublished_results = false;
     }
 }

@@ -1,6 +1,9 @@
 //! The combiner's decisions: its rating, and when the multipliers, the cuts or the blocks are replaced.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use shunter_task::RootRelaxation;
 
@@ -25,10 +28,14 @@ const FORECAST_ROUND_COUNT: f64 = 10.0;
 pub(super) const SIGNIFICANT_FRACTION: f64 = 0.02;
 /// Blocks are merged once trees and multipliers can close less than this fraction of the gap.
 const MERGE_FRACTION: f64 = 0.2;
-/// Blocks count as easy if this fraction of their size is closed.
-const EASY_FRACTION: f64 = 0.7;
-/// Hard blocks wait for this many rounds of root cuts, unless a round takes longer than the timeout.
-const MIN_CUT_ROUND_COUNT: usize = 12;
+/// A pass takes new cuts if they add this fraction of what the multipliers add.
+const RENEWAL_FRACTION: f64 = 0.3;
+/// Blocks count as hard if this fraction of their size is open.
+const HARD_FRACTION: f64 = 0.2;
+/// A block with this many times its part of the job's gap keeps its multipliers, and so its tree.
+const FROZEN_GAP_FACTOR: f64 = 3.0;
+/// The root is mature after this many rounds of cuts, or when a round takes longer than the timeout.
+const MIN_CUT_ROUND_COUNT: usize = 14;
 const CUT_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Combiner {
@@ -36,7 +43,7 @@ impl Combiner {
     pub(super) fn is_pricing_useful(&self) -> bool {
         let Estimates { is_tractable, result_fraction, .. } = self.estimates;
         if self.are_blocks_hard()
-            && (self.bounding.is_sampling() || !self.pricing.has_frozen_blocks())
+            && (self.bounding.is_sampling() || self.is_root_early(self.planned_at))
         {
             return false;
         }
@@ -50,13 +57,20 @@ impl Combiner {
     }
 
     pub(super) fn are_blocks_hard(&self) -> bool {
-        self.estimates.closed_fraction < EASY_FRACTION * self.estimates.result_fraction
+        self.estimates.open_fraction > HARD_FRACTION
+    }
+
+    /// Returns whether the root is in its first rounds of cuts, and advancing.
+    pub(super) fn is_root_early(&self, now: Instant) -> bool {
+        self.cut_round.0 < MIN_CUT_ROUND_COUNT
+            && now < self.cut_round.1 + CUT_ROUND_TIMEOUT
+            && !self.is_tree_preferred()
     }
 
     fn is_sample_above(&self, other_bound: f64) -> bool {
-        let Estimates { bound, multiplier_gain, is_tractable, .. } = self.estimates;
+        let Estimates { bound, multiplier_gain, .. } = self.estimates;
         let lead = bound + multiplier_gain - other_bound;
-        self.bounding.is_sampling() && is_tractable && lead > SIGNIFICANT_FRACTION * self.get_gap()
+        self.bounding.is_sampling() && lead > SIGNIFICANT_FRACTION * self.get_gap()
     }
 
     fn rate_bound(&self) -> Rating {
@@ -67,7 +81,7 @@ impl Combiner {
             && self.bounding.best_bound >= job_bound - SIGNIFICANT_FRACTION * gap
         {
             Rating::Strongest
-        } else if self.is_sample_above(job_bound) {
+        } else if self.is_sample_above(job_bound) || self.is_renewal_above(job_bound) {
             Rating::SampleStronger
         } else if forecast > job_bound + SIGNIFICANT_FRACTION * gap {
             Rating::ForecastStronger
@@ -79,10 +93,12 @@ impl Combiner {
     pub(super) fn update_plan(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.planned_at, now);
         self.budget.record_elapsed_time(elapsed, self.get_thread_count());
+        self.bounding.elapsed_thread_seconds +=
+            elapsed.as_secs_f64() * self.get_thread_count() as f64;
         let (pricing, evaluation) = (&mut self.pricing, &mut self.bounding.evaluation);
-        self.dispatcher.expire_leases(now, |purpose| match *purpose {
-            Purpose::Pricing { round_count, .. } => pricing.finish_task(round_count),
-            Purpose::Proof(target) => evaluation.release_part(target),
+        self.dispatcher.expire_leases(now, |purpose| match purpose {
+            Purpose::Pricing { round_count, .. } => pricing.finish_task(*round_count),
+            Purpose::Proof(target) => evaluation.release_target(target),
             _ => {}
         });
         let (gap, job_bound, relaxation) =
@@ -96,12 +112,11 @@ impl Combiner {
         let objective = self.improvement.get_objective();
         tracing::trace!(?estimates, job_bound, ?rating, objective, "plan");
         if is_pass_complete && !self.bounding.is_sampling() {
-            // Hard blocks keep their multipliers, and so their trees.
-            let are_blocks_hard = self.are_blocks_hard();
             let proofs = self.bounding.evaluation.proofs.iter();
+            let max_gap = FROZEN_GAP_FACTOR * gap / proofs.len() as f64;
             self.pricing.freeze_blocks(
                 &self.bundle.structure,
-                proofs.map(|proof| are_blocks_hard && !proof.is_closed_at_once()),
+                proofs.map(|proof| proof.get_gap() > max_gap),
             );
         }
         self.pricing.check_convergence(&self.bundle, gap);
@@ -113,49 +128,41 @@ impl Combiner {
         if self.is_waiting_for_root {
             return;
         }
-        if is_pass_complete && let Some(anchor) = self.bounding.check_multipliers(&self.bundle) {
-            self.bundle.centre = anchor;
-            self.pricing.restart_with_shorter_steps();
+        if is_pass_complete && self.bounding.take_completion() {
+            self.pricing.finish_step(&mut self.bundle, &self.bounding.evaluation.multipliers);
+            return;
         }
-        let advanced =
-            relaxation.filter(|relaxation| is_root_ready || self.has_root_advanced(relaxation));
         // A sample of all blocks raises the job's bound itself.
         let has_raised_job_bound = rating == Rating::Strongest
             && self.bounding.is_sampling()
             && self.bounding.evaluation.compute_bound().reaches(self.bounding.best_bound);
-        let is_sample_passed =
-            (has_raised_job_bound || self.is_sample_above(job_bound)) && advanced.is_none();
+        let is_sample_passed = has_raised_job_bound
+            || (rating == Rating::SampleStronger && self.bounding.is_sampling())
+            || self.is_sample_above(job_bound);
         let is_beside_tree = self.bounding.is_sampling()
             && estimates.result_fraction >= 0.5
-            && self.job.get_assignment().has_tree;
+            && self.is_tree_preferred();
         if (is_pass_complete || is_sample_passed || is_beside_tree) && !is_root_ready {
             self.budget.set_rating(rating, estimates.pass_seconds);
         }
-        if let Some(relaxation) = advanced
-            .filter(|_| (is_pass_complete || is_root_ready) && self.budget.get_task_limit(1) > 0)
-        {
-            let Structure { problem, partition, .. } = &*self.bundle.structure;
-            let bundle = Bundle::from_relaxation(
-                problem,
-                partition.clone(),
-                Some(&relaxation),
-                self.job.get_incumbent(),
-            );
-            self.replace_bundle(bundle, true);
+        let is_renewal_due = |root: &RootRelaxation| {
+            (is_root_ready
+                || self.are_cuts_obsolete(root)
+                || (is_pass_complete && !is_sample_passed && self.has_root_advanced(root)))
+                && self.budget.get_task_limit(1) > 0
+        };
+        if let Some(root) = relaxation.filter(|root| is_renewal_due(root)) {
+            self.renew_structure(&root);
         } else if is_duality_gap_left
             && self.budget.is_promising()
             && let Some(bundle) = merge_blocks(&self.bundle)
         {
             self.replace_bundle(bundle, false);
         } else if is_sample_passed
-            || self.bounding.is_evaluation_due(
-                &estimates,
-                gap,
-                self.pricing.has_frozen_blocks(),
-                self.pricing.is_converged,
-            )
+            || self.bounding.is_evaluation_due(&estimates, gap, self.pricing.is_converged)
         {
             tracing::debug!(?estimates, job_bound, "new evaluation");
+            self.pricing.start_step(&self.bundle);
             self.bounding.start_evaluation(&self.bundle);
             self.estimates.result_fraction = 0.0;
         }
@@ -163,47 +170,98 @@ impl Combiner {
         cancel_tasks(
             &self.job,
             &mut self.dispatcher,
-            |purpose| matches!(purpose, Purpose::Proof(target) if !evaluation.is_open(*target)),
+            |purpose| matches!(purpose, Purpose::Proof(target) if !evaluation.is_open(target)),
         );
     }
 
-    /// A pass over hard blocks at the duals of an early root would soon be overtaken, and a sample can
-    /// fail only because of those duals. Returns whether the root is ready for another sample.
+    /// A sample can fail only because of the duals of an early root. Returns whether the root is ready
+    /// for another sample.
     fn update_waiting(&mut self, relaxation: Option<&RootRelaxation>, now: Instant) -> bool {
         let round_count = relaxation.map_or(0, |relaxation| relaxation.round_count);
         if round_count != self.cut_round.0 {
             self.cut_round = (round_count, now);
         }
-        let Estimates { result_fraction, is_tractable, .. } = self.estimates;
+        let Estimates { result_fraction, .. } = self.estimates;
         let used_count = self.bundle.structure.cuts.round_count;
-        let required_count =
-            if !self.bounding.is_sampling() || !is_tractable || used_count >= MIN_CUT_ROUND_COUNT {
-                0
-            } else if result_fraction >= 0.5 && self.are_blocks_hard() {
-                MIN_CUT_ROUND_COUNT
-            } else if result_fraction == 1.0 && self.rate_bound() < Rating::SampleStronger {
-                3 * used_count + 1
-            } else {
-                0
-            };
-        self.is_waiting_for_root = round_count < required_count
-            && now < self.cut_round.1 + CUT_ROUND_TIMEOUT
-            && !self.job.get_assignment().has_tree;
+        let required_count = if !self.bounding.is_sampling() || used_count >= MIN_CUT_ROUND_COUNT {
+            0
+        } else if result_fraction == 1.0 && self.rate_bound() < Rating::SampleStronger {
+            3 * used_count + 1
+        } else {
+            0
+        };
+        self.is_waiting_for_root = round_count < required_count && self.is_root_early(now);
         required_count > 0 && round_count >= required_count
     }
 
-    /// Returns whether the cuts of `relaxation` would add more to hard blocks than their trees have.
-    fn has_root_advanced(&self, relaxation: &RootRelaxation) -> bool {
-        let root_bound = relaxation.bound;
-        let lead = self.estimates.bound - root_bound;
+    /// Returns what a pass with the cuts and duals of `root` is expected to add to the evaluation. The
+    /// lead of a pass over its root falls about as the reciprocal of the root's rounds.
+    fn forecast_renewal_gain(&self, root: &RootRelaxation) -> f64 {
+        let used = &self.bundle.structure.cuts;
+        if self.bundle.centre.is_empty() || root.round_count <= used.round_count {
+            return 0.0;
+        }
+        let lead = (self.estimates.bound - used.root_bound).clamp(0.0, f64::MAX);
+        let factor = (used.round_count as f64 - 0.5).max(0.0) / (root.round_count as f64 - 0.5);
+        (root.bound + factor * lead - self.estimates.bound.max(used.root_bound)).max(0.0)
+    }
+
+    /// Returns whether a pass that led its own root would exceed `other_bound` with the current root.
+    fn is_renewal_above(&self, other_bound: f64) -> bool {
+        let (bound, margin) = (self.estimates.bound, SIGNIFICANT_FRACTION * self.get_gap());
+        let used = &self.bundle.structure.cuts;
+        let is_above = |root: Arc<RootRelaxation>| {
+            bound + self.forecast_renewal_gain(&root) > other_bound + margin
+        };
+        (!self.bounding.is_sampling() || used.round_count >= MIN_CUT_ROUND_COUNT)
+            && bound > used.root_bound
+            && self.job.get_relaxation().is_some_and(is_above)
+    }
+
+    /// Returns whether hard blocks lack most of the cuts of a mature `root`, so that their pass is abandoned.
+    fn are_cuts_obsolete(&self, root: &RootRelaxation) -> bool {
+        let used_count = self.bundle.structure.cuts.round_count;
+        self.are_blocks_hard()
+            && self.budget.is_promising()
+            && !self.bundle.centre.is_empty()
+            && root.round_count >= MIN_CUT_ROUND_COUNT.max(3 * used_count)
+    }
+
+    fn has_root_advanced(&self, root: &RootRelaxation) -> bool {
         let limit = self.bundle.structure.cuts.objective_limit;
         if self.bounding.best_bound >= limit {
             return self.adopted_objective.is_finite() && self.adopted_objective > limit;
         }
-        (self.are_blocks_hard() || lead + self.estimates.multiplier_gain < 0.0)
-            && root_bound - self.bundle.structure.cuts.root_bound
-                > (0.7 * lead).max(MERGE_FRACTION * self.get_gap())
-            && (lead < 0.0 || !self.bundle.structure.links.is_empty())
+        let (gain, multiplier_gain) =
+            (self.forecast_renewal_gain(root), self.estimates.multiplier_gain);
+        if self.bounding.is_sampling() {
+            return gain > MERGE_FRACTION * self.get_gap();
+        }
+        gain > RENEWAL_FRACTION * multiplier_gain
+            && gain > SIGNIFICANT_FRACTION * self.get_gap()
+            && self.bounding.is_pass_worthwhile(gain + multiplier_gain, self.get_gap())
+    }
+
+    /// Takes the cuts of `root`. Its duals and the centre are weighted by what each has gained.
+    fn renew_structure(&mut self, root: &RootRelaxation) {
+        let Structure { problem, partition, .. } = &*self.bundle.structure;
+        let gain = self.forecast_renewal_gain(root);
+        let pricing_gain = self
+            .bounding
+            .initial_bound
+            .map_or(0.0, |bound| (self.estimates.bound - bound).max(0.0));
+        let weight = pricing_gain / (gain + pricing_gain);
+        let previous = (weight > 0.0).then_some((&self.bundle, weight));
+        let bundle = Bundle::from_relaxation(
+            problem,
+            partition.clone(),
+            Some(root),
+            self.job.get_incumbent(),
+            previous,
+        );
+        tracing::debug!(gain, pricing_gain, "new structure");
+        self.replace_bundle(bundle, self.bounding.is_sampling() || !self.budget.is_promising());
+        self.bounding.initial_bound = None;
     }
 
     fn replace_bundle(&mut self, mut bundle: Bundle, starts_with_sample: bool) {
@@ -224,7 +282,7 @@ impl Combiner {
         } else {
             bounding.change_partition(&bundle);
         }
-        *self = Self::from_parts(
+        let successor = Self::from_parts(
             self.job.clone(),
             bundle,
             self.pricing.state.clone(),
@@ -232,6 +290,10 @@ impl Combiner {
             self.budget.clone(),
             self.sequence_number,
         );
+        let previous = std::mem::replace(self, successor);
+        self.cut_round = previous.cut_round;
+        self.improvement.inherit_methods(previous.improvement);
+        (self.certificate, self.reported_bound) = (previous.certificate, previous.reported_bound);
         assembly.into_iter().for_each(|assembly| _ = self.improvement.offer_assembly(assembly));
     }
 }

@@ -1,25 +1,37 @@
 //! The combiner's tasks: which one a process gets next, and where its result goes.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use enum_map::{Enum, EnumMap};
 use shunter_task::{Job, Recipient, TaskContext};
 
-use super::{Combiner, is_large};
+use super::{Combiner, MIN_PROMISING_BLOCK_COUNT, is_large};
 use crate::{
-    dispatcher::Dispatcher,
+    dispatcher::{Dispatcher, Slot},
     evaluation::ProofTarget,
     improvement::{GroupTarget, MasterTarget},
     protocol::{
         ContentHash, Message, Report, Request, Response, Task, TaskResult, encode_value,
         send_message,
     },
+    shares::Shares,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_TIME_LIMIT_SECONDS: f64 = 0.05;
 /// Relative to the weight of pricing.
+const PASS_WEIGHT: f64 = 10.0;
 const SOLUTION_WEIGHT: f64 = 0.125;
+const GAP_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+const INDEPENDENT_SHARES: Shares = Shares { blocks: 1.0, root: 0.0, improvement: 0.0 };
+const FIRST_PASS_SHARES: Shares = Shares { blocks: 0.85, root: 0.0, improvement: 0.0 };
+/// Early rounds of root cuts shorten the searches of hard blocks by more than they cost.
+const EARLY_ROOT_SHARES: Shares = Shares { blocks: 0.15, root: 0.45, improvement: 0.0 };
+const PASS_SHARES: Shares = Shares { blocks: 0.55, root: 0.12, improvement: 0.1 };
+const BASE_SHARES: Shares = Shares { blocks: 0.35, root: 0.17, improvement: 0.25 };
 /// Searches of adjacent blocks never run out, but other kinds of tasks use further threads better.
 const MAX_GROUP_SHARE: f64 = 0.15;
 
@@ -64,7 +76,6 @@ impl Combiner {
         self.has_unpublished_results = true;
         match (purpose, response) {
             (Purpose::Pricing { block, round_count }, Response::Search(result)) => {
-                self.bounding.pricing_seconds += seconds;
                 self.pricing.handle_result(&mut self.bundle, block, result);
                 if !is_expired {
                     self.pricing.finish_task(round_count);
@@ -74,17 +85,19 @@ impl Combiner {
                 for bytes in &result.points {
                     self.bundle.add_encoded_point(target.block, bytes);
                 }
-                let evaluation = &mut self.bounding.evaluation;
+                let (is_audited, evaluation) = (self.is_audited(), &mut self.bounding.evaluation);
                 let had_result = evaluation.proofs[target.block].has_result;
-                let thread_count = self.job.get_assignment().cluster_thread_count;
-                evaluation.handle_result(target, result, is_preempted, thread_count);
+                if !is_expired {
+                    evaluation.release_target(&target);
+                }
+                evaluation.handle_result(&target, result, seconds, is_preempted, is_audited);
                 if evaluation.proofs[target.block].has_result && !had_result {
                     self.bounding.first_pass_seconds += seconds;
                     self.record_expected_gain(context, target.block);
                 }
             }
             (Purpose::Group(target), Response::Search(result)) => {
-                self.improvement.handle_search_result(&mut self.bundle, target, result);
+                self.improvement.handle_search_result(&mut self.bundle, target, result, seconds);
             }
             (Purpose::Master(target), Response::Master(values, is_optimal)) => {
                 let structure = &self.bundle.structure;
@@ -104,68 +117,111 @@ impl Combiner {
         let proof = &self.bounding.evaluation.proofs[block];
         let share = 1.0 / self.bundle.pools.len() as f64;
         let value = self.bundle.compute_model_value(&self.bounding.evaluation.multipliers);
-        let gain = share * (value - self.get_job_bound()).min(self.get_gap())
-            - (proof.best_value - proof.get_bound());
+        let gain = share * (value - self.get_job_bound()).min(self.get_gap()) - proof.get_gap();
         if gain > 0.0 && self.budget.is_promising() {
             context.record_gain(gain);
+        }
+    }
+
+    /// The tree of a small problem can end the job, which linked blocks rarely do.
+    pub(super) fn is_tree_preferred(&self) -> bool {
+        self.job.get_assignment().has_tree
+            && !self.bundle.centre.is_empty()
+            && !is_large(&self.bundle.structure.problem)
+    }
+
+    fn choose_shares(&self, now: Instant) -> Shares {
+        let (is_pass_running, are_blocks_hard) =
+            (self.estimates.result_fraction < 1.0, self.are_blocks_hard());
+        let is_limited = self.budget.get_task_limit(self.get_thread_count()) < usize::MAX;
+        let has_many_blocks = self.bundle.pools.len() as f64 >= MIN_PROMISING_BLOCK_COUNT;
+        if is_limited && self.budget.is_promising() && !self.is_tree_preferred() {
+            Shares { blocks: 0.15, ..BASE_SHARES }
+        } else if is_limited
+            || (self.is_waiting_for_root && !are_blocks_hard)
+            || self.is_tree_preferred()
+        {
+            Shares::default()
+        } else if self.bundle.centre.is_empty() {
+            let is_end_near = has_many_blocks && (is_pass_running || !are_blocks_hard);
+            if is_end_near { INDEPENDENT_SHARES } else { BASE_SHARES }
+        } else if are_blocks_hard && self.is_root_early(now) {
+            EARLY_ROOT_SHARES
+        } else if !self.has_raised_bound
+            && is_pass_running
+            && !self.bounding.is_sampling()
+            && self.is_root_early(now)
+        {
+            FIRST_PASS_SHARES
+        } else if is_pass_running {
+            PASS_SHARES
+        } else {
+            BASE_SHARES
+        }
+    }
+
+    fn broadcast_message(&self, message: &Message) {
+        for recipient in [Recipient::Others, Recipient::Combiner] {
+            send_message(&self.job, recipient, message);
+        }
+    }
+
+    pub(super) fn poll_processes(&mut self, now: Instant) {
+        let shares = self.choose_shares(now);
+        let has_changed = self.shares.replace(shares) != Some(shares);
+        let structure_hash =
+            self.budget.is_promising().then_some(self.bundle.structure.structure_hash);
+        if has_changed || (structure_hash.is_some() && now >= self.next_poll_at) {
+            self.next_poll_at = now + POLL_INTERVAL;
+            self.broadcast_message(&Message::Poll { structure_hash, shares });
+        }
+        if has_changed && structure_hash.is_none() {
+            self.broadcast_message(&Message::GapBlocks(Vec::new()));
+        } else if now >= self.next_gap_sample_at
+            && self.has_raised_bound
+            && self.budget.is_promising()
+            && self.estimates.result_fraction == 1.0
+            && let Some(blocks) =
+                self.improvement.sample_gap_blocks(&self.bundle, &self.bounding.evaluation.proofs)
+        {
+            self.next_gap_sample_at = now + GAP_SAMPLE_INTERVAL;
+            self.broadcast_message(&Message::GapBlocks(blocks));
         }
     }
 
     pub(super) fn assign_tasks(&mut self, now: Instant) {
         let (own_index, structure_hash) =
             (self.job.get_assignment().process_index, self.bundle.structure.structure_hash);
-        if self.budget.is_promising() && now >= self.next_poll_at {
-            self.next_poll_at = now + POLL_INTERVAL;
-            send_message(&self.job, Recipient::Others, &Message::Poll { structure_hash });
-        }
         let mut task_limit = self.budget.get_task_limit(self.get_thread_count());
-        if self.are_blocks_hard() {
-            // Hard blocks need the cuts and the solutions of other kinds of tasks, and their trees gain
-            // most in the first pass. A third of the tasks is queued.
-            let divisor = if self.estimates.result_fraction < 1.0 { 1 } else { 2 };
-            task_limit = task_limit.min(self.get_thread_count().div_ceil(divisor));
-        }
-        if self.job.get_assignment().has_tree
-            && !self.bundle.centre.is_empty()
-            && !is_large(&self.bundle.structure.problem)
-        {
-            // The tree of a small problem can end the job, which linked blocks rarely do.
+        if self.is_tree_preferred() {
             task_limit = task_limit.min(self.get_thread_count().div_ceil(3));
         }
-        let (mut counts, mut task_count) =
-            (EnumMap::default(), self.dispatcher.iter_purposes().count());
+        let (mut counts, mut slots) = (EnumMap::default(), self.dispatcher.list_slots());
         self.dispatcher.iter_purposes().for_each(|purpose| counts[purpose.get_kind()] += 1.0);
-        for (process_index, capacity) in self.dispatcher.list_capacities() {
-            let is_local = process_index == own_index;
-            let mut tasks = Vec::new();
-            while tasks.len() < capacity
-                && task_count < task_limit
-                && (is_local || self.budget.is_promising())
-                && let Some((purpose, request, seconds)) =
-                    self.select_request(&mut counts, is_local)
-            {
-                self.sequence_number = self.sequence_number.wrapping_add(1);
-                let (sequence_number, time_limit_seconds) =
-                    (self.sequence_number, seconds.max(MIN_TIME_LIMIT_SECONDS));
-                let task = encode_value(&Task {
-                    structure_hash,
-                    sequence_number,
-                    time_limit_seconds,
-                    request,
-                });
-                self.dispatcher.add_lease(
-                    ContentHash::from_bytes(&task),
-                    purpose,
-                    process_index,
-                    time_limit_seconds,
-                    now,
-                );
-                tasks.push(task);
-                task_count += 1;
-            }
-            if !tasks.is_empty() {
-                send_message(&self.job, Recipient::Process(process_index), &Message::Assign(tasks));
-            }
+        slots.retain(|slot| slot.process_index == own_index || self.budget.is_promising());
+        slots.truncate(task_limit.saturating_sub(self.dispatcher.iter_purposes().count()));
+        let mut tasks = BTreeMap::<_, Vec<_>>::new();
+        for Slot { process_index, .. } in slots {
+            let Some((purpose, request, seconds)) =
+                self.select_request(&mut counts, process_index == own_index)
+            else {
+                break;
+            };
+            self.sequence_number = self.sequence_number.wrapping_add(1);
+            let (sequence_number, time_limit_seconds) =
+                (self.sequence_number, seconds.max(MIN_TIME_LIMIT_SECONDS));
+            let task = encode_value(&Task {
+                structure_hash,
+                sequence_number,
+                time_limit_seconds,
+                request,
+            });
+            let task_id = ContentHash::from_bytes(&task);
+            self.dispatcher.add_lease(task_id, purpose, process_index, time_limit_seconds, now);
+            tasks.entry(process_index).or_default().push(task);
+        }
+        for (process_index, tasks) in tasks {
+            send_message(&self.job, Recipient::Process(process_index), &Message::Assign(tasks));
         }
     }
 
@@ -176,17 +232,17 @@ impl Combiner {
         counts: &mut EnumMap<Kind, f64>,
         is_local: bool,
     ) -> Option<(Purpose, Request, f64)> {
-        let open_fraction = match self.estimates.result_fraction {
-            1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 1.0),
-            _ => 1.0,
+        let proof_weight = match self.estimates.result_fraction {
+            1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 0.5),
+            _ => PASS_WEIGHT,
         };
         let is_stagnant = self.improvement.is_stagnant();
-        let dual_gap = self.estimates.open_gap + self.forecast_multiplier_gain();
+        let dual_gap = 0.5 * self.estimates.open_gap + self.forecast_multiplier_gain();
         let is_primal_gap_dominant = !is_stagnant && dual_gap < 0.6 * self.get_gap();
         let compute_load = |(kind, count): (Kind, &f64)| {
             let weight = match kind {
                 Kind::Pricing => 1.0,
-                Kind::Proof => open_fraction,
+                Kind::Proof => proof_weight,
                 Kind::Group if is_primal_gap_dominant => 1.5,
                 Kind::Master if is_primal_gap_dominant => 0.5,
                 Kind::Group | Kind::Master => SOLUTION_WEIGHT,
@@ -211,32 +267,46 @@ impl Combiner {
     fn create_request(&mut self, kind: Kind, is_local: bool) -> Option<(Purpose, Request, f64)> {
         match kind {
             Kind::Proof => self.create_proof_request(),
-            _ if self.bundle.centre.is_empty() || !self.is_pricing_useful() => None,
+            _ if self.bundle.centre.is_empty() => None,
+            Kind::Pricing if !self.is_pricing_useful() || self.estimates.result_fraction < 1.0 => {
+                None
+            }
             Kind::Pricing => {
                 let (block, request, seconds) = self.pricing.create_request(&self.bundle)?;
                 let round_count = self.pricing.state.round_count;
                 Some((Purpose::Pricing { block, round_count }, Request::Search(request), seconds))
             }
-            _ if !self.budget.is_promising() => None,
+            _ if !self.budget.is_promising()
+                || !(self.has_raised_bound || self.is_pricing_useful()) =>
+            {
+                None
+            }
             Kind::Group => {
-                let (target, request, seconds) = self.improvement.create_search(&self.bundle)?;
+                let (target, request, seconds) = self
+                    .improvement
+                    .create_search(&self.bundle, &self.bounding.evaluation.proofs)?;
                 Some((Purpose::Group(target), Request::Search(request), seconds))
             }
             Kind::Master => {
                 // A master over all blocks is too large a message.
                 let is_partial = !is_local || !self.sequence_number.is_multiple_of(4);
-                let (target, request, seconds) =
-                    self.improvement.create_master(&self.bundle, is_partial)?;
+                let (target, request, seconds) = self.improvement.create_master(
+                    &self.bundle,
+                    &self.bounding.evaluation.proofs,
+                    is_partial,
+                )?;
                 Some((Purpose::Master(target), Request::Master(request), seconds))
             }
         }
     }
 
     fn create_proof_request(&mut self) -> Option<(Purpose, Request, f64)> {
-        let target = self.bounding.select_target(&self.estimates)?;
+        let block = self.bounding.select_block(&self.estimates)?;
         let magnitude = self.get_job_bound().max(self.bounding.best_bound).abs();
-        let (request, seconds) =
-            self.bounding.evaluation.create_request(&self.bundle, target, magnitude);
+        let thread_count =
+            self.get_thread_count().div_ceil(if self.bundle.centre.is_empty() { 1 } else { 3 });
+        let (target, request, seconds) =
+            self.bounding.evaluation.create_request(&self.bundle, block, magnitude, thread_count);
         Some((Purpose::Proof(target), Request::Proof(request), seconds))
     }
 }

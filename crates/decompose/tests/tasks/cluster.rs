@@ -13,8 +13,8 @@ use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, Limits, Simplex};
 use shunter_search::run_with_task_context;
 use shunter_task::{
-    Assignment, Job, JobEvent, Message, PublishedState, Recipient, RootRelaxation, Solution,
-    SubMip, SubMipResult, Submission, TaskContext, TaskKind, TaskSource,
+    Assignment, ByKind, Job, JobEvent, Message, PublishedState, Recipient, RootRelaxation,
+    Solution, SubMip, SubMipResult, Submission, TaskContext, TaskKind, TaskSource,
 };
 
 const KIND: TaskKind = TaskKind::Decompose;
@@ -86,6 +86,7 @@ pub struct Cluster {
     pub state: Option<PublishedState>,
     /// For each of loss, duplication, delay and misdelivery of a message.
     pub fault_probability: f64,
+    pub is_audited: bool,
     /// The bound that the jobs have from other tasks.
     pub root_bound: f64,
     /// What the assignments state. The default makes even the smallest share sufficient.
@@ -115,6 +116,7 @@ impl Cluster {
             state: None,
             thread_count: 1000,
             fault_probability: 0.0,
+            is_audited: false,
             root_bound: f64::NEG_INFINITY,
             partition,
             relaxation: RootRelaxation {
@@ -167,6 +169,10 @@ impl Cluster {
         }
     }
 
+    fn get_committed_bound(&self) -> f64 {
+        self.state.as_ref().map_or(f64::NEG_INFINITY, |state| state.bound)
+    }
+
     pub fn get_demand(&self) -> usize {
         self.processes.iter().map(|process| process.source.get_demand()).sum()
     }
@@ -191,10 +197,15 @@ impl Cluster {
         for index in 0..self.processes.len() {
             let Process { job, source, .. } = &self.processes[index];
             job.set_bound(self.root_bound.max(self.findings.bound.get()));
+            if self.is_audited {
+                job.set_audited_bounds(ByKind::from_fn(|_| self.get_committed_bound()));
+            }
             self.findings.incumbent.iter().for_each(|known| job.set_incumbent(known.clone()));
             if source.get_demand() > 0 {
                 source.run_task(&mut self.findings);
             }
+            let is_proven = self.findings.bound.get() <= self.get_committed_bound();
+            assert!(is_proven || !self.is_audited, "a bound precedes its certificate");
             while let Ok(event) = self.processes[index].events.try_recv() {
                 self.handle_event(index, event);
             }

@@ -3,20 +3,22 @@
 mod cluster;
 mod models;
 
+use std::collections::BTreeSet;
+
 use cluster::Cluster;
 use models::{Shape, generate_block_model};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_decompose::{Partition, detect_partition};
+use shunter_decompose::{Partition, detect_partition, read_certificate};
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
 use shunter_model::{Array, Problem, ProblemBuilder, SparseVector};
 use shunter_presolve::{Mode, Options, PresolveOutcome, presolve_with_blocks};
 use shunter_relax::{Limits, Simplex};
-use shunter_search::{SolveOptions, SolveStatus, solve};
+use shunter_search::{SolveOptions, SolveStatus, presolve_proof, solve};
 use shunter_task::{RootRelaxation, TaskContext};
-use shunter_tree::{CutoffRule, get_optimality_tolerance};
+use shunter_tree::{CutoffRule, Refinement, get_optimality_tolerance};
 
 const LINKED: Shape = Shape {
     block_count: 6,
@@ -133,6 +135,36 @@ fn interrupted_block_trees_are_split_and_completed_despite_faults() {
         cluster.findings.resumed_count
     });
     assert!(resumed_count > 0, "no tree was continued");
+}
+
+#[test]
+fn state_of_an_audited_job_proves_each_bound_with_a_complete_block_tree() {
+    let tree_count = run_seeds(4, |seed| {
+        let shape =
+            Shape { block_count: 1, block_row_count: 80, block_column_count: 44, ..UNLINKED };
+        let (problem, partition) = generate_block_model(shape, seed);
+        let mut cluster = Cluster::new(&problem, partition, 2, seed);
+        (cluster.is_audited, cluster.findings.work_rate) = (true, 50_000.0);
+        cluster.run_until(|cluster| cluster.findings.bound.get().is_finite());
+        cluster.restart_processes(2);
+        cluster.run_until(is_proven_optimal);
+        let payload = cluster.state.unwrap().payload;
+        let certificate = read_certificate(&payload, &problem, presolve_proof).unwrap();
+        assert_eq!(certificate.bound, cluster.findings.bound.get());
+        let Some(tree) = &certificate.blocks[0].tree else { return 0 };
+        let mut open_ids = BTreeSet::from([tree.root_id]);
+        for Refinement { leaf_id, subtree, .. } in &tree.refinements {
+            assert!(open_ids.remove(leaf_id), "leaf {leaf_id} is refined but not open");
+            open_ids.extend(subtree.list_open_leaves(*leaf_id).iter().map(|leaf| leaf.0));
+        }
+        assert_eq!(
+            open_ids,
+            tree.open_leaves.iter().map(|leaf| leaf.0).collect(),
+            "a block leaf is lost"
+        );
+        1
+    });
+    assert!(tree_count > 0, "no certificate has a tree");
 }
 
 #[test]

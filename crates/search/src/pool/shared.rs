@@ -29,6 +29,7 @@ use crate::{
     heuristics::NeighbourhoodSizes,
     learning::ConflictLog,
     polish::Polisher,
+    proof_roots::ProofRoots,
     pseudocosts::Pseudocosts,
     undercut::{has_strict_inequalities, iterate_rounded_numbers, remove_tolerance_gain},
 };
@@ -212,6 +213,7 @@ pub(crate) struct Shared {
     pub pseudocosts: Arc<Pseudocosts>,
     pub conflicts: ConflictLog,
     pub neighbourhood_sizes: NeighbourhoodSizes,
+    pub proof_roots: ProofRoots,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
     pub reservation_changed: Condvar,
@@ -294,6 +296,7 @@ impl Shared {
             seed: config.seed,
             thread_count: config.thread_count,
             neighbourhood_sizes: NeighbourhoodSizes::default(),
+            proof_roots: ProofRoots::default(),
             signals: Arc::new(signals),
             wakeup: Condvar::new(),
             reservation_changed: Condvar::new(),

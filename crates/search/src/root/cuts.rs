@@ -36,6 +36,7 @@ pub(super) fn separate_cuts(
     }
     let mut options = RootLoopOptions {
         round_limit: context.shared.settings.cut_round_limit,
+        window_round_limit: context.shared.settings.window_round_limit,
         objective_limit: context.get_threshold().next_up(),
         // After a restart, the tree waits for the smaller problem.
         is_concurrent: context.shared.thread_count >= super::race::MIN_THREAD_COUNT

@@ -1,0 +1,67 @@
+//! Continues a stalled simplex loop with the separators that need no basis.
+
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::Problem;
+use shunter_relax::Simplex;
+
+use crate::{ApproximateSolution, Cut, SeparationMethod, Separator, approximate::SELECTION};
+
+/// Each slow round adds one method to the first ones. The rounds end when none is left.
+const METHODS: [SeparationMethod; 6] = [
+    SeparationMethod::Rows,
+    SeparationMethod::ZeroHalf,
+    SeparationMethod::Elimination,
+    SeparationMethod::Splits { row_count: 24 },
+    SeparationMethod::Splits { row_count: 64 },
+    SeparationMethod::LocalHulls { is_choice_only: true, row_count: 20 },
+];
+const FIRST_METHOD_COUNT: usize = 4;
+/// A round is slow if it gains less than this share of what all these rounds have gained.
+const SLOW_GAIN_SHARE: f64 = 0.02;
+const SLACK_TOLERANCE: f64 = 0.01;
+
+pub(crate) struct WindowRounds {
+    method_count: usize,
+    /// The LP objective before each round.
+    objectives: Vec<f64>,
+    random: Xoshiro256PlusPlus,
+}
+
+impl WindowRounds {
+    pub fn new(seed: u64) -> Self {
+        let random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self { method_count: FIRST_METHOD_COUNT, objectives: Vec::new(), random }
+    }
+
+    /// Returns the cuts of the next round, or none once the rounds have stalled.
+    pub fn choose_cuts(
+        &mut self,
+        separator: &mut Separator,
+        simplex: &mut Simplex,
+        should_stop: &dyn Fn() -> bool,
+    ) -> Vec<Cut> {
+        let objective = simplex.get_objective_value();
+        if let Some((first, previous)) = self.objectives.first().zip(self.objectives.last()) {
+            let required_gain = SLOW_GAIN_SHARE * (objective - first) + 1e-9 * objective.abs();
+            self.method_count += usize::from(objective - previous <= required_gain);
+        }
+        self.objectives.push(objective);
+        let Some(methods) = METHODS.get(..self.method_count) else { return Vec::new() };
+        let (duals, lp) = (simplex.get_row_duals().to_vec(), simplex.get_problem());
+        let compute_reduced_cost = |column: usize| {
+            let prices = lp.get_column(column).iter().map(|(row, value)| value * duals[row]);
+            lp.objective[column] - prices.sum::<f64>()
+        };
+        let objective = (0..lp.column_count()).map(compute_reduced_cost).collect();
+        let solution = ApproximateSolution {
+            problem: &Problem { objective, ..lp.clone() },
+            values: simplex.get_column_values(),
+            tolerance: SLACK_TOLERANCE,
+        };
+        let separate_cuts =
+            |&method| separator.separate_solution(&solution, method, &mut self.random, should_stop);
+        let cuts = methods.iter().flat_map(separate_cuts).collect();
+        separator.select_cuts(cuts, &separator.create_point(lp, simplex), SELECTION)
+    }
+}
