@@ -259,8 +259,13 @@ impl MarkowitzKernel {
 }
 
 fn remove_from_pattern(pattern: &mut Vec<u32>, column: usize) {
-    let position = pattern.iter().position(|&other| other as usize == column);
-    pattern.swap_remove(position.expect("the row pattern mirrors the columns"));
+    // Without an early exit, the test of a chunk is vectorized.
+    let lacks_column = |chunk: &&[u32; 16]| {
+        chunk.iter().fold(true, |lacks, &other| lacks & (other != column as u32))
+    };
+    let start = 16 * pattern.as_chunks().0.iter().take_while(lacks_column).count();
+    let offset = pattern[start..].iter().position(|&other| other as usize == column);
+    pattern.swap_remove(start + offset.expect("the row pattern mirrors the columns"));
 }
 
 fn find_entry(entries: &[Entry], row: usize) -> usize {

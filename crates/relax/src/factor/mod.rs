@@ -13,7 +13,7 @@ mod vector_list;
 use std::sync::{Arc, OnceLock};
 
 use self::elimination::{Elimination, Factors};
-use self::sweep::Sweep;
+use self::sweep::{MARK_GROUP_SIZE, Sweep};
 pub use self::vector_list::VectorList;
 use crate::kernels::vectorized;
 use crate::work_vector::WorkVector;
@@ -176,6 +176,24 @@ vectorized! {
 }
 
 vectorized! {
+    fn solve_dense_column(solver: &mut BasisSolver, right_side: &[f64], result: &mut [f64]) {
+        let factorization = &solver.factorization;
+        let mut sweep = Sweep::<1>::new(&mut solver.values, &mut solver.marks, 0);
+        for (value, &row) in sweep.values.iter_mut().zip(&factorization.triangles.factors.pivot_rows) {
+            *value = [right_side[row as usize]];
+        }
+        factorization.solve_lower(&mut sweep, &[]);
+        factorization.solve_upper(&mut sweep, &factorization.triangles.upper_columns);
+        result.copy_from_slice(sweep.values[..result.len()].as_flattened());
+        // A later update of one position overwrites the 0 of its retired pivot.
+        for (update, &[value]) in factorization.updates.iter().zip(&sweep.values[result.len()..]) {
+            result[update.position as usize] = value;
+        }
+        sweep.clear(factorization.inverse_pivots.len());
+    }
+}
+
+vectorized! {
     /// An FTRAN whose result is correct only at the nonzeros of `pattern`.
     fn solve_column_at(solver: &mut BasisSolver, vector: &mut WorkVector, pattern: &WorkVector, nonzero_limit: usize) {
         let (factorization, triangles) = (&solver.factorization, &*solver.factorization.triangles);
@@ -200,8 +218,8 @@ vectorized! {
 vectorized! {
     fn solve_row(solver: &mut BasisSolver, vector: &mut WorkVector) {
         let mut sweep = Sweep::<1>::new(&mut solver.values, &mut solver.marks, 0);
-        for (position, value) in vector.iter() {
-            sweep.set(solver.factorization.position_to_pivot[position] as usize, [value]);
+        for (&pivot, &value) in solver.factorization.position_to_pivot.iter().zip(&vector.values) {
+            sweep.values[pivot as usize] = [value];
         }
         solver.factorization.solve_upper_transposed(&mut sweep, 0);
         solver.factorization.solve_lower_transposed(&mut sweep, vector);
@@ -251,7 +269,7 @@ impl BasisSolver {
         let pivot_count = dimension + get_update_limit(dimension);
         Self {
             values: vec![0.0; LANE_LIMIT * pivot_count],
-            marks: vec![0; pivot_count.div_ceil(64)],
+            marks: vec![0; pivot_count.div_ceil(64).next_multiple_of(MARK_GROUP_SIZE)],
             spike: WorkVector::new(pivot_count),
             row_eta: WorkVector::new(pivot_count),
             ..Self::default()
@@ -331,6 +349,11 @@ impl BasisSolver {
         solve_columns::<1>(self, &mut [vector], 1, 0, false);
     }
 
+    /// Solves `B result = right_side`, without lists of nonzeros.
+    pub fn solve_dense_column(&mut self, right_side: &[f64], result: &mut [f64]) {
+        solve_dense_column(self, right_side, result);
+    }
+
     /// Returns the `nonzero_limit` of a sweep whose recent results had the mean `density`.
     fn get_nonzero_limit(&self, density: f64) -> usize {
         let share =
@@ -338,7 +361,7 @@ impl BasisSolver {
         (share * self.factorization.position_to_pivot.len() as f64) as usize
     }
 
-    /// As [`Self::solve_column`], for the column that enters the basis next.
+    /// Solves `B x = column` in place, for the column that enters the basis next.
     pub fn solve_entering_column(&mut self, column: &mut WorkVector) {
         solve_columns::<1>(
             self,
@@ -382,7 +405,7 @@ impl BasisSolver {
         }
     }
 
-    /// Solves `B^T y = vector` in place (BTRAN).
+    /// Solves `B^T y = vector` in place (BTRAN). The input needs no list of nonzeros.
     pub fn solve_row(&mut self, vector: &mut WorkVector) {
         solve_row(self, vector);
     }

@@ -11,6 +11,9 @@ use super::elimination::Factors;
 use super::vector_list::{Entry, VectorList};
 use crate::work_vector::{DROP_TOLERANCE, WorkVector};
 
+/// Empty words of the bitmap are skipped within groups of this many. Its length is a multiple.
+pub const MARK_GROUP_SIZE: usize = 16;
+
 const DRAIN_BLOCK_SIZE: usize = 1024;
 
 /// Interleaved right-hand sides.
@@ -20,6 +23,22 @@ pub struct Sweep<'a, const N: usize> {
     marks: &'a mut [u64],
     /// The sweep turns dense when one factor has had more nonzeros. 0 once it is dense.
     nonzero_limit: usize,
+}
+
+/// Returns how many consecutive words of `group` after word `index` are 0.
+#[inline(always)]
+fn count_empty_words<const IS_ASCENDING: bool>(
+    group: &[u64; MARK_GROUP_SIZE],
+    index: usize,
+) -> usize {
+    let mut mask = 0u32;
+    for (bit, &word) in group.iter().enumerate() {
+        mask |= u32::from(word != 0) << bit;
+    }
+    match IS_ASCENDING {
+        true => ((mask | 1 << MARK_GROUP_SIZE) >> (index + 1)).trailing_zeros() as usize,
+        false => index - ((mask & ((1 << index) - 1)) << 1 | 1).ilog2() as usize,
+    }
 }
 
 #[inline(always)]
@@ -140,9 +159,13 @@ impl<'a, const N: usize> Sweep<'a, N> {
         mut visit: impl FnMut(&mut Self, usize),
     ) -> Option<Range<usize>> {
         let (word_count, mut count) = (end.div_ceil(64), 0);
-        for step in 0..word_count {
+        let mut step = 0;
+        while step < word_count {
             let word = if IS_ASCENDING { step } else { word_count - 1 - step };
+            step += 1;
             if self.marks[word] == 0 {
+                let group = &self.marks.as_chunks::<MARK_GROUP_SIZE>().0[word / MARK_GROUP_SIZE];
+                step += count_empty_words::<IS_ASCENDING>(group, word % MARK_GROUP_SIZE);
                 continue;
             } else if count > count_limit {
                 return Some(if IS_ASCENDING { word * 64..end } else { 0..word * 64 + 64 });

@@ -17,6 +17,11 @@ const DEGENERATE_PIVOT_LIMIT: usize = 8;
 /// Perturbed costs are perturbed again after this many consecutive degenerate pivots.
 const STALL_LIMIT: usize = 500;
 
+/// This many consecutive rejected rows show that the weights are unknown. They are then estimated,
+/// unless the rows of the inverse are below this density.
+const REJECTION_RUN_LIMIT: usize = 30;
+const HYPERSPARSE_DENSITY: f64 = 0.01;
+
 /// A basic reduced cost above this calls for a fresh factorization.
 const DUAL_RESIDUAL_LIMIT: f64 = 1e-9;
 
@@ -256,6 +261,11 @@ impl Simplex {
                 }
                 DualOutcome::Rejected => {
                     rejection_count += 1;
+                    if rejection_count == REJECTION_RUN_LIMIT
+                        && self.solver.get_row_density() > HYPERSPARSE_DENSITY
+                    {
+                        self.estimate_weights();
+                    }
                     self.cycle_count += self.estimate_pivot_cycles() / 5;
                 }
                 DualOutcome::PrimalFeasible => return LpStatus::Optimal,

@@ -11,6 +11,10 @@ pub(super) const SMALL_PIVOT: f64 = 1e-6;
 /// A selected row is rejected if its updated weight is below this fraction of the exact one.
 const MIN_WEIGHT_RATIO: f64 = 0.7;
 
+const PROJECTION_COUNT: u32 = 16;
+/// An estimated weight stays low, so that the selection of its row makes it exact.
+const ESTIMATE_SHARE: f64 = 0.5;
+
 /// A cost is perturbed by `absolute + relative * |cost|`, times a random factor.
 #[derive(Clone, Copy)]
 pub(super) struct Perturbation {
@@ -44,7 +48,7 @@ pub(super) enum DualOutcome {
 }
 
 vectorized! {
-    fn find_smallest_product(left: &[f64], right: &[f64]) -> f64 {
+    pub(super) fn find_smallest_product(left: &[f64], right: &[f64]) -> f64 {
         let mut smallest = [0.0; 8];
         for (left, right) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
             for lane in 0..8 {
@@ -123,6 +127,27 @@ impl Simplex {
             self.basic.refresh(position);
         }
         !is_underestimated
+    }
+
+    /// Raises the weights that are far too low to estimates from random projections of the inverse.
+    pub(super) fn estimate_weights(&mut self) {
+        let row_count = self.basic_variables.len();
+        let (mut estimates, mut projection) = (vec![0.0; row_count], vec![0.0; row_count]);
+        for _ in 0..PROJECTION_COUNT {
+            let signs = Vec::from_iter(
+                (0..row_count).map(|_| 1.0f64.copysign(self.draw_random_factor() - 1.5)),
+            );
+            self.solver.solve_dense_column(&signs, &mut projection);
+            for (estimate, value) in estimates.iter_mut().zip(&projection) {
+                *estimate += value * value / f64::from(PROJECTION_COUNT);
+            }
+        }
+        for (weight, estimate) in self.basic.weights.iter_mut().zip(estimates) {
+            if *weight < MIN_WEIGHT_RATIO * ESTIMATE_SHARE * estimate {
+                *weight = ESTIMATE_SHARE * estimate;
+            }
+        }
+        self.basic.refresh_all();
     }
 
     pub(super) fn iterate_free_nonbasic_slots(&self) -> impl Iterator<Item = usize> + '_ {

@@ -106,6 +106,14 @@ impl Variable {
         self.tolerance + 1e-14 * bound.abs()
     }
 
+    #[inline]
+    fn get_widened_bounds(&self) -> (f64, f64) {
+        (
+            self.lower - self.get_tolerance_at(self.lower),
+            self.upper + self.get_tolerance_at(self.upper),
+        )
+    }
+
     fn get_nearest_bound(&self, value: f64) -> f64 {
         if value - self.lower <= self.upper - value { self.lower } else { self.upper }
     }

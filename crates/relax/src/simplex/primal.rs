@@ -2,7 +2,7 @@
 //! costs are restored, reoptimizes after a change of objective, and finds unbounded rays.
 
 use super::driver::Budget;
-use super::dual::SMALL_PIVOT;
+use super::dual::{SMALL_PIVOT, find_smallest_product};
 use super::{LpStatus, Simplex};
 use crate::{PlainSum, ProductSum};
 
@@ -12,6 +12,9 @@ const PIVOT_TOLERANCE: f64 = 1e-9;
 /// Each step moves the leaving variable at least this far, so the objective falls and no basis
 /// repeats. The variable may end slightly beyond its bound until the next synchronization.
 const MINIMUM_MOVE: f64 = 1e-11;
+
+/// Few slots are dual infeasible, so a vectorized test first excludes chunks of this many.
+const PRICING_CHUNK_SIZE: usize = 128;
 
 /// The relative violation of a row that an unbounded ray may have.
 const RAY_TOLERANCE: f64 = 1e-9;
@@ -42,7 +45,17 @@ impl Simplex {
     }
 
     fn select_primal_entering_slot(&self, weights: &[f64], tolerance: f64) -> Option<usize> {
-        let bounded = (0..weights.len()).map(|slot| (slot, self.get_dual_infeasibility(slot)));
+        let set = &self.working_set;
+        let chunks = set
+            .directions
+            .chunks(PRICING_CHUNK_SIZE)
+            .zip(set.reduced_costs.chunks(PRICING_CHUNK_SIZE));
+        let bounded = (chunks.enumerate())
+            .filter(|(_, (directions, costs))| {
+                find_smallest_product(directions, costs) < -tolerance
+            })
+            .flat_map(|(index, chunk)| (index * PRICING_CHUNK_SIZE..).take(chunk.0.len()))
+            .map(|slot| (slot, self.get_dual_infeasibility(slot)));
         let reduced_costs = &self.working_set.reduced_costs;
         let free = self.iterate_free_nonbasic_slots().map(|slot| (slot, reduced_costs[slot].abs()));
         let candidates =
@@ -91,7 +104,8 @@ impl Simplex {
         let leaving = self.basic_variables[position] as usize;
         let reference_weight = weights[slot] / (column_pivot * column_pivot);
         for (weight, entry) in weights.iter_mut().zip(&self.working_set.pivot_row.entries.values) {
-            *weight = weight.max(entry * entry * reference_weight);
+            let candidate = entry * entry * reference_weight;
+            *weight = if candidate > *weight { candidate } else { *weight };
         }
         weights[self.working_set.slots[leaving] as usize] = reference_weight.max(1.0);
         if reference_weight > 1e8 {

@@ -56,11 +56,24 @@ impl Simplex {
         self.approximation_cycles
     }
 
+    /// Returns the estimated cycles of all pivots and factorizations since the rows last changed.
+    pub fn get_cycle_count(&self) -> u64 {
+        self.cycle_count
+    }
+
+    /// As [`Self::solve`] without a race. Returns [`LpStatus::IterationLimit`] once
+    /// [`Self::get_cycle_count`] reaches `cycle_limit`.
+    pub fn solve_until_cycle(&mut self, cycle_limit: u64, limits: &Limits) -> LpStatus {
+        let mut budget = self.create_budget(limits);
+        budget.cycle_limit = cycle_limit;
+        self.solve_within(&budget)
+    }
+
     /// Optimizes from the current basis.
     pub fn solve(&mut self, limits: &Limits) -> LpStatus {
         let Some(mut race) = self.race.filter(|_| limits.iteration_limit > SHORT_ITERATION_LIMIT)
         else {
-            return self.solve_within(&self.create_budget(limits));
+            return self.solve_until_cycle(u64::MAX, limits);
         };
         let iteration_cycles =
             (self.scaled.problem.nonzero_count() + 3 * self.variables.len() + 5000) as u64;

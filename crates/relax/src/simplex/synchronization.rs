@@ -1,9 +1,11 @@
 //! Brings the derived data up to date with the bounds, the basis and the costs.
 
 use super::Simplex;
+use super::basic_values::BasicValues;
 use super::basis::iterate_bits;
 use super::pricing::NO_VARIABLE;
 use super::working_set::NO_SLOT;
+use crate::work_vector::DROP_TOLERANCE;
 
 /// The nonbasic sums are recomputed before their rounding error can reach about 1e-10.
 const DRIFT_LIMIT: f64 = 1e5;
@@ -196,16 +198,16 @@ impl Simplex {
                 }
             }
         }
-        self.scratch.clear();
-        for (row, &activity) in self.nonbasic_activity.iter().enumerate() {
-            self.scratch.push(row, -activity);
-        }
-        self.solver.solve_column(&mut self.scratch);
+        self.solver.solve_dense_column(&self.nonbasic_activity, &mut self.basic.values);
         let mut objective = self.nonbasic_objective;
-        for position in 0..self.basic_variables.len() {
-            let value = self.scratch.values[position];
-            objective += value * self.scaled.costs[self.basic_variables[position] as usize];
-            self.set_basic_value(position, value);
+        let BasicValues { values, lower, upper, .. } = &mut self.basic;
+        let (variables, costs) = (self.variables.as_slice(), self.scaled.costs.as_slice());
+        for ((&index, value), (lower, upper)) in
+            self.basic_variables.iter().zip(values).zip(lower.iter_mut().zip(upper))
+        {
+            *value = if value.abs() <= DROP_TOLERANCE { 0.0 } else { -*value };
+            objective += *value * costs[index as usize];
+            (*lower, *upper) = variables[index as usize].get_widened_bounds();
         }
         self.objective = objective;
         self.basic.refresh_all();
@@ -216,21 +218,18 @@ impl Simplex {
     pub(super) fn set_basic_value(&mut self, position: usize, value: f64) {
         let variable = &self.variables[self.basic_variables[position] as usize];
         self.basic.values[position] = value;
-        self.basic.lower[position] = variable.lower - variable.get_tolerance_at(variable.lower);
-        self.basic.upper[position] = variable.upper + variable.get_tolerance_at(variable.upper);
+        (self.basic.lower[position], self.basic.upper[position]) = variable.get_widened_bounds();
     }
 
     /// Leaves the scaled duals in `scratch`. Those of the true costs also go to `row_duals`.
     pub(super) fn solve_duals(&mut self, uses_true_costs: bool) {
-        self.scratch.clear();
-        for (position, &variable) in self.basic_variables.iter().enumerate() {
-            let variable = variable as usize;
-            let cost = if uses_true_costs {
-                self.scaled.costs[variable]
+        let (variables, costs) = (self.variables.as_slice(), self.scaled.costs.as_slice());
+        for (cost, &index) in self.scratch.values.iter_mut().zip(&self.basic_variables) {
+            *cost = if uses_true_costs {
+                costs[index as usize]
             } else {
-                self.variables[variable].cost
+                variables[index as usize].cost
             };
-            self.scratch.push(position, cost);
         }
         self.solver.solve_row(&mut self.scratch);
         if uses_true_costs {

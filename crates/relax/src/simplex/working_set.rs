@@ -4,9 +4,10 @@
 //! every basic variable has a slot. A column that becomes fixed keeps its slot until
 //! pricing such columns has cost as much as a rebuild.
 
-use super::pricing::{BLOCK_WIDTH, BlockedColumns, NO_VARIABLE, PivotRow};
+use std::sync::Arc;
+
+use super::pricing::{BLOCK_WIDTH, BlockedColumns, NO_VARIABLE, PivotRow, RowEntries};
 use super::scaling::ScaledProblem;
-use crate::factor::VectorList;
 use crate::kernels::{INDEX_PADDING, subtract_scaled};
 use crate::work_vector::WorkVector;
 
@@ -29,10 +30,9 @@ pub struct WorkingSet {
     first_column_slot: usize,
     columns: BlockedColumns,
     /// The first `row_wise_block_count` blocks by row, with slots as indices. Built on first use.
-    rows: VectorList,
+    rows: Arc<RowEntries>,
     row_wise_block_count: Option<usize>,
-    shape_keys: Vec<u32>,
-    transposition_input: VectorList,
+    shape_keys: Arc<[u32]>,
     /// The cycles that a rebuilt working set would have saved.
     wasted_cycles: usize,
     /// The blocks that were appended since the last rebuild.
@@ -73,7 +73,7 @@ impl WorkingSet {
     }
 
     /// Iterates over `(slot, variable)`.
-    pub fn iter(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
+    pub fn iter(&self) -> impl Iterator<Item = (usize, usize)> + Clone + '_ {
         let slots = self.variables.iter().enumerate();
         slots
             .filter(|entry| *entry.1 != NO_VARIABLE)
@@ -132,15 +132,11 @@ impl WorkingSet {
     }
 
     fn build_rows(&mut self, scaled: &ScaledProblem) -> usize {
-        let input = &mut self.transposition_input;
-        input.clear();
-        for (slot, &variable) in self.variables.iter().enumerate() {
-            if slot >= self.first_column_slot && variable != NO_VARIABLE {
-                scaled.visit_column(variable as usize, |row, value| input.push_entry(row, value));
-            }
-            input.finish_vector();
-        }
-        self.rows.assign_transpose(input, self.row_count);
+        let columns = self
+            .iter()
+            .skip(self.row_count)
+            .map(|(slot, column)| (slot, scaled.columns.get_vector(column)));
+        self.rows = Arc::new(RowEntries::from_columns(columns, self.row_count));
         *self.row_wise_block_count.insert(self.columns.get_block_count())
     }
 
@@ -150,7 +146,7 @@ impl WorkingSet {
             return self.multiply_by_column(&multipliers.values);
         }
         let block_count = self.row_wise_block_count.unwrap_or_else(|| self.build_rows(scaled));
-        let rows = multipliers.iter().map(|(row, _)| self.rows.get_vector(row).len());
+        let rows = multipliers.iter().map(|(row, _)| self.rows.get_row(row).len());
         let entry_count: usize = rows.sum();
         if 3 * entry_count / 2 + 15 * multipliers.count > self.columns.estimate_cycles() {
             return self.multiply_by_column(&multipliers.values);
