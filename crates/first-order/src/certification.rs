@@ -68,11 +68,15 @@ impl Certification {
         if self.skip_count > 0 {
             self.skip_count -= 1;
         } else if self.repair.has_distant_bound(bounds, point.0) {
+            let first_duals = std::mem::take(&mut self.duals);
             let other =
                 self.certify_repaired_duals(problem, bounds, point, !self.prefers_distant_repair);
             self.prefers_distant_repair ^= other > bound;
             self.loss_count = if other > bound { 0 } else { LOSS_LIMIT.min(self.loss_count + 1) };
             self.skip_count = (1 << (2 * self.loss_count)) - 1;
+            if other <= bound {
+                self.duals = first_duals;
+            }
             bound = bound.max(other);
         }
         self.shrink_share = match bound == CertifiedBound::TRIVIAL {

@@ -20,6 +20,7 @@ mod solver;
 mod thread_team;
 mod working_set;
 
+pub use certification::Certification;
 pub use crossover::create_crossover_source;
 pub use executor::Executor;
 pub use options::{Progress, RunOptions, RunStatus};

@@ -18,6 +18,8 @@ const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
 /// The source claims a larger share where blocks pay, and drops its demand where they do not
 /// (`journal/decomposition.md`).
 const DECOMPOSE_WEIGHT: f64 = 0.4;
+/// A tree without a simplex root is far from its end, so it has to earn its threads by its gains.
+const WINDOW_TREE_WEIGHT: f64 = 0.05;
 /// While the simplex root has had these thread-seconds in a window without a node, the improvement gets
 /// the threads that a tree would have (`journal/population.md`).
 const LONG_ROOT_SECONDS: f64 = 3.0;
@@ -57,6 +59,7 @@ pub(crate) struct GainTracker {
     gains: ByKind<f64>,
     thread_seconds: ByKind<f64>,
     node_count: f64,
+    window_node_count: f64,
     bound: Option<f64>,
     /// Whether the decomposition has the best root bound.
     is_block_bound: bool,
@@ -69,6 +72,7 @@ pub(crate) struct GainTracker {
 impl GainTracker {
     pub fn record_report(&mut self, report: &Report) {
         self.node_count += report.node_count as f64;
+        self.window_node_count += report.window_node_count as f64;
         for (kind, usage) in report.usage {
             self.thread_seconds[kind] += f64::from(usage.thread_seconds);
             self.record_gain(kind, usage.gain);
@@ -125,7 +129,9 @@ impl GainTracker {
         let window = MIN_WINDOW_SECONDS.max(WINDOW_FRACTION * (now - *started_at).as_secs_f64());
         let factor = (-(now - std::mem::replace(decayed_at, now)).as_secs_f64() / window).exp();
         let totals = self.gains.values_mut().chain(self.thread_seconds.values_mut());
-        totals.chain([&mut self.node_count]).for_each(|total| *total *= factor);
+        totals
+            .chain([&mut self.node_count, &mut self.window_node_count])
+            .for_each(|total| *total *= factor);
     }
 
     pub fn compute_weights(&self) -> ByKind<f32> {
@@ -198,6 +204,7 @@ impl GainTracker {
 
     fn get_base_weight(&self, kind: TaskKind) -> f64 {
         match kind {
+            TaskKind::Tree if self.window_node_count > 1.0 + self.node_count => WINDOW_TREE_WEIGHT,
             TaskKind::Tree => {
                 let [(low_rate, low_weight), (high_rate, high_weight)] = TREE_WEIGHTS;
                 let rate = (self.node_count + high_rate) / (self.thread_seconds[kind] + 1.0);

@@ -40,6 +40,8 @@ pub struct Report {
     /// The processor time that the process got for the `thread_seconds` of `usage`.
     pub cpu_seconds: f32,
     pub node_count: u64,
+    /// The nodes of the engine that stands in for a simplex root. `node_count` excludes them.
+    pub window_node_count: u64,
     /// The roles that the process holds, which a new leader confirms.
     pub is_combiner: ByKind<bool>,
     /// Whether its root has chosen an engine for the tree.

@@ -44,6 +44,8 @@ struct TaggedHint {
 pub(crate) struct Formulation {
     /// Whether the engine ends a task by itself when a queued node is much better.
     pub is_best_first: bool,
+    /// Whether the engine only stands in until the root has chosen one.
+    pub is_interim: bool,
     /// The solved root of the general engine.
     pub root: Option<Arc<dyn Any + Send + Sync>>,
     id: u64,
@@ -58,6 +60,7 @@ impl Formulation {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         Self {
             is_best_first: false,
+            is_interim: false,
             root: None,
             id: NEXT_ID.fetch_add(1, Relaxed),
             columns,

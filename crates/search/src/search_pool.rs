@@ -1,10 +1,6 @@
 //! The interface of one process's search: it starts the root and the task sources on a thread pool.
 
-use std::{
-    sync::{Arc, Once},
-    thread::JoinHandle,
-    time::Duration,
-};
+use std::{sync::Arc, thread::JoinHandle, time::Duration};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -27,7 +23,7 @@ const THREAD_STACK_BYTES: usize = 16 << 20;
 pub struct SearchPool {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
-    root_start: Once,
+    root_schedule: root::RootSchedule,
     root_exchange: root::RootExchange,
     reported_cpu_time: Mutex<Duration>,
 }
@@ -54,21 +50,12 @@ impl SearchPool {
         let pool = Self {
             shared,
             threads,
-            root_start: Once::new(),
+            root_schedule: Default::default(),
             root_exchange: Default::default(),
             reported_cpu_time,
         };
-        pool.start_root_if_due();
+        pool.root_schedule.start_due_jobs(&pool.shared);
         pool
-    }
-
-    fn start_root_if_due(&self) {
-        if sources::is_simplex_root_due(&self.shared) {
-            self.root_start.call_once(|| {
-                self.shared
-                    .update_state(|state| state.jobs.push_back(Box::new(root::process_root)));
-            });
-        }
     }
 
     /// Returns the work since the previous call, or `None` while the search has no use for the policy.
@@ -77,15 +64,18 @@ impl SearchPool {
         let job =
             self.shared.job.as_ref().filter(|_| sources::are_sources_due(&self.shared, &state))?;
         let (usage, node_count) = state.sources.as_mut()?.take_usage();
+        let is_interim =
+            state.formulation.as_ref().is_some_and(|formulation| formulation.is_interim);
         let cpu_time = read_process_cpu_time();
         let previous_cpu_time = std::mem::replace(&mut *self.reported_cpu_time.lock(), cpu_time);
         Some(Report {
             thread_count: self.shared.thread_count,
             usage,
             cpu_seconds: (cpu_time - previous_cpu_time).as_secs_f32(),
-            node_count,
+            node_count: if is_interim { 0 } else { node_count },
+            window_node_count: if is_interim { node_count } else { 0 },
             is_combiner: job.get_assignment().is_combiner,
-            has_tree: state.formulation.is_some(),
+            has_tree: state.has_final_formulation(),
         })
     }
 
@@ -96,7 +86,7 @@ impl SearchPool {
 
     pub fn set_assignment(&self, assignment: Assignment) {
         self.shared.job.iter().for_each(|job| job.set_assignment(assignment));
-        self.start_root_if_due();
+        self.root_schedule.start_due_jobs(&self.shared);
         self.root_exchange.schedule_step(&self.shared, assignment.job_bound);
     }
 

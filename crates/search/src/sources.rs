@@ -93,14 +93,22 @@ fn are_due(problem: &Problem, state: &State) -> bool {
     age.is_some_and(|age| is_large(problem) || (is_general && age >= SMALL_PROBLEM_DELAY))
 }
 
+/// Returns zero for a pool without sources.
+pub(crate) fn get_search_age(shared: &Shared) -> Duration {
+    shared.lock_state().sources.as_ref().map_or(Duration::ZERO, SourceTable::get_age)
+}
+
+/// Returns the job of a pool with sources, if only one of its processes tries the simplex root.
+pub(crate) fn get_unraced_job(shared: &Shared) -> Option<&Arc<Job>> {
+    shared.job.as_ref().filter(|_| {
+        shared.lock_state().sources.is_some() && is_unraced(shared.prepared.get_problem())
+    })
+}
+
 pub(crate) fn is_simplex_root_due(shared: &Shared) -> bool {
-    let Some(job) = shared.job.as_ref().filter(|_| shared.lock_state().sources.is_some()) else {
-        return true;
-    };
-    let assignment = job.get_assignment();
-    !is_unraced(shared.prepared.get_problem())
-        || assignment.is_combiner[TaskKind::Tree]
-        || assignment.has_tree
+    let assignment = get_unraced_job(shared).map(|job| job.get_assignment());
+    assignment
+        .is_none_or(|assignment| assignment.is_combiner[TaskKind::Tree] || assignment.has_tree)
 }
 
 struct LazySource {

@@ -31,6 +31,7 @@ use crate::{
     polish::Polisher,
     proof_roots::ProofRoots,
     pseudocosts::Pseudocosts,
+    root::SimplexRootState,
     undercut::{has_strict_inequalities, iterate_rounded_numbers, remove_tolerance_gain},
 };
 
@@ -66,8 +67,7 @@ pub(crate) struct State {
     pub shared_steps: Vec<Arc<dyn SharedStep>>,
     /// `None` until the root is processed. No task starts before that.
     pub formulation: Option<Arc<Formulation>>,
-    /// Whether the simplex method has solved a root LP, so that no first-order tree is needed.
-    pub has_simplex_root: bool,
+    pub simplex_root: SimplexRootState,
     pub heuristics: HeuristicSchedule,
     pub passes: PassSchedule,
     pub sources: Option<SourceTable>,
@@ -131,6 +131,10 @@ impl State {
 
     pub fn is_root_closed(&self) -> bool {
         self.frontier.get_cutoff().prunes(self.root_bound)
+    }
+
+    pub fn has_final_formulation(&self) -> bool {
+        self.formulation.as_ref().is_some_and(|formulation| !formulation.is_interim)
     }
 
     pub fn is_root_solved(&self) -> bool {
@@ -245,7 +249,7 @@ impl Shared {
             interrupted_job_count: 0,
             shared_steps: Vec::new(),
             formulation: None,
-            has_simplex_root: false,
+            simplex_root: SimplexRootState::default(),
             passes: PassSchedule::default(),
             heuristics: HeuristicSchedule::new(config.settings.heuristic_share),
             threads: (0..config.thread_count).map(create_thread).collect(),

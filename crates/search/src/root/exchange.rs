@@ -14,6 +14,7 @@ use shunter_task::{Job, Recipient, TaskKind};
 
 use super::{
     RootEnd, RootModel,
+    large::get_first_order_root,
     portable::{PortableRoot, merge_roots, separate_root},
     publish_result,
     race::LOG_TREE_SIZE,
@@ -64,6 +65,8 @@ struct ExchangeState {
     tree_objective: Option<f64>,
     restart_at: Option<Instant>,
     has_restarted: bool,
+    /// The round count of the first-order root whose cuts were last offered.
+    first_order_round_count: usize,
 }
 
 #[derive(Default)]
@@ -128,6 +131,7 @@ impl ExchangeState {
         }
         if assignment.is_combiner[TaskKind::Tree] {
             self.request_restart_if_due(shared, job, job_bound);
+            self.offer_first_order_cuts(shared, job, &root);
             if let Some(merged) = self.merge_offers(context, job, &root)? {
                 (root, has_news) = (merged, true);
             }
@@ -146,6 +150,20 @@ impl ExchangeState {
             self.schedule_separation(shared, job, &root);
         }
         Ok(())
+    }
+
+    /// Offers the cuts of the first-order root if it is ahead of `root`, each time that its rounds double.
+    fn offer_first_order_cuts(&mut self, shared: &Shared, job: &Job, root: &RootModel) {
+        let start = root.relaxation.lp.get_objective_value();
+        if let Some(other) = get_first_order_root(job)
+            && other.round_count >= 2 * self.first_order_round_count
+            && other.bound - start > MIN_ADOPTION_GAIN * estimate_gap(shared, start, 0.0)
+        {
+            self.first_order_round_count = other.round_count;
+            let offer =
+                PortableRoot::from_cuts(shared, &other.problem, other.bound, other.objective_limit);
+            self.unsent_offers.lock().push(offer);
+        }
     }
 
     /// Returns whether cut loops are due. After each fruitless generation, the pause doubles.
@@ -259,7 +277,7 @@ impl ExchangeState {
 }
 
 /// A root is sent and used only under a cutoff that a committed solution justifies.
-fn is_justified(job: &Job, root: &PortableRoot) -> bool {
+pub(super) fn is_justified(job: &Job, root: &PortableRoot) -> bool {
     root.threshold >= job.get_committed_threshold()
 }
 
@@ -281,10 +299,10 @@ fn compute_net_gain(shared: &Shared, new: &PortableRoot, old: &PortableRoot) -> 
     gain / estimate_gap(shared, old.lp_objective, gain) - growth.ln() / (1.4 * LOG_TREE_SIZE)
 }
 
-fn encode_root(root: &PortableRoot) -> Vec<u8> {
+pub(super) fn encode_root(root: &PortableRoot) -> Vec<u8> {
     postcard::to_stdvec(root).expect("plain data")
 }
 
-fn decode_root(bytes: &[u8]) -> Option<PortableRoot> {
+pub(super) fn decode_root(bytes: &[u8]) -> Option<PortableRoot> {
     postcard::from_bytes(bytes).ok()
 }

@@ -57,7 +57,7 @@ impl LocalRoot {
         match self.build_root(context, relaxation, path) {
             Ok(root) => Derivation::Stronger(root),
             Err(RootEnd::Closed) => Derivation::Closed,
-            Err(RootEnd::Abandoned) => Derivation::Rejected,
+            Err(RootEnd::Abandoned | RootEnd::Deferred(_)) => Derivation::Rejected,
         }
     }
 

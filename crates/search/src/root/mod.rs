@@ -13,13 +13,18 @@ mod dense_guard;
 mod diophantine;
 mod exchange;
 mod knapsack;
+mod large;
 mod local;
 mod model;
 mod portable;
 mod race;
 mod restart;
+mod schedule;
 mod special;
+#[cfg(test)]
+mod testing;
 mod unbounded;
+mod window;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -32,6 +37,7 @@ pub(crate) use self::{
     local::{Derivation, LocalRoot},
     model::{NodeSample, RootModel},
     restart::schedule_restart,
+    schedule::{RootSchedule, SimplexRootState},
 };
 use self::{model::RootInput, race::CutRace};
 use crate::{
@@ -41,7 +47,7 @@ use crate::{
     general, heuristics,
     pool::{Shared, ThreadContext},
     relaxation::{INTEGRALITY_TOLERANCE, Relaxation, apply_reduced_costs},
-    restriction::Restriction,
+    sources,
 };
 
 /// The estimated microseconds of one node of [`CountEngine`].
@@ -57,6 +63,8 @@ enum RootEnd {
     Closed,
     /// The pool is stopping, the problem is unbounded, or a provisional formulation was kept.
     Abandoned,
+    /// The simplex method is too slow for now.
+    Deferred(schedule::Deferral),
 }
 
 impl From<Infeasible> for RootEnd {
@@ -75,22 +83,13 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
     if diophantine::are_equalities_infeasible(problem) {
         return publish_result(shared, Err(RootEnd::Closed));
     }
-    let columns = Arc::new(Restriction::identity(problem.column_count()));
+    let input = RootInput::from_presolved(presolved, shared.settings.cut_round_limit > 0);
     let is_counting = shared.lock_state().cutoff_rule.is_counting;
     let result = if is_counting {
         let engine = CountEngine::new(problem, context.get_threshold());
-        Ok(Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone()))
+        Ok(Formulation::from_node_engine(input.columns, COUNT_NODE_WORK, move || engine.clone()))
     } else {
-        build_formulation(
-            context,
-            RootInput {
-                presolved: presolved.clone(),
-                columns,
-                cuts: None,
-                basis: None,
-                should_separate: shared.settings.cut_round_limit > 0,
-            },
-        )
+        build_formulation(context, input)
     };
     publish_result(shared, result);
 }
@@ -102,6 +101,10 @@ fn publish_result(shared: &Shared, result: Result<Formulation, RootEnd>) {
         }
         Err(RootEnd::Closed) => shared.raise_root_bound(CertifiedBound::INFEASIBLE),
         Err(RootEnd::Abandoned) => {}
+        Err(RootEnd::Deferred(reason)) => {
+            let at_age = sources::get_search_age(shared);
+            shared.lock_state().simplex_root = SimplexRootState::Deferred { at_age, reason };
+        }
     }
 }
 
@@ -147,13 +150,12 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
         let create_root = || Arc::new(RootModel::new(input, &mut relaxation.clone()));
         heuristics::register_conflict_search(shared, problem, create_root);
     }
+    if let Some(job) = sources::get_unraced_job(shared).filter(|_| input.basis.is_none()) {
+        return Ok(RootResult::Restart(
+            large::find_first_basis(context, job, input, relaxation)?.into(),
+        ));
+    }
     let status = solve_root_lp(context, &mut relaxation)?;
-    shared.update_state(|state| {
-        if !std::mem::replace(&mut state.has_simplex_root, true) && state.formulation.is_some() {
-            // The first-order tree has chosen the share so far.
-            state.heuristics.base_share = shared.settings.heuristic_share;
-        }
-    });
     let root = Arc::new(RootModel::new(input, &mut relaxation));
     if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
         return Ok(RootResult::Solved(root));

@@ -37,6 +37,12 @@ pub(crate) struct RootInput {
 }
 
 impl RootInput {
+    /// Returns the input for the first root of a job.
+    pub fn from_presolved(presolved: &Arc<Presolved>, should_separate: bool) -> Self {
+        let columns = Arc::new(Restriction::identity(presolved.problem.column_count()));
+        Self { presolved: presolved.clone(), columns, cuts: None, basis: None, should_separate }
+    }
+
     /// Presolves `problem` within `domain`, keeping each point and the meaning of each column.
     pub fn from_domain(
         problem: &Problem,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::LpStatus;
+use shunter_relax::{Basis, LpStatus};
 
 use super::{RootEnd, RootInput, RootModel, cuts::separate_cuts, solve_root_lp};
 use crate::{
@@ -41,9 +41,50 @@ pub(super) struct PortableRoot {
     /// The integer columns whose bounds are tighter than those of the job's problem.
     bounds: Vec<(usize, f64, f64)>,
     cuts: Vec<PortableCut>,
+    /// For the problem of the job with `cuts`. Only the first root of a large model has one.
+    pub basis: Option<Basis>,
+}
+
+impl PortableCut {
+    fn from_row(lp: &Problem, row: usize, get_full_column: impl Fn(usize) -> usize) -> Self {
+        let entries =
+            lp.get_row(row).iter().map(|(column, value)| (get_full_column(column), value));
+        Self { lower: lp.row_lower[row], upper: lp.row_upper[row], entries: entries.collect() }
+    }
+}
+
+fn compute_size(model: &Problem, with_cuts: &Problem) -> usize {
+    model.nonzero_count() + CUT_ENTRY_WEIGHT * (with_cuts.nonzero_count() - model.nonzero_count())
 }
 
 impl PortableRoot {
+    /// Takes the rows that `with_cuts` adds to the problem of the job.
+    pub fn from_cuts(
+        shared: &Shared,
+        with_cuts: &Problem,
+        lp_objective: f64,
+        threshold: f64,
+    ) -> Self {
+        let model = shared.prepared.get_problem();
+        let get_cut = |row| PortableCut::from_row(with_cuts, row, |column| column);
+        let cuts = (model.row_count()..with_cuts.row_count()).map(get_cut).collect();
+        Self {
+            threshold,
+            lp_objective,
+            size: compute_size(model, with_cuts),
+            bounds: Vec::new(),
+            cuts,
+            basis: None,
+        }
+    }
+
+    /// Returns `first_input` of the job with the cuts and the basis, if there is one.
+    pub fn restore_input(self, first_input: &RootInput) -> Option<RootInput> {
+        let basis = Some(self.basis?);
+        let cuts = Some(restrict_cuts(&first_input.presolved.problem, first_input, &self.cuts));
+        Some(RootInput { basis, cuts, ..first_input.clone() })
+    }
+
     pub fn from_model(shared: &Shared, RootModel { relaxation, columns, .. }: &RootModel) -> Self {
         let (problem, lp) = (shared.prepared.get_problem(), relaxation.lp.get_problem());
         let (lower, upper) = relaxation.domain.get_integer_bounds();
@@ -53,18 +94,15 @@ impl PortableRoot {
                 && (lower[column] > problem.column_lower[column]
                     || upper[column] < problem.column_upper[column])
         };
-        let get_cut = |row| {
-            let expand = |(column, value)| (columns.get_full_column(column), value);
-            let entries = lp.get_row(row).iter().map(expand).collect();
-            PortableCut { lower: lp.row_lower[row], upper: lp.row_upper[row], entries }
-        };
+        let get_cut =
+            |row| PortableCut::from_row(lp, row, |column| columns.get_full_column(column));
         let tightened = (0..problem.column_count()).filter(is_tightened);
-        let model_size = relaxation.problem.nonzero_count();
         let cut_rows = relaxation.problem.row_count()..lp.row_count();
         Self {
             threshold: shared.signals.threshold.load(),
             lp_objective: relaxation.lp.get_objective_value(),
-            size: model_size + CUT_ENTRY_WEIGHT * (lp.nonzero_count() - model_size),
+            size: compute_size(&relaxation.problem, lp),
+            basis: None,
             bounds: tightened.map(|column| (column, lower[column], upper[column])).collect(),
             cuts: cut_rows.filter(|&row| !relaxation.lp.is_row_basic(row)).map(get_cut).collect(),
         }
@@ -183,13 +221,14 @@ fn list_violated_rows(pool: &Problem, values: &[f64]) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{atomic::AtomicBool, mpsc};
-
-    use shunter_generate::Generator;
-
     use super::*;
     use crate::{
-        PoolConfig, Settings, SolveOptions, Witness, pool::run_thread, prepare, root, solve,
+        Prepared, Settings, SolveOptions, Witness,
+        root::{
+            self,
+            testing::{create_pool, generate_rail, run_job},
+        },
+        solve,
     };
 
     /// Returns the LP objectives of the first root, of its best offer and of the merged root.
@@ -210,36 +249,21 @@ mod tests {
     fn a_merged_root_keeps_the_optimum_and_is_stronger_than_each_offer() {
         let mut improved_count = 0;
         for seed in 0..4 {
-            let generator =
-                Generator::parse_arguments(&format!("rail --variables 1500 --seed {seed}"));
-            let problem = generator.unwrap().generate_model().unwrap().problem;
+            let problem = generate_rail(seed);
             let optimum = solve(&problem, &SolveOptions::default());
-            let prepared = prepare(&problem, &Default::default(), &AtomicBool::new(false));
-            let values = prepared.reduce_solution(&optimum.values.unwrap());
-            let witness = Some(Witness::new(prepared.get_problem(), values).unwrap());
-            let config = PoolConfig {
-                original: problem,
-                prepared: prepared.into(),
-                cutoff_rule: Default::default(),
-                thread_count: 1,
-                seed,
-                settings: Settings {
+            let create_settings = |prepared: &Prepared| {
+                let values = prepared.reduce_solution(&optimum.values.unwrap());
+                let witness = Some(Witness::new(prepared.get_problem(), values).unwrap());
+                Settings {
                     witness,
                     cut_round_limit: 2,
                     uses_special_engines: false,
                     ..Settings::default()
-                },
-                max_open_node_count: 0,
-                job: None,
+                }
             };
-            let (shared, (sender, results)) =
-                (Shared::new(config, Box::new(|_| {})), mpsc::channel());
-            let job =
-                move |context: &mut ThreadContext| sender.send(run_generation(context)).unwrap();
-            shared.update_state(|state| state.jobs.push_back(Box::new(job)));
-            run_thread(&shared, f64::INFINITY, &|| false);
+            let shared = create_pool(&problem, seed, create_settings, None);
             // The root of a seed may close.
-            if let Some([first, best, merged]) = results.recv().unwrap() {
+            if let Some([first, best, merged]) = run_job(&shared, run_generation) {
                 assert!(
                     best - 1e-3 <= merged && merged <= optimum.objective.unwrap(),
                     "seed {seed}"
