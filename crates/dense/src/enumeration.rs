@@ -27,6 +27,7 @@ const BIT_COUNT_RANGE: std::ops::Range<f32> = 8.0..19.0;
 const FLIP_LIMIT: usize = 128;
 
 const STATE_LIMIT: usize = 1 << 14;
+const GROUP_SIZE: usize = 8;
 
 /// A failure takes this much credit and a success earns it. A skipped attempt earns 1.
 const CREDIT_PER_ATTEMPT: i32 = 64;
@@ -306,11 +307,25 @@ impl Enumeration {
             let weights = simd.load(weights);
             minimum = simd.sub(minimum, simd.min(weights, zero));
             let (states, flipped_states) = self.states.split_at_mut(state_count);
+            let (groups, remainder) = states.as_chunks::<GROUP_SIZE>();
             let mut flipped_count = 0;
-            for state in states.iter() {
-                let flipped = simd.sub(simd.load(state), weights);
-                flipped_states[flipped_count] = simd.store(flipped);
-                flipped_count += usize::from(simd.compare_greater(minimum, flipped) == 0);
+            for group in groups {
+                flipped_count += flip_states(
+                    simd,
+                    group,
+                    weights,
+                    minimum,
+                    &mut flipped_states[flipped_count..],
+                );
+            }
+            for state in remainder.as_chunks::<1>().0 {
+                flipped_count += flip_states(
+                    simd,
+                    state,
+                    weights,
+                    minimum,
+                    &mut flipped_states[flipped_count..],
+                );
             }
             state_count += flipped_count;
         }
@@ -318,4 +333,25 @@ impl Enumeration {
         self.table.build(simd, *table_weights, self.lane_count);
         !self.table.has_fitting_subset(simd, &self.states[..state_count])
     }
+}
+
+/// Writes `state - weights` to `target` for the states that keep `minimum`, and returns their count.
+/// All loads come first, because a load waits for the earlier stores with an unknown address.
+#[inline(always)]
+fn flip_states<S: Simd, const N: usize>(
+    simd: S,
+    states: &[Block; N],
+    weights: S::Single,
+    minimum: S::Single,
+    target: &mut [Block],
+) -> usize {
+    let (target, mut flipped, mut count) = (&mut target[..N], [weights; N], 0);
+    for index in 0..N {
+        flipped[index] = simd.sub(simd.load(&states[index]), weights);
+    }
+    for state in flipped {
+        target[count] = simd.store(state);
+        count += usize::from(simd.compare_greater(minimum, state) == 0);
+    }
+    count
 }
