@@ -34,7 +34,6 @@ pub struct EmulatedBackend {
 
 pub struct EmulatedSearch {
     threads: Arc<Mutex<Threads>>,
-    settings_variant: u32,
     /// Tells the timer task that the next event is earlier than it was.
     reschedule: Arc<Notify>,
     _timer_task: AbortOnDropHandle<()>,
@@ -94,7 +93,7 @@ impl SearchBackend for EmulatedBackend {
             let task = tokio::spawn(tasks.clone().run_tasks(threads.clone()));
             (tasks, AbortOnDropHandle::new(task))
         });
-        Ok(EmulatedSearch { threads, settings_variant: 0, reschedule, _timer_task: task, tasks })
+        Ok(EmulatedSearch { threads, reschedule, _timer_task: task, tasks })
     }
 }
 
@@ -140,12 +139,16 @@ impl Search for EmulatedSearch {
     }
 
     fn set_incumbent(&self, objective: f64, _: Option<Arc<[f64]>>) {
-        self.update_threads(|threads| threads.set_objective(objective));
+        let cutoff = self.update_threads(|threads| {
+            threads.set_objective(objective);
+            threads.cutoff_rule.get_cutoff(Some(objective))
+        });
+        self.get_job().inspect(|job| job.lower_committed_threshold(cutoff.threshold));
     }
 
-    fn set_settings_variant(&mut self, variant: u32) {
-        if std::mem::replace(&mut self.settings_variant, variant) != variant {
-            self.update_threads(|threads| threads.restart_root(variant));
+    fn set_racing_variant(&self, variant: u32) {
+        if variant > 0 {
+            self.update_threads(|threads| threads.set_root_time(variant));
         }
     }
 

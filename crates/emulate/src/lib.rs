@@ -8,6 +8,7 @@
 //! - Time comes only from `tokio::time`, and randomness only from the tree's seed.
 
 mod backend;
+mod fixings;
 mod monitor;
 mod tasks;
 mod threads;

@@ -1,5 +1,5 @@
 //! Emulates the tasks of a large model: one combiner raises the root bound and publishes its state,
-//! another merges the points that all workers sample, and a third restarts the tree.
+//! another merges the points that all workers sample, and a third shares fixings and restarts the tree.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use shunter_task::Job;
 use shunter_worker::{SearchEvent, SearchSetup};
 use tokio::time::sleep;
 
-use crate::{Region, threads::Threads};
+use crate::{Region, fixings::exchange_fixings, threads::Threads};
 
 const TASK_DURATION: Duration = Duration::from_millis(200);
 /// The bound after `n` rounds is this distance, divided by `n`, below the optimum.
@@ -63,6 +63,7 @@ impl EmulatedTasks {
                 job.publish_state(TaskKind::Relax, bound, payload.into());
             }
             let point = random.random_range(0..tree.parameters.point_count);
+            exchange_fixings(job, &mut threads.lock(), point);
             let payload = point.to_le_bytes().to_vec().into();
             job.send_message(TaskKind::Improve, Recipient::Combiner, payload);
             for message in job.take_messages(TaskKind::Improve) {

@@ -9,11 +9,11 @@ use std::{
     time::Duration,
 };
 
-use shunter_tree::{Cutoff, CutoffRule, Frontier, Selection, Statistics, TaskId};
+use shunter_tree::{Cutoff, CutoffRule, Frontier, Selection, Statistics, Subtree, TaskId};
 use shunter_worker::{EventSender, SearchEvent};
 use tokio::time::Instant;
 
-use crate::{Monitor, Region, SyntheticTree, walk::Walk};
+use crate::{Monitor, Region, SyntheticTree, fixings::Fixings, walk::Walk};
 
 /// A real search thread also returns its stack at this interval.
 const TIME_SLICE: Duration = Duration::from_millis(250);
@@ -32,6 +32,7 @@ struct Slice {
 
 pub(crate) struct Threads {
     pub frontier: Frontier,
+    pub fixings: Fixings,
     pub tree: Arc<SyntheticTree>,
     pub events: EventSender,
     pub open_node_limit: usize,
@@ -43,7 +44,7 @@ pub(crate) struct Threads {
     /// No task starts before the root is solved.
     pub root_ends_at: Instant,
     monitor: Arc<Monitor>,
-    cutoff_rule: CutoffRule,
+    pub cutoff_rule: CutoffRule,
     thread_count: usize,
     speed: f64,
     objective: Option<f64>,
@@ -69,6 +70,7 @@ impl Threads {
         frontier.tighten_cutoff(setup.cutoff_rule.get_cutoff(None));
         Self {
             frontier,
+            fixings: Fixings::NONE,
             root_ends_at: now + tree.get_root_time(0).div_f64(speed),
             tree,
             events: setup.events,
@@ -91,9 +93,12 @@ impl Threads {
         }
     }
 
-    pub fn restart_root(&mut self, settings_variant: u32) {
-        self.root_ends_at =
-            self.now + self.tree.get_root_time(settings_variant).div_f64(self.speed);
+    /// Gives an unfinished root the duration of `racing_variant`, as a seed does in a real search.
+    pub fn set_root_time(&mut self, racing_variant: u32) {
+        if self.root_ends_at > self.now {
+            self.root_ends_at =
+                self.now + self.tree.get_root_time(racing_variant).div_f64(self.speed);
+        }
     }
 
     pub fn get_next_event_time(&self) -> Option<Instant> {
@@ -207,6 +212,11 @@ impl Threads {
     }
 
     fn finish_slice(&mut self, mut slice: Slice) {
+        if self.fixings.excludes_region(&self.tree, slice.region) {
+            let cutoff = self.frontier.get_cutoff();
+            self.frontier.complete_task(slice.task, Subtree::closed(0).into(), cutoff);
+            return;
+        }
         let gated_region = self.tree.get_gated_region();
         if slice.region == gated_region {
             (slice.budget, slice.is_interrupted) = (Duration::ZERO, true);

@@ -208,13 +208,9 @@ impl SyntheticTree {
         }
     }
 
-    pub fn get_root_time(&self, settings_variant: u32) -> Duration {
-        let draw = draw_uniform(self.parameters.seed, [5, settings_variant.into(), 0]);
-        self.parameters.root_time.mul_f64(if settings_variant == 0 {
-            1.0
-        } else {
-            0.3 + 1.4 * draw
-        })
+    pub fn get_root_time(&self, racing_variant: u32) -> Duration {
+        let draw = draw_uniform(self.parameters.seed, [5, racing_variant.into(), 0]);
+        self.parameters.root_time.mul_f64(if racing_variant == 0 { 1.0 } else { 0.3 + 1.4 * draw })
     }
 
     pub(crate) fn sum_slot_times(&self, start_slot: u64, end_slot: u64) -> Duration {

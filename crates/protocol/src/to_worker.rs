@@ -19,12 +19,11 @@ pub enum ToWorker {
     Presolve {
         is_minimal: bool,
     },
-    /// With `is_race`, the worker commits only the bound of the leaf, unless it closes the leaf or
-    /// receives [`Self::WinRace`]. A worker without leaves switches to `settings_variant`.
+    /// With a `racing_variant`, the worker branches by that variant and commits only the bound of the
+    /// leaf, until it closes the leaf or receives [`Self::WinRace`].
     Assign {
         leaves: LeafSet,
-        settings_variant: Option<u32>,
-        is_race: bool,
+        racing_variant: Option<u32>,
     },
     /// An assignment of a leaf that crashes workers: branch without solving, and release both sides.
     /// A leaf without an unfixed integer column is searched as usual.

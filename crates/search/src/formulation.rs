@@ -36,7 +36,8 @@ type EngineFactory = Box<dyn Fn(&mut ThreadContext) -> Box<dyn TaskEngine> + Sen
 
 /// A hint is only meaningful in the formulation that produced it.
 struct TaggedHint {
-    formulation_id: u64,
+    /// `None` for a portable hint.
+    formulation_id: Option<u64>,
     hint: Hint,
 }
 
@@ -46,6 +47,8 @@ pub(crate) struct Formulation {
     pub is_best_first: bool,
     /// Whether the engine only stands in until the root has chosen one.
     pub is_interim: bool,
+    /// Whether the hints are meaningful in every formulation that has this flag.
+    pub has_portable_hints: bool,
     /// The solved root of the general engine.
     pub root: Option<Arc<dyn Any + Send + Sync>>,
     id: u64,
@@ -61,6 +64,7 @@ impl Formulation {
         Self {
             is_best_first: false,
             is_interim: false,
+            has_portable_hints: false,
             root: None,
             id: NEXT_ID.fetch_add(1, Relaxed),
             columns,
@@ -93,6 +97,10 @@ impl Formulation {
         ((SLICE_WORK / self.poll_work) as u64).max(100)
     }
 
+    fn get_hint_tag(&self) -> Option<u64> {
+        (!self.has_portable_hints).then_some(self.id)
+    }
+
     /// Translates a task of the frontier. Fails if its region has no point of this formulation.
     pub fn import_task<'a>(
         &self,
@@ -100,7 +108,7 @@ impl Formulation {
     ) -> Result<(Vec<Decision>, Option<&'a Hint>), Infeasible> {
         let hint = (task.hint.as_ref())
             .and_then(|hint| hint.downcast_ref::<TaggedHint>())
-            .filter(|tagged| tagged.formulation_id == self.id);
+            .filter(|tagged| tagged.formulation_id == self.get_hint_tag());
         Ok((self.columns.restrict_path(&task.path)?, hint.map(|tagged| &tagged.hint)))
     }
 
@@ -109,8 +117,9 @@ impl Formulation {
         exploration.subtree.map_open_bounds(|bound| shared.margin_rule.cover_lattice_margin(bound));
         self.columns.expand_branches(exploration);
         for leaf in &mut exploration.open_leaves {
-            leaf.hint = (leaf.hint.take())
-                .map(|hint| Arc::new(TaggedHint { formulation_id: self.id, hint }) as Hint);
+            leaf.hint = (leaf.hint.take()).map(|hint| {
+                Arc::new(TaggedHint { formulation_id: self.get_hint_tag(), hint }) as Hint
+            });
         }
     }
 }

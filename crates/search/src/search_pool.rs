@@ -1,6 +1,10 @@
 //! The interface of one process's search: it starts the root and the task sources on a thread pool.
 
-use std::{sync::Arc, thread::JoinHandle, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread::JoinHandle,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -79,9 +83,9 @@ impl SearchPool {
         })
     }
 
-    /// Returns whether tasks run outside the tree.
-    pub fn has_sources(&self) -> bool {
-        sources::are_sources_due(&self.shared, &self.shared.lock_state())
+    /// Selects how the next nodes branch. Variant 0 is the default.
+    pub fn set_racing_variant(&self, variant: u32) {
+        self.shared.signals.racing_variant.store(variant as usize, Relaxed);
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {

@@ -22,8 +22,10 @@ pub struct Settings {
     pub reliability: u32,
     /// The weight of conflict activity in the branching score, relative to the objective gain.
     pub conflict_score_weight: f64,
-    /// A plunge ends this far from the best queued bound toward the cutoff.
+    /// A deep plunge ends this far from the best queued bound toward the cutoff.
     pub plunge_gap_fraction: f64,
+    /// The share of the search in deep plunges. A sub-MIP has no others.
+    pub deep_plunge_share: f64,
     /// Whether dense, knapsack and covering problems get their own engines.
     pub uses_special_engines: bool,
     /// Whether the root is solved again after its reduced costs have fixed many columns.
@@ -64,6 +66,7 @@ impl Default for Settings {
             reliability: 4,
             conflict_score_weight: 0.01,
             plunge_gap_fraction: 0.5,
+            deep_plunge_share: 0.25,
             uses_special_engines: true,
             uses_restarts: true,
             local_root_work_factor: Some(6.0),
@@ -75,24 +78,6 @@ impl Default for Settings {
             sub_mip_depth: 0,
             refuses_inexact_points: false,
             witness: None,
-        }
-    }
-}
-
-impl Settings {
-    /// Returns the settings of one participant in a race. Variant 0 is the default. All variants cut
-    /// alike: a process keeps its LP for the whole job, and a weak one would win by ending its root first.
-    pub fn for_racing_variant(variant: u32) -> Self {
-        let default = Self::default();
-        match variant % 8 {
-            0 => default,
-            1 => Self { heuristic_share: 0.25, ..default },
-            2 => Self { reliability: 4 * default.reliability, plunge_gap_fraction: 0.1, ..default },
-            3 => Self { reliability: 1, conflict_score_weight: 1.0, ..default },
-            4 => Self { local_root_work_factor: Some(2.0), conflict_score_weight: 0.0, ..default },
-            5 => Self { local_root_work_factor: None, plunge_gap_fraction: 0.9, ..default },
-            6 => Self { conflict_score_weight: 0.2, heuristic_share: 0.12, ..default },
-            _ => Self { reliability: 1, uses_conflict_search: false, ..default },
         }
     }
 }

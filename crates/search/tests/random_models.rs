@@ -17,9 +17,23 @@ fn list_seeds() -> std::ops::Range<u64> {
     0..std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |count| count.parse().unwrap())
 }
 
-/// Varies the engine, the racing settings and the thread count with the seed.
+fn create_settings(variant: u64) -> Settings {
+    let default = Settings::default();
+    match variant {
+        0 => default,
+        1 => Settings { heuristic_share: 0.25, ..default },
+        2 => Settings { reliability: 4 * default.reliability, plunge_gap_fraction: 0.1, ..default },
+        3 => Settings { reliability: 1, conflict_score_weight: 1.0, ..default },
+        4 => Settings { local_root_work_factor: Some(2.0), conflict_score_weight: 0.0, ..default },
+        5 => Settings { local_root_work_factor: None, plunge_gap_fraction: 0.9, ..default },
+        6 => Settings { conflict_score_weight: 0.2, heuristic_share: 0.12, ..default },
+        _ => Settings { reliability: 1, uses_conflict_search: false, ..default },
+    }
+}
+
+/// Varies the engine, the settings and the thread count with the seed.
 fn create_options(seed: u64) -> SolveOptions {
-    let settings = Settings::for_racing_variant((seed / 4 % 8) as u32);
+    let settings = create_settings(seed / 4 % 8);
     SolveOptions {
         seed,
         thread_count: if seed.is_multiple_of(7) { 3 } else { 1 },

@@ -12,6 +12,7 @@ use shunter_emulate::EmulatedBackend;
 use shunter_ledger::{
     Action, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger, Reply,
 };
+use shunter_policy::TaskKind;
 use shunter_transport::{Role, decode_message};
 use shunter_worker::{WorkerConfig, run_worker};
 use tokio::time::{Instant, sleep};
@@ -136,6 +137,9 @@ impl SolveWorkload {
             tracing::trace!(?command);
             context.count_event("ledger command checked");
             match command.action {
+                Action::CommitRoot(_, TaskKind::Tree, _) => {
+                    context.count_event("probed fixings proposed")
+                }
                 Action::CommitRoot(..) => context.count_event("root state proposed"),
                 Action::RaiseBound(..) => context.count_event("root bound proposed"),
                 Action::RestartTree { .. } => context.count_event("restart proposed"),
@@ -216,6 +220,9 @@ impl SolveWorkload {
             return self.submit_job(coordinator, job).await;
         };
         self.acknowledge_progress(job, Progress::from_record(&record));
+        if record.statistics.thread_seconds.racing > 0.0 {
+            self.context.count_event("status with racing time");
+        }
         if let Some(incumbent) = &record.incumbent {
             let values = coordinator.get_solution_values(incumbent).await.ok()?;
             let objective = job.instance.evaluate_solution(&values);

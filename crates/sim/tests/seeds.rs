@@ -1,12 +1,19 @@
 //! A fixed subset of the seeds, and the replay of a seed.
 
+use std::collections::BTreeSet;
+
 use clap::ValueEnum;
 use shunter_sim::{Scenario, run_simulation};
 
-fn assert_no_violation(scenario: Scenario, seed_count: u64) {
+/// Returns the names of the events that occurred.
+fn assert_no_violation(scenario: Scenario, seed_count: u64) -> BTreeSet<&'static str> {
+    let mut events = BTreeSet::new();
     for seed in 0..seed_count {
-        assert_eq!(run_simulation(scenario, seed).violation, None, "{scenario:?} seed {seed}");
+        let outcome = run_simulation(scenario, seed);
+        assert_eq!(outcome.violation, None, "{scenario:?} seed {seed}");
+        events.extend(outcome.event_counts.into_keys());
     }
+    events
 }
 
 #[test]
@@ -16,7 +23,10 @@ fn log_scenario_has_no_violation() {
 
 #[test]
 fn solve_scenario_has_no_violation() {
-    assert_no_violation(Scenario::Solve, 40);
+    let events = assert_no_violation(Scenario::Solve, 40);
+    for expected in ["status with racing time", "probed fixings proposed", "restart proposed"] {
+        assert!(events.contains(expected), "no seed has the event {expected:?}");
+    }
 }
 
 #[test]

@@ -81,8 +81,8 @@ pub trait Search: Send + 'static {
     /// Prunes with a committed solution. Its `values` may follow in a later call.
     fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>);
 
-    /// Called only while the frontier holds no leaf, so the search may start afresh.
-    fn set_settings_variant(&mut self, variant: u32);
+    /// Selects how the next nodes branch. Variant 0 is the default.
+    fn set_racing_variant(&self, variant: u32);
 
     /// The kind of engine selects one of the limits. Beyond it, the search is depth-first.
     fn set_open_node_limits(&self, depth_first_limit: usize, best_first_limit: usize);

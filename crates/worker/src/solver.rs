@@ -32,11 +32,8 @@ pub struct SolverBackend;
 pub struct SolverSearch {
     pool: SearchPool,
     config: PoolConfig,
-    model: Array<u8>,
-    settings_variant: u32,
     memory_limit_bytes: Option<u64>,
     next_memory_check_at: Cell<Instant>,
-    events: EventSender,
 }
 
 impl SearchBackend for SolverBackend {
@@ -82,15 +79,12 @@ impl SearchBackend for SolverBackend {
                 settings: Settings::default(),
                 max_open_node_count: usize::MAX,
             };
-            let pool = start_pool(config.clone(), model.clone(), setup.events.clone());
+            let pool = start_pool(config.clone(), model, setup.events);
             Ok(SolverSearch {
                 pool,
                 config,
-                model,
-                settings_variant: 0,
                 memory_limit_bytes: setup.memory_limit_bytes,
                 next_memory_check_at: Instant::now().into(),
-                events: setup.events,
             })
         })
         .await
@@ -110,14 +104,8 @@ impl Search for SolverSearch {
         self.pool.set_incumbent(objective, values);
     }
 
-    fn set_settings_variant(&mut self, variant: u32) {
-        // The settings do not matter before the tree, and a restart would lose the shared search.
-        if std::mem::replace(&mut self.settings_variant, variant) != variant
-            && !self.pool.has_sources()
-        {
-            self.config.settings = Settings::for_racing_variant(variant);
-            self.pool = start_pool(self.config.clone(), self.model.clone(), self.events.clone());
-        }
+    fn set_racing_variant(&self, variant: u32) {
+        self.pool.set_racing_variant(variant);
     }
 
     fn set_open_node_limits(&self, depth_first_limit: usize, best_first_limit: usize) {

@@ -22,9 +22,19 @@ pub struct State {
 }
 
 impl State {
-    pub fn get_basis(&self) -> &Basis {
-        &self.basis
+    pub fn get_basis(&self) -> Basis {
+        attach_weights(&self.basis, &self.basic_variables, &self.weights)
     }
+}
+
+fn attach_weights(basis: &Basis, basic_variables: &[u32], weights: &[f64]) -> Basis {
+    let mut codes = vec![0; basis.variable_count];
+    for (&variable, &weight) in basic_variables.iter().zip(weights) {
+        codes[variable as usize] = encode_weight(weight);
+    }
+    let mut weights = Vec::with_capacity(basic_variables.len());
+    basis.is_basic.iter().for_each(|variable| weights.push(codes[variable]));
+    Basis { weights: Some(weights.into()), ..basis.clone() }
 }
 
 impl Simplex {
@@ -51,13 +61,7 @@ impl Simplex {
     }
 
     pub fn get_basis(&self) -> Basis {
-        let mut codes = vec![0; self.variables.len()];
-        for (&variable, &weight) in self.basic_variables.iter().zip(&self.basic.weights) {
-            codes[variable as usize] = encode_weight(weight);
-        }
-        let mut weights = Vec::with_capacity(self.basic_variables.len());
-        self.basis.is_basic.iter().for_each(|variable| weights.push(codes[variable]));
-        Basis { weights: Some(weights.into()), ..self.basis.clone() }
+        attach_weights(&self.basis, &self.basic_variables, &self.basic.weights)
     }
 
     /// Installs `basis`. Rows that it does not cover start basic, and the next factorization repairs

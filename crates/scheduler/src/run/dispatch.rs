@@ -111,9 +111,7 @@ impl Run {
         context: &mut Context,
     ) {
         let leaves = self.record_assignment(connection, &leaves, context);
-        let settings_variant = (self.winning_settings)
-            .and_then(|(variant, switch_at)| (context.now >= switch_at).then_some(variant));
-        let message = ToWorker::Assign { leaves, settings_variant, is_race: false };
+        let message = ToWorker::Assign { leaves, racing_variant: None };
         context.outbox.send_message(connection, message);
     }
 

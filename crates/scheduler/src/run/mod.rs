@@ -52,8 +52,6 @@ pub(crate) struct Run {
     commits: CommitQueue,
     collector: Collector,
     race: Option<Race>,
-    /// The settings that won the race, and the time from which other workers switch to them.
-    winning_settings: Option<(u32, Duration)>,
     suspects: Suspects,
     /// Suspects that were taken from the pool, and wait for a worker without work.
     isolated_leaves: BTreeSet<LeafId>,
@@ -76,7 +74,6 @@ impl Run {
             commits: CommitQueue::default(),
             collector: Collector::default(),
             race: None,
-            winning_settings: None,
             suspects: Suspects::default(),
             isolated_leaves: BTreeSet::new(),
             quarantined_leaves: BTreeSet::new(),

@@ -17,14 +17,11 @@ const FORCED_RACE_DURATION: Duration = Duration::from_secs(1);
 const OVERTIME_FRACTION: f64 = 0.25;
 /// After a restart, all racers have their root. They build the top of the tree for this fraction of the
 /// time that the job has run, and the one with the highest bound keeps it.
-const RESTART_RACE_FRACTION: f64 = 0.08;
+const RESTART_RACE_FRACTION: f64 = 0.02;
 const MAX_RESTART_RACE_DURATION: Duration = Duration::from_secs(20);
-/// A worker that switches its settings repeats the root, so it does that only after this multiple
-/// of the race's duration.
-const SWITCH_DELAY_FACTOR: u32 = 10;
 
 struct Racer {
-    settings_variant: u32,
+    variant: u32,
     bound: f64,
     has_branched: bool,
 }
@@ -52,7 +49,7 @@ impl Race {
     /// Prefers the highest bound, and the default settings among equal bounds.
     fn find_winner(&self) -> Option<ConnectionId> {
         (self.racers.iter().filter(|(_, racer)| racer.has_branched))
-            .max_by_key(|(_, racer)| (OrderedFloat(racer.bound), Reverse(racer.settings_variant)))
+            .max_by_key(|(_, racer)| (OrderedFloat(racer.bound), Reverse(racer.variant)))
             .map(|(&connection, _)| connection)
     }
 }
@@ -143,14 +140,13 @@ impl Run {
 
     fn enter_racer(&mut self, connection: ConnectionId, context: &mut Context) {
         let race = self.race.as_mut().expect("a race is in progress");
-        let settings_variant = race.entry_count;
+        let variant = race.entry_count;
         race.entry_count += 1;
-        let racer = Racer { settings_variant, bound: f64::NEG_INFINITY, has_branched: false };
+        let racer = Racer { variant, bound: f64::NEG_INFINITY, has_branched: false };
         race.racers.insert(connection, racer);
         let leaves = self.record_assignment(connection, &[context.tree.root_id()], context);
         self.searchers.update_searcher(connection, |searcher| searcher.is_racing = true);
-        let message =
-            ToWorker::Assign { leaves, settings_variant: Some(settings_variant), is_race: true };
+        let message = ToWorker::Assign { leaves, racing_variant: Some(variant) };
         context.outbox.send_message(connection, message);
     }
 
@@ -160,8 +156,6 @@ impl Run {
         for (&connection, racer) in &race.racers {
             self.searchers.update_searcher(connection, |searcher| searcher.is_racing = false);
             if Some(connection) == winner {
-                let switch_at = context.now + SWITCH_DELAY_FACTOR * (context.now - race.started_at);
-                self.winning_settings = Some((racer.settings_variant, switch_at));
                 context.outbox.send_message(connection, ToWorker::WinRace);
             } else if winner.is_some() {
                 if racer.has_branched {

@@ -40,8 +40,18 @@ const FULL_PROBING_DENSITY: f64 = 0.2;
 const MIN_SHARED_WORK: f64 = 1000.0;
 /// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
 /// is then skipped, and the other scores get the factor below.
-pub(crate) const MAX_DUAL_DEGENERACY: f64 = 0.8;
+const MAX_DUAL_DEGENERACY: f64 = 0.96;
 const DEGENERATE_SECONDARY_FACTOR: f64 = 100.0;
+/// The branches above this depth shape the whole tree, so they ignore pseudocosts and look further
+/// ahead. Each node iteration earns the credit for that, so a restarted tree begins with plenty.
+const TOP_DEPTH: usize = 10;
+const TOP_LOOKAHEAD: usize = 40;
+const TOP_ITERATION_RATIO: f64 = 0.5;
+/// About the iterations of one such node.
+const MIN_TOP_CREDIT: f64 = 3000.0;
+/// The factors on the reliability, the lookahead and the conflict weight, by racing variant.
+const RACING_FACTORS: [(u32, usize, f64); 6] =
+    [(1, 1, 1.0), (4, 1, 1.0), (1, 2, 1.0), (1, 1, 20.0), (4, 2, 0.0), (1, 1, 100.0)];
 
 pub(super) struct Choice {
     pub fractional: Fractional,
@@ -57,6 +67,7 @@ pub(super) struct Brancher {
     tie_break_seed: u64,
     /// Those of the current node.
     weights: ScoreWeights,
+    is_top_node: bool,
     strong_iteration_credit: f64,
     mean_node_iteration_count: f64,
     /// The candidates for strong branching, by descending score.
@@ -78,11 +89,13 @@ impl Brancher {
             mean_node_iteration_count: 25.0,
             ranking: Vec::new(),
             weights: ScoreWeights::default(),
+            is_top_node: false,
             lockstep: GroupProber::new(),
         }
     }
 
     pub fn record_node_lp(&mut self, iteration_count: u64) {
+        self.add_top_credit(TOP_ITERATION_RATIO * iteration_count as f64);
         self.strong_iteration_credit += STRONG_ITERATION_RATIO * (iteration_count + 2) as f64;
         self.mean_node_iteration_count +=
             MEAN_WEIGHT * (iteration_count as f64 - self.mean_node_iteration_count);
@@ -94,6 +107,7 @@ impl Brancher {
         &mut self,
         relaxation: &mut Relaxation,
         state: &State,
+        depth: usize,
         fractionals: &[Fractional],
         activity: &ConflictActivity,
         context: &mut dyn SearchContext,
@@ -103,20 +117,23 @@ impl Brancher {
         let is_degenerate = relaxation.lp.get_dual_degeneracy() > MAX_DUAL_DEGENERACY;
         let get_activity =
             |fractional: &Fractional| activity.get_scores(fractional.column).iter().sum::<f64>();
+        let (reliability_factor, _, conflict_factor) = self.get_racing_factors();
         self.weights = ScoreWeights {
             mean_activity: fractionals.iter().map(get_activity).sum::<f64>()
                 / fractionals.len() as f64,
-            conflict_weight: self.shared.settings.conflict_score_weight,
+            conflict_weight: conflict_factor * self.shared.settings.conflict_score_weight,
             secondary_factor: if is_degenerate { DEGENERATE_SECONDARY_FACTOR } else { 1.0 },
         };
-        let is_probing_fully = uses_lockstep
-            && !is_degenerate
-            && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT
-            && relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY;
+        self.is_top_node = depth < TOP_DEPTH && !is_degenerate && self.can_afford_top_probing();
+        let is_probing_fully = self.is_top_node
+            || (uses_lockstep
+                && !is_degenerate
+                && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT
+                && relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY);
         let reliability =
             match (is_probing_fully, self.strong_iteration_credit > 0.0 && !is_degenerate) {
                 (true, _) => u32::MAX,
-                (false, true) => self.shared.settings.reliability,
+                (false, true) => reliability_factor * self.shared.settings.reliability,
                 (false, false) => 0,
             };
         let overall = self.history.get_overall_estimate();
@@ -147,9 +164,12 @@ impl Brancher {
                 activity,
                 context,
             );
-            if !is_probing_fully {
-                self.strong_iteration_credit -=
-                    (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
+            let iteration_count =
+                (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
+            if self.is_top_node {
+                self.add_top_credit(-iteration_count);
+            } else if !is_probing_fully {
+                self.strong_iteration_credit -= iteration_count;
             }
             if is_tightened? {
                 return Ok(None);
@@ -180,6 +200,21 @@ impl Brancher {
             * (1.0 + 1e-7 * noise as f64)
     }
 
+    fn can_afford_top_probing(&self) -> bool {
+        self.shared.settings.sub_mip_depth == 0
+            && self.shared.signals.top_probing_credit.load() > MIN_TOP_CREDIT
+    }
+
+    /// An update that races with another may be lost, which only changes a budget.
+    fn add_top_credit(&self, iteration_count: f64) {
+        let credit = &self.shared.signals.top_probing_credit;
+        credit.store(credit.load() + iteration_count);
+    }
+
+    fn get_racing_factors(&self) -> (u32, usize, f64) {
+        RACING_FACTORS[self.shared.signals.racing_variant.load(Relaxed) % RACING_FACTORS.len()]
+    }
+
     /// Returns the iteration limit of a child, and the lookahead.
     fn get_probe_limits(&self, uses_lockstep: bool) -> (u64, usize) {
         let mean = self.mean_node_iteration_count;
@@ -189,7 +224,11 @@ impl Brancher {
         } else {
             (MAX_PROBE_ITERATION_COUNT, LOOKAHEAD)
         };
-        ((2.0 * mean).clamp(10.0, max_iteration_count) as u64, lookahead)
+        let lookahead = if self.is_top_node { TOP_LOOKAHEAD } else { lookahead };
+        (
+            (2.0 * mean).clamp(10.0, max_iteration_count) as u64,
+            self.get_racing_factors().1 * lookahead,
+        )
     }
 
     /// Returns whether the probed `fractional` replaced `best`.

@@ -178,6 +178,7 @@ impl GeneralEngine {
             context.retract_node();
         }
         self.learner.publish_conflicts(context);
+        context.shared.kernels.record_search_work(self.relaxation.get_work());
         context.add_work(self.relaxation.take_work());
         exploration
     }

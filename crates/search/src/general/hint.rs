@@ -1,10 +1,12 @@
 //! What a branched node passes to a child that waits in the frontier.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use shunter_relax::Basis;
 
-use crate::{domain::BoundChange, relaxation::Fractional, restriction::Restriction};
+use crate::{
+    domain::BoundChange, relaxation::Fractional, restriction::Restriction, root::LocalRoot,
+};
 
 /// The bound changes of a node and its ancestors. Open nodes share the links that they have in
 /// common. The changes stay valid because the cutoff never rises.
@@ -38,7 +40,9 @@ pub(super) struct BranchingPoint {
 }
 
 pub(crate) struct NodeHint {
-    /// The columns of the root that the other fields refer to.
+    /// The root that the other fields refer to.
+    pub(super) root: Weak<LocalRoot>,
+    /// Maps the columns of `root` to those of the job's tree.
     pub(super) columns: Arc<Restriction>,
     pub(super) basis: Basis,
     pub(super) changes: Arc<ChangeChain>,

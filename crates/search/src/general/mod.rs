@@ -5,10 +5,13 @@ mod branching;
 mod dispatch;
 mod hint;
 mod history;
+mod kernel;
 mod lockstep;
 mod node;
+mod plunge;
 mod probing;
 mod regions;
+mod root_probing;
 mod stack;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -18,7 +21,11 @@ use shunter_relax::CertifiedBound;
 use shunter_tree::{Decision, Hint, Side};
 
 pub(crate) use self::{
-    basis_cache::BasisCache, branching::MAX_DUAL_DEGENERACY, dispatch::Dispatcher, hint::NodeHint,
+    basis_cache::BasisCache,
+    dispatch::Dispatcher,
+    hint::NodeHint,
+    kernel::KernelSchedule,
+    root_probing::{Shard, probe_root},
 };
 use self::{
     basis_cache::{NodeKey, compute_node_key},
@@ -26,6 +33,7 @@ use self::{
     dispatch::Workspace,
     hint::BranchingPoint,
     history::History,
+    plunge::PlungeLimit,
     regions::RegionTable,
     stack::NodeStack,
 };
@@ -34,7 +42,7 @@ use crate::{
     domain::Infeasible,
     formulation::{Formulation, TaskEngine},
     learning::Learner,
-    pool::{Signals, ThreadContext},
+    pool::{Shared, ThreadContext},
     relaxation::{Fractional, Relaxation},
     root::{LocalRoot, RootModel, schedule_restart},
 };
@@ -48,6 +56,7 @@ pub(crate) fn create_formulation(root: Arc<RootModel>) -> Formulation {
     };
     let mut formulation = Formulation::new(columns, poll_work, Box::new(create_engine));
     formulation.is_best_first = true;
+    formulation.has_portable_hints = true;
     formulation.root = Some(root);
     formulation
 }
@@ -67,7 +76,7 @@ impl NodeEntry {
 
 struct GeneralEngine {
     root: Arc<LocalRoot>,
-    signals: Arc<Signals>,
+    shared: Arc<Shared>,
     relaxation: Relaxation,
     brancher: Brancher,
     learner: Learner,
@@ -81,7 +90,8 @@ struct GeneralEngine {
     root_trail_length: usize,
     /// Whether the region of the task is the whole problem.
     is_root_task: bool,
-    plunge_gap_fraction: f64,
+    task_depth: usize,
+    plunge: PlungeLimit,
     has_ended_plunge: bool,
     may_restart: bool,
     is_restart_due: bool,
@@ -94,7 +104,7 @@ impl GeneralEngine {
         context: &mut ThreadContext,
     ) -> Self {
         Self {
-            signals: context.shared.signals.clone(),
+            shared: context.shared.clone(),
             brancher: Brancher::new(
                 History::new(context.shared.pseudocosts.clone(), root.model.columns.clone()),
                 context,
@@ -107,7 +117,8 @@ impl GeneralEngine {
             fractionals: Vec::new(),
             root_trail_length: 0,
             is_root_task: false,
-            plunge_gap_fraction: context.shared.settings.plunge_gap_fraction,
+            task_depth: 0,
+            plunge: PlungeLimit::new(&context.shared.settings),
             has_ended_plunge: false,
             may_restart: context.shared.settings.uses_restarts,
             is_restart_due: false,
@@ -135,11 +146,11 @@ impl GeneralEngine {
 
     /// Returns whether a queued node is so much better than the current one that the task ends.
     fn should_end_plunge(&self, threshold: f64) -> bool {
-        let queued_bound = self.signals.queued_bound.load();
+        let queued_bound = self.shared.signals.queued_bound.load();
         self.stack.get_depth() > 0
             && threshold < f64::MAX
             && self.entry.bound.get_value()
-                > queued_bound + self.plunge_gap_fraction * (threshold - queued_bound)
+                > self.plunge.compute_bound_limit(queued_bound, threshold)
     }
 
     fn check_witness(&self, result: &NodeResult, threshold: f64) {
@@ -169,11 +180,12 @@ impl GeneralEngine {
 
 impl NodeEngine for GeneralEngine {
     fn load_task(&mut self, path: &[Decision], hint: Option<&Hint>) {
-        self.task_hint = hint.cloned();
+        (self.task_hint, self.task_depth) = (hint.cloned(), path.len());
+        self.plunge.start_plunge();
         let hint = hint.and_then(|hint| hint.downcast_ref::<NodeHint>());
-        let own_hint = hint.filter(|hint| Arc::ptr_eq(&hint.columns, &self.root.columns));
+        let own_hint = hint.filter(|hint| hint.root.as_ptr() == Arc::as_ptr(&self.root));
         let changes = (own_hint.map(|hint| hint.changes.clone()))
-            .or_else(|| Some(hint?.convert_changes(&self.root.columns)));
+            .or_else(|| Some(hint?.convert_changes(&self.root.model.columns)));
         let Relaxation { domain, lp, .. } = &mut self.relaxation;
         self.is_root_task = path.is_empty() && self.learner.is_global;
         // Propagating the path gives reasons to the inherited changes, which shortens conflicts.

@@ -6,7 +6,7 @@ use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
 use shunter_tree::{Branch, Side};
 
-use super::{GeneralEngine, branching::Choice, hint::BranchingPoint};
+use super::{GeneralEngine, branching::Choice, hint::BranchingPoint, kernel::schedule_kernel};
 use crate::{
     count::bisect_range,
     domain::Infeasible,
@@ -73,7 +73,9 @@ impl GeneralEngine {
     ) -> Result<LpStatus, Infeasible> {
         let iteration_count = self.relaxation.lp.get_iteration_count();
         let status = self.relaxation.solve_lp(context);
-        self.brancher.record_node_lp(self.relaxation.lp.get_iteration_count() - iteration_count);
+        let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count;
+        self.brancher.record_node_lp(iteration_count);
+        self.plunge.record_iterations(iteration_count);
         if let Some((point, side)) = origin
             && matches!(status, LpStatus::Optimal | LpStatus::ObjectiveLimit)
         {
@@ -114,15 +116,18 @@ impl GeneralEngine {
     ) -> Result<Option<NodeResult>, Infeasible> {
         if self.stack.get_depth() == 0 {
             self.root.model.publish_node_sample(&self.relaxation);
+            schedule_kernel(&self.shared, &self.relaxation, &self.root.model.columns);
             if self.relaxation.get_iteration_work() > SLOW_ITERATION_WORK {
                 context.raise_task_bound(self.entry.bound.get_value());
             }
         }
         let objective = self.relaxation.lp.get_objective_value();
+        let depth = self.task_depth + self.stack.get_depth();
         let state = self.stack.save_lp_state(&mut self.relaxation);
         let choice = self.brancher.select_branch(
             &mut self.relaxation,
             state,
+            depth,
             &self.fractionals,
             &self.learner.activity,
             context,

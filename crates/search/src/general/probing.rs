@@ -26,6 +26,9 @@ use crate::{
 /// While it waits for another thread's result, the owner checks for a stop request this often.
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The state of a child is worth its copy after this many pivots.
+const MIN_SAVED_ITERATION_COUNT: u64 = 5;
+
 /// The result of strong branching on one child.
 #[derive(Clone)]
 pub(super) struct Child {
@@ -134,6 +137,7 @@ impl Prober {
         side: Side,
         context: &mut dyn SearchContext,
     ) -> Result<Child, Infeasible> {
+        let first_iteration = relaxation.lp.get_iteration_count();
         let status = relaxation.estimate_lp(context, self.iteration_limit);
         let gain = (relaxation.lp.get_objective_value() - self.objective).max(0.0);
         if matches!(status, LpStatus::Optimal | LpStatus::ObjectiveLimit | LpStatus::IterationLimit)
@@ -152,7 +156,13 @@ impl Prober {
             relaxation.learn_from_pruned_node(status, context.get_threshold());
             Err(Infeasible)
         } else {
-            Ok(Child { gain, bound, start: None })
+            let iteration_count = relaxation.lp.get_iteration_count() - first_iteration;
+            let start = (iteration_count >= MIN_SAVED_ITERATION_COUNT).then(|| {
+                let mut state = State::default();
+                relaxation.lp.save_state(&mut state);
+                WarmStart { state: Arc::new(state), iteration_count }
+            });
+            Ok(Child { gain, bound, start })
         }
     }
 }

@@ -108,7 +108,7 @@ impl NodeStack {
         depth: usize,
         side: Option<Side>,
         relaxation: &Relaxation,
-        root: &LocalRoot,
+        root: &Arc<LocalRoot>,
     ) -> Arc<NodeHint> {
         let linked_count = self.frames[..=depth].partition_point(|frame| frame.changes.is_some());
         for index in linked_count..=depth {
@@ -124,11 +124,12 @@ impl NodeStack {
         let Frame { basis, changes, point, child_starts, .. } = &self.frames[depth];
         let basis = side
             .and_then(|side| child_starts[side as usize].as_ref())
-            .map_or(basis, |state| state.get_basis());
+            .map_or_else(|| basis.clone(), |state| state.get_basis());
         let changes = changes.clone().expect("the frames up to `depth` are linked");
         Arc::new(NodeHint {
-            columns: root.columns.clone(),
-            basis: basis.clone(),
+            root: Arc::downgrade(root),
+            columns: root.model.columns.clone(),
+            basis,
             changes,
             point: *point,
         })

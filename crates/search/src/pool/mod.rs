@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 pub(crate) use context::ThreadContext;
 pub(crate) use schedule::Heuristic;
-pub(crate) use shared::{Activity, Shared, SharedStep, Signals, State};
+pub(crate) use shared::{Activity, Shared, SharedStep, State};
 use shunter_model::Problem;
 use shunter_task::Job;
 use shunter_tree::CutoffRule;

@@ -26,6 +26,7 @@ use crate::{
     Prepared, Settings, Witness,
     atomic_float::AtomicFloat,
     formulation::Formulation,
+    general::KernelSchedule,
     heuristics::NeighbourhoodSizes,
     learning::ConflictLog,
     polish::Polisher,
@@ -187,6 +188,10 @@ pub(crate) struct Signals {
     /// The highest objective that improves the incumbent, whatever the gap.
     pub improvement_threshold: AtomicFloat,
     pub has_sources: AtomicBool,
+    /// Not 0 only while this process races the root.
+    pub racing_variant: AtomicUsize,
+    /// The simplex iterations that strong branching at the top of a tree may still spend.
+    pub top_probing_credit: AtomicFloat,
     /// The lowest bound of a queued node, or infinity if the frontier is too full for a switch.
     pub queued_bound: AtomicFloat,
     /// The queued jobs, and the queued nodes once tasks can start.
@@ -218,6 +223,7 @@ pub(crate) struct Shared {
     pub conflicts: ConflictLog,
     pub neighbourhood_sizes: NeighbourhoodSizes,
     pub proof_roots: ProofRoots,
+    pub kernels: KernelSchedule,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
     pub reservation_changed: Condvar,
@@ -278,6 +284,8 @@ impl Shared {
             threshold: AtomicFloat::new(f64::MAX),
             improvement_threshold: AtomicFloat::new(f64::MAX),
             has_sources: AtomicBool::new(false),
+            racing_variant: AtomicUsize::new(0),
+            top_probing_credit: AtomicFloat::new(0.0),
             queued_bound: AtomicFloat::new(f64::INFINITY),
             available_work_count: AtomicUsize::new(0),
             has_shared_step: AtomicBool::new(false),
@@ -301,6 +309,7 @@ impl Shared {
             thread_count: config.thread_count,
             neighbourhood_sizes: NeighbourhoodSizes::default(),
             proof_roots: ProofRoots::default(),
+            kernels: KernelSchedule::default(),
             signals: Arc::new(signals),
             wakeup: Condvar::new(),
             reservation_changed: Condvar::new(),

@@ -1,8 +1,9 @@
 //! Strengthens the root beside the tree, gives it to all processes, and restarts a tree that was built
 //! on a much weaker one.
 //!
-//! Threads with different seeds add cuts to the root, and offer the results to the combiner of
-//! [`TaskKind::Tree`]. It merges and publishes them, which starts the next generation.
+//! Threads with different seeds add cuts to the root, others probe shards of its columns, and all offer
+//! the results to the combiner of [`TaskKind::Tree`].
+//! It merges and publishes them, which starts the next generation.
 
 use std::{
     sync::{Arc, Weak},
@@ -10,17 +11,20 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use shunter_engine::SearchContext;
 use shunter_task::{Job, Recipient, TaskKind};
 
 use super::{
     RootEnd, RootModel,
     large::get_first_order_root,
-    portable::{PortableRoot, merge_roots, separate_root},
+    portable::{PortableRoot, merge_roots, probe_shard, separate_root},
     publish_result,
     race::LOG_TREE_SIZE,
+    restart_policy::{Progress, RestartPolicy},
 };
 use crate::{
-    general, heuristics,
+    general::{self, Shard},
+    heuristics,
     pool::{Shared, ThreadContext},
 };
 
@@ -31,11 +35,9 @@ const MAX_SEPARATOR_COUNT: usize = 32;
 /// generation, and to replace the root of the tree.
 const MIN_GENERATION_GAIN: f64 = 0.005;
 const MIN_ADOPTION_GAIN: f64 = 0.03;
-/// The tree restarts if the root has closed these fractions of the gap of the tree's own root, and of
-/// what the tree has closed.
-const MIN_RESTART_GAINS: (f64, f64) = (0.15, 0.6);
-/// A tree that has closed this fraction of its gap is kept.
-const MAX_RESTART_PROGRESS: f64 = 0.8;
+/// No round of cuts starts after a loop has run for this fraction of the age of the search.
+const SEPARATION_AGE_FRACTION: f64 = 0.3;
+const MIN_SEPARATION_DURATION: Duration = Duration::from_secs(1);
 /// The time in which the other processes adopt a root.
 const ADOPTION_DELAY: Duration = Duration::from_millis(400);
 /// For this long, a single process with a small tree keeps its threads for that tree.
@@ -61,10 +63,9 @@ struct ExchangeState {
     /// The latest published root, and its version.
     published: Option<PortableRoot>,
     version: u64,
-    /// The LP objective of the weakest root that the current tree was searched with.
-    tree_objective: Option<f64>,
-    restart_at: Option<Instant>,
-    has_restarted: bool,
+    restart_policy: Option<RestartPolicy>,
+    /// When the tree last changed to a published root.
+    adopted_at: Option<Instant>,
     /// The round count of the first-order root whose cuts were last offered.
     first_order_round_count: usize,
 }
@@ -122,15 +123,13 @@ impl ExchangeState {
                 self.unsent_offers.lock().push(PortableRoot::from_model(shared, tree_root));
             }
         }
-        for offer in self.unsent_offers.lock().extract_if(.., |offer| is_justified(job, offer)) {
-            job.send_message(TaskKind::Tree, Recipient::Combiner, encode_root(&offer).into());
-        }
+        send_offers(job, &self.unsent_offers);
         let mut root = self.strongest_root.get_or_insert_with(|| tree_root.clone()).clone();
         if has_news && self.published.is_some() {
             root = merge_roots(context, &root, self.published.as_slice())?;
         }
         if assignment.is_combiner[TaskKind::Tree] {
-            self.request_restart_if_due(shared, job, job_bound);
+            self.request_restart_if_due(shared, job, tree_root, job_bound);
             self.offer_first_order_cuts(shared, job, &root);
             if let Some(merged) = self.merge_offers(context, job, &root)? {
                 (root, has_news) = (merged, true);
@@ -143,7 +142,7 @@ impl ExchangeState {
                 heuristics::register_lp_heuristics(shared, &root);
                 publish_result(shared, Ok(general::create_formulation(root.clone())));
                 self.tree_root = Arc::downgrade(&root);
-                self.restart_at = Some(Instant::now() + ADOPTION_DELAY);
+                self.adopted_at = Some(Instant::now());
             }
         }
         if self.poll_separation(Instant::now()) {
@@ -157,7 +156,8 @@ impl ExchangeState {
         let start = root.relaxation.lp.get_objective_value();
         if let Some(other) = get_first_order_root(job)
             && other.round_count >= 2 * self.first_order_round_count
-            && other.bound - start > MIN_ADOPTION_GAIN * estimate_gap(shared, start, 0.0)
+            && other.bound - start
+                > MIN_ADOPTION_GAIN * estimate_gap(shared.signals.threshold.load(), start, 0.0)
         {
             self.first_order_round_count = other.round_count;
             let offer =
@@ -166,14 +166,14 @@ impl ExchangeState {
         }
     }
 
-    /// Returns whether cut loops are due. After each fruitless generation, the pause doubles.
+    /// Returns whether cut loops are due. After each fruitless generation, the pause triples.
     fn poll_separation(&mut self, now: Instant) -> bool {
         if Arc::strong_count(&self.unsent_offers) > 1 {
             return false;
         }
         if let Some(separated_at) = self.separated_at.take() {
             self.retry_at =
-                Some(now + (now - separated_at) * 2_u32.saturating_pow(self.retry_count));
+                Some(now + (now - separated_at) * 3_u32.saturating_pow(self.retry_count));
         }
         if std::mem::take(&mut self.is_separation_due) {
             self.retry_count = 0;
@@ -190,14 +190,31 @@ impl ExchangeState {
         let assignment = job.get_assignment();
         let stride =
             THREADS_PER_SEPARATOR.max(assignment.cluster_thread_count / MAX_SEPARATOR_COUNT);
+        let age = shared
+            .lock_state()
+            .sources
+            .as_ref()
+            .map_or(Duration::ZERO, |sources| sources.get_age());
+        let deadline =
+            Instant::now() + MIN_SEPARATION_DURATION.max(age.mul_f64(SEPARATION_AGE_FRACTION));
         let thread_indices = (assignment.first_thread_index..).take(shared.thread_count);
-        for _ in thread_indices.filter(|index| index % stride == 0) {
+        // A retry has the same root, so its probes would only repeat their results.
+        let is_probing_due = assignment.process_count > 1 && self.retry_count == 0;
+        for index in thread_indices.filter(|index| index % stride <= usize::from(is_probing_due)) {
             let (root, offers) = (root.clone(), self.unsent_offers.clone());
-            let separate = move |context: &mut ThreadContext| match separate_root(context, &root) {
-                Ok(offer) => offers.lock().push(offer),
-                Err(end) => publish_result(context.shared, Err(end)),
+            let count = (assignment.cluster_thread_count - 1).div_ceil(stride);
+            let strengthen_root = move |context: &mut ThreadContext| {
+                let result = match index % stride {
+                    0 => separate_root(context, &root, deadline),
+                    _ => probe_shard(context, &root, Shard { index: index / stride, count }),
+                };
+                match result {
+                    Ok(offer) => offers.lock().push(offer),
+                    Err(end) => publish_result(context.shared, Err(end)),
+                }
+                context.shared.job.iter().for_each(|job| send_offers(job, &offers));
             };
-            shared.update_state(|state| state.jobs.push_back(Box::new(separate)));
+            shared.update_state(|state| state.jobs.push_back(Box::new(strengthen_root)));
         }
     }
 
@@ -225,13 +242,13 @@ impl ExchangeState {
         let (shared, messages) = (context.shared, job.take_messages(TaskKind::Tree));
         let offers = messages.iter().filter_map(|message| decode_root(&message.payload));
         let offers = Vec::from_iter(offers.filter(|offer| is_justified(job, offer)));
-        let Some(weakest) = offers.iter().map(|offer| offer.lp_objective).reduce(f64::min) else {
+        let Some(strongest) = offers.iter().map(|offer| offer.lp_objective).reduce(f64::max) else {
             return Ok(None);
         };
-        if !self.has_restarted {
-            self.tree_objective =
-                Some(self.tree_objective.map_or(weakest, |known| known.min(weakest)));
-        }
+        // The race for the first tree is won by the strongest of the roots that end first.
+        self.restart_policy.get_or_insert_with(|| {
+            RestartPolicy::new(strongest, context.get_threshold(), Instant::now())
+        });
         self.offers.splice(..self.offers.len().saturating_sub(MAX_SEPARATOR_COUNT), offers);
         let model = merge_roots(context, root, &self.offers)?;
         let merged = PortableRoot::from_model(shared, &model);
@@ -251,28 +268,36 @@ impl ExchangeState {
             return Ok(None);
         }
         job.publish_state(TaskKind::Tree, merged.lp_objective, encode_root(&merged).into());
+        self.adopted_at.get_or_insert_with(Instant::now);
         self.published = Some(merged);
         self.offers.clear();
         Ok(Some(model))
     }
 
-    fn request_restart_if_due(&mut self, shared: &Shared, job: &Job, job_bound: f64) {
-        let is_due = self.restart_at.take_if(|time| Instant::now() >= *time).is_some();
-        let Some((root, start)) =
-            self.published.as_ref().zip(self.tree_objective).filter(|_| is_due)
-        else {
-            return;
-        };
-        let gain = root.lp_objective - start;
-        let gap = estimate_gap(shared, start, gain);
-        if gain >= MIN_RESTART_GAINS.0 * gap
-            && job_bound - start <= gain.max(MAX_RESTART_PROGRESS * gap)
-            && gain >= MIN_RESTART_GAINS.1 * (job_bound - start)
+    fn request_restart_if_due(
+        &mut self,
+        shared: &Shared,
+        job: &Job,
+        tree_root: &RootModel,
+        job_bound: f64,
+    ) {
+        let Some(published) = &self.published else { return };
+        let root_objective =
+            published.lp_objective.min(tree_root.relaxation.lp.get_objective_value());
+        let progress =
+            Progress { root_objective, job_bound, threshold: shared.signals.threshold.load() };
+        if self.adopted_at.is_none_or(|time| time.elapsed() >= ADOPTION_DELAY)
+            && let Some(policy) = &mut self.restart_policy
+            && policy.poll_restart(progress, Instant::now())
         {
-            tracing::debug!(start, gain, job_bound, "requesting a restart of the tree");
-            (self.tree_objective, self.has_restarted) = (Some(root.lp_objective), true);
             job.request_restart();
         }
+    }
+}
+
+fn send_offers(job: &Job, offers: &Mutex<Vec<PortableRoot>>) {
+    for offer in offers.lock().extract_if(.., |offer| is_justified(job, offer)) {
+        job.send_message(TaskKind::Tree, Recipient::Combiner, encode_root(&offer).into());
     }
 }
 
@@ -282,8 +307,7 @@ pub(super) fn is_justified(job: &Job, root: &PortableRoot) -> bool {
 }
 
 /// Without an incumbent, a `gain` is taken for a third of the gap.
-fn estimate_gap(shared: &Shared, lp_objective: f64, gain: f64) -> f64 {
-    let threshold = shared.signals.threshold.load();
+pub(super) fn estimate_gap(threshold: f64, lp_objective: f64, gain: f64) -> f64 {
     let gap = if threshold < f64::MAX { threshold - lp_objective } else { 3.0 * gain.abs() };
     gap.max(1e-6 * (1.0 + lp_objective.abs()))
 }
@@ -296,7 +320,8 @@ fn compute_net_gain(shared: &Shared, new: &PortableRoot, old: &PortableRoot) -> 
     }
     let growth = (1 + new.size) as f64 / (1 + old.size) as f64;
     // A tree that has lasted this long is larger than the one that the first root assumes.
-    gain / estimate_gap(shared, old.lp_objective, gain) - growth.ln() / (1.4 * LOG_TREE_SIZE)
+    gain / estimate_gap(shared.signals.threshold.load(), old.lp_objective, gain)
+        - growth.ln() / (1.4 * LOG_TREE_SIZE)
 }
 
 pub(super) fn encode_root(root: &PortableRoot) -> Vec<u8> {

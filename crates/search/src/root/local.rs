@@ -8,12 +8,11 @@ use shunter_tree::Decision;
 
 use super::{RootEnd, RootInput, RootModel, cuts, race::LOG_TREE_SIZE};
 use crate::{
-    general::{BasisCache, MAX_DUAL_DEGENERACY},
-    pool::ThreadContext,
-    relaxation::Relaxation,
-    restriction::Restriction,
+    general::BasisCache, pool::ThreadContext, relaxation::Relaxation, restriction::Restriction,
 };
 
+/// A subtree with a larger fraction of zero reduced costs gets no root.
+const MAX_DUAL_DEGENERACY: f64 = 0.8;
 /// The estimated microseconds of presolve per nonzero.
 const PRESOLVE_NONZERO_WORK: f64 = 0.3;
 /// A smaller speedup does not repay the bases that the open nodes lose.

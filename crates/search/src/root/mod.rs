@@ -19,10 +19,12 @@ mod model;
 mod portable;
 mod race;
 mod restart;
+mod restart_policy;
 mod schedule;
 mod special;
 #[cfg(test)]
 mod testing;
+mod tree_size;
 mod unbounded;
 mod window;
 

@@ -1,6 +1,6 @@
-//! The fixings and cuts of a root in the columns of the job's tree, where all processes can use them.
+//! The fixings, cuts and pseudocosts of a root in the columns of the job's tree, where all processes can use them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use shunter_relax::{Basis, LpStatus};
 use super::{RootEnd, RootInput, RootModel, cuts::separate_cuts, solve_root_lp};
 use crate::{
     domain::BoundChange,
+    general::{Shard, probe_root},
     pool::{Shared, ThreadContext},
     relaxation::Relaxation,
 };
@@ -36,11 +37,12 @@ pub(super) struct PortableRoot {
     pub threshold: f64,
     /// Uncertified, so it only compares roots.
     pub lp_objective: f64,
-    /// The matrix entries of the LP, weighted by what they cost a node.
+    /// The matrix entries of the unfixed columns, weighted by what they cost a node.
     pub size: usize,
     /// The integer columns whose bounds are tighter than those of the job's problem.
     bounds: Vec<(usize, f64, f64)>,
     cuts: Vec<PortableCut>,
+    pseudocosts: Option<Vec<u8>>,
     /// For the problem of the job with `cuts`. Only the first root of a large model has one.
     pub basis: Option<Basis>,
 }
@@ -53,8 +55,13 @@ impl PortableCut {
     }
 }
 
-fn compute_size(model: &Problem, with_cuts: &Problem) -> usize {
-    model.nonzero_count() + CUT_ENTRY_WEIGHT * (with_cuts.nonzero_count() - model.nonzero_count())
+fn compute_size(model: &Problem, with_cuts: &Problem, is_unfixed: impl Fn(usize) -> bool) -> usize {
+    let get_size = |column| {
+        let [model_count, count] =
+            [model, with_cuts].map(|problem| problem.get_column(column).len());
+        model_count + CUT_ENTRY_WEIGHT * (count - model_count)
+    };
+    (0..model.column_count()).filter(|&column| is_unfixed(column)).map(get_size).sum()
 }
 
 impl PortableRoot {
@@ -71,7 +78,8 @@ impl PortableRoot {
         Self {
             threshold,
             lp_objective,
-            size: compute_size(model, with_cuts),
+            size: compute_size(model, with_cuts, |_| true),
+            pseudocosts: None,
             bounds: Vec::new(),
             cuts,
             basis: None,
@@ -101,8 +109,11 @@ impl PortableRoot {
         Self {
             threshold: shared.signals.threshold.load(),
             lp_objective: relaxation.lp.get_objective_value(),
-            size: compute_size(&relaxation.problem, lp),
+            size: compute_size(&relaxation.problem, lp, |column| {
+                !relaxation.domain.is_fixed(column)
+            }),
             basis: None,
+            pseudocosts: shared.pseudocosts.encode(),
             bounds: tightened.map(|column| (column, lower[column], upper[column])).collect(),
             cuts: cut_rows.filter(|&row| !relaxation.lp.is_row_basic(row)).map(get_cut).collect(),
         }
@@ -121,6 +132,9 @@ pub(super) fn merge_roots(
     for &(column, other_lower, other_upper) in others.iter().flat_map(|other| &other.bounds) {
         (lower[column], upper[column]) =
             (lower[column].max(other_lower), upper[column].min(other_upper));
+    }
+    for pseudocosts in others.iter().filter_map(|other| other.pseudocosts.as_ref()) {
+        context.shared.pseudocosts.merge_encoded(pseudocosts);
     }
     let mut relaxation = root.relaxation.clone();
     for column in (0..relaxation.problem.column_count())
@@ -156,6 +170,7 @@ pub(super) fn merge_roots(
 pub(super) fn separate_root(
     context: &mut ThreadContext,
     root: &RootModel,
+    deadline: Instant,
 ) -> Result<PortableRoot, RootEnd> {
     let Relaxation { lp, domain, .. } = &root.relaxation;
     let lp_work = lp.get_iteration_count() as f64 * root.relaxation.get_iteration_work();
@@ -172,9 +187,24 @@ pub(super) fn separate_root(
     relaxation.lp.set_seed(context.random.random());
     relaxation.domain.propagate()?;
     solve_to_optimality(context, &mut relaxation)?;
-    separate_cuts(context, &input, &mut relaxation, &mut |_, _| true)?;
+    separate_cuts(context, &input, &mut relaxation, &mut |_, _| Instant::now() < deadline)?;
     solve_to_optimality(context, &mut relaxation)?;
     Ok(PortableRoot::from_model(context.shared, &RootModel::new(&input, &mut relaxation)))
+}
+
+/// Returns the fixings and pseudocosts from probing `shard` of `root`, without the known cuts.
+pub(super) fn probe_shard(
+    context: &mut ThreadContext,
+    root: &RootModel,
+    shard: Shard,
+) -> Result<PortableRoot, RootEnd> {
+    let mut relaxation = probe_root(context, root, shard)?;
+    solve_to_optimality(context, &mut relaxation)?;
+    let model = RootModel::new(&root.get_input(), &mut relaxation);
+    let offer =
+        PortableRoot { cuts: Vec::new(), ..PortableRoot::from_model(context.shared, &model) };
+    tracing::debug!(shard.index, bound_count = offer.bounds.len(), "probed a shard of the root");
+    Ok(offer)
 }
 
 fn solve_to_optimality(
@@ -236,8 +266,9 @@ mod tests {
         root::process_root(context);
         let formulation = context.shared.lock_state().formulation.clone()?;
         let first: Arc<RootModel> = formulation.root.clone()?.downcast().ok()?;
+        let deadline = Instant::now() + std::time::Duration::from_secs(3600);
         let offers: Vec<_> =
-            (0..3).map(|_| separate_root(context, &first).ok()).collect::<Option<_>>()?;
+            (0..3).map(|_| separate_root(context, &first, deadline).ok()).collect::<Option<_>>()?;
         let merged = merge_roots(context, &first, &offers).ok()?;
         let best = offers.iter().map(|offer| offer.lp_objective).reduce(f64::max)?;
         let [first, merged] = [first, merged].map(|root| root.relaxation.lp.get_objective_value());

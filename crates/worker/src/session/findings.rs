@@ -73,7 +73,7 @@ impl Findings {
         self.waiting_starts.push_back((hash, start));
     }
 
-    pub fn is_repairing(&self) -> bool {
+    fn is_repairing(&self) -> bool {
         self.repairing_start.is_some()
     }
 

@@ -196,11 +196,14 @@ impl<S: Search> Session<S> {
                 self.pacing = pacing;
                 self.configure_search();
             }
-            ToWorker::Assign { leaves, settings_variant, is_race } => {
-                self.accept_leaves(leaves.list_leaves(), settings_variant, is_race, now);
+            ToWorker::Assign { leaves, racing_variant } => {
+                self.accept_leaves(leaves.list_leaves(), racing_variant, now);
             }
             ToWorker::Split(leaves) => self.accept_split(leaves.list_leaves(), now),
-            ToWorker::WinRace => (self.raced_leaf, self.checkpoint_at) = (None, now),
+            ToWorker::WinRace => {
+                (self.raced_leaf, self.checkpoint_at) = (None, now);
+                self.search.set_racing_variant(0);
+            }
             ToWorker::Revoke(ids) => self.revoke_leaves(&ids, now),
             ToWorker::Release { serial, leaf_count, heaviness } => {
                 self.release_serial = serial;
@@ -339,21 +342,11 @@ impl<S: Search> Session<S> {
         self.job.objective.inspect(|&objective| self.search.set_incumbent(objective, None));
     }
 
-    fn accept_leaves(
-        &mut self,
-        mut leaves: Vec<Leaf>,
-        variant: Option<u32>,
-        is_race: bool,
-        now: Instant,
-    ) {
-        let (held_count, open_count) = self.search.with_frontier(|frontier| {
-            (frontier.iter_held_leaves().len(), frontier.queued_count() + frontier.running_count())
-        });
-        if let Some(variant) = variant.filter(|_| held_count == 0 && !self.findings.is_repairing())
-        {
-            self.statistics += self.search.take_statistics();
-            self.search.set_settings_variant(variant);
-        }
+    fn accept_leaves(&mut self, mut leaves: Vec<Leaf>, racing_variant: Option<u32>, now: Instant) {
+        let open_count = self
+            .search
+            .with_frontier(|frontier| frontier.queued_count() + frontier.running_count());
+        self.search.set_racing_variant(racing_variant.unwrap_or(0));
         let is_push = open_count > self.thread_count as usize;
         self.extra_open_node_count = match is_push {
             true => self.extra_open_node_count + OPEN_NODES_PER_PUSH * u64::from(self.thread_count),
@@ -361,10 +354,10 @@ impl<S: Search> Session<S> {
         };
         self.configure_search();
         self.demand.record_assignment(&leaves, open_count == 0, now);
-        if is_race {
+        if let Some(variant) = racing_variant {
             // Racers are compared by their own bounds, which that of a discarded tree would hide.
             leaves.iter_mut().for_each(|leaf| leaf.bound = f64::NEG_INFINITY);
-            self.is_challenger = variant != Some(0);
+            self.is_challenger = variant != 0;
             self.raced_leaf = leaves.first().map(|leaf| leaf.id);
         }
         self.search.with_frontier(|frontier| {
@@ -378,7 +371,7 @@ impl<S: Search> Session<S> {
                 self.demand.record_assignment(&leaves, true, now);
                 self.leaves_to_split.push((leaves.swap_remove(0), branch));
             }
-            None => self.accept_leaves(leaves, None, false, now),
+            None => self.accept_leaves(leaves, None, now),
         }
     }
 

@@ -1,0 +1,104 @@
+//! Decides when the tree of the whole job starts again on the published root.
+
+use std::time::Instant;
+
+use super::{exchange::estimate_gap, tree_size::TreeSizeEstimator};
+
+/// The tree restarts if the root has closed these fractions of the gap of the tree's own root, and of
+/// what the tree has closed.
+const MIN_ROOT_GAINS: (f64, f64) = (0.15, 0.6);
+/// A tree that has closed this fraction of its gap is kept.
+const MAX_CLOSED_FRACTION: f64 = 0.8;
+/// A tree that needs less than this multiple of its age is kept.
+const SMALL_TREE_FACTOR: f64 = 1.0;
+/// A tree that needs this multiple of its age loses little by a restart. It restarts once the root and
+/// the incumbent together leave at most the given fraction of the gap that it began with.
+const LARGE_TREE_FACTOR: f64 = 16.0;
+const LARGE_TREE_GAP_FRACTION: f64 = 0.7;
+
+/// The state of the job at one time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Progress {
+    pub root_objective: f64,
+    pub job_bound: f64,
+    pub threshold: f64,
+}
+
+/// The history of the current tree.
+pub(super) struct RestartPolicy {
+    started_at: Instant,
+    /// The LP objective of the root that the tree began with.
+    root_objective: f64,
+    first_threshold: f64,
+    size: TreeSizeEstimator,
+}
+
+impl RestartPolicy {
+    pub fn new(root_objective: f64, threshold: f64, now: Instant) -> Self {
+        let size = TreeSizeEstimator::default();
+        Self { started_at: now, root_objective, first_threshold: threshold, size }
+    }
+
+    /// Returns whether to restart, and then begins the history of the new tree.
+    pub fn poll_restart(&mut self, progress: Progress, now: Instant) -> bool {
+        let Progress { root_objective, job_bound, threshold } = progress;
+        self.size.record_bound((now - self.started_at).as_secs_f64(), job_bound);
+        let remaining_factor = self.size.estimate_remaining_factor(threshold);
+        let [root_gain, tree_gain] =
+            [root_objective, job_bound].map(|bound| bound - self.root_objective);
+        let gap = estimate_gap(threshold, self.root_objective, root_gain);
+        let is_root_stronger = root_gain >= MIN_ROOT_GAINS.0 * gap
+            && root_gain >= MIN_ROOT_GAINS.1 * tree_gain
+            && tree_gain <= root_gain.max(MAX_CLOSED_FRACTION * gap)
+            && remaining_factor.is_none_or(|factor| factor > SMALL_TREE_FACTOR);
+        let is_tree_large = remaining_factor.is_some_and(|factor| factor >= LARGE_TREE_FACTOR)
+            && threshold - root_objective
+                < LARGE_TREE_GAP_FRACTION * (self.first_threshold - self.root_objective);
+        if is_root_stronger || is_tree_large {
+            tracing::debug!(
+                ?progress,
+                remaining_factor,
+                is_root_stronger,
+                "requesting a restart of the tree"
+            );
+            *self = Self::new(root_objective, threshold, now);
+        }
+        is_root_stronger || is_tree_large
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The tree begins with a root at 0 and a threshold of 100, and gains `step` with each doubling of
+    /// its age. After 32 s the job has `root_objective` and `threshold`.
+    fn count_restarts(step: f64, root_objective: f64, threshold: f64) -> usize {
+        let start = Instant::now();
+        let mut policy = RestartPolicy::new(0.0, 100.0, start);
+        let poll_restart = |&seconds: &u32| {
+            let job_bound = step * f64::from(seconds).log2();
+            let (root_objective, threshold) =
+                if seconds < 32 { (0.0, 100.0) } else { (root_objective, threshold) };
+            let now = start + Duration::from_secs(seconds.into());
+            policy.poll_restart(Progress { root_objective, job_bound, threshold }, now)
+        };
+        (1..64).filter(poll_restart).count()
+    }
+
+    #[test]
+    fn root_that_approaches_the_bound_of_the_tree_restarts_it_once() {
+        assert_eq!(count_restarts(12.0, 40.0, 100.0), 1);
+        assert_eq!(count_restarts(12.0, 20.0, 100.0), 0);
+    }
+
+    #[test]
+    fn better_incumbent_restarts_only_a_tree_that_is_far_from_its_end() {
+        assert_eq!(count_restarts(1.0, 0.0, 50.0), 1);
+        assert_eq!(count_restarts(8.0, 0.0, 50.0), 0);
+        assert_eq!(count_restarts(0.0, 0.0, 50.0), 0);
+        assert_eq!(count_restarts(1.0, 0.0, 90.0), 0);
+    }
+}
