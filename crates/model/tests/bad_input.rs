@@ -130,14 +130,14 @@ fn limits_refuse_small_files_that_would_need_much_memory() {
     encoder.write_all(&vec![b' '; 4 << 20]).unwrap();
     let members = encoder.finish().unwrap().repeat(1000);
     assert!(get_error(members, None).message.contains("compression ratio"));
-    for (row, expected) in [
-        ("x>=1\n", " rows, which"),
-        ("sos\n s1:: x:1\n", " rows, which"),
-        ("\\FICO Xpress\nx + 2 y = S1\n", " rows, which"),
-        ("a+b+c+d+e+f+g+h+i+j+k+l+m+n+o+p+q+r+s+t>1\n", " nonzeros, which"),
+    for (header, row, expected) in [
+        ("", "x>=1\n", " rows, which"),
+        ("", "sos\n s1:: x:1\n", " rows, which"),
+        ("\\FICO Xpress\n", "x + 2 y = S1\n", " rows, which"),
+        ("", "a+b+c+d+e+f+g+h+i+j+k+l+m+n+o+p+q+r+s+t>1\n", " nonzeros, which"),
     ] {
         let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
-        write!(encoder, "min\n x\nst\n{}end", row.repeat(300_000)).unwrap();
+        write!(encoder, "{header}min\n x\nst\n{}end", row.repeat(300_000)).unwrap();
         assert!(get_error(encoder.finish().unwrap(), None).message.contains(expected), "{row}");
     }
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
