@@ -142,14 +142,14 @@ mod tests {
 
     use super::*;
 
-    const NODE_COUNT: usize = 3000;
+    const RING_LENGTH: usize = 3000;
 
     /// One vehicle at cost 1,000 waits in a ring of stock arcs, and makes three trips. Each trip can be
     /// hired at `hire_cost` instead. Returns the objective after the search.
     fn search_ring(hire_cost: f64) -> f64 {
         let (mut builder, mut values) = (ProblemBuilder::default(), Vec::new());
-        let mut balances = vec![Vec::new(); NODE_COUNT];
-        for node in 0..NODE_COUNT {
+        let mut balances = vec![Vec::new(); RING_LENGTH];
+        for node in 0..RING_LENGTH {
             let has_trip = node % 1000 == 500;
             let mut arcs =
                 vec![builder.add_column(if node == 0 { 1000.0 } else { 0.0 }, 0.0, 9.0, true)];
@@ -162,7 +162,7 @@ mod tests {
                 arcs.push(trip);
             }
             balances[node].extend(arcs.iter().map(|&column| (column, -1.0)));
-            balances[(node + 1) % NODE_COUNT].extend(arcs.iter().map(|&column| (column, 1.0)));
+            balances[(node + 1) % RING_LENGTH].extend(arcs.iter().map(|&column| (column, 1.0)));
         }
         for (node, entries) in balances.into_iter().enumerate() {
             let sign = if node % 3 == 0 { -1.0 } else { 1.0 };

@@ -21,6 +21,8 @@ pub(crate) use self::{
 const FIRST_CHOICE_SIZE: usize = 40_000;
 /// The largest size is about this multiple of the whole problem.
 const MAX_SIZE_RATIO: usize = 16;
+/// A series of sub-MIPs gains nothing from sizes beyond this.
+const MAX_TRIAL_SIZE: usize = 9000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Method {
@@ -88,9 +90,12 @@ impl Method {
             Self::Dive => 12_000,
             Self::Restart | Self::Alternation => 48_000,
         };
-        let get_next = move |&size: &usize| {
-            (size < MAX_SIZE_RATIO * entry_count).then(|| self.get_size_growth() * size)
+        let max_size = match self {
+            Self::Cycle | Self::Annealing => MAX_TRIAL_SIZE.min(entry_count),
+            _ => MAX_SIZE_RATIO * entry_count,
         };
+        let get_next =
+            move |&size: &usize| (size < max_size).then(|| self.get_size_growth() * size);
         std::iter::successors(Some(first_size), get_next)
     }
 
