@@ -43,6 +43,7 @@ pub(crate) fn alternate_sides(
             guide,
             donors: &[],
             population: None,
+            max_size: usize::MAX,
         };
         let lineage = Lineage::new(WorkingPoint::new(&elastic, values), strategies.fork_table());
         let duration =

@@ -8,6 +8,7 @@
 //! - No message is acknowledged, and no process waits for one.
 
 mod alternation;
+mod attempt_limits;
 mod exchange;
 mod lineage;
 mod message;

@@ -30,6 +30,10 @@ const MIN_REBASED_SIZE: usize = 16_000;
 /// The probability that a sub-MIP surrounds a recent change, if there is one.
 const FOLLOW_UP_PROBABILITY: f64 = 0.6;
 
+/// A strategy that is usually quick is drawn often, so its rare long attempts would collect all threads.
+const MAX_DURATION_RATIO: f64 = 6.0;
+const MIN_TIMEOUT_SECONDS: f64 = 2.0;
+
 const MAX_CREDITED_GAP_SHARE: f64 = 0.1;
 
 /// The immutable inputs of a search.
@@ -41,6 +45,8 @@ pub(crate) struct NeighbourhoodSearch<'a> {
     pub donors: &'a [Arc<[f64]>],
     /// Receives the solutions of restarts. Without it, no method runs a nested search.
     pub population: Option<&'a Population>,
+    /// In matrix entries.
+    pub max_size: usize,
 }
 
 impl NeighbourhoodSearch<'_> {
@@ -54,6 +60,7 @@ impl NeighbourhoodSearch<'_> {
         let is_allowed = |strategy: &Strategy| {
             let is_smallest = strategy.method == Method::SubMip && strategy.index.1 == 0;
             (is_smallest || strategy.expected_seconds <= max_seconds)
+                && strategy.size.min(self.structure.get_entry_count()) <= self.max_size
                 && (!strategy.method.is_nested() || self.population.is_some())
                 && (strategy.selection != Selection::PopulationDifference
                     || !self.donors.is_empty())
@@ -62,6 +69,10 @@ impl NeighbourhoodSearch<'_> {
         let strategy = table.choose_strategy(table.get_age(), is_allowed, context.get_random());
         let Some(strategy) = strategy else { return };
         let (started_at, start) = (Instant::now(), lineage.get_point());
+        let timeout = (MAX_DURATION_RATIO * strategy.expected_seconds).max(MIN_TIMEOUT_SECONDS);
+        let (problem, deadline) =
+            (start.get_problem(), started_at + Duration::from_secs_f64(timeout));
+        let context = &mut RegionContext { parent: context, problem, deadline };
         let mut step = self.find_move(context, lineage, &start, strategy).unwrap_or_default();
         let found_gain = start.estimate_gain(&step);
         if strategy.size >= MIN_REBASED_SIZE && !step.0.is_empty() {

@@ -54,7 +54,13 @@ fn improve_point(
     let lineage = Lineage::new(point, strategies.fork_table());
     for index in 0..MAX_PERIOD_COUNT {
         let donors = &donors[..usize::from(index > 0)];
-        let search = NeighbourhoodSearch { structure, guide, donors, population: None };
+        let search = NeighbourhoodSearch {
+            structure,
+            guide,
+            donors,
+            population: None,
+            max_size: usize::MAX,
+        };
         let period = dive_time.mul_f64(FIRST_PERIOD_SHARE) * (1 << index);
         let previous_objective = lineage.get_objective();
         search.run_nested_search(context, &lineage, period, 0.0);

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -15,18 +15,13 @@ use shunter_model::Problem;
 use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSource};
 
 use crate::{
+    attempt_limits::{AttemptLimits, RunningAttempts},
     exchange::{Exchange, is_better},
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
     population::{Population, Update, get_group},
     strategy::StrategyTable,
 };
-
-/// While an exchange is expected, one task of the process keeps to attempts of this duration.
-const SHORT_ATTEMPT_SECONDS: f64 = 0.1;
-
-/// Half of the tasks keep to attempts of this share of the age of the search.
-const MEDIUM_AGE_SHARE: f64 = 0.05;
 
 /// The source of [`TaskKind::Improve`] in one process.
 pub struct ImproveSource {
@@ -42,8 +37,7 @@ pub struct ImproveSource {
     relaxation: Mutex<Weak<RootRelaxation>>,
     /// The bits of the objective of an incumbent that is infeasible in the presolved problem.
     unusable_objective: AtomicU64,
-    /// The running attempts that are limited to a short duration, to a medium one, and not at all.
-    attempt_counts: [AtomicUsize; 3],
+    attempts: RunningAttempts,
 }
 
 impl ImproveSource {
@@ -61,7 +55,7 @@ impl ImproveSource {
             guide: ArcSwapOption::empty(),
             relaxation: Mutex::default(),
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
-            attempt_counts: Default::default(),
+            attempts: RunningAttempts::default(),
         }
     }
 
@@ -114,7 +108,7 @@ impl ImproveSource {
         context: &mut dyn TaskContext,
         main: &Lineage,
         guide: &Guide,
-        max_seconds: f64,
+        AttemptLimits { max_seconds, max_size }: AttemptLimits,
     ) {
         let (challenger, donors) = (self.population.get_challenger(), self.population.get_donors());
         let mut search = NeighbourhoodSearch {
@@ -122,6 +116,7 @@ impl ImproveSource {
             guide,
             donors: &donors,
             population: None,
+            max_size,
         };
         let (due_challenger, started_at) = (
             challenger.as_ref().filter(|challenger| challenger.is_due_for_attempt()),
@@ -187,23 +182,11 @@ impl TaskSource for ImproveSource {
             random: context.get_random(),
         }
         .update_population();
-        let running_count =
-            self.attempt_counts.iter().map(|count| count.load(Relaxed)).sum::<usize>();
-        let class = match self.attempt_counts.each_ref().map(|count| count.load(Relaxed)) {
-            [0, ..] if self.is_exchange_expected(&main) => 0,
-            [.., long_count] if 2 * long_count > running_count => 1,
-            _ => 2,
-        };
-        let age_limit = SHORT_ATTEMPT_SECONDS
-            + MEDIUM_AGE_SHARE * main.get_strategies().get_age().as_secs_f64();
-        self.attempt_counts[class].fetch_add(1, Relaxed);
-        self.run_attempt(
-            context,
-            &main,
-            guide,
-            [SHORT_ATTEMPT_SECONDS, age_limit, f64::INFINITY][class],
-        );
-        self.attempt_counts[class].fetch_sub(1, Relaxed);
+        let (is_exchange_expected, age) =
+            (self.is_exchange_expected(&main), main.get_strategies().get_age());
+        self.attempts.run_within_limits(is_exchange_expected, age, |limits| {
+            self.run_attempt(context, &main, guide, limits)
+        });
         self.synchronize_lineage(context, &main);
     }
 }

@@ -33,6 +33,8 @@ const FAMILY_PRIOR_SHARE: f64 = 0.02;
 /// The range of the factor on that time for a dive of an untried size. Gains on flows start abruptly at
 /// the size that spans the planning period.
 const UNTRIED_FACTORS: (f64, f64) = (3.0, 12.0);
+/// With more threads the factor falls, because it applies to all of them until the first attempt ends.
+const UNTRIED_THREAD_COUNT: f64 = 4.0;
 /// A sub-MIP that takes longer for each entry up to `MAX_EASY_SIZE` gets less of that time.
 const EASY_SECONDS_PER_ENTRY: f64 = 5e-6;
 const MAX_EASY_SIZE: usize = 32_000;
@@ -198,6 +200,7 @@ impl StrategyTable {
             rate_sum += rate;
             exploration_sums[strategy.method.get_family_index()] += weight;
         }
+        let mean_thread_count = self.get_total_seconds() / (age.as_secs_f64() + 1.0);
         let family_shares = self.compute_family_shares(total);
         let get_probability = |(strategy, rate, weight): &(Strategy, f64, f64)| {
             let family_index = strategy.method.get_family_index();
@@ -207,7 +210,9 @@ impl StrategyTable {
             let affordable_count =
                 FAMILY_SHARE * self.get_total_seconds() / strategy.expected_seconds;
             let factor = if is_untried {
-                affordable_count.clamp(UNTRIED_FACTORS.0, UNTRIED_FACTORS.1)
+                (affordable_count.clamp(UNTRIED_FACTORS.0, UNTRIED_FACTORS.1)
+                    / (mean_thread_count / UNTRIED_THREAD_COUNT).max(1.0))
+                .max(1.0)
             } else {
                 1.0
             };

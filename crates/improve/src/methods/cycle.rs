@@ -23,7 +23,7 @@ const NETWORK_SIZES: (f64, f64) = (10_000.0, 200_000.0);
 const SECONDS_PER_ENTRY: (f64, f64) = (2e-6, 1e-4);
 const PENALTY_DECAY: f64 = 0.7;
 /// The lowest penalty, relative to the highest gain of an arc.
-const MIN_PENALTY_SHARE: f64 = 0.06;
+const MIN_PENALTY_SHARE: f64 = 0.04;
 /// The repairs may exceed the gain of the cycle by this share, which further sub-MIPs have to recover.
 const EXCESS_COST_SHARE: f64 = 0.2;
 /// Those end after this many have each recovered less than a tenth of the loss.

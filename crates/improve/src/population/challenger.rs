@@ -12,6 +12,8 @@ use crate::lineage::Lineage;
 
 /// The thread-seconds before the first evaluation, for each matrix entry.
 const FIRST_EFFORT_PER_NONZERO: f64 = 8e-6;
+/// And at least for each thread. Until its first exchanges, a large group finds each gain many times.
+const FIRST_EFFORT_PER_THREAD: f64 = 0.7;
 /// A search is projected to gain this multiple of what the last doubling of its effort gained.
 const PROJECTION_FACTOR: f64 = 3.0;
 /// Until then it takes no parts of other solutions, which would replace its unimproved ones.
@@ -28,6 +30,8 @@ pub(crate) struct ChallengerTerms {
     pub time_share: f64,
     /// Whether the objective includes the prices of the linking rows.
     pub is_priced: bool,
+    /// The threads of the group.
+    pub thread_count: usize,
 }
 
 pub(crate) struct Challenger {
@@ -45,8 +49,9 @@ impl Challenger {
     pub fn new(point: WorkingPoint, main: &Lineage, terms: ChallengerTerms) -> Self {
         Self {
             credited_objective: point.get_objective().to_bits().into(),
-            first_effort_seconds: FIRST_EFFORT_PER_NONZERO
-                * point.get_problem().nonzero_count() as f64,
+            first_effort_seconds: (FIRST_EFFORT_PER_NONZERO
+                * point.get_problem().nonzero_count() as f64)
+                .max(FIRST_EFFORT_PER_THREAD * terms.thread_count as f64),
             lineage: Lineage::new(point, main.get_strategies().fork_table()),
             terms,
             surplus: AtomicI64::new(0),

@@ -13,7 +13,7 @@ use rand::Rng;
 use shunter_lns::WorkingPoint;
 use shunter_task::{Recipient, TaskKind};
 
-use super::{Challenger, ChallengerTerms, Update, project_objective};
+use super::{Challenger, ChallengerTerms, Update, get_group, project_objective};
 use crate::message::{PackedPoint, PopulationMessage};
 
 /// The share of the time for a candidate that is better than all before it,
@@ -163,7 +163,11 @@ impl GroupHead {
         time_share: f64,
         is_priced: bool,
     ) {
-        let terms = ChallengerTerms { id: update.random.random(), time_share, is_priced };
+        let assignment = update.job.get_assignment();
+        let thread_count =
+            update.job.thread_count * get_group(assignment, assignment.process_index).len();
+        let terms =
+            ChallengerTerms { id: update.random.random(), time_share, is_priced, thread_count };
         (self.challenger_id, self.challenger_objectives) = (terms.id, [point.get_objective(); 2]);
         update.population.replace_challenger(Some(Challenger::new(point, update.main, terms)));
     }

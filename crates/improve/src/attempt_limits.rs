@@ -1,0 +1,75 @@
+//! Limits how many attempts of a process may be long or large at the same time.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// While an exchange is expected, one attempt keeps to this duration.
+const SHORT_SECONDS: f64 = 0.1;
+/// Half of the attempts keep to this share of the age of the search.
+const MEDIUM_AGE_SHARE: f64 = 0.05;
+/// In matrix entries. A dive or a choice search needs 100 to 300 bytes for each.
+const MAX_ORDINARY_SIZE: usize = 400_000;
+/// One in this many attempts may be larger.
+const ATTEMPTS_PER_LARGE_ATTEMPT: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(crate) struct AttemptLimits {
+    /// For the expected duration.
+    pub max_seconds: f64,
+    pub max_size: usize,
+}
+
+/// The numbers of short, medium, long and large attempts.
+#[derive(Default)]
+pub(crate) struct RunningAttempts([AtomicUsize; 4]);
+
+impl RunningAttempts {
+    pub fn run_within_limits(
+        &self,
+        is_exchange_expected: bool,
+        age: Duration,
+        run_attempt: impl FnOnce(AttemptLimits),
+    ) {
+        let counts = self.0.each_ref().map(|count| count.load(Relaxed));
+        let ([short_count, _, long_count, large_count], total) = (counts, counts.iter().sum());
+        let (class, max_seconds, max_size) = if short_count == 0 && is_exchange_expected {
+            (0, SHORT_SECONDS, MAX_ORDINARY_SIZE)
+        } else if 2 * (long_count + large_count) > total {
+            (1, SHORT_SECONDS + MEDIUM_AGE_SHARE * age.as_secs_f64(), MAX_ORDINARY_SIZE)
+        } else if ATTEMPTS_PER_LARGE_ATTEMPT * large_count > total {
+            (2, f64::INFINITY, MAX_ORDINARY_SIZE)
+        } else {
+            (3, f64::INFINITY, usize::MAX)
+        };
+        self.0[class].fetch_add(1, Relaxed);
+        run_attempt(AttemptLimits { max_seconds, max_size });
+        self.0[class].fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start_attempts(attempts: &RunningAttempts, count: usize, started: &mut Vec<AttemptLimits>) {
+        if count > 0 {
+            attempts.run_within_limits(true, Duration::from_secs(100), |limits| {
+                started.push(limits);
+                start_attempts(attempts, count - 1, started);
+            });
+        }
+    }
+
+    #[test]
+    fn of_sixteen_attempts_one_is_short_and_two_are_large() {
+        let started = &mut Vec::new();
+        start_attempts(&RunningAttempts::default(), 16, started);
+        let count_attempts =
+            |filter: fn(&&AttemptLimits) -> bool| started.iter().filter(filter).count();
+        assert_eq!(count_attempts(|limits| limits.max_seconds == SHORT_SECONDS), 1);
+        assert_eq!(count_attempts(|limits| limits.max_seconds.is_infinite()), 8);
+        assert_eq!(count_attempts(|limits| limits.max_size > MAX_ORDINARY_SIZE), 2);
+    }
+}
