@@ -3,7 +3,17 @@
 from collections.abc import Callable
 from random import Random
 
-from . import districts, held_out_c, held_out_d, hiring, outsourcing, refueling
+from . import (
+    composition,
+    districts,
+    held_out_c,
+    held_out_d,
+    hiring,
+    mileage,
+    outsourcing,
+    refueling,
+    retiming,
+)
 from .model import Model
 
 MIN_VARIABLE_COUNT = 2000
@@ -12,6 +22,9 @@ SHAPES: dict[str, Callable[[Random, int], Model]] = {
     "hiring": hiring.build_model,
     "districts": districts.build_model,
     "refueling": refueling.build_model,
+    "composition": composition.build_model,
+    "mileage": mileage.build_model,
+    "retiming": retiming.build_model,
     "held_out_c": held_out_c.build_model,
     "held_out_d": held_out_d.build_model,
 }
