@@ -5,21 +5,15 @@ use std::time::{Duration, Instant};
 use shunter_model::Problem;
 use shunter_task::{Job, TaskContext};
 
-use crate::{chain::ChainStructure, nearest_point::NearestPoint};
+use crate::{
+    chain::{ChainStructure, RepairState},
+    nearest_point::NearestPoint,
+};
 
 /// A dive gains nothing from more threads (`journal/first-order.md`).
 pub const MAX_THREAD_COUNT: usize = 10;
-/// Until there is an incumbent, an attempt leaves threads for this many, itself included.
-const MIN_ATTEMPT_COUNT: usize = 3;
 /// With fewer matrix entries for each thread, independent attempts gain more.
 pub const NONZEROS_PER_THREAD: usize = 150_000;
-
-/// Returns the most threads of an attempt while there is no incumbent.
-pub fn get_first_thread_limit(job: &Job, problem: &Problem) -> usize {
-    let useful_count = (problem.nonzero_count() / NONZEROS_PER_THREAD).min(MAX_THREAD_COUNT);
-    let share = job.get_assignment().cluster_thread_count.div_ceil(MIN_ATTEMPT_COUNT);
-    share.min(job.thread_count).min(useful_count).max(1)
-}
 
 pub struct Attempt<'a> {
     pub context: &'a mut dyn TaskContext,
@@ -27,12 +21,12 @@ pub struct Attempt<'a> {
     pub problem: &'a Problem,
     pub structure: &'a ChainStructure,
     /// Receives the points of failed repairs.
-    pub nearest_point: Option<&'a NearestPoint>,
+    pub nearest_point: Option<&'a NearestPoint<RepairState>>,
     /// Multiplies the work limits. It is 1 for the first attempts of a method.
     pub effort: f64,
     /// Whether any incumbent makes the attempt obsolete.
     pub ends_at_incumbent: bool,
-    pub thread_limit: usize,
+    pub get_thread_limit: &'a dyn Fn() -> usize,
     /// A repair ends after this long without progress, if its work limit has not ended it.
     pub stall_timeout: Duration,
     /// The fewest violated rows that a repair has left.
@@ -56,7 +50,7 @@ impl<'a> Attempt<'a> {
             effort: 1.0,
             stall_timeout: Duration::MAX,
             ends_at_incumbent: false,
-            thread_limit: MAX_THREAD_COUNT,
+            get_thread_limit: &|| MAX_THREAD_COUNT,
             fewest_violations: problem.row_count(),
             started_at: Instant::now(),
         }
@@ -68,10 +62,7 @@ impl<'a> Attempt<'a> {
 
     /// Returns how many threads the attempt may run now, or `None` if it has to stop.
     pub fn request_threads(&self, useful_count: usize) -> Option<usize> {
-        let mut count = useful_count.min(self.thread_limit).max(1);
-        if self.job.get_incumbent().is_none() {
-            count = count.min(get_first_thread_limit(self.job, self.problem));
-        }
+        let count = useful_count.min((self.get_thread_limit)()).max(1);
         (!self.should_stop()).then(|| self.context.reserve_threads(count))
     }
 }

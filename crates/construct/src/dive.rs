@@ -1,21 +1,18 @@
 //! Rounds a first-order solution by penalties, and hands its points to the repair.
 
-use std::time::Instant;
-
 use rand::Rng;
-use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule, estimate_cost_scale};
+use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::Problem;
 use shunter_task::{Job, Solution, TaskContext};
 
 use crate::{
     attempt::Attempt,
-    budgets::{add_margins, find_budgets},
     chain::ChainStructure,
     dive_variants::{CAREFUL_DIVE, DiveSettings},
 };
 
 /// An early repair waits until at most one in this many columns is unsettled.
-const EARLY_COLUMNS_PER_UNSETTLED: usize = 20;
+const EARLY_COLUMNS_PER_UNSETTLED: usize = 5;
 /// After a repair, the next one waits for this share of its unsettled columns.
 const EARLY_REPAIR_SHARE: f64 = 0.6;
 const LATE_REPAIR_SHARE: f64 = 0.35;
@@ -67,24 +64,19 @@ impl RepairedDive {
         start: DiveStart,
         settings: DiveSettings,
     ) -> Self {
-        let root = attempt.job.get_relaxation().filter(|_| settings.margin_share > 0.0);
-        let budgets = root.map_or(Vec::new(), |root| find_budgets(model, &root.values));
-        let typical_cost = estimate_cost_scale(model, start.values);
-        let tighten = |problem: &Problem| match budgets.is_empty() {
-            true => problem.clone(),
-            false => add_margins(problem, &budgets, settings.margin_share, typical_cost),
+        let DiveStart { relaxation, values, duals } = start;
+        let DiveSettings { schedule, margin_share, cold_epoch_count, .. } = settings;
+        let seed = attempt.context.get_random().random();
+        let request = RoundingRequest {
+            model,
+            relaxation,
+            values,
+            duals,
+            schedule,
+            margin_share,
+            cold_epoch_count,
+            seed,
         };
-        let tight_model = &tighten(model);
-        let relaxation = &if start.relaxation == model {
-            tight_model.clone()
-        } else {
-            tighten(start.relaxation)
-        };
-        let values = &[start.values, &vec![0.0; budgets.len()]].concat();
-        let (duals, schedule, seed) =
-            (start.duals, settings.schedule, attempt.context.get_random().random());
-        let request =
-            RoundingRequest { model: tight_model, relaxation, values, duals, schedule, seed };
         Self {
             rounding: Rounding::new(request),
             settings,
@@ -115,17 +107,13 @@ impl RepairedDive {
                 }
                 attempt.request_threads(useful_count)
             };
-            let started_at = Instant::now();
             let point = self.rounding.run_phases(self.unsettled_limit, &request_threads)?;
             let count = point.get_unsettled_count();
             let is_final = count <= final_limit || count > self.unsettled_limit;
             if is_final || attempt.job.get_incumbent().is_none() && self.settings.repairs_early {
                 tracing::debug!(count, time = ?attempt.started_at.elapsed(), "unsettled columns");
                 // The dive would take about this long again to give the repair an easier point.
-                attempt.stall_timeout = match count > 0 && count <= self.unsettled_limit {
-                    true => started_at.elapsed() / 4,
-                    false => attempt.started_at.elapsed() / 4,
-                };
+                attempt.stall_timeout = attempt.started_at.elapsed() / 4;
                 let previous_count = attempt.fewest_violations;
                 let objective = attempt.repair_point(&point.round_columns().values[..column_count]);
                 let is_unimproved = attempt.fewest_violations

@@ -15,11 +15,17 @@ const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
 /// By the number of failed dives. A margin costs about half its own share of the objective.
 const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
 
+/// A dive that starts before the first round of the root solves the relaxation itself.
+const COLD_EPOCH_COUNT: usize = 8;
+const FEASIBILITY_COLD_EPOCH_COUNT: usize = 3;
+
 #[derive(Clone, Copy)]
 pub struct DiveSettings {
     pub schedule: RoundingSchedule,
     /// The share of each budget that the dive leaves to the repair.
     pub margin_share: f64,
+    /// See [`shunter_first_order::RoundingRequest::cold_epoch_count`].
+    pub cold_epoch_count: usize,
     pub repairs_early: bool,
     /// The dive ends with a solution once one in this many columns is unsettled.
     pub columns_per_unsettled: usize,
@@ -38,6 +44,7 @@ pub const QUICK_DIVE: DiveSettings = DiveSettings {
         epoch_limit: 600,
     },
     margin_share: 0.0,
+    cold_epoch_count: 0,
     repairs_early: true,
     columns_per_unsettled: 200,
     gain_per_epoch: 0.005,
@@ -51,6 +58,7 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
         ..QUICK_DIVE.schedule
     },
     margin_share: 0.0,
+    cold_epoch_count: 0,
     repairs_early: false,
     columns_per_unsettled: 1000,
     gain_per_epoch: 0.0005,
@@ -67,13 +75,12 @@ pub const START_DIVE: DiveSettings = DiveSettings {
     ..QUICK_DIVE
 };
 
-/// Returns `None` if the dive needs a relaxation and the job has none.
 pub fn create_dive(
     attempt: &mut Attempt,
     plan: &Plan<RepairedDive>,
     variant: usize,
     warm_up_factor: usize,
-) -> Option<RepairedDive> {
+) -> RepairedDive {
     let Plan { method, failed_dive_count, .. } = *plan;
     let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
     let mut settings = if method == Method::CarefulDive { CAREFUL_DIVE } else { QUICK_DIVE };
@@ -96,13 +103,21 @@ pub fn create_dive(
         *count = (*count as f64 * factor) as usize;
     }
     schedule.level_growth = schedule.level_growth.powf(factor.recip() as f32);
+    let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
     if method == Method::FeasibilityDive {
-        let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
+        settings.cold_epoch_count = FEASIBILITY_COLD_EPOCH_COUNT;
         let relaxation = &Problem { objective: values.clone().into(), ..problem.clone() };
         let start = DiveStart { relaxation, values, duals };
-        return Some(RepairedDive::new(attempt, relaxation, start, settings));
+        return RepairedDive::new(attempt, relaxation, start, settings);
     }
-    let root = root?;
-    let start = DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals };
-    Some(RepairedDive::new(attempt, problem, start, settings))
+    if root.as_ref().is_none_or(|root| root.round_count == 0) {
+        settings.cold_epoch_count = COLD_EPOCH_COUNT;
+    }
+    let start = match &root {
+        Some(root) => {
+            DiveStart { relaxation: &root.problem, values: &root.values, duals: &root.duals }
+        }
+        None => DiveStart { relaxation: problem, values, duals },
+    };
+    RepairedDive::new(attempt, problem, start, settings)
 }

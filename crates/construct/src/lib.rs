@@ -5,7 +5,6 @@
 //! Invariant: a method only proposes points. The verifier of the task context accepts them.
 
 mod attempt;
-mod budgets;
 mod chain;
 mod completion;
 mod dive;

@@ -5,7 +5,7 @@ use shunter_task::{Solution, Submission};
 
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
-    chain::{Prices, SearchTeam, improve_point, list_first_moves},
+    chain::{Prices, SearchTeam, WeightedPoint, improve_point, list_first_moves},
 };
 
 /// The work limit of each search, for each pass of the descent.
@@ -41,7 +41,8 @@ impl Attempt<'_> {
     fn descend_by_chains(&mut self, start: &Solution, prices: &Prices) -> Option<Solution> {
         let (seed, root) = (self.context.get_random().random(), self.job.get_relaxation());
         let guide = root.as_ref().map_or(&start.values[..], |root| &root.values);
-        let team = &mut SearchTeam::new(self.problem, self.structure, start.values.to_vec(), seed);
+        let point = WeightedPoint::new(self.problem, self.structure, start.values.to_vec());
+        let team = &mut SearchTeam::new(self.problem, self.structure, point, seed);
         let useful_count = self.problem.nonzero_count() / NONZEROS_PER_THREAD;
         let (mut best, mut objective) = (None, start.objective);
         for work_limit in DESCENT_WORK_LIMITS {

@@ -15,8 +15,8 @@ const AGE_GROWTH_WITH_TREE: f64 = 6.0;
 const ATTEMPTS_PER_DOUBLING: f64 = 1.5;
 const NEAR_VIOLATION_COUNT: usize = 5;
 const MAX_LEVEL: f64 = 1.5;
-/// Until the relaxation arrives, few attempts run, so that it gets the threads.
-const EARLY_ATTEMPT_COUNT: usize = 2;
+/// A repair with more violated rows is not continued beside the lanes.
+const MAX_CONTINUED_VIOLATION_COUNT: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -44,6 +44,10 @@ impl Method {
         (Self::Propagation, 0.5),
     ];
 
+    pub fn is_single_threaded(self) -> bool {
+        matches!(self, Self::Origin | Self::Propagation)
+    }
+
     /// Returns whether the method starts from the relaxation, and so can beat an incumbent.
     pub fn follows_objective(self) -> bool {
         matches!(self, Self::QuickDive | Self::Rounding | Self::CarefulDive)
@@ -65,7 +69,9 @@ pub struct JobStatus {
     pub violation_count: Option<usize>,
     /// The dive that this process starts first, and that therefore gets most of its threads.
     pub first_dive: Method,
-    /// Whether the relaxation is still expected soon.
+    /// The attempts that it takes to use all threads of the process.
+    pub lane_count: usize,
+    /// Whether the dives leave the threads to the first round of the relaxation.
     pub is_early: bool,
     pub are_cuts_expected: bool,
     pub age: Duration,
@@ -119,26 +125,21 @@ impl<State> Default for Portfolio<State> {
 }
 
 impl<State> Portfolio<State> {
+    /// Returns the numbers of single-threaded attempts and of the others.
+    pub fn count_running_attempts(&self) -> [usize; 2] {
+        let total: usize = self.records.iter().map(|record| record.running_count).sum();
+        let [origin, propagation] = [Method::Origin, Method::Propagation]
+            .map(|method| self.records[method as usize].running_count);
+        [origin + propagation, total - origin - propagation]
+    }
+
     /// Returns how many attempts can usefully run, the running ones included.
-    pub fn get_demand(&self, status: JobStatus, attempt_limit: usize) -> usize {
-        let running_count: usize = self.records.iter().map(|record| record.running_count).sum();
-        if status.has_incumbent {
-            running_count
-                + usize::from(!self.interrupted.is_empty() || self.choose_method(status).is_some())
-        } else if status.is_early {
-            EARLY_ATTEMPT_COUNT
-        } else if status.round_count.is_none() {
-            attempt_limit.div_ceil(2).max(EARLY_ATTEMPT_COUNT + 1)
-        } else {
-            // The first dives do not wait for the attempts that started before the relaxation.
-            let is_untried = |method: Method| {
-                let record = &self.records[method as usize];
-                record.running_count == 0 && record.seconds == 0.0
-            };
-            let is_dive_due = status.round_count.is_some()
-                && [Method::QuickDive, Method::FeasibilityDive].into_iter().any(is_untried);
-            attempt_limit.max(running_count + usize::from(is_dive_due))
-        }
+    pub fn get_demand(&self, status: JobStatus) -> usize {
+        let running_count: usize = self.count_running_attempts().iter().sum();
+        let has_next = !self.interrupted.is_empty() || self.choose_method(status).is_some();
+        let lane_count =
+            if status.has_incumbent || status.is_early { 0 } else { status.lane_count };
+        lane_count.max(running_count + usize::from(has_next))
     }
 
     pub fn start_attempt(&mut self, status: JobStatus) -> Option<Plan<State>> {
@@ -198,18 +199,29 @@ impl<State> Portfolio<State> {
             let delay = if method == status.first_dive { 0.0 } else { 1e-6 };
             (record.seconds + running_seconds + delay) * distance.sqrt() / share
         };
-        // The margins of a feasibility dive come from the relaxation.
-        let can_run_alone = |method: Method| match method {
-            Method::FeasibilityDive => {
-                !status.is_early && self.records[method as usize].running_count == 0
+        let [single_count, count] = self.count_running_attempts();
+        let has_free_lane =
+            !status.is_early && count + single_count.saturating_sub(1) < status.lane_count;
+        let can_start = |method: Method| {
+            let record = &self.records[method as usize];
+            match method {
+                // One such attempt runs beside the lanes, at first and whenever a lane is free.
+                Method::Origin | Method::Propagation => {
+                    let is_due = record.finished_count == 0 || status.is_early;
+                    (single_count == 0 && (is_due || has_free_lane))
+                        || (has_free_lane && status.lane_count > 3)
+                }
+                Method::Continuation => status.violation_count.is_some_and(|violation_count| {
+                    has_free_lane
+                        || (record.running_count == 0
+                            && violation_count <= MAX_CONTINUED_VIOLATION_COUNT)
+                }),
+                Method::Rounding => has_free_lane && status.round_count.is_some(),
+                _ => has_free_lane,
             }
-            _ => !method.follows_objective(),
         };
         (Method::FIRST.iter())
-            .filter(|(method, _)| {
-                *method != Method::Continuation || status.violation_count.is_some()
-            })
-            .filter(|(method, _)| status.round_count.is_some() || can_run_alone(*method))
+            .filter(|(method, _)| can_start(*method))
             .min_by(|first, second| get_usage(first).total_cmp(&get_usage(second)))
             .map(|&(method, _)| method)
     }
@@ -249,6 +261,7 @@ mod tests {
         gap: 0.05,
         violation_count: None,
         first_dive: Method::QuickDive,
+        lane_count: 8,
         is_early: false,
         are_cuts_expected: true,
         age: Duration::from_secs(10),
@@ -262,9 +275,9 @@ mod tests {
         portfolio.finish_attempt(method, Duration::ZERO, Outcome::Interrupted(Some("state")));
         assert_eq!(portfolio.start_attempt(STATUS).unwrap().state, Some("state"));
         portfolio.finish_attempt(method, Duration::ZERO, Outcome::Finished(3));
-        assert_eq!(portfolio.get_demand(STATUS, 8), 0);
+        assert_eq!(portfolio.get_demand(STATUS), 0);
         let later = JobStatus { age: 2 * STATUS.age, ..STATUS };
-        assert_eq!(portfolio.get_demand(JobStatus { has_tree: true, ..later }, 8), 0);
+        assert_eq!(portfolio.get_demand(JobStatus { has_tree: true, ..later }), 0);
         let plan = portfolio.start_attempt(later).unwrap();
         assert!(plan.effort > 1.0 && plan.failed_dive_count == 1);
     }

@@ -1,6 +1,9 @@
 //! Makes an integral point feasible: by ejection chains, and by elastic sub-MIPs where those stall.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{
@@ -11,18 +14,18 @@ use shunter_task::SubMip;
 
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
-    chain::{ChainRepair, Prices, SearchTeam},
-    nearest_point::NearestPoint,
+    chain::{ChainRepair, Prices, RepairState},
 };
 
 /// The chains stall after this many passes over the matrix without progress, plus `MIN_STALL_WORK`.
 const STALL_PASS_COUNT: f64 = 8.0;
 const MIN_STALL_WORK: f64 = 4e6;
+/// Each violated row, up to a limit, adds the work of a few searches.
+const STALL_WORK_PER_ROW: usize = 50_000;
+const MAX_STALL_ROW_COUNT: usize = 2000;
 const MIN_STALL_ROUND_COUNT: usize = 12;
 /// With fewer violated rows, they wait longer in proportion.
 const FEW_ROW_COUNT: usize = 12;
-/// First attempts use the first. Large ones suit long paths, and small ones continuous flows.
-const WEIGHT_INCREMENTS: [f32; 3] = [0.25, 0.05, 2.0];
 /// Progress means that at most this share of the violated rows remains.
 const PROGRESS_SHARE: f64 = 0.8;
 /// A point with more violated rows gets no sub-MIPs,
@@ -33,74 +36,98 @@ const ROWS_PER_CONTINUOUS_VIOLATION: usize = 25;
 const SMALLEST_SIZE: usize = 2000;
 /// The level rises after this many failures in a row.
 const FAILURES_PER_LEVEL: usize = 4;
+/// Sub-MIPs run on one thread, while the chains could use all.
+const MAX_SUB_MIP_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub enum RepairEnd {
+    /// With the objective, unless the verifier rejected the point.
+    Submitted(Option<f64>),
+    /// With whether many of the last violated rows have continuous columns.
+    Stalled { has_continuous: bool },
+}
 
 impl Attempt<'_> {
     /// Rounds `values`, repairs them and submits the result. Returns its objective.
     pub fn repair_point(&mut self, values: &[f64]) -> Option<f64> {
-        let prices = &match self.job.get_relaxation() {
+        let prices = Arc::new(match self.job.get_relaxation() {
             Some(root) => Prices::new(&root.problem, &root.duals, values),
             None => Prices::new(self.problem, &vec![0.0; self.problem.row_count()], values),
-        };
+        });
         let start = self.structure.round_point(self.problem, values);
-        let mut values = start.clone();
+        let state = RepairState::new(self.problem, self.structure, start.clone(), prices.clone());
+        match self.continue_repair(state) {
+            RepairEnd::Submitted(objective) => objective,
+            RepairEnd::Stalled { has_continuous } => {
+                // Chains cannot solve an LP, so the integer columns of the start may be feasible.
+                let values = has_continuous.then(|| self.solve_continuous_columns(&start))??;
+                self.submit_point(values, &prices)
+            }
+        }
+    }
+
+    /// Offers the state of a repair that stalls or is stopped to [`Self::nearest_point`].
+    pub fn continue_repair(&mut self, state: RepairState) -> RepairEnd {
+        let seed = self.context.get_random().random();
+        let stall_count = state.stall_count;
+        let mut repair = ChainRepair::new(self.problem, self.structure, state, seed);
         let mut previous_count = usize::MAX;
         loop {
             let started_at = Instant::now();
-            let has_continuous = self.repair_by_chains(&mut values, prices);
-            let mut point = WorkingPoint::new(self.problem, values);
-            let chain_count = point.violated_row_count();
-            if chain_count > 0
+            let chain_count = self.repair_by_chains(&mut repair);
+            let rows = repair.get_violated_rows();
+            let is_continuous = |row: &&u32| self.structure.has_continuous[**row as usize];
+            let has_continuous = 3 * rows.iter().filter(is_continuous).count() > rows.len();
+            let mut point = WorkingPoint::new(self.problem, repair.get_values().to_vec());
+            if !point.is_feasible()
                 && (chain_count <= MAX_SUB_MIP_ROW_COUNT
                     || (has_continuous
                         && chain_count < self.problem.row_count() / ROWS_PER_CONTINUOUS_VIOLATION))
             {
+                let timeout = started_at.elapsed().min(self.stall_timeout) / 2;
                 self.repair_by_sub_mips(
                     &mut point,
-                    started_at.elapsed().min(self.stall_timeout) / 2,
+                    timeout.min(MAX_SUB_MIP_TIMEOUT.mul_f64(self.effort)),
                 );
             }
-            let count = point.violated_row_count();
+            repair.set_values(point.get_values());
+            let count = if point.is_feasible() {
+                0
+            } else {
+                repair.count_violations().min(chain_count).max(1)
+            };
             tracing::debug!(chain_count, count, time = ?started_at.elapsed(), "repair");
             self.fewest_violations = self.fewest_violations.min(count);
-            values = point.get_values().to_vec();
-            let nearest_count = self.nearest_point.and_then(NearestPoint::get_violation_count);
-            let is_behind = nearest_count.is_some_and(|nearest| count > 3 * nearest);
             if count == 0 {
-                return self.submit_point(values, prices);
-            } else if is_behind
-                || count >= chain_count
+                let (values, prices) = (point.get_values().to_vec(), repair.get_prices());
+                drop((point, repair));
+                return RepairEnd::Submitted(self.submit_point(values, &prices));
+            }
+            if (chain_count > 0 && count >= chain_count)
                 || count as f64 > PROGRESS_SHARE * previous_count as f64
             {
-                self.nearest_point.inspect(|nearest| nearest.offer_point(count, &values));
-                // Chains cannot solve an LP, so the integer columns of the start may be feasible.
-                let values = has_continuous.then(|| self.solve_continuous_columns(&start))??;
-                return self.submit_point(values, prices);
+                let state = repair.into_state(stall_count + usize::from(!self.should_stop()));
+                // The last violations of a point may have no repair, so each stall lowers its rank.
+                self.nearest_point
+                    .inspect(|nearest| nearest.offer_repair(count * (1 + stall_count), state));
+                return RepairEnd::Stalled { has_continuous };
             }
             previous_count = count;
         }
     }
 
-    /// Leaves the point with the fewest violated rows in `values`. Returns whether many of the last
-    /// ones have continuous columns, which a sub-MIP handles better.
-    fn repair_by_chains(&mut self, values: &mut [f64], prices: &Prices) -> bool {
-        let (problem, seed) = (self.problem, self.context.get_random().random());
-        let increments =
-            if self.effort > 1.0 { &WEIGHT_INCREMENTS[..] } else { &WEIGHT_INCREMENTS[..1] };
-        let increment =
-            *increments.choose(self.context.get_random()).expect("there is an increment");
-        let team = SearchTeam::new(problem, self.structure, values.to_vec(), seed);
-        let mut repair = ChainRepair::new(team, prices, increment);
-        let stall_work =
-            self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * problem.nonzero_count() as f64);
-        let useful_count = problem.nonzero_count() / NONZEROS_PER_THREAD;
-        let mut best_count = repair.get_violated_rows().len();
-        let mut progress = (best_count, 0, Instant::now());
+    /// Returns the fewest violated rows of any round.
+    fn repair_by_chains(&mut self, repair: &mut ChainRepair) -> usize {
+        let nonzero_count = self.problem.nonzero_count();
+        let stall_work = self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * nonzero_count as f64);
+        let mut best_count = repair.count_violations();
+        let mut progress = (best_count, repair.get_work(), Instant::now());
         let mut stalled_round_count = 0;
         while best_count > 0
-            && let Some(thread_count) = self.request_threads(useful_count)
+            && let Some(thread_count) = self.request_threads(nonzero_count / NONZEROS_PER_THREAD)
         {
             let (progress_count, progress_work, progress_time) = progress;
-            let work_limit = stall_work as usize * (best_count + FEW_ROW_COUNT) / best_count.max(2);
+            let work_limit = stall_work as usize * (best_count + FEW_ROW_COUNT) / best_count.max(2)
+                + STALL_WORK_PER_ROW * best_count.min(MAX_STALL_ROW_COUNT);
             let is_stalled = repair.get_work() > progress_work + work_limit.max(progress_work / 2)
                 || progress_time.elapsed() > self.stall_timeout;
             if is_stalled && stalled_round_count >= MIN_STALL_ROUND_COUNT {
@@ -108,19 +135,14 @@ impl Attempt<'_> {
             }
             stalled_round_count += 1;
             repair.run_round(thread_count);
-            let count = repair.get_violated_rows().len();
-            if count < best_count {
-                best_count = count;
-                values.copy_from_slice(repair.get_values());
-            }
+            let count = repair.count_violations();
+            best_count = best_count.min(count);
             if count as f64 <= PROGRESS_SHARE * progress_count as f64 {
                 (progress, stalled_round_count) = ((count, repair.get_work(), Instant::now()), 0);
             }
         }
         self.context.reserve_threads(1);
-        let rows = repair.get_violated_rows();
-        3 * rows.iter().filter(|&&row| self.structure.has_continuous[row as usize]).count()
-            > rows.len()
+        best_count
     }
 
     /// Ends when all sub-MIPs have failed for `timeout`.

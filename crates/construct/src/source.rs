@@ -10,12 +10,13 @@ use shunter_model::Problem;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, get_first_thread_limit},
-    chain::ChainStructure,
+    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD},
+    chain::{ChainStructure, RepairState},
     dive::RepairedDive,
     dive_variants::create_dive,
     nearest_point::NearestPoint,
     portfolio::{JobStatus, Method, Outcome, Plan, Portfolio},
+    repair::RepairEnd,
 };
 
 /// For the second dive after [`RepairedDive::has_infeasible_start`].
@@ -23,8 +24,8 @@ const LONG_WARM_UP_FACTOR: usize = 4;
 /// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
 const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
-/// A process that receives the relaxation from another waits this many times as long.
-const TRANSFER_TIMEOUT_FACTOR: u32 = 3;
+/// A process with more threads has enough for both, and does not wait.
+const MAX_WAITING_THREAD_COUNT: usize = 15;
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
 /// A repair without a dive that progresses more slowly frees its threads for the dives.
@@ -38,7 +39,7 @@ pub struct ConstructionSource {
     problem: Problem,
     job: Arc<Job>,
     structure: ChainStructure,
-    nearest_point: NearestPoint,
+    nearest_point: NearestPoint<RepairState>,
     portfolio: Mutex<Portfolio<RepairedDive>>,
     created_at: Instant,
 }
@@ -55,24 +56,38 @@ impl ConstructionSource {
         }
     }
 
+    fn get_useful_thread_count(&self) -> usize {
+        (self.problem.nonzero_count() / NONZEROS_PER_THREAD).clamp(1, MAX_THREAD_COUNT)
+    }
+
+    /// The multithreaded attempts divide the threads of the process evenly.
+    fn get_thread_limit(&self, method: Method) -> usize {
+        if method.is_single_threaded() {
+            return 1;
+        }
+        let [single_count, count] = self.portfolio.lock().count_running_attempts();
+        let available_count = self.job.thread_count.saturating_sub(single_count + count - 1);
+        available_count.div_ceil(count).min(self.get_useful_thread_count())
+    }
+
     fn get_status(&self) -> JobStatus {
         let assignment = self.job.get_assignment();
         let age = self.created_at.elapsed();
         let timeout =
             MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
-        let factor =
-            if assignment.is_combiner[TaskKind::Relax] { 1 } else { TRANSFER_TIMEOUT_FACTOR };
-        let (is_young, objective) =
-            (age < factor * timeout, self.job.get_incumbent().map(|best| best.objective));
+        let objective = self.job.get_incumbent().map(|best| best.objective);
         let round_count = self.job.get_relaxation().map(|root| root.round_count);
         let round_count = round_count.filter(|&count| count > 0 || age >= timeout);
+        let is_waiting = assignment.is_combiner[TaskKind::Relax]
+            && self.job.thread_count <= MAX_WAITING_THREAD_COUNT;
         JobStatus {
             has_incumbent: objective.is_some(),
             gap: objective
                 .map_or(0.0, |value| (value - self.job.get_bound()) / (value.abs() + 1e-9)),
             are_cuts_expected: age < CUT_TIMEOUT_FACTOR * timeout,
             round_count,
-            is_early: is_young && round_count.is_none(),
+            lane_count: self.job.thread_count.div_ceil(self.get_useful_thread_count()),
+            is_early: is_waiting && age < timeout && round_count.is_none(),
             first_dive: [Method::QuickDive, Method::FeasibilityDive][assignment.process_index % 2],
             violation_count: self.nearest_point.get_violation_count(),
             has_tree: assignment.has_tree,
@@ -86,9 +101,7 @@ impl ConstructionSource {
 impl TaskSource for ConstructionSource {
     fn get_demand(&self) -> usize {
         let status = self.get_status();
-        let attempt_count =
-            1 + self.job.thread_count / get_first_thread_limit(&self.job, &self.problem);
-        self.portfolio.lock().get_demand(status, attempt_count)
+        self.portfolio.lock().get_demand(status)
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
@@ -98,20 +111,11 @@ impl TaskSource for ConstructionSource {
         };
         let Plan { method, effort, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
-        let max_thread_count = MAX_THREAD_COUNT.min(problem.nonzero_count() / NONZEROS_PER_THREAD);
-        let thread_limit = match method {
-            Method::QuickDive
-            | Method::CarefulDive
-            | Method::FeasibilityDive
-            | Method::Continuation => max_thread_count,
-            Method::Propagation => 1,
-            _ => (job.thread_count / 6).min(max_thread_count),
-        };
         let ends_at_incumbent = !method.follows_objective();
         let mut attempt = Attempt {
             effort,
             ends_at_incumbent,
-            thread_limit,
+            get_thread_limit: &|| self.get_thread_limit(method),
             nearest_point: Some(&self.nearest_point),
             ..Attempt::new(context, job, problem, structure)
         };
@@ -137,21 +141,24 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
     }
     let values = match plan.method {
         Method::QuickDive | Method::CarefulDive | Method::FeasibilityDive => {
-            plan.state = plan.state.take().or_else(|| create_dive(attempt, plan, variant, 1));
-            let dive = plan.state.as_mut()?;
+            let dive = plan.state.take().unwrap_or_else(|| create_dive(attempt, plan, variant, 1));
+            let dive = plan.state.insert(dive);
             let objective = dive.find_solution(attempt);
             if objective.is_some() || !dive.has_infeasible_start() {
                 return objective;
             }
             (plan.state, attempt.fewest_violations) = (None, problem.row_count());
-            plan.state = create_dive(attempt, plan, variant, LONG_WARM_UP_FACTOR);
-            return plan.state.as_mut()?.find_solution(attempt);
+            let dive = create_dive(attempt, plan, variant, LONG_WARM_UP_FACTOR);
+            return plan.state.insert(dive).find_solution(attempt);
         }
         Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
         Method::Continuation => {
-            let values;
-            (values, attempt.effort) = attempt.nearest_point?.start_repair()?;
-            values
+            let state = attempt.nearest_point?.take_repair()?;
+            attempt.effort *= (1 + state.stall_count) as f64;
+            return match attempt.continue_repair(state) {
+                RepairEnd::Submitted(objective) => objective,
+                RepairEnd::Stalled { .. } => None,
+            };
         }
         Method::Origin => vec![0.0; problem.column_count()],
         Method::Propagation => return attempt.fix_and_propagate(variant),

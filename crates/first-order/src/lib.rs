@@ -25,7 +25,7 @@ pub use crossover::create_crossover_source;
 pub use executor::Executor;
 pub use options::{Progress, RunOptions, RunStatus};
 pub use rounding::{
-    RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, ThreadRequest, estimate_cost_scale,
-    is_dependent,
+    RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, ThreadRequest,
+    estimate_column_magnitudes, estimate_cost_scale, find_budgets, is_dependent,
 };
 pub use solver::FirstOrderSolver;

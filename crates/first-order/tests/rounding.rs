@@ -21,7 +21,16 @@ fn round_from(
 ) -> (Vec<f64>, usize) {
     let duals = &vec![0.0; problem.row_count()];
     let (model, relaxation) = (problem, problem);
-    let request = RoundingRequest { model, relaxation, values, duals, schedule, seed: 1 };
+    let request = RoundingRequest {
+        model,
+        relaxation,
+        values,
+        duals,
+        schedule,
+        margin_share: 0.0,
+        cold_epoch_count: 0,
+        seed: 1,
+    };
     let mut rounding = Rounding::new(request);
     let point = rounding.run_phases(0, &|_| Some(thread_count)).unwrap();
     (point.values.clone(), point.get_unsettled_count())

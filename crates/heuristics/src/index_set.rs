@@ -2,6 +2,7 @@
 
 const ABSENT: u32 = u32::MAX;
 
+#[derive(Clone)]
 pub struct IndexSet {
     members: Vec<u32>,
     positions: Vec<u32>,

@@ -8,3 +8,4 @@ mod index_set;
 
 pub use choice::{ChoiceMethod, ChoiceSearch};
 pub use feasibility_jump::FeasibilityJump;
+pub use index_set::IndexSet;

@@ -54,8 +54,8 @@ impl MoveCosts<'_> {
             Self::Lagrangian(prices) => {
                 let price_violation = |(index, value): (usize, f64)| {
                     let row = &point.rows[index];
-                    let after = row.get_shortfall(row.activity + value * change);
-                    prices.duals[index] * (after - row.get_shortfall(row.activity)) as f32
+                    let after = row.get_shortfall(value * change);
+                    prices.duals[index] * (after - row.get_shortfall(0.0)) as f32
                 };
                 let price: f32 = problem.get_column(column).iter().map(price_violation).sum();
                 prices.costs[column] * change as f32 + price

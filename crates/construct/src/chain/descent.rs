@@ -1,5 +1,7 @@
 //! Improves a feasible point by chains that start with a promising move and repair what it violates.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use rand::seq::SliceRandom;
 
 use super::{Prices, SearchTeam, costs::MoveCosts, search::ChainOptions, structure::RowOrder};
@@ -41,13 +43,19 @@ pub fn improve_point(
         cost_weight: 1.0,
     };
     let objective = &team.problem.objective;
-    // Any violation counts at least one half.
-    team.run_searches(thread_count, first_moves.len(), 0.25, |search, index| {
-        let chain = search.find_improvement(first_moves[index], &options);
-        // The search adds its costs in single precision.
-        let costs = chain
-            .iter()
-            .map(|step| objective[step.column as usize] * (step.value - step.previous_value));
-        if costs.sum::<f64>() < 0.0 { chain } else { Vec::new() }
+    let next_index = AtomicUsize::new(0);
+    team.run_threads(thread_count, |thread| {
+        while let Some(&first_move) = first_moves.get(next_index.fetch_add(1, Relaxed)) {
+            let mut chain = thread.search.find_improvement(first_move, &options);
+            // The search adds its costs in single precision.
+            let costs = chain
+                .iter()
+                .map(|step| objective[step.column as usize] * (step.value - step.previous_value));
+            if costs.sum::<f64>() >= 0.0 {
+                chain.clear();
+            }
+            // Any violation counts at least one half.
+            thread.commit_chain(&mut chain, 0.25);
+        }
     });
 }

@@ -4,8 +4,10 @@
 mod costs;
 mod descent;
 mod point;
+mod potentials;
 mod repair;
 mod search;
+mod settings;
 mod structure;
 mod team;
 #[cfg(test)]
@@ -13,6 +15,7 @@ mod tests;
 
 pub use costs::Prices;
 pub use descent::{improve_point, list_first_moves};
-pub use repair::ChainRepair;
+pub use point::WeightedPoint;
+pub use repair::{ChainRepair, RepairState};
 pub use structure::ChainStructure;
 pub use team::SearchTeam;

@@ -1,54 +1,147 @@
 //! Weighted local search for feasibility. Where no chain gains, the weight of the row rises until its
 //! violation moves elsewhere.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
-use rand::{
-    Rng,
-    seq::{IndexedRandom, SliceRandom},
-};
+use rand::{Rng, seq::IndexedRandom};
+use rustc_hash::FxHashSet;
+use shunter_first_order::find_budgets;
+use shunter_model::Problem;
 
 use super::{
-    Prices, SearchTeam,
+    ChainStructure, Prices, SearchTeam, WeightedPoint,
     costs::MoveCosts,
-    search::{ChainOptions, ChainSearch, ColumnMove, MIN_GAIN},
-    structure::RowOrder,
+    search::MIN_GAIN,
+    settings::{SettingRecords, create_options},
+    team::TeamThread,
 };
 
-/// The work of a round, in passes over the matrix, and the factor up to its maximum.
+/// The work of each thread in a round, in visits of matrix entries.
+const ROUND_WORK: usize = 600_000;
+/// The shortest searches from all violated rows together take this many passes over the matrix,
 const MIN_PASS_COUNT: f64 = 0.1;
-const PASS_RANGE: f64 = 100.0;
-const MIN_SEARCH_WORK: usize = 300;
+/// within these limits for each. The longest take `SEARCH_WORK_RANGE` times as much.
+const MIN_SEARCH_WORK: (f64, f64) = (300.0, 8000.0);
+const SEARCH_WORK_RANGE: f64 = 100.0;
 /// A typical cost counts as this many violated rows of weight 1, at first.
 const FIRST_COST_WEIGHT: f32 = 0.3;
-/// Its factor after a round that leaves more than `PROGRESS_SHARE` of the violated rows.
-const COST_DECAY: f32 = 0.8;
-const BLOCKED_COST_DECAY: f32 = 0.3;
+/// Its factor after a sweep that leaves more than `PROGRESS_SHARE` of the violated rows.
+const COST_DECAY: f32 = 0.7;
 const PROGRESS_SHARE: f64 = 0.9;
-/// The first weight of a row with a continuous column, which is cheaper to repair than the others.
-const CONTINUOUS_ROW_WEIGHT: f32 = 0.15;
-const ORDERS: [RowOrder; 3] = [RowOrder::FlowsLast, RowOrder::Oldest, RowOrder::ContinuousFirst];
-const MOVE_LENGTHS: [f32; 3] = [0.004, 0.02, 0.1];
-const BUCKET_WIDTHS: [f32; 3] = [0.03, 0.1, 0.4];
-const EXPANSION_LIMITS: [u32; 3] = [1, 2, 8];
+/// A sweep has this many of the shortest searches for each violated row.
+const SWEEP_SEARCH_COUNT: f64 = 3.0;
+const WEIGHT_INCREMENT: f32 = 0.3;
+/// Heavy rows pass their violations to many light ones. So the learned weights shrink by `WEIGHT_DECAY`
+/// after a sweep with this many times the fewest violated rows, plus a constant.
+const DIVERGENCE_LIMIT: (f64, f64) = (1.5, 6.0);
+const WEIGHT_DECAY: f32 = 0.97;
+/// A budget gets a higher weight than this only while few other rows are violated for each violated
+/// budget. Otherwise it would spread its excess over distant pairs of nodes, which never meet again.
+const SOFT_BUDGET_WEIGHT: f32 = 2.0;
+const ROWS_PER_BUDGET: usize = 5;
+/// The weight of a node rises by this much for each constrained arc to the nearest opposite violation.
+const POTENTIAL_PER_ARC: f32 = 0.2;
+/// One thread computes those distances, whenever each has searched for this much work for each arc.
+const WORK_PER_ARC: usize = 8;
 
-/// A resumable repair of one point.
+/// A repair between two runs. Its weights are worth more than its point.
+#[derive(Clone)]
+pub struct RepairState {
+    point: WeightedPoint,
+    /// The runs that have ended in a stall.
+    pub stall_count: usize,
+    schedule: Schedule,
+}
+
+#[derive(Clone)]
+struct Schedule {
+    prices: Arc<Prices>,
+    cost_weight: f32,
+    budget_rows: FxHashSet<u32>,
+    records: SettingRecords,
+    /// By state of the network, the part of its weight that stems from its distance.
+    potentials: Vec<f32>,
+    /// The visits of matrix entries so far.
+    work: usize,
+    /// The work at which the potentials are computed again.
+    potential_work: usize,
+    /// The work and the violated rows at the start of the sweep.
+    sweep_start: (usize, usize),
+    fewest_violations: usize,
+}
+
+impl RepairState {
+    /// `values` satisfy the column bounds and integrality.
+    pub fn new(
+        problem: &Problem,
+        structure: &ChainStructure,
+        values: Vec<f64>,
+        prices: Arc<Prices>,
+    ) -> Self {
+        let schedule = Schedule {
+            prices,
+            cost_weight: FIRST_COST_WEIGHT,
+            budget_rows: find_budgets(problem, &values)
+                .iter()
+                .map(|budget| budget.row as u32)
+                .collect(),
+            records: SettingRecords::default(),
+            potentials: vec![0.0; 2 * structure.network.get_node_rows().len()],
+            work: 0,
+            potential_work: 1,
+            sweep_start: (0, usize::MAX),
+            fewest_violations: usize::MAX,
+        };
+        let mut point = WeightedPoint::new(problem, structure, values);
+        for (index, row) in point.rows.iter_mut().enumerate() {
+            row.weights = [get_first_weight(structure, index); 2];
+        }
+        Self { point, stall_count: 0, schedule }
+    }
+}
+
+/// A row with a continuous column is cheaper to repair than the others.
+fn get_first_weight(structure: &ChainStructure, row: usize) -> f32 {
+    if structure.has_continuous[row] { 0.4 } else { 1.0 }
+}
+
 pub struct ChainRepair<'a> {
     team: SearchTeam<'a>,
-    prices: &'a Prices,
-    cost_weight: f32,
-    /// What a failed search adds to the weight of its row.
-    weight_increment: f32,
-    violated_rows: Vec<u32>,
+    schedule: Schedule,
 }
 
 impl<'a> ChainRepair<'a> {
-    pub fn new(mut team: SearchTeam<'a>, prices: &'a Prices, weight_increment: f32) -> Self {
-        let states = team.searches[0].point.rows.iter_mut().zip(&team.structure.has_continuous);
-        states.filter(|pair| *pair.1).for_each(|(row, _)| row.weight = CONTINUOUS_ROW_WEIGHT);
-        let rows = 0..team.problem.row_count() as u32;
-        let violated_rows =
-            rows.filter(|&row| team.get_point().is_violated(row as usize)).collect();
-        Self { team, prices, weight_increment, cost_weight: FIRST_COST_WEIGHT, violated_rows }
+    pub fn new(
+        problem: &'a Problem,
+        structure: &'a ChainStructure,
+        state: RepairState,
+        seed: u64,
+    ) -> Self {
+        Self {
+            team: SearchTeam::new(problem, structure, state.point, seed),
+            schedule: state.schedule,
+        }
+    }
+
+    pub fn into_state(mut self, stall_count: usize) -> RepairState {
+        RepairState {
+            point: self.team.searches.swap_remove(0).point,
+            stall_count,
+            schedule: self.schedule,
+        }
+    }
+
+    pub fn get_prices(&self) -> Arc<Prices> {
+        self.schedule.prices.clone()
+    }
+
+    /// Continues from `values` with the same weights.
+    pub fn set_values(&mut self, values: &[f64]) {
+        self.team.searches.truncate(1);
+        let point = &mut self.team.searches[0].point;
+        point.values.copy_from_slice(values);
+        point.recompute_rows(self.team.problem);
     }
 
     pub fn get_values(&self) -> &[f64] {
@@ -56,71 +149,129 @@ impl<'a> ChainRepair<'a> {
     }
 
     pub fn get_violated_rows(&self) -> &[u32] {
-        &self.violated_rows
+        self.team.get_point().get_violated_rows()
     }
 
     /// Returns the visits of matrix entries so far.
     pub fn get_work(&self) -> usize {
-        self.team.work
+        self.schedule.work
     }
 
-    /// Searches once from each violated row. The fewer they are, the further each search reaches.
-    pub fn run_round(&mut self, thread_count: usize) {
-        let random = &mut self.team.searches[0].random;
-        self.violated_rows.shuffle(random);
-        // Each doubling of the work is half as likely, so all sizes get the same time.
-        let pass_count = MIN_PASS_COUNT / random.random_range(PASS_RANGE.recip()..1.0);
-        let round_work = (pass_count * self.team.problem.nonzero_count() as f64) as usize;
-        let previous_count = self.violated_rows.len();
-        let moves =
-            self.search_rows(MIN_SEARCH_WORK + round_work / previous_count.max(1), thread_count);
-        for step in moves {
-            self.violated_rows.extend(self.team.problem.get_column(step.column as usize).indices);
-        }
-        self.violated_rows.retain(|&row| self.team.get_point().is_violated(row as usize));
-        self.violated_rows.sort_unstable();
-        self.violated_rows.dedup();
-        if self.violated_rows.len() as f64 > PROGRESS_SHARE * previous_count as f64 {
-            // Among many rows, no progress at all means that the costs forbid every chain.
-            let is_blocked = 100 * previous_count.saturating_sub(self.violated_rows.len()) + 1000
-                < previous_count;
-            self.cost_weight *= if is_blocked { BLOCKED_COST_DECAY } else { COST_DECAY };
-        }
-    }
-
-    fn search_rows(&mut self, work_limit: usize, thread_count: usize) -> Vec<ColumnMove> {
-        let Self { violated_rows: ref rows, prices, cost_weight, .. } = *self;
-        // One dense column can take each search far past its own limit.
-        let round_limit = 2 * work_limit * rows.len();
-        let failed_rows = Mutex::new(Vec::new());
-        let find_chain = |search: &mut ChainSearch, index: usize| {
-            let (row, random) = (rows[index % rows.len()], &mut search.random);
-            if !search.point.is_violated(row as usize) || search.work > round_limit {
-                return Vec::new();
+    /// Counts the violated rows, and a budget once for each unit of its excess.
+    pub fn count_violations(&self) -> usize {
+        let count_units = |row: &u32| match self.schedule.budget_rows.contains(row) {
+            true => {
+                self.team.get_point().rows[*row as usize].base_violation.ceil().min(1e6) as usize
             }
-            let options = ChainOptions {
-                work_limit,
-                order: *ORDERS.choose(random).expect("there is an order"),
-                expansion_limit: *EXPANSION_LIMITS.choose(random).expect("there is a limit"),
-                move_length: *MOVE_LENGTHS.choose(random).expect("there is a length"),
-                bucket_width: *BUCKET_WIDTHS.choose(random).expect("there is a width"),
-                costs: MoveCosts::Losses(prices),
-                cost_weight,
-            };
-            let chain = search.find_chain(row, &options);
-            if chain.is_empty() && index < rows.len() {
-                failed_rows.lock().push(row as usize);
-            }
-            chain
+            false => 1,
         };
-        // With more threads than rows, several search from each.
-        let search_count = if rows.is_empty() { 0 } else { rows.len().max(thread_count) };
-        let moves = self.team.run_searches(thread_count, search_count, -0.5 * MIN_GAIN, find_chain);
-        for row in failed_rows.into_inner() {
-            for search in &mut self.team.searches {
-                search.point.rows[row].weight += self.weight_increment;
-            }
+        self.get_violated_rows().iter().map(count_units).sum()
+    }
+
+    pub fn run_round(&mut self, thread_count: usize) {
+        if self.schedule.work >= self.schedule.potential_work && POTENTIAL_PER_ARC > 0.0 {
+            let arc_count = self.team.structure.network.get_arc_count();
+            self.schedule.potential_work =
+                self.schedule.work + WORK_PER_ARC * thread_count * arc_count;
+            self.update_potentials();
         }
-        moves
+        let (nonzero_count, row_count) =
+            (self.team.problem.nonzero_count(), self.get_violated_rows().len());
+        let search_work = MIN_PASS_COUNT * nonzero_count as f64 / row_count.max(1) as f64;
+        let search_work = (MIN_SEARCH_WORK.0 + search_work).min(MIN_SEARCH_WORK.1);
+        let round_work = ROUND_WORK.min(nonzero_count + self.schedule.work / 10);
+        let (schedule, records) = (&self.schedule, Mutex::new(self.schedule.records));
+        let work = self.team.run_threads(thread_count, |thread| {
+            let mut own_records = SettingRecords::default();
+            while thread.search.work < round_work
+                && schedule.search_row(thread, search_work, &mut own_records)
+            {}
+            records.lock().merge_records(&own_records);
+        });
+        (self.schedule.records, self.schedule.work) =
+            (records.into_inner(), self.schedule.work + work);
+        let sweep_work = (self.schedule.work - self.schedule.sweep_start.0) as f64;
+        let sweep_count = sweep_work / (SWEEP_SEARCH_COUNT * search_work * row_count as f64);
+        if sweep_count >= 1.0 {
+            self.finish_sweep();
+        }
+    }
+
+    fn finish_sweep(&mut self) {
+        let (count, schedule) = (self.count_violations(), &mut self.schedule);
+        if count as f64 > PROGRESS_SHARE * schedule.sweep_start.1 as f64 {
+            schedule.cost_weight *= COST_DECAY;
+        }
+        schedule.sweep_start = (schedule.work, count);
+        schedule.fewest_violations = schedule.fewest_violations.min(count);
+        if count as f64
+            > DIVERGENCE_LIMIT.0 * schedule.fewest_violations as f64 + DIVERGENCE_LIMIT.1
+        {
+            let factor = WEIGHT_DECAY;
+            schedule.potentials.iter_mut().for_each(|potential| *potential *= factor);
+            let structure = self.team.structure;
+            self.team.run_threads(self.team.searches.len(), |thread| {
+                for (index, row) in thread.search.point.rows.iter_mut().enumerate() {
+                    let first = get_first_weight(structure, index);
+                    row.weights = row.weights.map(|weight| first + (weight - first) * factor);
+                }
+            });
+        }
+    }
+
+    fn update_potentials(&mut self) {
+        let network = &self.team.structure.network;
+        let mut potentials = network.compute_distances(self.team.problem, self.team.get_point());
+        potentials.iter_mut().for_each(|distance| *distance *= POTENTIAL_PER_ARC);
+        self.team.run_threads(self.team.searches.len(), |thread| {
+            for (state, (new, old)) in potentials.iter().zip(&self.schedule.potentials).enumerate()
+            {
+                let row = network.get_node_rows()[state / 2] as usize;
+                thread.search.point.rows[row].weights[state % 2] += new - old;
+            }
+        });
+        self.schedule.potentials = potentials;
+    }
+}
+
+impl Schedule {
+    /// Searches from a random violated row. Returns false if there is none.
+    fn search_row(
+        &self,
+        thread: &mut TeamThread,
+        min_work: f64,
+        records: &mut SettingRecords,
+    ) -> bool {
+        let search = &mut *thread.search;
+        let Some(&row) = search.point.get_violated_rows().choose(&mut search.random) else {
+            return false;
+        };
+        // Each doubling of the work is half as likely, so all sizes get the same time.
+        let work_limit = min_work / search.random.random_range(SEARCH_WORK_RANGE.recip()..1.0);
+        let (choice, start_work) = (self.records.draw_choice(&mut search.random), search.work);
+        let options = create_options(
+            choice,
+            work_limit as usize,
+            MoveCosts::Losses(&self.prices),
+            self.cost_weight,
+        );
+        let mut chain = search.find_chain(row, &options);
+        let mut increments = search.list_plateau_rows(WEIGHT_INCREMENT);
+        records.record_search(choice, increments.is_empty(), search.work - start_work);
+        thread.commit_chain(&mut chain, -0.5 * MIN_GAIN);
+        increments.retain(|&(other, side, _)| {
+            !self.budget_rows.contains(&other)
+                || (other == row && self.can_raise_budget(&thread.search.point, row, side))
+        });
+        thread.raise_weights(&increments);
+        true
+    }
+
+    fn can_raise_budget(&self, point: &WeightedPoint, row: u32, side: usize) -> bool {
+        let rows = point.get_violated_rows();
+        point.rows[row as usize].weights[side] < SOFT_BUDGET_WEIGHT
+            || rows.len()
+                <= ROWS_PER_BUDGET
+                    * rows.iter().filter(|row| self.budget_rows.contains(row)).count()
     }
 }

@@ -68,11 +68,11 @@ struct Node {
 struct PathEntry {
     node: u32,
     previous_value: f64,
-    previous_direction: i8,
+    could_move: [bool; 2],
 }
 
 pub struct ChainSearch<'a> {
-    problem: &'a Problem,
+    pub problem: &'a Problem,
     structure: &'a ChainStructure,
     pub point: WeightedPoint,
     pub random: Xoshiro256PlusPlus,
@@ -83,12 +83,8 @@ pub struct ChainSearch<'a> {
     /// The node with the lowest sum of level and cost.
     best_node: u32,
     path: Vec<PathEntry>,
-    previous_activities: Vec<f64>,
+    previous_excesses: Vec<[f64; 2]>,
     pending_nodes: Vec<u32>,
-    /// By column, the sign of its change on the path.
-    directions: Vec<i8>,
-    /// By row, its violation before the search.
-    base_violations: Vec<f32>,
     open_rows: Vec<u32>,
     /// By row and direction, the number of expansions and their lowest level.
     expansions: FxHashMap<(u32, bool), (u32, f32)>,
@@ -102,11 +98,9 @@ impl<'a> ChainSearch<'a> {
         point: WeightedPoint,
         random: Xoshiro256PlusPlus,
     ) -> Self {
-        let violations = point.rows.iter().map(|row| row.measure_violation(row.activity));
         Self {
             problem,
             structure,
-            base_violations: violations.collect(),
             point,
             random,
             work: 0,
@@ -114,9 +108,8 @@ impl<'a> ChainSearch<'a> {
             queue: BinaryHeap::new(),
             best_node: 0,
             path: Vec::new(),
-            previous_activities: Vec::new(),
+            previous_excesses: Vec::new(),
             pending_nodes: Vec::new(),
-            directions: vec![0; problem.column_count()],
             open_rows: Vec::new(),
             expansions: FxHashMap::default(),
             signatures: FxHashSet::default(),
@@ -128,6 +121,8 @@ impl<'a> ChainSearch<'a> {
     pub fn find_chain(&mut self, row: u32, options: &ChainOptions) -> Vec<ColumnMove> {
         let end_work = self.work + options.work_limit;
         self.clear_nodes(options);
+        let key = (row, self.point.rows[row as usize].get_side() == 1);
+        self.expansions.insert(key, (0, 0.0));
         self.expand_row(0, row, options);
         while self.work < end_work
             && self.nodes.len() < MAX_NODE_COUNT
@@ -136,12 +131,22 @@ impl<'a> ChainSearch<'a> {
             self.move_to_node(index);
             let Node { level, cost, .. } = self.nodes[index as usize];
             if self.open_rows.is_empty() && level + cost < -MIN_GAIN {
-                self.best_node = index;
-                break;
+                self.expansions.clear();
+                return self.extract_chain(index);
             }
             self.expand_node(index, options);
         }
         self.extract_chain(self.best_node)
+    }
+
+    /// If the last [`Self::find_chain`] could only move its violation, lists the rows and sides that
+    /// hold it at less than `depth` above the lowest level, with the remainder of `depth`.
+    pub fn list_plateau_rows(&self, depth: f32) -> Vec<(u32, usize, f32)> {
+        let levels = self.expansions.values().map(|entry| entry.1);
+        let limit = depth + levels.fold(0.0, f32::min);
+        (self.expansions.iter().filter(|entry| entry.1.1 < limit))
+            .map(|(&(row, side), &(_, level))| (row, usize::from(side), limit - level))
+            .collect()
     }
 
     /// Returns a chain that starts by setting `column` to `value`, violates no row, and lowers
@@ -206,39 +211,34 @@ impl<'a> ChainSearch<'a> {
             let bounds = self.problem.column_lower[column]..=self.problem.column_upper[column];
             is_within_bounds &= bounds.contains(&step.value);
             level += self.point.evaluate_move(self.problem, column, change);
-            self.set_value(step.column, step.value);
+            self.point.set_value(self.problem, step.column as usize, step.value);
         }
         let is_gain = is_within_bounds && level < max_level;
         if !is_gain {
-            chain.iter().rev().for_each(|step| self.set_value(step.column, step.previous_value));
+            chain.iter().rev().for_each(|step| {
+                self.point.set_value(self.problem, step.column as usize, step.previous_value)
+            });
         }
         is_gain
-    }
-
-    /// Moves the point between two searches.
-    pub fn set_value(&mut self, column: u32, value: f64) {
-        let change = value - std::mem::replace(&mut self.point.values[column as usize], value);
-        for (row, coefficient) in self.problem.get_column(column as usize).iter() {
-            let state = &mut self.point.rows[row];
-            state.activity += coefficient * change;
-            self.base_violations[row] = state.measure_violation(state.activity);
-        }
     }
 
     /// Expands the current node, unless earlier ones make it redundant.
     fn expand_node(&mut self, index: u32, options: &ChainOptions) {
         let rows = &self.point.rows;
         let hash_row = |&row: &u32| {
-            let hash = FxBuildHasher.hash_one((row, rows[row as usize].activity.to_bits()));
+            let hash = FxBuildHasher
+                .hash_one((row, (rows[row as usize].get_shortfall(0.0) as f32).to_bits()));
             hash.wrapping_mul(hash | 1)
         };
         let signature = self.open_rows.iter().map(hash_row).fold(0, u64::wrapping_add);
         if self.open_rows.len() > MAX_OPEN_ROW_COUNT || !self.signatures.insert(signature) {
             return;
         }
-        let Some(row) = self.structure.select_row(&self.open_rows, options.order) else { return };
+        let Some(row) = self.structure.select_row(rows, &self.open_rows, options.order) else {
+            return;
+        };
         let (level, state) = (self.nodes[index as usize].level, &rows[row as usize]);
-        let key = (row, state.activity > state.upper);
+        let key = (row, state.get_side() == 1);
         let (count, lowest_level) = self.expansions.entry(key).or_insert((0, level));
         if *count < options.expansion_limit || level < *lowest_level - MIN_LEVEL_DECREASE {
             (*count, *lowest_level) = (*count + 1, lowest_level.min(level));
@@ -248,8 +248,7 @@ impl<'a> ChainSearch<'a> {
 
     fn expand_row(&mut self, parent: u32, row: u32, options: &ChainOptions) {
         let (problem, state) = (self.problem, self.point.rows[row as usize]);
-        let (entries, shortfall) =
-            (problem.get_row(row as usize), state.get_shortfall(state.activity));
+        let (entries, shortfall) = (problem.get_row(row as usize), state.get_shortfall(0.0));
         let (mut first, mut short_positions) = (0, &[][..]);
         if entries.len() > MAX_CANDIDATE_COUNT {
             first = self.random.random_range(0..entries.len());
@@ -260,15 +259,13 @@ impl<'a> ChainSearch<'a> {
         {
             let (column, coefficient) =
                 (entries.indices[position] as usize, entries.values[position]);
-            let (value, is_up) = (self.point.values[column], shortfall * coefficient > 0.0);
-            let (direction, bound) = match is_up {
-                true => (1, problem.column_upper[column]),
-                false => (-1, problem.column_lower[column]),
-            };
+            let is_up = shortfall * coefficient > 0.0;
             self.work += 1;
-            if value == bound || self.directions[column] == -direction {
+            if !self.point.can_move[column][usize::from(is_up)] {
                 continue;
             }
+            let bounds = if is_up { &problem.column_upper } else { &problem.column_lower };
+            let (value, bound) = (self.point.values[column], bounds[column]);
             // A dense column is tried so rarely that it takes a small share of the work.
             let length = DENSE_WORK_FACTOR * problem.get_column(column).len();
             if length > options.work_limit
@@ -315,7 +312,7 @@ impl<'a> ChainSearch<'a> {
             self.best_node = index;
         }
         let bucket = (node.level + node.cost + node.length) / options.bucket_width;
-        self.queue.push((Reverse(bucket.floor() as i32), index));
+        self.queue.push((Reverse(bucket as i32 - i32::from(bucket < 0.0)), index));
         self.nodes.push(node);
     }
 
@@ -341,13 +338,16 @@ impl<'a> ChainSearch<'a> {
         let Node { column, value, .. } = self.nodes[node as usize];
         let column = column as usize;
         let previous_value = std::mem::replace(&mut self.point.values[column], value);
-        let direction = if value > previous_value { 1 } else { -1 };
-        let previous_direction = std::mem::replace(&mut self.directions[column], direction);
-        self.path.push(PathEntry { node, previous_value, previous_direction });
+        let could_move = self.point.can_move[column];
+        self.point.record_bounds(self.problem, column);
+        // A chain never reverses one of its moves.
+        self.point.can_move[column][usize::from(value < previous_value)] = false;
+        self.path.push(PathEntry { node, previous_value, could_move });
         for (row, coefficient) in self.problem.get_column(column).iter() {
-            let activity = self.point.rows[row].activity;
-            self.previous_activities.push(activity);
-            self.set_activity(row, activity + coefficient * (value - previous_value));
+            let mut state = self.point.rows[row];
+            self.previous_excesses.push(state.excesses);
+            state.add_activity(coefficient * (value - previous_value));
+            self.set_excesses(row, state.excesses);
         }
     }
 
@@ -355,20 +355,21 @@ impl<'a> ChainSearch<'a> {
         let entry = self.path.pop().expect("the path has a move");
         let column = self.nodes[entry.node as usize].column as usize;
         self.point.values[column] = entry.previous_value;
-        self.directions[column] = entry.previous_direction;
+        self.point.can_move[column] = entry.could_move;
         for &row in self.problem.get_column(column).indices.iter().rev() {
-            let activity = self.previous_activities.pop().expect("each entry saved an activity");
-            self.set_activity(row as usize, activity);
+            let excesses = self.previous_excesses.pop().expect("each entry saved its excesses");
+            self.set_excesses(row as usize, excesses);
         }
     }
 
     #[inline]
-    fn set_activity(&mut self, row: usize, activity: f64) {
-        let (state, base) = (&mut self.point.rows[row], self.base_violations[row] + 1e-6);
-        let was_open = state.measure_violation(state.activity) > base;
-        state.activity = activity;
+    fn set_excesses(&mut self, row: usize, excesses: [f64; 2]) {
+        let state = &mut self.point.rows[row];
+        let base = state.base_violation + 1e-6;
+        let was_open = state.measure_violation() > base;
+        state.excesses = excesses;
         self.work += 1;
-        match (was_open, state.measure_violation(activity) > base) {
+        match (was_open, state.measure_violation() > base) {
             (false, true) => self.open_rows.push(row as u32),
             (true, false) => {
                 let position = self.open_rows.iter().rposition(|&open| open as usize == row);

@@ -1,6 +1,4 @@
-//! Chain searches on several threads. Each has a copy of the point, and replays the others' chains.
-
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+//! Chain searches on several threads. Each has a copy of the point, and replays the others' updates.
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -13,86 +11,120 @@ use super::{
     search::{ChainSearch, ColumnMove},
 };
 
+#[derive(Clone, Copy)]
+enum Update {
+    Value { column: u32, value: f64 },
+    Weight { row: u32, side: u8, weight: f32 },
+}
+
 pub struct SearchTeam<'a> {
     pub problem: &'a Problem,
     pub structure: &'a ChainStructure,
     /// One for each thread. Between calls they have the same point and weights.
     pub searches: Vec<ChainSearch<'a>>,
-    /// The visits of matrix entries so far.
-    pub work: usize,
+}
+
+/// One thread of a [`SearchTeam`].
+pub struct TeamThread<'a, 'b> {
+    pub search: &'b mut ChainSearch<'a>,
+    log: &'b Mutex<Vec<Update>>,
+    /// The updates of `log` that the point has.
+    known_count: usize,
+    unknown_updates: Vec<Update>,
 }
 
 impl<'a> SearchTeam<'a> {
-    /// `values` satisfy the column bounds and integrality.
     pub fn new(
         problem: &'a Problem,
         structure: &'a ChainStructure,
-        values: Vec<f64>,
+        point: WeightedPoint,
         seed: u64,
     ) -> Self {
-        let (point, random) =
-            (WeightedPoint::new(problem, values), Xoshiro256PlusPlus::seed_from_u64(seed));
-        Self {
-            problem,
-            structure,
-            searches: vec![ChainSearch::new(problem, structure, point, random)],
-            work: 0,
-        }
+        let random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let searches = vec![ChainSearch::new(problem, structure, point, random)];
+        Self { problem, structure, searches }
     }
 
     pub fn get_point(&self) -> &WeightedPoint {
         &self.searches[0].point
     }
 
-    /// Calls `find_chain` for each index below `search_count`, and applies each chain that raises the
-    /// weighted violation by less than `max_level`. Returns the applied moves.
-    pub fn run_searches(
+    /// Calls `run_thread` on each of `thread_count` threads. Returns their visits of matrix entries.
+    pub fn run_threads(
         &mut self,
         thread_count: usize,
-        search_count: usize,
-        max_level: f32,
-        find_chain: impl Fn(&mut ChainSearch, usize) -> Vec<ColumnMove> + Sync,
-    ) -> Vec<ColumnMove> {
+        run_thread: impl Fn(&mut TeamThread) + Sync,
+    ) -> usize {
         self.searches.truncate(thread_count);
         while self.searches.len() < thread_count {
             let random = Xoshiro256PlusPlus::from_rng(&mut self.searches[0].random);
             let point = self.get_point().clone();
             self.searches.push(ChainSearch::new(self.problem, self.structure, point, random));
         }
-        let (log, next_index) = (Mutex::new(Vec::new()), AtomicUsize::new(0));
-        let run_thread = |search: &mut ChainSearch| {
-            let mut known_count = 0;
-            while let index = next_index.fetch_add(1, Relaxed)
-                && index < search_count
-            {
-                let mut chain = find_chain(search, index);
-                let mut log = log.lock();
-                replay_moves(search, &log[known_count..]);
-                if search.try_chain(&mut chain, max_level) {
-                    log.extend(chain);
-                }
-                known_count = log.len();
-            }
-            known_count
-        };
-        let known_counts: Vec<_> = std::thread::scope(|scope| {
-            let (first, others) = self.searches.split_first_mut().expect("there is a search");
-            let threads: Vec<_> =
-                others.iter_mut().map(|search| scope.spawn(|| run_thread(search))).collect();
-            let counts =
-                threads.into_iter().map(|thread| thread.join().expect("a search panicked"));
-            [run_thread(first)].into_iter().chain(counts).collect()
+        let log = &Mutex::new(Vec::new());
+        let create_thread =
+            |search| TeamThread { search, log, known_count: 0, unknown_updates: Vec::new() };
+        let mut threads: Vec<_> = self.searches.iter_mut().map(create_thread).collect();
+        std::thread::scope(|scope| {
+            let (first, others) = threads.split_first_mut().expect("there is a search");
+            others.iter_mut().for_each(|thread| _ = scope.spawn(|| run_thread(thread)));
+            run_thread(first);
         });
-        let log = log.into_inner();
-        for (search, known_count) in self.searches.iter_mut().zip(known_counts) {
-            replay_moves(search, &log[known_count..]);
-            self.work += std::mem::take(&mut search.work);
-        }
-        self.work += search_count;
-        log
+        threads.iter_mut().for_each(TeamThread::fetch_updates);
+        self.searches.iter_mut().map(|search| std::mem::take(&mut search.work)).sum()
     }
 }
 
-fn replay_moves(search: &mut ChainSearch, moves: &[ColumnMove]) {
-    moves.iter().for_each(|step| search.set_value(step.column, step.value));
+impl TeamThread<'_, '_> {
+    /// Applies `chain` if it raises the weighted violation of the current point by less than
+    /// `max_level`. Returns whether it did.
+    pub fn commit_chain(&mut self, chain: &mut [ColumnMove], max_level: f32) -> bool {
+        self.fetch_updates();
+        if chain.is_empty() {
+            return false;
+        }
+        let mut log = self.log.lock();
+        self.apply_updates(&log[self.known_count..]);
+        let is_applied = self.search.try_chain(chain, max_level);
+        if is_applied {
+            log.extend(
+                chain
+                    .iter()
+                    .map(|&ColumnMove { column, value, .. }| Update::Value { column, value }),
+            );
+            self.known_count = log.len();
+        }
+        is_applied
+    }
+
+    /// Adds to the weight of each row and side.
+    pub fn raise_weights(&mut self, increments: &[(u32, usize, f32)]) {
+        let rows = &self.search.point.rows;
+        self.log.lock().extend(increments.iter().map(|&(row, side, increment)| Update::Weight {
+            row,
+            side: side as u8,
+            weight: rows[row as usize].weights[side] + increment,
+        }));
+        self.fetch_updates();
+    }
+
+    fn fetch_updates(&mut self) {
+        let mut updates = std::mem::take(&mut self.unknown_updates);
+        self.log.lock()[self.known_count..].clone_into(&mut updates);
+        self.apply_updates(&updates);
+        self.unknown_updates = updates;
+    }
+
+    fn apply_updates(&mut self, updates: &[Update]) {
+        let ChainSearch { point, problem, .. } = self.search;
+        for &update in updates {
+            match update {
+                Update::Value { column, value } => point.set_value(problem, column as usize, value),
+                Update::Weight { row, side, weight } => {
+                    point.rows[row as usize].weights[side as usize] = weight
+                }
+            }
+        }
+        self.known_count += updates.len();
+    }
 }

@@ -7,8 +7,8 @@ use crate::testing::{build_circulation_problem, solve_relaxation};
 fn repair_origin(problem: &Problem, round_limit: usize, thread_count: usize) -> Vec<f64> {
     let (structure, values) = (ChainStructure::new(problem), vec![0.0; problem.column_count()]);
     let prices = Prices::new(problem, &vec![0.0; problem.row_count()], &values);
-    let mut repair =
-        ChainRepair::new(SearchTeam::new(problem, &structure, values, 1), &prices, 0.25);
+    let state = RepairState::new(problem, &structure, values, prices.into());
+    let mut repair = ChainRepair::new(problem, &structure, state, 1);
     (0..round_limit).for_each(|round| repair.run_round(1 + round % thread_count));
     repair.get_values().to_vec()
 }
@@ -37,7 +37,8 @@ fn a_changing_number_of_threads_repairs_and_improves_a_circulation() {
 
     let (structure, root) = (ChainStructure::new(&problem), solve_relaxation(&problem));
     let prices = Prices::new(&problem, &root.duals, &values);
-    let team = &mut SearchTeam::new(&problem, &structure, values, 1);
+    let point = WeightedPoint::new(&problem, &structure, values);
+    let team = &mut SearchTeam::new(&problem, &structure, point, 1);
     let first_moves = list_first_moves(team, &root.values);
     improve_point(team, &first_moves, &prices, 1000, 3);
     let objective = problem.verify_solution(&mut team.get_point().values.clone()).unwrap();

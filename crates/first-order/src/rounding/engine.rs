@@ -89,6 +89,12 @@ impl Side {
         }
     }
 
+    /// Returns the block and the lane of the column or row `index`.
+    pub fn get_block(&mut self, index: usize) -> (&mut Block, usize) {
+        let position = self.ordering.positions[index] as usize;
+        (&mut self.blocks[position / LANE_COUNT], position % LANE_COUNT)
+    }
+
     fn compute_steps(&mut self, executor: &Executor, other: &Self, factor: f32) {
         executor.map(self.blocks.chunks_mut(PART_SIZE).enumerate(), |(task, blocks)| {
             let sums = &mut [Lanes::default(); PART_SIZE][..blocks.len()];
@@ -183,7 +189,29 @@ fn update_values<const IS_ROW: bool>(
     }
 }
 
+/// A row whose activity may pass its side by `size` in the direction of `sign`, at `price` a unit.
+pub struct ElasticRow {
+    pub position: usize,
+    pub sign: f32,
+    pub size: f32,
+    pub price: f32,
+}
+
+impl ElasticRow {
+    /// Turns the step from `previous` that [`update_values`] took into that of the elastic row.
+    fn correct_dual(&self, rows: &mut Side, previous: f32, weight: Option<f32>) {
+        let (block, lane) = (&rows.blocks[self.position / LANE_COUNT], self.position % LANE_COUNT);
+        let (dual, anchor) =
+            (&mut rows.values.as_flattened_mut()[self.position], block.anchor[lane]);
+        let end =
+            weight.map_or(*dual, |weight| 0.5 * ((*dual - anchor) / weight + anchor + previous));
+        let excess = clamp(-self.sign * end - self.price, 0.0, block.step[lane] * self.size);
+        *dual += self.sign * excess * weight.map_or(1.0, |weight| 2.0 * weight);
+    }
+}
+
 pub struct Engine {
+    pub elastic_rows: Vec<ElasticRow>,
     pub columns: Side,
     pub rows: Side,
     reflected_columns: Vec<Lanes>,
@@ -224,6 +252,7 @@ impl Engine {
             build_parts(&problem.columns, column_packing, &column_ordering, &row_ordering);
         let row_matrices = build_parts(&problem.rows, row_packing, &row_ordering, &column_ordering);
         Self {
+            elastic_rows: Vec::new(),
             reflected_columns: vec![Lanes::default(); column_ordering.blocks.len()],
             columns: Side::new(column_ordering, column_matrices, columns, |j| {
                 [problem.column_lower[j], problem.column_upper[j], problem.objective[j], 0.0]
@@ -266,10 +295,15 @@ impl Engine {
             update_values::<false>(&columns.blocks[task * PART_SIZE..], values, reflected, weight);
         });
         let reflected = self.reflected_columns.as_flattened();
+        let get_dual = |row: &ElasticRow| rows.values.as_flattened()[row.position];
+        let previous_duals: Vec<_> = self.elastic_rows.iter().map(get_dual).collect();
         executor.map(rows.values.chunks_mut(PART_SIZE).enumerate(), |(task, values)| {
             let products = &mut [Lanes::default(); PART_SIZE][..values.len()];
             multiply(&rows.parts[task], reflected, products);
             update_values::<true>(&rows.blocks[task * PART_SIZE..], values, products, weight);
         });
+        for (row, previous) in self.elastic_rows.iter().zip(previous_duals) {
+            row.correct_dual(rows, previous, weight);
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! behind the constants.
 
 mod engine;
+mod margins;
 mod penalty;
 mod phase;
 mod region;
@@ -14,7 +15,10 @@ mod switches;
 
 use shunter_model::Problem;
 
-pub use self::{penalty::estimate_cost_scale, region::RoundedPoint};
+pub use self::{
+    margins::find_budgets, penalty::estimate_cost_scale, region::RoundedPoint,
+    scaling::estimate_column_magnitudes,
+};
 use self::{phase::PhaseState, region::Restriction};
 
 /// A region has this many columns for each unsettled one, at first.
@@ -25,10 +29,8 @@ const REGION_GROWTH: f64 = 3.0;
 const UNSETTLED_MARGIN: usize = 100;
 /// Progress means that at most this share of the unsettled columns remains.
 const PROGRESS_SHARE: f64 = 0.7;
-/// The rounding gives up after this many epochs without progress,
+/// The rounding gives up after this many epochs without progress.
 const STALL_EPOCH_COUNT: usize = 75;
-/// if at most one in this many columns is unsettled.
-const STALL_COLUMN_COUNT: usize = 60;
 const MAX_DECISION_RANGE: f64 = 3.0;
 
 /// Returns whether `column` is continuous or has so large a range that it usually follows from the
@@ -65,6 +67,10 @@ pub struct RoundingRequest<'a> {
     /// One for each row of `relaxation`.
     pub duals: &'a [f64],
     pub schedule: RoundingSchedule,
+    /// The share of each budget, such as a fleet, that the rounding leaves to a later repair.
+    pub margin_share: f64,
+    /// Epochs before the warm-up, for `values` and `duals` that are far from solving the relaxation.
+    pub cold_epoch_count: usize,
     pub seed: u64,
 }
 
@@ -132,15 +138,15 @@ impl Rounding {
     }
 
     fn has_stalled(&self) -> bool {
-        let (epoch, (count, progress_epoch)) = (self.state.get_epoch(), self.milestone);
-        let is_nearly_settled = count <= self.is_free.len() / STALL_COLUMN_COUNT;
-        epoch >= self.state.schedule.epoch_limit
-            || (is_nearly_settled && epoch >= progress_epoch + STALL_EPOCH_COUNT)
+        let stall_epoch = self.milestone.1 + STALL_EPOCH_COUNT;
+        self.state.get_epoch() >= stall_epoch.min(self.state.schedule.epoch_limit)
     }
 
     fn run_phase(&mut self, request_threads: ThreadRequest) -> Option<()> {
         let factor = self.region_factor;
-        let get_region_size = |count: usize| (factor * (count + UNSETTLED_MARGIN) as f64) as usize;
+        let column_count = self.is_free.len();
+        let get_region_size =
+            |count: usize| column_count.min((factor * (count + UNSETTLED_MARGIN) as f64) as usize);
         let previous_count =
             self.point.as_ref().map_or(usize::MAX, RoundedPoint::get_unsettled_count);
         let row_count =
@@ -148,7 +154,7 @@ impl Rounding {
         if !std::mem::replace(&mut self.is_phase_open, true)
             && let Some(point) = &self.point
         {
-            let (size, column_count) = (get_region_size(previous_count), self.is_free.len());
+            let size = get_region_size(previous_count);
             let mut is_free = vec![true; column_count];
             if 3 * size / 2 + self.dependent_count < column_count {
                 is_free = point.select_region(size);

@@ -7,9 +7,10 @@ use shunter_model::Problem;
 use super::{
     RoundingRequest, RoundingSchedule, ThreadRequest,
     engine::{Engine, Variable},
+    margins::{Budget, find_budgets},
     penalty::{Penalty, estimate_cost_scale, list_row_shapes},
     region::{Restriction, RoundedPoint},
-    scaling::estimate_magnitudes,
+    scaling::{estimate_column_magnitudes, estimate_row_magnitudes},
     switches::Switches,
 };
 use crate::{
@@ -48,6 +49,7 @@ pub struct PhaseState {
     pub model: Problem,
     pub relaxation: Problem,
     pub schedule: RoundingSchedule,
+    cold_epoch_count: usize,
     warm_up_epoch: usize,
     executor: Executor,
     columns: Vec<Variable>,
@@ -58,6 +60,8 @@ pub struct PhaseState {
     engine: Option<(Engine, Vec<PenaltyBlock>)>,
     phase_start_epoch: usize,
     switches: Switches,
+    budgets: Vec<Budget>,
+    margin_share: f64,
     /// By column, its position in the engine of the current phase, or `NO_VECTOR`.
     positions: Vec<u32>,
     cost_scale: f64,
@@ -73,7 +77,8 @@ pub struct PhaseState {
 impl PhaseState {
     pub fn new(request: RoundingRequest) -> Self {
         let RoundingRequest { model, relaxation, values, duals, .. } = request;
-        let (column_magnitudes, row_magnitudes) = estimate_magnitudes(model, relaxation);
+        let column_magnitudes = estimate_column_magnitudes(model);
+        let row_magnitudes = estimate_row_magnitudes(relaxation, &column_magnitudes);
         let create_variables = |values: &[f64], magnitudes: &[f64]| {
             let create_variable = |(&value, &magnitude): (&f64, &f64)| Variable {
                 value: value as f32,
@@ -82,23 +87,20 @@ impl PhaseState {
             };
             values.iter().zip(magnitudes).map(create_variable).collect()
         };
-        let (cost_scale, shapes) = (estimate_cost_scale(model, values), list_row_shapes(model));
-        let create_penalty = |column| Penalty::new(model, column, cost_scale, &shapes);
-        let mut penalties: Vec<_> = (0..values.len()).map(create_penalty).collect();
-        let switches = Switches::new(model, values);
-        for switch in &switches.switches {
-            penalties[switch.column].apply_leverage(switch.leverage);
-        }
+        let cost_scale = estimate_cost_scale(model, values);
         Self {
             model: model.clone(),
             relaxation: relaxation.clone(),
             schedule: request.schedule,
+            cold_epoch_count: request.cold_epoch_count,
             warm_up_epoch: 0,
             executor: Executor::default(),
             columns: create_variables(values, &column_magnitudes),
             rows: create_variables(duals, &row_magnitudes),
-            penalties,
-            switches,
+            penalties: vec![Penalty::default(); values.len()],
+            switches: Switches::default(),
+            budgets: Vec::new(),
+            margin_share: request.margin_share,
             restriction: Restriction::keep_all(relaxation),
             engine: None,
             phase_start_epoch: 0,
@@ -222,8 +224,9 @@ impl PhaseState {
             true => f64::INFINITY,
             false => DUAL_RADIUS * self.stiffness * self.cost_scale,
         };
-        let engine =
+        let mut engine =
             Engine::new(&self.executor, problem, variables, self.primal_weight, dual_radius);
+        self.add_margins(&mut engine);
         self.positions.fill(NO_VECTOR);
         for (&column, &position) in columns.iter().zip(&engine.columns.ordering.positions) {
             self.positions[column] = position;
@@ -246,22 +249,53 @@ impl PhaseState {
         if self.reference_weight.is_some() {
             return Some(());
         }
-        let RoundingSchedule { warm_up_epoch_count, warm_up_pull, .. } = self.schedule;
-        for (block, penalties) in engine.columns.blocks.iter_mut().zip(penalties) {
+        let epoch_count = self.cold_epoch_count + self.schedule.warm_up_epoch_count;
+        loop {
+            self.executor.set_thread_count(request_threads()?);
+            if self.warm_up_epoch == self.cold_epoch_count {
+                self.calibrate_penalties(engine, penalties);
+            }
+            if self.warm_up_epoch == epoch_count {
+                return Some(());
+            }
+            self.warm_up_epoch += 1;
+            engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, 1.0);
+        }
+    }
+
+    /// Derives the typical cost, the typical flows and the budgets from the iterate of all columns.
+    fn calibrate_penalties(&mut self, engine: &mut Engine, blocks: &mut [PenaltyBlock]) {
+        let (model, iterate) = (&self.model, engine.columns.values.as_flattened());
+        let positions = self.positions.iter().map(|&position| position as usize);
+        let values: Vec<f64> = positions.clone().map(|position| iterate[position].into()).collect();
+        let (shapes, penalties) = (list_row_shapes(model), blocks.as_flattened_mut());
+        self.cost_scale = estimate_cost_scale(model, &values);
+        for (column, position) in positions.enumerate() {
+            penalties[position] = Penalty::new(model, column, self.cost_scale, &shapes);
+        }
+        self.switches = Switches::new(model, &values);
+        for switch in &self.switches.switches {
+            penalties[self.positions[switch.column] as usize].apply_leverage(switch.leverage);
+        }
+        if self.margin_share > 0.0 {
+            self.budgets = find_budgets(model, &values);
+            self.add_margins(engine);
+        }
+        for (block, penalties) in engine.columns.blocks.iter_mut().zip(blocks) {
             block.target = block.anchor.map(f32::round);
             for (lane, penalty) in penalties.iter_mut().enumerate() {
                 if block.target[lane] > block.lower[lane] {
-                    block.pull[lane] = warm_up_pull * penalty.unit;
+                    block.pull[lane] = self.schedule.warm_up_pull * penalty.unit;
                     penalty.raise_pull(block.pull[lane]);
                 }
             }
         }
-        while self.warm_up_epoch < warm_up_epoch_count {
-            self.executor.set_thread_count(request_threads()?);
-            self.warm_up_epoch += 1;
-            engine.run_epoch(&self.executor, WARM_UP_EPOCH_LENGTH, 1.0);
+    }
+
+    fn add_margins(&self, engine: &mut Engine) {
+        for budget in &self.budgets {
+            budget.add_margin(engine, &self.restriction, self.margin_share, self.cost_scale);
         }
-        Some(())
     }
 
     fn get_level(&self) -> f32 {

@@ -5,8 +5,8 @@
 
 use shunter_model::Problem;
 
-/// Returns the magnitudes of the columns and of the rows of `relaxation`.
-pub fn estimate_magnitudes(model: &Problem, relaxation: &Problem) -> (Vec<f64>, Vec<f64>) {
+/// Returns, by column, how far it moves when an integer column moves by 1.
+pub fn estimate_column_magnitudes(model: &Problem) -> Vec<f64> {
     let mut columns: Vec<_> = model.is_integer.iter().map(|&flag| f64::from(flag)).collect();
     // Each pass reaches the continuous columns that are one row further from an integer one.
     for _ in 0..3 {
@@ -30,13 +30,17 @@ pub fn estimate_magnitudes(model: &Problem, relaxation: &Problem) -> (Vec<f64>, 
         .iter_mut()
         .filter(|magnitude| **magnitude == 0.0)
         .for_each(|magnitude| *magnitude = 1.0);
+    columns
+}
+
+/// `columns` are the magnitudes of the columns.
+pub fn estimate_row_magnitudes(relaxation: &Problem, columns: &[f64]) -> Vec<f64> {
     let get_magnitude = |row| {
         let terms =
             relaxation.get_row(row).iter().map(|(column, value)| value.abs() * columns[column]);
         compute_geometric_mean(terms).map_or(1.0, f64::recip)
     };
-    let rows = (0..relaxation.row_count()).map(get_magnitude).collect();
-    (columns, rows)
+    (0..relaxation.row_count()).map(get_magnitude).collect()
 }
 
 /// Ignores zeros.

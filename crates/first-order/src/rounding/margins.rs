@@ -1,0 +1,100 @@
+//! Budgets are rows that limit a resource which many columns share, such as a fleet.
+//!
+//! A relaxation fills them, and a repair then needs more of the resource. So a dive keeps a margin,
+//! and the repair spends it only where nothing else works.
+
+use shunter_model::Problem;
+
+use super::{
+    engine::{ElasticRow, Engine},
+    region::Restriction,
+};
+
+/// The columns of a budget sum to at least this in the relaxation.
+const MIN_USAGE: f64 = 15.0;
+const MIN_ROW_LENGTH: usize = 8;
+/// A margin can be infeasible, so a dive may buy it back at this many typical costs a unit.
+const MARGIN_COST: f64 = 100.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub row: usize,
+    /// 1 if the resource is used up as the activity rises, and otherwise -1.
+    pub sign: f64,
+    /// In an equation, the column that holds the total, and its coefficient. Its bound is the limit.
+    pub total_column: Option<(usize, f64)>,
+    /// The use of the resource in the relaxation, and its mean for one unit of a column.
+    pub load: f64,
+    pub unit: f64,
+}
+
+pub fn find_budgets(problem: &Problem, values: &[f64]) -> Vec<Budget> {
+    let rows = (0..problem.row_count()).filter(|&row| problem.get_row(row).len() >= MIN_ROW_LENGTH);
+    rows.filter_map(|row| describe_budget(problem, values, row)).collect()
+}
+
+fn describe_budget(problem: &Problem, values: &[f64], row: usize) -> Option<Budget> {
+    let entries = problem.get_row(row).iter();
+    let mut singletons = entries.clone().filter(|entry| problem.get_column(entry.0).len() == 1);
+    let (sign, total_column) = match (problem.row_lower[row], problem.row_upper[row]) {
+        (lower, upper) if lower == upper => {
+            let total = singletons.clone().find(|entry| values[entry.0] >= MIN_USAGE)?;
+            (-total.1.signum(), Some(total))
+        }
+        (f64::NEG_INFINITY, _) => (1.0, None),
+        (_, f64::INFINITY) => (-1.0, None),
+        (lower, upper) => ((lower + upper).signum(), None),
+    };
+    let is_unlimited = singletons
+        .any(|(column, value)| sign * value < 0.0 && problem.column_upper[column].is_infinite());
+    // A demand, in which every column relieves the row, has a margin too.
+    let [(load, usage), _] = {
+        let mut sums = [(0.0, 0.0); 2];
+        for (column, value) in entries {
+            let (load, usage) = &mut sums[usize::from(sign * value < 0.0)];
+            (*load, *usage) =
+                (*load + (value * values[column]).abs(), *usage + values[column].abs());
+        }
+        if sums[0].1 == 0.0 { [sums[1]; 2] } else { sums }
+    };
+    let budget = Budget { row, sign, total_column, load, unit: load / usage };
+    (usage >= MIN_USAGE && !is_unlimited).then_some(budget)
+}
+
+impl Budget {
+    /// Lowers the budget in `engine` by `share` of its load.
+    pub(super) fn add_margin(
+        &self,
+        engine: &mut Engine,
+        restriction: &Restriction,
+        share: f64,
+        typical_cost: f64,
+    ) {
+        let Ok(row) = restriction.rows.binary_search(&self.row) else { return };
+        let problem = &restriction.problem;
+        let mut price = MARGIN_COST * typical_cost / self.unit;
+        let (side, index, lower, upper, step) = match self.total_column {
+            Some((column, value)) => {
+                let Ok(index) = restriction.columns.binary_search(&column) else { return };
+                price += problem.objective[index] / value.abs();
+                let (lower, upper) = (problem.column_lower[index], problem.column_upper[index]);
+                (&mut engine.columns, index, lower, upper, value.abs())
+            }
+            None => {
+                (&mut engine.rows, row, problem.row_lower[row], problem.row_upper[row], self.sign)
+            }
+        };
+        let size = (share * self.load / step.abs()).round().min(upper - lower);
+        let (block, lane) = side.get_block(index);
+        match step > 0.0 {
+            true => block.upper[lane] = (upper - size) as f32,
+            false => block.lower[lane] = (lower + size) as f32,
+        }
+        engine.elastic_rows.push(ElasticRow {
+            position: engine.rows.ordering.positions[row] as usize,
+            sign: self.sign as f32,
+            size: (size * step.abs()) as f32,
+            price: price as f32,
+        });
+    }
+}
