@@ -32,8 +32,8 @@ const MULTIPLIER_GRID: f64 = (1 << 24) as f64;
 const THREAD_LIMIT: usize = 8;
 /// Up to this size, a set is made irreducible by trying it without each row.
 const FILTER_ROW_LIMIT: usize = 200;
-/// Up to this size, rational arithmetic refutes a suspicion faster than the search reaches its deadline.
-const MAX_EXACT_NONZERO_COUNT: usize = 20_000;
+/// Up to this size, the simplex method on all rows, rational or not, ends long before the deadline.
+const SMALL_NONZERO_COUNT: usize = 20_000;
 
 /// `(row, multiplier)`, without zeros.
 type Ray = Vec<(usize, f64)>;
@@ -46,7 +46,7 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         return;
     }
     let problem = &shared.original;
-    if problem.nonzero_count() <= MAX_EXACT_NONZERO_COUNT {
+    if problem.nonzero_count() <= SMALL_NONZERO_COUNT {
         let should_stop = || shared.signals.is_finished.load(Relaxed);
         let result = solve_exactly(&widen_problem(problem, FARKAS_TOLERANCE), &should_stop);
         if matches!(result, ExactResult::Optimal(_) | ExactResult::Unbounded(_)) {
@@ -144,8 +144,11 @@ struct ConflictSearch<'a> {
 
 impl ConflictSearch<'_> {
     fn find_rows(&self) -> Option<Vec<usize>> {
-        let mut ray = match self.problem.row_count() {
-            row_count @ ..=FIRST_PASS_SIZE => self.find_simplex_ray(&Vec::from_iter(0..row_count)),
+        let find_ray_in_all_rows =
+            || self.find_simplex_ray(&Vec::from_iter(0..self.problem.row_count()));
+        let mut ray = match (self.problem.row_count(), self.problem.nonzero_count()) {
+            (..=FIRST_PASS_SIZE, _) => find_ray_in_all_rows(),
+            (_, ..=SMALL_NONZERO_COUNT) => self.find_elastic_ray().or_else(find_ray_in_all_rows),
             _ => self.find_elastic_ray().or_else(|| self.find_diverging_ray()),
         }?;
         let candidates = if ray.len() <= FILTER_ROW_LIMIT { list_rows(&ray) } else { Vec::new() };
