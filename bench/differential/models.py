@@ -347,6 +347,29 @@ def generate_blocks(random: Random, model: Model) -> None:
         model.add_row({j: random.choice([1, 1, 2]) for j in support}, *sides)
 
 
+def generate_timetable(random: Random, model: Model) -> None:
+    """Events that each select one time, with big-M and periodic headways."""
+    times: list[dict[int, float]] = []
+    for _ in range(random.randint(5, 12)):
+        slots = random.sample(range(1, 60), random.randint(3, 8))
+        terms: dict[int, float] = {model.add_column(random.randint(0, 30)): slot for slot in slots}
+        model.add_row(dict.fromkeys(terms, 1), random.choice([1, 1, 1, 0]), 1)
+        if random.random() < 0.4:
+            time = model.add_column(random.choice([0, 0.5]), 0, 60, random.random() < 0.3)
+            model.add_row({**terms, time: -1}, 0, 0)
+            terms = random.choice([terms, {time: 1}])
+        times.append(terms)
+    for _ in range(random.randint(len(times), 2 * len(times))):
+        first, second = random.sample(times, 2)
+        terms, headway = {**first, **{j: -a for j, a in second.items()}}, random.randint(-9, 25)
+        if random.random() < 0.4:
+            terms[model.add_column(0, -1, 2)] = 60
+            model.add_row(terms, headway, headway + random.randint(25, 55))
+        else:
+            terms[model.add_column(random.randint(5, 40))] = random.choice([30, 90, 10**4])
+            model.add_row(terms, headway)
+
+
 def substitute_column(model: Model, index: int, scale: float, shift: float) -> None:
     """Replaces the column by `scale * x + shift`."""
     column = model.columns[index]
@@ -372,6 +395,7 @@ FAMILIES: dict[str, Callable[[Random, Model], None]] = {
     "cyclic": generate_cyclic,
     "clauses": generate_clauses,
     "blocks": generate_blocks,
+    "timetable": generate_timetable,
 }
 
 
