@@ -27,7 +27,7 @@ const BIT_COUNT_RANGE: std::ops::Range<f32> = 8.0..19.0;
 const FLIP_LIMIT: usize = 128;
 
 const STATE_LIMIT: usize = 1 << 14;
-const GROUP_SIZE: usize = 8;
+const GAP_GROUP_SIZE: usize = u64::BITS as usize;
 
 /// A failure takes this much credit and a success earns it. A skipped attempt earns 1.
 const CREDIT_PER_ATTEMPT: i32 = 64;
@@ -66,6 +66,8 @@ pub struct Enumeration {
     lane_count: usize,
     /// The remaining capacities of the listed assignments.
     states: Vec<Block>,
+    /// The gap lane of each state. Most states cannot afford a flip, and this tests many at once.
+    gaps: Vec<[Block; GAP_GROUP_SIZE / LANE_COUNT]>,
     /// Negative while recent attempts have mostly failed.
     credit: i32,
     pub attempt_count: u64,
@@ -297,6 +299,8 @@ impl Enumeration {
         }
         grow_to(&mut self.states, 1);
         self.states[0] = capacity;
+        grow_to(&mut self.gaps, 1);
+        self.gaps[0][0].0[0] = capacity.0[GAP_LANE];
         let mut state_count = 1;
         // Expensive flips first: few states can afford them, so the list stays short for longest.
         for weights in other_weights.iter().rev() {
@@ -304,54 +308,30 @@ impl Enumeration {
                 return false;
             }
             grow_to(&mut self.states, 2 * state_count + 1);
-            let weights = simd.load(weights);
+            grow_to(&mut self.gaps, (2 * state_count + 1).div_ceil(GAP_GROUP_SIZE));
+            let (cost, weights) = (weights.0[GAP_LANE], simd.load(weights));
             minimum = simd.sub(minimum, simd.min(weights, zero));
-            let (states, flipped_states) = self.states.split_at_mut(state_count);
-            let (groups, remainder) = states.as_chunks::<GROUP_SIZE>();
-            let mut flipped_count = 0;
-            for group in groups {
-                flipped_count += flip_states(
-                    simd,
-                    group,
-                    weights,
-                    minimum,
-                    &mut flipped_states[flipped_count..],
-                );
+            let (states, gaps, previous_count) =
+                (&mut self.states[..], &mut self.gaps[..], state_count);
+            for start in (0..previous_count).step_by(GAP_GROUP_SIZE) {
+                let mut mask = u64::MAX >> (start + GAP_GROUP_SIZE).saturating_sub(previous_count);
+                for (index, block) in gaps[start / GAP_GROUP_SIZE].iter().enumerate() {
+                    let unaffordable = simd.compare_greater(simd.splat(cost), simd.load(block));
+                    mask &= !(u64::from(unaffordable) << (index * LANE_COUNT));
+                }
+                let gaps: &mut [f32] = bytemuck::cast_slice_mut(gaps);
+                while mask != 0 {
+                    let state = &states[start + mask.trailing_zeros() as usize];
+                    mask &= mask - 1;
+                    let flipped = simd.sub(simd.load(state), weights);
+                    gaps[state_count] = state.0[GAP_LANE] - cost;
+                    states[state_count] = simd.store(flipped);
+                    state_count += usize::from(simd.compare_greater(minimum, flipped) == 0);
+                }
             }
-            for state in remainder.as_chunks::<1>().0 {
-                flipped_count += flip_states(
-                    simd,
-                    state,
-                    weights,
-                    minimum,
-                    &mut flipped_states[flipped_count..],
-                );
-            }
-            state_count += flipped_count;
         }
 
         self.table.build(simd, *table_weights, self.lane_count);
         !self.table.has_fitting_subset(simd, &self.states[..state_count])
     }
-}
-
-/// Writes `state - weights` to `target` for the states that keep `minimum`, and returns their count.
-/// All loads come first, because a load waits for the earlier stores with an unknown address.
-#[inline(always)]
-fn flip_states<S: Simd, const N: usize>(
-    simd: S,
-    states: &[Block; N],
-    weights: S::Single,
-    minimum: S::Single,
-    target: &mut [Block],
-) -> usize {
-    let (target, mut flipped, mut count) = (&mut target[..N], [weights; N], 0);
-    for index in 0..N {
-        flipped[index] = simd.sub(simd.load(&states[index]), weights);
-    }
-    for state in flipped {
-        target[count] = simd.store(state);
-        count += usize::from(simd.compare_greater(minimum, state) == 0);
-    }
-    count
 }
