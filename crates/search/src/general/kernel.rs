@@ -24,6 +24,8 @@ const WORK_SHARES: (f64, f64) = (0.08, 0.35);
 /// The work limit of a kernel is this fraction of the search so far, within these iteration counts.
 const WORK_LIMIT_FRACTION: f64 = 0.02;
 const ITERATION_LIMITS: (f64, f64) = (3000.0, 30_000.0);
+/// The cuts of the node help the kernels of some models, and slow down those of others.
+const CUT_PROBABILITY: f64 = 0.4;
 const INITIAL_FREE_FRACTION: f64 = 0.15;
 const FREE_FRACTIONS: (f64, f64) = (0.001, 0.8);
 
@@ -127,6 +129,8 @@ fn search_kernel(
     let (lower, upper) = domain.get_integer_bounds();
     context.columns = Some(columns.clone());
     let submit_solution = context.create_solution_sink();
+    let problem =
+        if context.random.random_bool(CUT_PROBABILITY) { lp.get_problem() } else { problem };
     let search = SubMipSearch::new(context, problem, (&lower, &upper), work_limit);
     SubMipSearch { pool_columns: Some(&columns), ..search }
         .solve(context, move |values| _ = submit_solution(values))

@@ -26,6 +26,7 @@ use crate::{
     general::{self, Shard},
     heuristics,
     pool::{Shared, ThreadContext},
+    sources::get_search_age,
 };
 
 /// One thread in this many runs a cut loop in each generation, up to [`MAX_SEPARATOR_COUNT`].
@@ -93,10 +94,17 @@ impl RootExchange {
     }
 }
 
+/// Returns whether this process has no tree yet, and would get one sooner from the published cuts.
+pub(super) fn is_behind_published_root(shared: &Shared) -> bool {
+    let has_state = shared.job.as_ref().is_some_and(|job| {
+        job.get_assignment().cluster_thread_count >= THREADS_PER_SEPARATOR
+            && job.get_state(TaskKind::Tree).is_some()
+    });
+    has_state && !shared.lock_state().is_root_solved()
+}
+
 fn is_search_long(shared: &Shared) -> bool {
-    super::restart::is_tree_large(shared)
-        || (shared.lock_state().sources.as_ref())
-            .is_none_or(|sources| sources.get_age() > SHORT_SEARCH_DURATION)
+    super::restart::is_tree_large(shared) || get_search_age(shared) > SHORT_SEARCH_DURATION
 }
 
 fn get_current_root(shared: &Shared) -> Option<Arc<RootModel>> {
@@ -190,11 +198,7 @@ impl ExchangeState {
         let assignment = job.get_assignment();
         let stride =
             THREADS_PER_SEPARATOR.max(assignment.cluster_thread_count / MAX_SEPARATOR_COUNT);
-        let age = shared
-            .lock_state()
-            .sources
-            .as_ref()
-            .map_or(Duration::ZERO, |sources| sources.get_age());
+        let age = get_search_age(shared);
         let deadline =
             Instant::now() + MIN_SEPARATION_DURATION.max(age.mul_f64(SEPARATION_AGE_FRACTION));
         let thread_indices = (assignment.first_thread_index..).take(shared.thread_count);

@@ -196,13 +196,14 @@ fn add_cuts(
     race: &mut CutRace,
 ) -> Result<Option<Arc<RootModel>>, RootEnd> {
     relaxation.fix_by_reduced_costs(context.get_threshold())?;
+    let shared = context.shared;
     cuts::separate_cuts(context, input, &mut relaxation, &mut |lp, domain| {
         race.finish_round(lp, |lp| {
             RootModel::new(
                 input,
                 &mut Relaxation::from_parts(&input.presolved.problem, lp.clone(), domain.clone()),
             )
-        })
+        }) && !exchange::is_behind_published_root(shared)
     })?;
     let is_optimal = solve_root_lp(context, &mut relaxation)? == LpStatus::Optimal;
     let is_adopted = is_optimal && race.are_cuts_worthwhile(&relaxation.lp);

@@ -13,8 +13,8 @@ const MAX_CLOSED_FRACTION: f64 = 0.8;
 const SMALL_TREE_FACTOR: f64 = 1.0;
 /// A tree that needs this multiple of its age loses little by a restart. It restarts once the root and
 /// the incumbent together leave at most the given fraction of the gap that it began with.
-const LARGE_TREE_FACTOR: f64 = 16.0;
-const LARGE_TREE_GAP_FRACTION: f64 = 0.7;
+const LARGE_TREE_FACTOR: f64 = 100.0;
+const LARGE_TREE_GAP_FRACTION: f64 = 0.5;
 
 /// The state of the job at one time.
 #[derive(Clone, Copy, Debug)]
@@ -96,9 +96,9 @@ mod tests {
 
     #[test]
     fn better_incumbent_restarts_only_a_tree_that_is_far_from_its_end() {
-        assert_eq!(count_restarts(1.0, 0.0, 50.0), 1);
-        assert_eq!(count_restarts(8.0, 0.0, 50.0), 0);
-        assert_eq!(count_restarts(0.0, 0.0, 50.0), 0);
+        assert_eq!(count_restarts(1.0, 0.0, 49.0), 1);
+        assert_eq!(count_restarts(8.0, 0.0, 49.0), 0);
+        assert_eq!(count_restarts(0.0, 0.0, 49.0), 0);
         assert_eq!(count_restarts(1.0, 0.0, 90.0), 0);
     }
 }
