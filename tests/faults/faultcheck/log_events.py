@@ -7,9 +7,11 @@ from pathlib import Path
 #: The value of SHUNTER_LOG that includes all events below.
 LOG_FILTER = (
     "info,shunter_search::root::exchange=debug,shunter_worker::root_states=debug,"
-    "shunter_decompose=debug"
+    "shunter_search::root::portable=debug,shunter_decompose=debug"
 )
 EVENT_PATTERNS = {
+    "races": r"a racer has won",
+    "probed shards": r"probed a shard",
     "pooled roots": r"merged roots",
     "tree restarts": r"restarting the tree",
     "decomposition evaluations": r"new evaluation",

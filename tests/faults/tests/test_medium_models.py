@@ -57,6 +57,33 @@ def test_root_states_are_committed_after_the_loss_of_leader_and_workers(binary, 
     assert not check_audits([audit_path], sample_size=1).violations
 
 
+def test_race_probing_pooled_cuts_and_restart_survive_the_loss_of_a_worker(binary, tmp_path):
+    model, audit_path = create_medium_model(tmp_path, seed=1, shape_index=1), tmp_path / "audit"
+    expected_events = ["races", "probed shards", "pooled roots", "tree restarts"]
+    with (
+        closing(Recorder(tmp_path / "history.jsonl")) as recorder,
+        closing(LocalCluster(binary, tmp_path / "cluster", recorder)) as cluster,
+    ):
+
+        def has_events(names):
+            counts = count_log_events(cluster.directory)
+            return all(counts[f"log {name}"] for name in names)
+
+        cluster.start(3, [2, 2, 2])
+        bootstrap_cluster(cluster)
+        run_json(cluster, "submit", model.path, "--audit")
+        wait_until(lambda: has_events(["races"]), STATE_TIMEOUT_SECONDS)
+        cluster.workers[0].kill()
+        cluster.workers[0].start()
+        wait_until(lambda: has_events(expected_events), STATE_TIMEOUT_SECONDS)
+        wait_until(cluster.find_leader).kill()
+        bound = get_status(cluster, "1")["bound"]
+        wait_until(lambda: "error" not in run_json(cluster, "audit", "1", "--output", audit_path))
+    sign = read_mps(model.path).sign
+    assert sign * bound >= sign * model.objective
+    assert not check_audits([audit_path], sample_size=1).violations
+
+
 def count_committed_states(cluster):
     counts = count_log_events(cluster.directory)
     return sum(count for name, count in counts.items() if name.startswith("log committed"))

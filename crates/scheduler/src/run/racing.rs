@@ -153,6 +153,9 @@ impl Run {
     /// Without a winner, the root is closed or has no holder left, so nothing has to be revoked.
     fn end_race(&mut self, winner: Option<ConnectionId>, context: &mut Context) {
         let Some(race) = self.race.take() else { return };
+        if winner.is_some() && race.racers.len() > 1 {
+            tracing::info!(racer_count = race.racers.len(), "a racer has won the root");
+        }
         for (&connection, racer) in &race.racers {
             self.searchers.update_searcher(connection, |searcher| searcher.is_racing = false);
             if Some(connection) == winner {

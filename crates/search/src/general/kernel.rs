@@ -135,3 +135,22 @@ fn search_kernel(
     SubMipSearch { pool_columns: Some(&columns), ..search }
         .solve(context, move |values| _ = submit_solution(values))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::root::testing::{create_witnessed_pool, run_job};
+
+    #[test]
+    fn kernel_of_half_the_columns_finds_a_solution_near_the_optimum() {
+        let (shared, optimum) = create_witnessed_pool(1);
+        run_job(&shared, |context| {
+            let mut relaxation = Relaxation::new(context.shared.prepared.get_problem());
+            relaxation.solve_lp(context);
+            let columns = Restriction::identity(relaxation.problem.column_count());
+            search_kernel(context, relaxation, columns.into(), 0.5, 1e6)
+        });
+        let objective = shared.lock_state().incumbent_objective.unwrap();
+        assert!(objective < 1.02 * optimum, "objective={objective} optimum={optimum}");
+    }
+}

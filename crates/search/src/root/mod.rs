@@ -23,7 +23,7 @@ mod restart_policy;
 mod schedule;
 mod special;
 #[cfg(test)]
-mod testing;
+pub(crate) mod testing;
 mod tree_size;
 mod unbounded;
 mod window;

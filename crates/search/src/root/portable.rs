@@ -252,20 +252,11 @@ fn list_violated_rows(pool: &Problem, values: &[f64]) -> Vec<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        Prepared, Settings, SolveOptions, Witness,
-        root::{
-            self,
-            testing::{create_pool, generate_rail, run_job},
-        },
-        solve,
-    };
+    use crate::root::testing::{create_witnessed_pool, run_job, solve_first_root};
 
     /// Returns the LP objectives of the first root, of its best offer and of the merged root.
     fn run_generation(context: &mut ThreadContext) -> Option<[f64; 3]> {
-        root::process_root(context);
-        let formulation = context.shared.lock_state().formulation.clone()?;
-        let first: Arc<RootModel> = formulation.root.clone()?.downcast().ok()?;
+        let first = solve_first_root(context)?;
         let deadline = Instant::now() + std::time::Duration::from_secs(3600);
         let offers: Vec<_> =
             (0..3).map(|_| separate_root(context, &first, deadline).ok()).collect::<Option<_>>()?;
@@ -280,28 +271,34 @@ mod tests {
     fn a_merged_root_keeps_the_optimum_and_is_stronger_than_each_offer() {
         let mut improved_count = 0;
         for seed in 0..4 {
-            let problem = generate_rail(seed);
-            let optimum = solve(&problem, &SolveOptions::default());
-            let create_settings = |prepared: &Prepared| {
-                let values = prepared.reduce_solution(&optimum.values.unwrap());
-                let witness = Some(Witness::new(prepared.get_problem(), values).unwrap());
-                Settings {
-                    witness,
-                    cut_round_limit: 2,
-                    uses_special_engines: false,
-                    ..Settings::default()
-                }
-            };
-            let shared = create_pool(&problem, seed, create_settings, None);
+            let (shared, optimum) = create_witnessed_pool(seed);
             // The root of a seed may close.
             if let Some([first, best, merged]) = run_job(&shared, run_generation) {
-                assert!(
-                    best - 1e-3 <= merged && merged <= optimum.objective.unwrap(),
-                    "seed {seed}"
-                );
+                assert!(best - 1e-3 <= merged && merged <= optimum, "seed {seed}");
                 improved_count += usize::from(merged > first + 1.0);
             }
         }
         assert!(improved_count >= 2, "{improved_count}");
+    }
+
+    #[test]
+    fn probed_shards_fix_more_than_reduced_costs_and_keep_the_optimum() {
+        let mut fixed_count = 0;
+        for seed in 0..4 {
+            let (shared, optimum) = create_witnessed_pool(seed);
+            let count_fixings = move |context: &mut ThreadContext| {
+                let first = solve_first_root(context)?;
+                context.shared.set_incumbent(optimum + 10.0, None);
+                let probe = |index| probe_shard(context, &first, Shard { index, count: 3 }).ok();
+                let offers: Vec<_> = (0..3).map(probe).collect::<Option<_>>()?;
+                let merged = merge_roots(context, &first, &offers).ok()?;
+                let unprobed = merge_roots(context, &first, &[]).ok()?;
+                let [count, unprobed_count] = [merged, unprobed]
+                    .map(|root| PortableRoot::from_model(context.shared, &root).bounds.len());
+                count.checked_sub(unprobed_count)
+            };
+            fixed_count += run_job(&shared, count_fixings).unwrap_or(0);
+        }
+        assert!(fixed_count > 20, "fixed_count={fixed_count}");
     }
 }

@@ -8,9 +8,11 @@ use shunter_model::Problem;
 use shunter_task::{Job, RootRelaxation};
 
 use crate::{
-    PoolConfig, Prepared, Settings,
+    PoolConfig, Prepared, Settings, SolveOptions, Witness,
     pool::{Shared, ThreadContext, run_thread},
     prepare,
+    root::RootModel,
+    solve,
 };
 
 pub fn generate_rail(seed: u64) -> Problem {
@@ -53,6 +55,25 @@ pub fn create_pool(
         job,
     };
     Shared::new(config, Box::new(|_| {}))
+}
+
+/// Returns a pool for a rail model that checks each step against the optimum, and its objective.
+pub fn create_witnessed_pool(seed: u64) -> (Arc<Shared>, f64) {
+    let problem = generate_rail(seed);
+    let optimum = solve(&problem, &SolveOptions::default());
+    let create_settings = |prepared: &Prepared| {
+        let values = prepared.reduce_solution(&optimum.values.unwrap());
+        let witness = Some(Witness::new(prepared.get_problem(), values).unwrap());
+        Settings { witness, cut_round_limit: 2, uses_special_engines: false, ..Settings::default() }
+    };
+    (create_pool(&problem, seed, create_settings, None), optimum.objective.unwrap())
+}
+
+/// Returns `None` if the root closes.
+pub fn solve_first_root(context: &mut ThreadContext) -> Option<Arc<RootModel>> {
+    super::process_root(context);
+    let formulation = context.shared.lock_state().formulation.clone()?;
+    formulation.root.clone()?.downcast().ok()
 }
 
 pub fn run_job<R: Send + 'static>(
