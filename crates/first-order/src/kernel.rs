@@ -9,6 +9,14 @@ pub fn multiply(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
         return products.fill([0.0; LANE_COUNT]);
     }
     #[cfg(target_arch = "x86_64")]
+    for &block in matrix.get_source_blocks() {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // Other cores have just written these lines, and the misses of gathers overlap far less.
+        let address = source.as_ptr().wrapping_add(block as usize * LANE_COUNT);
+        // SAFETY: x86-64 has SSE, and a prefetch accesses no memory.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) };
+    }
+    #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the CPU has the feature that the function is compiled for.
         return unsafe { multiply_avx512(matrix, source, products) };

@@ -22,6 +22,9 @@ pub const NO_VECTOR: u32 = u32::MAX;
 /// A longer vector is spread over all lanes, because it would pad the others of its block.
 pub const LONG_VECTOR_LENGTH: usize = 96;
 
+/// A source of up to this length is not worth prefetching.
+const MAX_CACHED_SOURCE_LENGTH: usize = 1 << 15;
+
 /// The vectors of a part leave one block free, so that long and short ones need not share a block.
 const PART_VECTOR_COUNT: usize = (PART_SIZE - 1) * LANE_COUNT;
 
@@ -119,6 +122,8 @@ pub struct Slice {
 pub struct SlicedMatrix {
     packing: Packing,
     source_length: usize,
+    /// The blocks of the source that the entries refer to, unless the source is small.
+    source_blocks: Vec<u32>,
     /// The leading blocks, which have one slice per lane. The others have one slice.
     long_block_count: usize,
     /// Starts with an empty slice.
@@ -145,8 +150,15 @@ impl SlicedMatrix {
         let parts = ordering.blocks.chunks(PART_SIZE).zip(&ordering.long_block_counts);
         executor.map(parts, |(blocks, &long_block_count)| {
             let (slices, packed, general) = (vec![Slice::default()], Vec::new(), Vec::new());
-            let mut part =
-                Self { packing, source_length, long_block_count, slices, packed, general };
+            let mut part = Self {
+                packing,
+                source_length,
+                source_blocks: Vec::new(),
+                long_block_count,
+                slices,
+                packed,
+                general,
+            };
             let mut entries = Vec::new();
             touch_vectors(matrix, blocks.as_flattened());
             for (index, &vector) in blocks.as_flattened().iter().enumerate() {
@@ -162,8 +174,25 @@ impl SlicedMatrix {
                     part.slices.push(Slice { packed_end, general_end });
                 }
             }
+            if source_length > MAX_CACHED_SOURCE_LENGTH {
+                part.source_blocks = part.list_source_blocks();
+            }
             part
         })
+    }
+
+    fn list_source_blocks(&self) -> Vec<u32> {
+        let mut is_listed = vec![false; self.source_length / LANE_COUNT];
+        let index_mask = (1u32 << self.packing.index_bit_count) - 1;
+        let entries = self.packed.iter().chain(self.general.iter().map(|entries| &entries.0));
+        let blocks =
+            entries.flatten().map(|&entry| (entry as u32 & index_mask) / LANE_COUNT as u32);
+        blocks.for_each(|block| is_listed[block as usize] = true);
+        (0..).zip(is_listed).filter_map(|(block, flag)| flag.then_some(block)).collect()
+    }
+
+    pub fn get_source_blocks(&self) -> &[u32] {
+        &self.source_blocks
     }
 
     /// Writes `entries` to the elements `first`, `first + stride`, ... of the unfinished slice.
