@@ -20,7 +20,7 @@ const TIMEOUT_FACTOR: f64 = 1.1;
 const RELAY_DELAY: Duration = Duration::from_millis(300);
 /// The combiner gives each of its own regions one step, up to this long after the duration.
 const MAX_OVERRUN: Duration = Duration::from_secs(4);
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Sends the regions of one round, and receives their results.
 pub struct Collection<'a> {
@@ -89,14 +89,11 @@ impl<'a> Collection<'a> {
         });
     }
 
-    /// Returns when all results have arrived, or the others are overdue.
-    pub fn wait_for_results(&self, should_stop: &dyn Fn() -> bool) {
-        let deadline = self.started_at + self.duration.mul_f64(TIMEOUT_FACTOR) + RELAY_DELAY;
-        self.receive_results();
-        while self.state.borrow().missing_count > 0 && Instant::now() < deadline && !should_stop() {
-            std::thread::sleep(POLL_INTERVAL);
-            self.poll_messages();
-        }
+    /// Returns whether all results have arrived, or the others are overdue.
+    pub fn is_complete(&self) -> bool {
+        self.poll_messages();
+        self.state.borrow().missing_count == 0
+            || self.started_at.elapsed() > self.duration.mul_f64(TIMEOUT_FACTOR) + RELAY_DELAY
     }
 
     /// Returns the results, with the late ones of earlier rounds.

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rustc_hash::FxHashSet;
 use shunter_cuts::{ApproximateSolution, Separator};
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
 use shunter_model::Problem;
@@ -61,20 +60,20 @@ impl FirstOrderRoot {
         self.schedule.remaining_iteration_count == 0
     }
 
-    /// Runs the remaining iterations of the current round.
-    pub fn run_iterations(
+    /// Runs up to `iteration_limit` iterations, and certifies the last one.
+    pub fn run_solver(
         &mut self,
         thread_count: usize,
+        iteration_limit: u64,
         should_stop: &dyn Fn() -> bool,
         on_bound: &mut dyn FnMut(CertifiedBound),
     ) -> RunStatus {
         let options = RunOptions {
             thread_count,
-            iteration_limit: self.schedule.remaining_iteration_count,
+            iteration_limit,
             tolerance: self.schedule.get_tolerance(),
             should_stop: Some(should_stop),
         };
-        let first_iteration = self.lp.solver.get_progress().iteration_count;
         let mut raise_bound = |bound: CertifiedBound| {
             let bound = if bound.get_value() > self.objective_limit {
                 CertifiedBound::from_value_and_error(self.objective_limit, 0.0)
@@ -90,6 +89,19 @@ impl FirstOrderRoot {
         };
         let status = self.lp.solver.run(&options, |progress| raise_bound(progress.bound));
         raise_bound(self.lp.solver.certify());
+        status
+    }
+
+    /// Runs the remaining iterations of the current round.
+    pub fn run_iterations(
+        &mut self,
+        thread_count: usize,
+        should_stop: &dyn Fn() -> bool,
+        on_bound: &mut dyn FnMut(CertifiedBound),
+    ) -> RunStatus {
+        let first_iteration = self.lp.solver.get_progress().iteration_count;
+        let iteration_limit = self.schedule.remaining_iteration_count;
+        let status = self.run_solver(thread_count, iteration_limit, should_stop, on_bound);
         self.schedule.remaining_iteration_count -=
             self.lp.solver.get_progress().iteration_count - first_iteration;
         let (bound, objective) =
@@ -155,6 +167,7 @@ impl FirstOrderRoot {
             let magnitude = (bound - self.lp.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
         }
+        self.lp.update_idle_weight();
         let mut gains = [0.0; METHOD_COUNT];
         for index in 0..self.lp.cuts.len() {
             if let Some(origin) = self.lp.origins[index].take() {
@@ -206,8 +219,7 @@ impl FirstOrderRoot {
         };
         let pooled_cuts = separator.select_for_solution(pool, late_cuts, &solution);
         cuts.extend(pooled_cuts.into_iter().map(|cut| (cut, None)));
-        let mut keys = FxHashSet::default();
-        cuts.retain(|(cut, _)| keys.insert((cut.compute_hash(), (cut.upper as f32).to_bits())));
+        self.lp.update_idle_weight();
         self.lp.replace_cuts(0, cuts);
         self.schedule.start_round();
     }

@@ -1,13 +1,14 @@
 //! An LP whose cuts come and go: that of the whole model, or that of one region.
 
+use rustc_hash::FxHashSet;
 use shunter_cuts::{Cut, CutPool};
 use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
 
 use crate::{cut_rows::append_cuts, method_scores::CutOrigin};
 
-/// A cut with at most this dual is inactive.
-const IDLE_DUAL: f64 = 1e-9;
+/// A cut with at most this share of the mean weight is inactive.
+const IDLE_WEIGHT_SHARE: f64 = 0.02;
 /// An inactive cut of up to this length stays while its slack is below this share of a coefficient.
 const MAX_SHORT_LENGTH: usize = 12;
 const MAX_RELATIVE_SLACK: f64 = 0.05;
@@ -20,6 +21,8 @@ pub struct CutLp {
     pub origins: Vec<Option<CutOrigin>>,
     pub solver: FirstOrderSolver,
     pub pool: CutPool,
+    /// A cut with at most this weight is inactive.
+    idle_weight: f64,
 }
 
 impl CutLp {
@@ -30,12 +33,26 @@ impl CutLp {
             origins: vec![None; cuts.len()],
             cuts,
             pool: CutPool::default(),
+            idle_weight: 0.0,
         }
     }
 
     /// Returns the absolute dual of cut `index`, as the solver has scaled it.
     pub fn get_cut_dual(&self, index: usize) -> f64 {
         self.solver.get_row_duals()[self.model.row_count() + index].abs()
+    }
+
+    /// Returns the most that cut `index` changes a reduced cost, per entry.
+    fn compute_weight(&self, index: usize) -> f64 {
+        let values = self.solver.get_problem().get_row(self.model.row_count() + index).values;
+        let largest = values.iter().fold(0.0, |largest, value| value.abs().max(largest));
+        self.get_cut_dual(index) * largest / (values.len() + MAX_SHORT_LENGTH) as f64
+    }
+
+    /// A first-order method spreads small duals over the many tight cuts that the bound does not need.
+    pub fn update_idle_weight(&mut self) {
+        let total: f64 = (0..self.cuts.len()).map(|index| self.compute_weight(index)).sum();
+        self.idle_weight = IDLE_WEIGHT_SHARE * total / self.cuts.len().max(1) as f64;
     }
 
     /// Returns whether cut `index` is active, or is cheap and likely to become active again.
@@ -45,11 +62,11 @@ impl CutLp {
             let slack = -cut.compute_violation(self.solver.get_primal_values());
             cut.values.iter().any(|value| slack < MAX_RELATIVE_SLACK * value.abs())
         };
-        self.get_cut_dual(index) > IDLE_DUAL
+        self.compute_weight(index) > self.idle_weight
             || cut.indices.len() <= MAX_SHORT_LENGTH && is_nearly_tight()
     }
 
-    /// Moves the useless cuts after the first `kept_count` to the pool, and adds `new_cuts`.
+    /// Moves the useless cuts after the first `kept_count` to the pool, and adds the distinct `new_cuts`.
     pub fn replace_cuts(&mut self, kept_count: usize, new_cuts: Vec<(Cut, Option<CutOrigin>)>) {
         let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
         let is_kept = Vec::from_iter(
@@ -64,7 +81,11 @@ impl CutLp {
                 self.pool.add_cut(cut);
             }
         }
-        (self.cuts, self.origins) = cuts.into_iter().chain(new_cuts).unzip();
+        let compute_key =
+            |(cut, _): &(Cut, _)| (cut.compute_hash(), (cut.upper * 1e6).round() as i64);
+        let mut keys = FxHashSet::from_iter(cuts.iter().map(compute_key));
+        cuts.extend(new_cuts.into_iter().filter(|cut| keys.insert(compute_key(cut))));
+        (self.cuts, self.origins) = cuts.into_iter().unzip();
         let problem = append_cuts(&self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);

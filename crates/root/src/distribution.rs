@@ -46,7 +46,7 @@ impl Distributor {
         self.loads.iter().map(|load| load.thread_count).sum()
     }
 
-    /// Returns the share of this process, which has at least `thread_count` threads for it.
+    /// Returns the share of this process, which has at least `thread_count` threads for it. With 0, it is empty.
     pub fn divide_batch(
         &mut self,
         job: &Job,
@@ -57,7 +57,7 @@ impl Distributor {
         self.loads
             .resize(assignment.process_count, ProcessLoad { thread_count: 1.0, seconds: None });
         let own_count = &mut self.loads[assignment.process_index].thread_count;
-        *own_count = own_count.max(thread_count as f64);
+        *own_count = if thread_count == 0 { 0.0 } else { own_count.max(thread_count as f64) };
         let regions_per_thread = batch.regions.len() as f64 / self.estimate_thread_count();
         let mut copies = Vec::new();
         // The remainder varies, so that each process of a large cluster gets a region at times.

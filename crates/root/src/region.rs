@@ -14,6 +14,8 @@ use crate::{
 
 /// A longer cut is not used to derive further cuts.
 const CUT_LENGTH_LIMIT: usize = 300;
+/// A row with this share of its columns in a region joins it.
+const ENCLOSED_SHARE: f64 = 0.55;
 
 /// The form in which a region travels.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ fn pack_division(lp: &CutLp, parts: &[Vec<u32>], adaptations: &[i8]) -> Vec<Pack
     let (values, reduced_costs) =
         (solver.get_primal_values(), solver.get_estimated_reduced_costs());
     solver.get_executor().map(parts.iter().zip(assign_cuts(lp, parts)), |(rows, cut_indices)| {
+        let rows = &add_enclosed_rows(model, rows);
         let cuts = cut_indices.iter().map(|&index| &cuts[index]);
         let columns = ColumnMap::new(model, rows, cuts.clone()).columns;
         let columns = columns.iter().map(|&column| column as usize);
@@ -71,6 +74,24 @@ fn pack_division(lp: &CutLp, parts: &[Vec<u32>], adaptations: &[i8]) -> Vec<Pack
             reduced_costs: columns.map(encode_column_cost).collect(),
         }
     })
+}
+
+/// Returns `rows` with the other rows that have most of their columns. The division ignores the columns
+/// at a bound, but their rows constrain the next solutions, and propagate the branches of probing.
+fn add_enclosed_rows(model: &Problem, rows: &[u32]) -> Vec<u32> {
+    let (mut counts, mut enclosed_rows) = (vec![0u32; model.row_count()], Vec::new());
+    let share = ENCLOSED_SHARE;
+    for column in ColumnMap::new(model, rows, std::iter::empty()).columns {
+        for (row, _) in model.get_column(column as usize).iter() {
+            enclosed_rows.extend((counts[row] == 0).then_some(row as u32));
+            counts[row] += 1;
+        }
+    }
+    enclosed_rows.retain(|&row| {
+        f64::from(counts[row as usize]) >= share * model.get_row(row as usize).len() as f64
+    });
+    enclosed_rows.sort_unstable();
+    enclosed_rows
 }
 
 /// Returns the indices of the useful cuts of each part.

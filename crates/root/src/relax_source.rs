@@ -14,7 +14,7 @@ use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     SeparateSource,
-    collection::Collection,
+    collection::{Collection, POLL_INTERVAL},
     cut_loop::FirstOrderRoot,
     distribution::Distributor,
     packing::{decode_payload, encode_payload},
@@ -23,6 +23,8 @@ use crate::{
 
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
+/// The combiner separates unless all separating threads are this multiple of its own.
+const MAX_SEPARATION_RATIO: f64 = 4.0;
 /// The interval between two published states doubles within this range. A fault repeats at most
 /// one interval and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,12 +120,28 @@ impl RelaxSource {
         let separating_thread_count = state.distributor.estimate_thread_count();
         let batch = root.create_batch(lp_duration, separating_thread_count, context.get_random());
         let (region_count, packing_duration) = (batch.regions.len(), started_at.elapsed());
+        // In a large cluster, further iterations are worth more than a few more separating threads, and
+        // the many cuts of a round need more of them.
+        let is_separating = separating_thread_count < MAX_SEPARATION_RATIO * thread_count as f64;
+        let own_thread_count = if is_separating { thread_count } else { 0 };
         let collection =
-            Collection::new(&self.separation, &mut state.distributor, batch, thread_count);
+            Collection::new(&self.separation, &mut state.distributor, batch, own_thread_count);
         collection.separate_regions(context, thread_count);
-        collection.wait_for_results(&|| context.should_stop() || !self.is_combiner());
+        let should_stop =
+            || collection.is_complete() || context.should_stop() || !self.is_combiner();
+        if !is_separating {
+            root.run_solver(thread_count, u64::MAX, &should_stop, &mut |bound| {
+                context.raise_bound(bound)
+            });
+        }
+        while !should_stop() {
+            std::thread::sleep(POLL_INTERVAL);
+        }
         let (results, collected_at) = (collection.take_results(), Instant::now());
         root.start_round(&self.separation.get_separator(root.objective_limit), &results);
+        if !is_separating {
+            root.schedule.remaining_iteration_count *= 2;
+        }
         state.lp_duration = packing_duration + collected_at.elapsed();
         tracing::debug!(
             "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds",
