@@ -10,7 +10,10 @@ use shunter_lns::{
 };
 use shunter_task::TaskContext;
 
-use crate::{lineage::Lineage, neighbourhood::NeighbourhoodSearch, strategy::StrategyTable};
+use crate::{
+    lineage::Lineage, neighbourhood::NeighbourhoodSearch, selection::Selector,
+    strategy::StrategyTable,
+};
 
 /// For each stage, the price of a violation in mean costs, and the microseconds for each matrix entry.
 const STAGES: [(f64, f64); 4] = [(0.4, 50.0), (0.7, 25.0), (1.2, 25.0), (10.0, 30.0)];
@@ -39,11 +42,8 @@ pub(crate) fn alternate_sides(
     for (price, microseconds) in STAGES {
         let elastic = switches.extend_problem(problem, price * unit);
         let search = NeighbourhoodSearch {
-            structure: &RowStructure::new(&elastic),
-            guide,
-            donors: &[],
+            selector: Selector { structure: &RowStructure::new(&elastic), guide, donors: &[] },
             population: None,
-            max_size: usize::MAX,
         };
         let lineage = Lineage::new(WorkingPoint::new(&elastic, values), strategies.fork_table());
         let duration =

@@ -11,14 +11,33 @@ const SHORT_SECONDS: f64 = 0.1;
 const MEDIUM_AGE_SHARE: f64 = 0.05;
 /// In matrix entries. A dive or a choice search needs 100 to 300 bytes for each.
 const MAX_ORDINARY_SIZE: usize = 400_000;
-/// One in this many attempts may be larger.
+/// One in this many attempts may be larger,
 const ATTEMPTS_PER_LARGE_ATTEMPT: usize = 8;
+/// for this share of the age. After longer, its result conflicts with what was merged meanwhile.
+const LARGE_AGE_SHARE: f64 = 0.15;
 
+/// Limits on the expected duration of an attempt.
 #[derive(Clone, Copy)]
 pub(crate) struct AttemptLimits {
-    /// For the expected duration.
-    pub max_seconds: f64,
-    pub max_size: usize,
+    max_seconds: f64,
+    max_large_seconds: f64,
+}
+
+impl AttemptLimits {
+    pub const NONE: Self = Self { max_seconds: f64::INFINITY, max_large_seconds: f64::INFINITY };
+
+    pub fn limit_seconds(self, max_seconds: f64) -> Self {
+        Self { max_seconds: self.max_seconds.min(max_seconds), ..self }
+    }
+
+    /// Returns the limit for a neighbourhood of `size` matrix entries.
+    pub fn get_max_seconds(self, size: usize) -> f64 {
+        self.max_seconds.min(if size > MAX_ORDINARY_SIZE {
+            self.max_large_seconds
+        } else {
+            f64::INFINITY
+        })
+    }
 }
 
 /// The numbers of short, medium, long and large attempts.
@@ -34,17 +53,17 @@ impl RunningAttempts {
     ) {
         let counts = self.0.each_ref().map(|count| count.load(Relaxed));
         let ([short_count, _, long_count, large_count], total) = (counts, counts.iter().sum());
-        let (class, max_seconds, max_size) = if short_count == 0 && is_exchange_expected {
-            (0, SHORT_SECONDS, MAX_ORDINARY_SIZE)
+        let (class, max_seconds, max_large_seconds) = if short_count == 0 && is_exchange_expected {
+            (0, SHORT_SECONDS, 0.0)
         } else if 2 * (long_count + large_count) > total {
-            (1, SHORT_SECONDS + MEDIUM_AGE_SHARE * age.as_secs_f64(), MAX_ORDINARY_SIZE)
+            (1, SHORT_SECONDS + MEDIUM_AGE_SHARE * age.as_secs_f64(), 0.0)
         } else if ATTEMPTS_PER_LARGE_ATTEMPT * large_count > total {
-            (2, f64::INFINITY, MAX_ORDINARY_SIZE)
+            (2, f64::INFINITY, 0.0)
         } else {
-            (3, f64::INFINITY, usize::MAX)
+            (3, f64::INFINITY, LARGE_AGE_SHARE * age.as_secs_f64())
         };
         self.0[class].fetch_add(1, Relaxed);
-        run_attempt(AttemptLimits { max_seconds, max_size });
+        run_attempt(AttemptLimits { max_seconds, max_large_seconds });
         self.0[class].fetch_sub(1, Relaxed);
     }
 }
@@ -70,6 +89,6 @@ mod tests {
             |filter: fn(&&AttemptLimits) -> bool| started.iter().filter(filter).count();
         assert_eq!(count_attempts(|limits| limits.max_seconds == SHORT_SECONDS), 1);
         assert_eq!(count_attempts(|limits| limits.max_seconds.is_infinite()), 8);
-        assert_eq!(count_attempts(|limits| limits.max_size > MAX_ORDINARY_SIZE), 2);
+        assert_eq!(count_attempts(|limits| limits.get_max_seconds(1_000_000) > 0.0), 2);
     }
 }

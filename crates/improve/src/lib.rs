@@ -17,6 +17,7 @@ mod neighbourhood;
 mod population;
 mod region_context;
 mod restart;
+mod selection;
 mod source;
 mod strategy;
 #[cfg(test)]

@@ -1,29 +1,23 @@
 //! Selects and searches one neighbourhood of a lineage.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use rand::{Rng, seq::IndexedRandom};
-use shunter_lns::{
-    Guide, GuidedRelaxation, Move, Region, RowStructure, Shape, Subproblem, TrialPoint,
-    WorkingPoint, rebase_move, select_columns, select_columns_around, select_difference,
-};
+use rand::Rng;
+use shunter_lns::{GuidedRelaxation, Move, Subproblem, TrialPoint, WorkingPoint, rebase_move};
 use shunter_task::TaskContext;
 
 use crate::{
     alternation::alternate_sides,
+    attempt_limits::AttemptLimits,
     lineage::{Attempt, Lineage, Proposal},
     methods::{Method, TrialSearch, dive_near_start, search_choices, solve_sub_mip},
     population::Population,
     region_context::RegionContext,
     restart::restart_region,
-    strategy::{Selection, Strategy},
+    selection::{Selection, Selector},
+    strategy::Strategy,
 };
 
-/// Enough to contain a column in which two points differ.
-const SEED_COLUMN_COUNT: usize = 256;
 /// The result of a smaller neighbourhood rarely meets a conflicting move.
 const MIN_REBASED_SIZE: usize = 16_000;
 
@@ -39,31 +33,26 @@ const MAX_CREDITED_GAP_SHARE: f64 = 0.1;
 /// The immutable inputs of a search.
 #[derive(Clone, Copy)]
 pub(crate) struct NeighbourhoodSearch<'a> {
-    pub structure: &'a RowStructure,
-    pub guide: &'a Guide,
-    /// Other solutions, for recombination.
-    pub donors: &'a [Arc<[f64]>],
+    pub selector: Selector<'a>,
     /// Receives the solutions of restarts. Without it, no method runs a nested search.
     pub population: Option<&'a Population>,
-    /// In matrix entries.
-    pub max_size: usize,
 }
 
 impl NeighbourhoodSearch<'_> {
-    /// Runs one attempt that is expected to take at most `max_seconds`, or a smallest sub-MIP.
+    /// Runs one attempt within `limits`, or a smallest sub-MIP.
     pub fn improve_lineage(
         &self,
         context: &mut dyn TaskContext,
         lineage: &Lineage,
-        max_seconds: f64,
+        limits: AttemptLimits,
     ) {
         let is_allowed = |strategy: &Strategy| {
             let is_smallest = strategy.method == Method::SubMip && strategy.index.1 == 0;
-            (is_smallest || strategy.expected_seconds <= max_seconds)
-                && strategy.size.min(self.structure.get_entry_count()) <= self.max_size
+            let size = strategy.size.min(self.selector.structure.get_entry_count());
+            (is_smallest || strategy.expected_seconds <= limits.get_max_seconds(size))
                 && (!strategy.method.is_nested() || self.population.is_some())
                 && (strategy.selection != Selection::PopulationDifference
-                    || !self.donors.is_empty())
+                    || !self.selector.donors.is_empty())
         };
         let table = lineage.get_strategies();
         let strategy = table.choose_strategy(table.get_age(), is_allowed, context.get_random());
@@ -93,6 +82,7 @@ impl NeighbourhoodSearch<'_> {
         );
         lineage.record_changes(&step, context.get_random());
         let remaining_gap = self
+            .selector
             .guide
             .objective
             .map(|bound| start.get_objective() - gain - bound)
@@ -120,7 +110,11 @@ impl NeighbourhoodSearch<'_> {
             && Instant::now() < deadline
             && !context.should_stop()
         {
-            self.improve_lineage(context, lineage, 0.25 * duration.as_secs_f64());
+            self.improve_lineage(
+                context,
+                lineage,
+                AttemptLimits::NONE.limit_seconds(0.25 * duration.as_secs_f64()),
+            );
         }
     }
 
@@ -131,24 +125,19 @@ impl NeighbourhoodSearch<'_> {
         point: &WorkingPoint,
         strategy: Strategy,
     ) -> Option<Move> {
-        let (method @ (Method::Cycle | Method::Annealing), Selection::Region(classes)) =
-            (strategy.method, strategy.selection)
-        else {
-            return self.search_subproblem(context, lineage, point, strategy);
-        };
-        let (Self { structure, guide, .. }, trial) = (*self, TrialPoint::new(point.clone()));
-        let search = TrialSearch {
+        let Strategy { method, selection, size, .. } = strategy;
+        let create_search = |context| TrialSearch {
             context,
-            structure,
-            guide,
+            selector: self.selector,
             start: point,
-            trial,
-            classes,
-            size: strategy.size,
+            trial: TrialPoint::new(point.clone()),
+            selection,
+            size,
         };
         match method {
-            Method::Cycle => Some(search.cancel_cycles(&lineage.arc_failures)),
-            _ => search.anneal_region(),
+            Method::Cycle => Some(create_search(context).cancel_cycles(&lineage.arc_failures)),
+            Method::Annealing => create_search(context).anneal_region(),
+            _ => self.search_subproblem(context, lineage, point, strategy),
         }
     }
 
@@ -159,14 +148,23 @@ impl NeighbourhoodSearch<'_> {
         point: &WorkingPoint,
         strategy: Strategy,
     ) -> Option<Move> {
-        let columns = self.select_free_columns(lineage, point, strategy, context.get_random());
+        let random = context.get_random();
+        let is_follow_up =
+            strategy.method == Method::SubMip && random.random_bool(FOLLOW_UP_PROBABILITY);
+        let seed = is_follow_up.then(|| Some((lineage.changed_columns.pop()?, None))).flatten();
+        let columns = self.selector.select_free_columns(
+            point,
+            (strategy.selection, strategy.size),
+            seed,
+            random,
+        );
         columns.first()?;
         let subproblem = &match strategy.method {
             Method::Choice(_) => Subproblem::with_priced_slacks(point, columns),
             _ => Subproblem::new(point, columns, 0.0),
         };
         let effort = strategy.method.get_effort(strategy.size, subproblem.problem.nonzero_count());
-        let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.guide);
+        let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.selector.guide);
         let values = match strategy.method {
             Method::Cycle | Method::Annealing => unreachable!("find_move runs these methods"),
             Method::SubMip => solve_sub_mip(context, subproblem, strategy)?,
@@ -199,50 +197,5 @@ impl NeighbourhoodSearch<'_> {
             }
         };
         Some(subproblem.convert_to_move(&values))
-    }
-
-    fn select_free_columns(
-        &self,
-        lineage: &Lineage,
-        point: &WorkingPoint,
-        Strategy { method, selection, size, .. }: Strategy,
-        random: &mut impl Rng,
-    ) -> Vec<u32> {
-        let targets = match selection {
-            Selection::Region(classes) => {
-                let shape = *Shape::ALL.choose(random).expect("there is a shape");
-                let region = Region { shape, classes, size };
-                let Self { guide, structure, .. } = self;
-                let is_follow_up =
-                    method == Method::SubMip && random.random_bool(FOLLOW_UP_PROBABILITY);
-                return match is_follow_up.then(|| lineage.changed_columns.pop()).flatten() {
-                    Some(column)
-                        if structure.has_row_in_classes(
-                            point.get_problem(),
-                            column as usize,
-                            classes,
-                        ) =>
-                    {
-                        select_columns_around(
-                            point,
-                            guide,
-                            structure,
-                            region,
-                            (column, None),
-                            random,
-                        )
-                    }
-                    _ => select_columns(point, guide, structure, region, random),
-                };
-            }
-            Selection::RelaxationDifference => vec![self.guide.get_values()],
-            Selection::PopulationDifference => {
-                let donor_count = random.random_range(1..=self.donors.len());
-                let donors = self.donors.choose_multiple(random, donor_count);
-                donors.map(|donor| &donor[..]).collect()
-            }
-        };
-        let seed_columns = self.guide.draw_seed_columns(SEED_COLUMN_COUNT, random);
-        select_difference(point, &targets, &seed_columns, self.structure, size, random)
     }
 }

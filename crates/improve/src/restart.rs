@@ -10,7 +10,7 @@ use shunter_task::TaskContext;
 
 use crate::{
     lineage::Lineage, methods::find_dive_point, neighbourhood::NeighbourhoodSearch,
-    population::project_objective, strategy::StrategyTable,
+    population::project_objective, selection::Selector, strategy::StrategyTable,
 };
 
 /// See [`find_dive_point`].
@@ -55,11 +55,8 @@ fn improve_point(
     for index in 0..MAX_PERIOD_COUNT {
         let donors = &donors[..usize::from(index > 0)];
         let search = NeighbourhoodSearch {
-            structure,
-            guide,
-            donors,
+            selector: Selector { structure, guide, donors },
             population: None,
-            max_size: usize::MAX,
         };
         let period = dive_time.mul_f64(FIRST_PERIOD_SHARE) * (1 << index);
         let previous_objective = lineage.get_objective();

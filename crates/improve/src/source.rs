@@ -20,6 +20,7 @@ use crate::{
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
     population::{Population, Update, get_group},
+    selection::Selector,
     strategy::StrategyTable,
 };
 
@@ -108,15 +109,12 @@ impl ImproveSource {
         context: &mut dyn TaskContext,
         main: &Lineage,
         guide: &Guide,
-        AttemptLimits { max_seconds, max_size }: AttemptLimits,
+        limits: AttemptLimits,
     ) {
         let (challenger, donors) = (self.population.get_challenger(), self.population.get_donors());
         let mut search = NeighbourhoodSearch {
-            structure: &self.structure,
-            guide,
-            donors: &donors,
+            selector: Selector { structure: &self.structure, guide, donors: &donors },
             population: None,
-            max_size,
         };
         let (due_challenger, started_at) = (
             challenger.as_ref().filter(|challenger| challenger.is_due_for_attempt()),
@@ -128,16 +126,16 @@ impl ImproveSource {
                 .get_incumbent()
                 .filter(|_| !challenger.is_isolated())
                 .map(|best| best.values);
-            search.donors = incumbent.as_slice();
+            search.selector.donors = incumbent.as_slice();
             search.improve_lineage(
                 context,
                 &challenger.lineage,
-                max_seconds.min(0.1 * challenger.get_effort_seconds()),
+                limits.limit_seconds(0.1 * challenger.get_effort_seconds()),
             );
             context.record_gain(challenger.take_uncredited_gain());
         } else {
             search.population = Some(&self.population);
-            search.improve_lineage(context, main, max_seconds);
+            search.improve_lineage(context, main, limits);
         }
         if let Some(challenger) = &challenger {
             challenger.record_attempt(started_at.elapsed(), due_challenger.is_some());

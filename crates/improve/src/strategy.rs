@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shunter_heuristics::ChoiceMethod;
 use shunter_lns::{ClassSet, RowStructure};
 
-use crate::methods::Method;
+use crate::{methods::Method, selection::Selection};
 
 /// The records remember about this share of all the time that was recorded.
 const MEMORY_SHARE: f64 = 0.15;
@@ -46,17 +46,6 @@ const CHOICE_METHODS: [ChoiceMethod; 3] = [
     ChoiceMethod::BeliefPropagation { temperature: 0.045 },
     ChoiceMethod::BeliefPropagation { temperature: 0.015 },
 ];
-
-/// How the free columns of a neighbourhood are selected.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Selection {
-    /// A connected region in the rows of some classes.
-    Region(ClassSet),
-    /// Connected columns in which the point differs from the relaxation.
-    RelaxationDifference,
-    /// Connected columns in which it differs from other solutions of the population.
-    PopulationDifference,
-}
 
 /// The indices of a series and of a level in it.
 pub(crate) type StrategyIndex = (usize, usize);
@@ -126,7 +115,11 @@ impl StrategyTable {
             (Method::SubMip, Selection::PopulationDifference),
             (Method::Dive, Selection::RelaxationDifference),
             (Method::Dive, Selection::PopulationDifference),
+            (Method::Annealing, Selection::RelaxationDifference),
         ];
+        series.extend(
+            structure.has_network().then_some((Method::Cycle, Selection::RelaxationDifference)),
+        );
         let mut add_series = |method, sets: Vec<ClassSet>| {
             series.extend(sets.into_iter().map(|set| (method, Selection::Region(set))));
         };

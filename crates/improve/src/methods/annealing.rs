@@ -4,7 +4,7 @@
 //! them change the point, by a compound move that no single flip could make.
 
 use rand::{Rng, seq::IndexedRandom};
-use shunter_lns::{Move, Region, Shape, Subproblem, find_fusion_move, select_columns};
+use shunter_lns::{Move, Subproblem, find_fusion_move};
 
 use super::TrialSearch;
 
@@ -22,9 +22,12 @@ impl TrialSearch<'_> {
     pub fn anneal_region(mut self) -> Option<Move> {
         let random = self.context.get_random();
         let factor = random.random_range(1..=MAX_REGION_FACTOR);
-        let region =
-            Region { shape: Shape::Disagreement, classes: self.classes, size: factor * self.size };
-        let centres = select_columns(self.start, self.guide, self.structure, region, random);
+        let centres = self.selector.select_free_columns(
+            self.start,
+            (self.selection, factor * self.size),
+            None,
+            random,
+        );
         let typical_cost = Subproblem::new(self.start, centres.clone(), 0.0).compute_typical_cost();
         let (temperature, step_count) =
             (random.random_range(TEMPERATURES) * typical_cost, factor * STEP_COUNT);

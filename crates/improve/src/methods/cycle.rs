@@ -47,10 +47,11 @@ impl TrialSearch<'_> {
     pub fn cancel_cycles(mut self, failures: &ArcFailures) -> Move {
         let random = self.context.get_random();
         let size = NETWORK_SIZES.0 * (NETWORK_SIZES.1 / NETWORK_SIZES.0).powf(random.random());
-        let network = &mut ResidualNetwork::new(self.start, self.structure, size as usize, random);
+        let network =
+            &mut ResidualNetwork::new(self.start, self.selector.structure, size as usize, random);
         let seconds = SECONDS_PER_ENTRY.0 * size + SECONDS_PER_ENTRY.1 * self.size as f64;
         let deadline = Instant::now() + Duration::from_secs_f64(seconds);
-        network.evaluate_arcs(self.start, self.structure, self.guide);
+        network.evaluate_arcs(self.start, self.selector.structure, self.selector.guide);
         let max_penalty = network.arcs.iter().fold(0.0, |largest, arc| (-arc.cost).max(largest));
         let mut penalty = max_penalty;
         self.set_penalties(network, failures, penalty);
@@ -74,7 +75,11 @@ impl TrialSearch<'_> {
             } else if is_blocked {
                 break;
             } else {
-                network.evaluate_arcs(self.trial.get_point(), self.structure, self.guide);
+                network.evaluate_arcs(
+                    self.trial.get_point(),
+                    self.selector.structure,
+                    self.selector.guide,
+                );
                 self.set_penalties(network, failures, penalty);
             }
         }
@@ -141,6 +146,7 @@ mod tests {
     use shunter_model::ProblemBuilder;
 
     use super::*;
+    use crate::selection::{Selection, Selector};
 
     const RING_LENGTH: usize = 3000;
 
@@ -181,11 +187,10 @@ mod tests {
                 let trial = TrialPoint::new(point.clone());
                 let search = TrialSearch {
                     context,
-                    structure,
-                    guide,
+                    selector: Selector { structure, guide, donors: &[] },
                     start: &point,
                     trial,
-                    classes: ClassSet::ALL,
+                    selection: Selection::Region(ClassSet::ALL),
                     size: 800,
                 };
                 point.apply_move(&search.cancel_cycles(&ArcFailures::new(problem.column_count())));

@@ -1,26 +1,21 @@
 //! Small sub-MIPs on a private copy of a point, which may get worse or infeasible meanwhile.
 
-use rand::seq::IndexedRandom;
-use shunter_lns::{
-    ClassSet, Guide, Region, RowStructure, Shape, Subproblem, TrialPoint, Violation, WorkingPoint,
-    get_work_limit, select_columns_around,
-};
+use shunter_lns::{Subproblem, TrialPoint, Violation, WorkingPoint, get_work_limit};
 use shunter_task::{SubMip, TaskContext};
 
 use super::sub_mip::{describe_sub_mip, get_improvement_threshold};
+use crate::selection::{Selection, Selector};
 
 /// Of the usual work limit. A single failure costs little here.
 const WORK_SHARE: f64 = 0.3;
 
 pub(crate) struct TrialSearch<'a> {
     pub context: &'a mut dyn TaskContext,
-    pub structure: &'a RowStructure,
-    pub guide: &'a Guide,
+    pub selector: Selector<'a>,
     pub start: &'a WorkingPoint,
     /// Begins as a copy of `start`.
     pub trial: TrialPoint,
-    /// The rows that each neighbourhood crosses.
-    pub classes: ClassSet,
+    pub selection: Selection,
     /// The matrix entries of each neighbourhood.
     pub size: usize,
 }
@@ -40,11 +35,9 @@ impl TrialSearch<'_> {
         violation: Option<Violation>,
     ) -> Subproblem {
         let (point, random) = (self.trial.get_point(), self.context.get_random());
-        let shape = *Shape::ALL.choose(random).expect("there is a shape");
-        let region = Region { shape, classes: self.classes, size: self.size };
-        let seed = (column, violation.and_then(Violation::get_row));
+        let seed = Some((column, violation.and_then(Violation::get_row)));
         let columns =
-            select_columns_around(point, self.guide, self.structure, region, seed, random);
+            self.selector.select_free_columns(point, (self.selection, self.size), seed, random);
         Subproblem::for_repair(point, columns, violation)
     }
 
