@@ -12,19 +12,19 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use shunter_lns::{Guide, RowStructure, WorkingPoint, clear_cutoff_rows};
 use shunter_model::Problem;
-use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSource};
+use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskSource};
 
 use crate::{
     attempt_limits::{AttemptLimits, RunningAttempts},
     exchange::{Exchange, is_better},
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
-    population::{Population, Update, get_group},
+    population::{Population, Update},
     selection::Selector,
     strategy::StrategyTable,
 };
 
-/// The source of [`TaskKind::Improve`] in one process.
+/// The source of [`shunter_task::TaskKind::Improve`] in one process.
 pub struct ImproveSource {
     problem: Problem,
     job: Arc<Job>,
@@ -144,12 +144,8 @@ impl ImproveSource {
 
     /// Returns whether moves of other processes may arrive, or `main` is ahead of the incumbent.
     fn is_exchange_expected(&self, main: &Lineage) -> bool {
-        let assignment = self.job.get_assignment();
         let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
-        let is_head =
-            get_group(assignment, assignment.process_index).start == assignment.process_index;
-        ((is_head || assignment.is_combiner[TaskKind::Improve]) && assignment.process_count > 1)
-            || self.job.get_incumbent().is_some_and(is_ahead)
+        self.job.get_assignment().merges_moves() || self.job.get_incumbent().is_some_and(is_ahead)
     }
 }
 

@@ -113,9 +113,9 @@ impl StrategyTable {
         let mut series = vec![
             (Method::SubMip, Selection::RelaxationDifference),
             (Method::SubMip, Selection::PopulationDifference),
-            (Method::Dive, Selection::RelaxationDifference),
             (Method::Dive, Selection::PopulationDifference),
             (Method::Annealing, Selection::RelaxationDifference),
+            (Method::Restart, Selection::RelaxationDifference),
         ];
         series.extend(
             structure.has_network().then_some((Method::Cycle, Selection::RelaxationDifference)),
@@ -241,7 +241,8 @@ impl StrategyTable {
             .clamp(ATTEMPT_SECONDS_LIMITS.0, ATTEMPT_SECONDS_LIMITS.1);
         let tried_count =
             records.iter().take_while(|record| record.usage.attempt_count > 0).count();
-        let sizes = method.list_sizes(self.entry_count).take(LEVEL_COUNT.min(tried_count + 1));
+        let sizes =
+            method.list_sizes(selection, self.entry_count).take(LEVEL_COUNT.min(tried_count + 1));
         let strategies = sizes.enumerate().map(move |(level, size)| {
             let expected_seconds = match level {
                 _ if level < tried_count => records[level].mean_seconds,

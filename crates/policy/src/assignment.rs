@@ -42,7 +42,32 @@ pub struct Assignment {
     pub job_bound: f64,
 }
 
+/// The processes of a group improve one solution of the population together.
+const MAX_GROUP_SIZE: usize = 64;
+/// The first processes have other roles, so a group's head has this position in it, or the last.
+const GROUP_HEAD_POSITION: usize = 4;
+
 impl Assignment {
+    /// Returns the process indices of the group of `process_index`. The groups are about equally large.
+    pub fn get_group(&self, process_index: usize) -> std::ops::Range<usize> {
+        let process_count = self.process_count.max(1);
+        let size = process_count.div_ceil(process_count.div_ceil(MAX_GROUP_SIZE));
+        let start = process_index / size * size;
+        start..process_count.min(start + size)
+    }
+
+    /// Returns the index of the process that merges the moves of the group of `process_index`.
+    pub fn get_head_index(&self, process_index: usize) -> usize {
+        let group = self.get_group(process_index);
+        (group.start + GROUP_HEAD_POSITION).min(group.end - 1)
+    }
+
+    /// Returns whether other processes send their improvements to this one.
+    pub fn merges_moves(&self) -> bool {
+        let is_head = self.get_head_index(self.process_index) == self.process_index;
+        self.process_count > 1 && (is_head || self.is_combiner[TaskKind::Improve])
+    }
+
     /// Returns the assignment of a process that knows of no other.
     pub fn for_single_process(thread_count: usize, is_combiner: bool) -> Self {
         Self {

@@ -106,9 +106,17 @@ impl<Id: Copy + Ord> Policy<Id> {
                 job_bound: bound,
             };
             // One process spends the whole cluster's share for the relaxation.
+            let cluster_ratio = cluster_thread_count as f32 / member.thread_count.max(1) as f32;
             if assignment.is_combiner[TaskKind::Relax] {
-                assignment.weights[TaskKind::Relax] *=
-                    cluster_thread_count as f32 / member.thread_count.max(1) as f32;
+                assignment.weights[TaskKind::Relax] *= cluster_ratio;
+            }
+            // Moves are merged only while an improvement runs. It gets one thread, within the cluster's share.
+            if assignment.merges_moves() {
+                let weight = weights[TaskKind::Improve];
+                let other_weight = assignment.weights.values().sum::<f32>() - weight;
+                let thread_weight = other_weight / member.thread_count.saturating_sub(1) as f32;
+                assignment.weights[TaskKind::Improve] =
+                    thread_weight.min(cluster_ratio * weight).max(weight);
             }
             first_thread_index += member.thread_count;
             (member.id, assignment)

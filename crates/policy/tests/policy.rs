@@ -60,6 +60,19 @@ fn the_strongest_process_solves_the_relaxation_and_the_other_roles_avoid_it() {
 }
 
 #[test]
+fn processes_that_merge_moves_keep_one_thread_for_the_improvement() {
+    let mut fixture = Fixture::new();
+    let create_entry = |id| (id, create_report(if id == 0 { 8 } else { 1 }, 1.0));
+    fixture.run_steps(30, &Vec::from_iter((0..300).map(create_entry)));
+    let mergers = fixture.assignments.iter().filter(|(_, assignment)| assignment.merges_moves());
+    assert_eq!(mergers.clone().count(), 6);
+    for (id, Assignment { weights, .. }) in mergers {
+        let share = weights[Improve] / weights.values().sum::<f32>();
+        assert!(share * create_entry(*id).1.thread_count as f32 > 0.9, "process {id} has {share}");
+    }
+}
+
+#[test]
 fn a_stopped_or_silent_process_loses_its_roles() {
     let healthy = (1, create_report(4, 1.0));
     for reports in [&[(0, create_report(16, 0.025)), healthy][..], &[healthy]] {

@@ -18,6 +18,8 @@ pub(crate) use self::{
     trial::TrialSearch,
 };
 
+use crate::selection::Selection;
+
 const FIRST_CHOICE_SIZE: usize = 40_000;
 /// The largest size is about this multiple of the whole problem.
 const MAX_SIZE_RATIO: usize = 16;
@@ -81,13 +83,19 @@ impl Method {
     }
 
     /// Returns the ascending sizes, in matrix entries, for a problem that has `entry_count`.
-    pub fn list_sizes(self, entry_count: usize) -> impl Iterator<Item = usize> {
+    pub fn list_sizes(
+        self,
+        selection: Selection,
+        entry_count: usize,
+    ) -> impl Iterator<Item = usize> {
         let first_size = match self {
             Self::SubMip => 1000,
             Self::Choice(_) => FIRST_CHOICE_SIZE,
             Self::Cycle => 800,
             Self::Annealing => 1200,
             Self::Dive => 12_000,
+            // A part of this difference holds few of its cycles.
+            Self::Restart if selection == Selection::RelaxationDifference => entry_count / 2 + 1,
             Self::Restart | Self::Alternation => 48_000,
         };
         let max_size = match self {

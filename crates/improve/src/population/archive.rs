@@ -40,7 +40,11 @@ impl Archive {
         let is_newer =
             update.main.try_update(|main| main.strategies.restore_statistics(state.statistics))?;
         self.has_loaded_state = true;
-        let donors = state.donors.iter().filter_map(|donor| donor.unpack_point(update.problem));
+        let donors = state
+            .donors
+            .iter()
+            .chain(&state.challenger)
+            .filter_map(|donor| donor.unpack_point(update.problem));
         donors.for_each(|donor| update.population.add_donor(donor.get_values()));
         state.challenger.filter(|_| is_newer)?.unpack_point(update.problem)
     }

@@ -4,16 +4,13 @@
 //! minutes. So its effort doubles for as long as it is projected to pass the incumbent, or is better
 //! than all earlier challengers were at the same effort.
 
-use std::{
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use rand::Rng;
 use shunter_lns::WorkingPoint;
 use shunter_task::{Recipient, TaskKind};
 
-use super::{Challenger, ChallengerTerms, Update, get_group, project_objective};
+use super::{Challenger, ChallengerTerms, Update, project_objective};
 use crate::message::{PackedPoint, PopulationMessage};
 
 /// The share of the time for a candidate that is better than all before it,
@@ -64,7 +61,7 @@ impl GroupHead {
         }
     }
 
-    pub fn advance_challenger(&mut self, update: &mut Update, group: Range<usize>) {
+    pub fn advance_challenger(&mut self, update: &mut Update) {
         let Some(challenger) = update.population.get_challenger() else {
             return self.start_next_challenger(update);
         };
@@ -80,9 +77,11 @@ impl GroupHead {
         }
         self.evaluate_challenger(update, &challenger);
         let has_ended = update.population.get_challenger().is_none();
+        let assignment = update.job.get_assignment();
+        let group = assignment.get_group(assignment.process_index);
         if group.len() > 1 && (has_ended || Some(update.now) >= self.next_broadcast_at) {
             let point = PackedPoint::new(challenger.lineage.get_point().get_values());
-            let byte_count = point.get_byte_count() * update.job.get_assignment().process_count;
+            let byte_count = point.get_byte_count() * assignment.process_count;
             let interval = match has_ended {
                 true => Duration::ZERO,
                 false => MIN_BROADCAST_INTERVAL
@@ -92,7 +91,7 @@ impl GroupHead {
             let (terms, evaluation_count) = (challenger.terms, challenger.get_evaluation_count());
             update.send_message(
                 PopulationMessage::Challenger { terms, evaluation_count, point, interval },
-                group.skip(1).map(Recipient::Process),
+                group.filter(|&index| index != assignment.process_index).map(Recipient::Process),
             );
         }
     }
@@ -165,7 +164,7 @@ impl GroupHead {
     ) {
         let assignment = update.job.get_assignment();
         let thread_count =
-            update.job.thread_count * get_group(assignment, assignment.process_index).len();
+            update.job.thread_count * assignment.get_group(assignment.process_index).len();
         let terms =
             ChallengerTerms { id: update.random.random(), time_share, is_priced, thread_count };
         (self.challenger_id, self.challenger_objectives) = (terms.id, [point.get_objective(); 2]);

@@ -1,7 +1,7 @@
 //! The solutions of a process other than the incumbent: donors for recombination, and one challenger
 //! at a time. The incumbent takes the better parts of each of them.
 //!
-//! Processes form groups by their index. The first of a group is its head, which selects the challenger
+//! Processes form groups by their index. The head of a group selects the challenger
 //! and merges the moves that all members find on it.
 
 mod archive;
@@ -11,7 +11,7 @@ mod member;
 #[cfg(test)]
 mod tests;
 
-use std::{ops::Range, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_queue::ArrayQueue;
@@ -20,7 +20,7 @@ use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_lns::{Guide, RowStructure, find_fusion_move};
 use shunter_model::Problem;
-use shunter_task::{Assignment, Job, Recipient};
+use shunter_task::{Job, Recipient};
 
 pub(crate) use self::challenger::{Challenger, ChallengerTerms, project_objective};
 use self::{archive::Archive, head::GroupHead, member::GroupMember};
@@ -30,7 +30,6 @@ use crate::{
 };
 
 const MAX_DONOR_COUNT: usize = 8;
-const MAX_GROUP_SIZE: usize = 64;
 const MAX_QUEUED_MESSAGE_COUNT: usize = 1024;
 
 pub(crate) struct Population {
@@ -98,10 +97,13 @@ impl Update<'_> {
     pub fn update_population(&mut self) {
         let (population, assignment) = (self.population, self.job.get_assignment());
         let Some(mut roles) = population.roles.try_lock() else { return };
-        let ((head, member, archive), group) =
-            (&mut *roles, get_group(assignment, assignment.process_index));
-        let is_head = group.start == assignment.process_index;
-        if let Some(point) = archive.load_state(self).filter(|_| assignment.process_index == 0) {
+        let (head, member, archive) = &mut *roles;
+        let head_index = assignment.get_head_index(assignment.process_index);
+        let is_head = head_index == assignment.process_index;
+        if let Some(point) = archive
+            .load_state(self)
+            .filter(|_| assignment.process_index == assignment.get_head_index(0))
+        {
             head.resume_challenger(self, point);
         }
         archive.publish_state(self);
@@ -129,8 +131,8 @@ impl Update<'_> {
             }
         }
         match is_head {
-            true => head.advance_challenger(self, group),
-            false => member.report_to_head(self, group.start),
+            true => head.advance_challenger(self),
+            false => member.report_to_head(self, head_index),
         }
     }
 
@@ -139,9 +141,9 @@ impl Update<'_> {
         self.fuse_solution(values);
         let (assignment, message) =
             (self.job.get_assignment(), PopulationMessage::Candidate(PackedPoint::new(values)));
-        let group =
-            get_group(assignment, self.random.random_range(0..assignment.process_count.max(1)));
-        self.send_message(message, [Recipient::Process(group.start)]);
+        let head_index =
+            assignment.get_head_index(self.random.random_range(0..assignment.process_count.max(1)));
+        self.send_message(message, [Recipient::Process(head_index)]);
     }
 
     /// Gives the main lineage the better parts of `values`.
@@ -158,12 +160,4 @@ impl Update<'_> {
         let message = ImproveMessage::Population(message);
         recipients.into_iter().for_each(|recipient| message.send_to(self.job, recipient));
     }
-}
-
-/// Returns the process indices of the group of `process_index`. The groups are about equally large.
-pub(crate) fn get_group(assignment: Assignment, process_index: usize) -> Range<usize> {
-    let process_count = assignment.process_count.max(1);
-    let size = process_count.div_ceil(process_count.div_ceil(MAX_GROUP_SIZE));
-    let start = process_index / size * size;
-    start..process_count.min(start + size)
 }

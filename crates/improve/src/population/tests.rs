@@ -1,8 +1,8 @@
-use std::{sync::mpsc, time::Duration};
+use std::{ops::Range, sync::mpsc, time::Duration};
 
 use rand::SeedableRng;
 use shunter_lns::WorkingPoint;
-use shunter_task::{JobEvent, Message, PublishedState, TaskKind};
+use shunter_task::{Assignment, JobEvent, Message, PublishedState, TaskKind};
 
 use super::*;
 use crate::{
@@ -50,7 +50,7 @@ impl Group {
 
     fn with_challenger() -> Self {
         let mut group = Self::new();
-        group.processes[2].0.offer_candidate(create_solution(&group.problem, |task| task > 17));
+        group.processes[1].0.offer_candidate(create_solution(&group.problem, |task| task > 17));
         group.run_seconds(0..3, 4);
         group
     }
@@ -98,7 +98,7 @@ impl Group {
 fn incumbent_takes_the_better_parts_of_a_costlier_candidate() {
     let group = Group::with_challenger();
     let expected = create_solution(&group.problem, |task| !(6..=17).contains(&task));
-    assert_eq!(group.processes[2].1.get_point().get_values(), &expected.values[..]);
+    assert_eq!(group.processes[1].1.get_point().get_values(), &expected.values[..]);
 }
 
 #[test]
@@ -119,8 +119,8 @@ fn all_members_improve_one_challenger() {
 #[test]
 fn members_keep_the_challenger_of_a_silent_head_as_a_donor() {
     let mut group = Group::with_challenger();
-    group.run_seconds(1..3, 5);
-    assert_eq!(group.list_challenger_objectives(), [Some(198.0), None, None]);
+    group.run_seconds(0..2, 6);
+    assert_eq!(group.list_challenger_objectives(), [None, None, Some(198.0)]);
     assert_eq!(group.processes[1].2.get_donors().len(), 1);
 }
 
