@@ -161,7 +161,7 @@ impl NeighbourhoodSearch<'_> {
         columns.first()?;
         let subproblem = &match strategy.method {
             Method::Choice(_) => Subproblem::with_priced_slacks(point, columns),
-            _ => Subproblem::new(point, columns, 0.0),
+            _ => Subproblem::for_repair(point, columns, None),
         };
         let effort = strategy.method.get_effort(strategy.size, subproblem.problem.nonzero_count());
         let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.selector.guide);

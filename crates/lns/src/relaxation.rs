@@ -14,7 +14,7 @@ pub struct GuidedRelaxation {
 }
 
 impl GuidedRelaxation {
-    /// `subproblem` was made from `point`, which is feasible.
+    /// `subproblem` was made from `point`, and has no elastic columns.
     pub fn new(subproblem: &Subproblem, point: &WorkingPoint, guide: &Guide) -> Self {
         let (problem, mut builder) = (&subproblem.problem, ProblemBuilder::default());
         let mut cuts = BTreeMap::<usize, Vec<(usize, f64)>>::new();

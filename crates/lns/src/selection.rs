@@ -244,6 +244,9 @@ impl<R: Rng> Growth<'_, R> {
         let row_count = problem.get_column(column).len() as f64;
         let disagreement = (self.point.values[column] - guide.values[column]).abs().min(1.0);
         let is_promising = is_used || guide.values[column] > problem.column_lower[column] + 0.01;
+        if !is_promising && self.queue.len() > self.region.size {
+            return;
+        }
         let price_factor = if is_promising { 1.0 } else { 2.0 + 10.0 * price / guide.price_scale };
         let length = match self.region.shape {
             Shape::Paths => price_factor * row_count * row_count,
@@ -258,8 +261,8 @@ impl<R: Rng> Growth<'_, R> {
     fn is_unblocked(&self, column: usize) -> bool {
         let (point, problem) = (self.point, &self.point.problem);
         problem.get_column(column).iter().all(|(row, value)| {
-            point.measure_violation(row, point.activities[row] + value) <= TOLERANCE
-                || self.open_rows.contains(row)
+            self.open_rows.contains(row)
+                || point.measure_violation(row, point.activities[row] + value) <= TOLERANCE
                 || !self.structure.is_in_classes(row, self.region.classes)
         })
     }
@@ -267,22 +270,23 @@ impl<R: Rng> Growth<'_, R> {
     /// Returns whether a unit increase of `column` violates a short row that no reachable column relieves.
     fn is_permanently_blocked(&self, column: usize) -> bool {
         let (point, problem) = (self.point, &self.point.problem);
-        problem.get_column(column).iter().any(|(row, value)| {
-            let can_relieve = |(other, coefficient): (usize, f64)| {
-                let bounds = if value * coefficient > 0.0 {
-                    &problem.column_lower
-                } else {
-                    &problem.column_upper
+        self.region.classes != ClassSet::ALL
+            && problem.get_column(column).iter().any(|(row, value)| {
+                let can_relieve = |(other, coefficient): (usize, f64)| {
+                    let bounds = if value * coefficient > 0.0 {
+                        &problem.column_lower
+                    } else {
+                        &problem.column_upper
+                    };
+                    point.values[other] != bounds[other]
+                        && !self.structure.is_penalty[other]
+                        && (problem.get_column(other).len() == 1 || self.has_crossed_row(other))
                 };
-                point.values[other] != bounds[other]
-                    && !self.structure.is_penalty[other]
-                    && (problem.get_column(other).len() == 1 || self.has_crossed_row(other))
-            };
-            !self.structure.is_in_classes(row, self.region.classes)
-                && self.structure.is_in_classes(row, ClassSet::ALL)
-                && point.measure_violation(row, point.activities[row] + value) > TOLERANCE
-                && !problem.get_row(row).iter().any(can_relieve)
-        })
+                !self.structure.is_in_classes(row, self.region.classes)
+                    && self.structure.is_in_classes(row, ClassSet::ALL)
+                    && point.measure_violation(row, point.activities[row] + value) > TOLERANCE
+                    && !problem.get_row(row).iter().any(can_relieve)
+            })
     }
 
     fn free_column(&mut self, column: usize) {

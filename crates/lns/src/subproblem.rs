@@ -49,10 +49,10 @@ impl Subproblem {
         Self::build_problem(point, columns, Violations::Elastic { penalty }, false)
     }
 
-    /// As [`Self::new`] for a feasible `point`, but a long row with a slack column, such as working hours
+    /// As [`Self::for_repair`] without a violation, but a long row with a slack column, such as working hours
     /// with overtime, becomes a cost. [`WorkingPoint::apply_move`] fits that column to the move.
     pub fn with_priced_slacks(point: &WorkingPoint, columns: Vec<u32>) -> Self {
-        Self::build_problem(point, columns, Violations::Elastic { penalty: 0.0 }, true)
+        Self::build_problem(point, columns, Violations::AllowedExcept(None), true)
     }
 
     /// Returns a problem whose solutions remove `violation`, and increase no other violation of `point`.

@@ -63,7 +63,7 @@ fn the_strongest_process_solves_the_relaxation_and_the_other_roles_avoid_it() {
 fn processes_that_merge_moves_keep_one_thread_for_the_improvement() {
     let mut fixture = Fixture::new();
     let create_entry = |id| (id, create_report(if id == 0 { 8 } else { 1 }, 1.0));
-    fixture.run_steps(30, &Vec::from_iter((0..300).map(create_entry)));
+    fixture.run_steps(31, &Vec::from_iter((0..300).map(create_entry)));
     let mergers = fixture.assignments.iter().filter(|(_, assignment)| assignment.merges_moves());
     assert_eq!(mergers.clone().count(), 6);
     for (id, Assignment { weights, .. }) in mergers {
