@@ -42,3 +42,10 @@ to reach 1,000 machines, so there most workers might never finish one. This was 
 Any first solution took the initial weights away. With `--relax-rows` the origin is one, and the neighbourhood search then
 gains steadily, so it got nearly all threads, and a dive at full size took 45 s on one of six. The dives now keep up to half
 of their weight while the gap is above 20%.
+
+## Roles that moved without a fault
+
+On four equal machines the relaxation changed its combiner after 70 s. Its reserved cores are idle in serial phases of a second
+or two, which looks like an overloaded machine. Leaving them out of the speed would hide a real overload, and a longer average
+would react late to a stopped process. So there are two measures: a fast one in which a reserved thread that wakes on time counts
+as running, and one over about 25 s in which it does not.

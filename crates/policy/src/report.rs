@@ -39,6 +39,9 @@ pub struct Report {
     pub usage: ByKind<Usage>,
     /// The processor time that the process got for the `thread_seconds` of `usage`.
     pub cpu_seconds: f32,
+    /// The time that reserved threads slept while the process was not stopped. Their cores may have been
+    /// idle, because multithreaded tasks have serial phases.
+    pub reserved_seconds: f32,
     pub node_count: u64,
     /// The nodes of the engine that stands in for a simplex root. `node_count` excludes them.
     pub window_node_count: u64,

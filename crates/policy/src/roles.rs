@@ -12,6 +12,8 @@ const FIRST_PROBATION: Duration = Duration::from_secs(10);
 const MAX_PROBATION: Duration = Duration::from_secs(600);
 /// The weight of the earlier reports in the measured speed of a process.
 const SPEED_DECAY: f64 = 0.7;
+/// The same where idle reserved cores lower the speed. It averages over many serial phases.
+const LONG_TERM_SPEED_DECAY: f64 = 0.98;
 /// A process that has sent no report for this many intervals loses capacity in proportion.
 const OVERDUE_INTERVAL_COUNT: u32 = 4;
 
@@ -22,28 +24,45 @@ pub(crate) struct Member<Id> {
     reported_at: Duration,
     cpu_seconds: f64,
     thread_seconds: f64,
+    long_term_speed: f64,
 }
 
 impl<Id> Member<Id> {
     pub fn new(id: Id, now: Duration) -> Self {
         let (cpu_seconds, thread_seconds) = (0.0, 0.0);
-        Self { id, thread_count: 0, joined_at: now, reported_at: now, cpu_seconds, thread_seconds }
+        Self {
+            id,
+            thread_count: 0,
+            joined_at: now,
+            reported_at: now,
+            cpu_seconds,
+            thread_seconds,
+            long_term_speed: 1.0,
+        }
     }
 
     pub fn record_report(&mut self, report: &Report, now: Duration) {
         let thread_seconds: f32 = report.usage.values().map(|usage| usage.thread_seconds).sum();
-        self.cpu_seconds = SPEED_DECAY * self.cpu_seconds + f64::from(report.cpu_seconds);
+        self.cpu_seconds = SPEED_DECAY * self.cpu_seconds
+            + f64::from(report.cpu_seconds + report.reserved_seconds);
         self.thread_seconds = SPEED_DECAY * self.thread_seconds + f64::from(thread_seconds);
+        let speed = compute_speed(report.cpu_seconds.into(), thread_seconds.into());
+        self.long_term_speed = speed + LONG_TERM_SPEED_DECAY * (self.long_term_speed - speed);
         (self.thread_count, self.reported_at) = (report.thread_count, now);
     }
 
     /// Returns the cores that the process is worth.
     fn estimate_capacity(&self, process_count: usize, now: Duration) -> f64 {
-        let speed = ((self.cpu_seconds + 0.5) / (self.thread_seconds + 0.5)).min(1.0);
+        let speed = compute_speed(self.cpu_seconds, self.thread_seconds).min(self.long_term_speed);
         let timeout = OVERDUE_INTERVAL_COUNT * get_report_interval(process_count);
         let lateness = (now - self.reported_at).div_duration_f64(timeout).max(1.0);
         self.thread_count as f64 * speed / lateness.powi(2)
     }
+}
+
+/// Returns 1 for an idle process.
+fn compute_speed(cpu_seconds: f64, thread_seconds: f64) -> f64 {
+    ((cpu_seconds + 0.5) / (thread_seconds + 0.5)).min(1.0)
 }
 
 pub(crate) struct Roles<Id> {

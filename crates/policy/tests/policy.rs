@@ -139,3 +139,12 @@ fn a_trivial_incumbent_does_not_take_the_threads_from_the_dives() {
         assert_eq!(fixture.get_weight(Construct) > fixture.get_weight(Improve), is_dive_preferred);
     }
 }
+
+#[test]
+fn a_serial_phase_keeps_a_role_and_a_lasting_overload_loses_it() {
+    let (mut fixture, healthy) = (Fixture::new(), create_report(8, 1.0));
+    assert_eq!(fixture.run_steps(1, &[(0, healthy), (1, healthy)]), 0);
+    let serial = Report { reserved_seconds: 7.0 * STEP.as_secs_f32(), ..create_report(8, 0.125) };
+    assert_eq!(fixture.run_steps(20, &[(0, serial), (1, healthy)]), 0);
+    assert_eq!(fixture.run_steps(60, &[(0, serial), (1, healthy)]), 1);
+}

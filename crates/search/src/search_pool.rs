@@ -76,6 +76,8 @@ impl SearchPool {
             thread_count: self.shared.thread_count,
             usage,
             cpu_seconds: (cpu_time - previous_cpu_time).as_secs_f32(),
+            reserved_seconds: std::mem::take(&mut state.sources.as_mut()?.reserved_duration)
+                .as_secs_f32(),
             node_count: if is_interim { 0 } else { node_count },
             window_node_count: if is_interim { node_count } else { 0 },
             is_combiner: job.get_assignment().is_combiner,

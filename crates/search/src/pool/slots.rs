@@ -50,7 +50,10 @@ impl ThreadContext<'_> {
         while !state.is_stopped
             && state.update_allocator().is_some_and(|allocator| !allocator.try_release_thread(kind))
         {
+            let started_at = Instant::now();
             self.shared.reservation_changed.wait_for(&mut state, CHECK_INTERVAL);
+            state.sources.as_mut().expect("the thread has a slot").reserved_duration +=
+                started_at.elapsed().min(CHECK_INTERVAL);
         }
     }
 

@@ -22,6 +22,8 @@ pub(crate) trait PoolSource: Send + Sync {
 
 pub(crate) struct SourceTable {
     pub allocator: ThreadAllocator,
+    /// See [`shunter_policy::Report::reserved_seconds`].
+    pub reserved_duration: Duration,
     sources: ByKind<Option<Arc<dyn PoolSource>>>,
     job: Arc<Job>,
     demands: ByKind<usize>,
@@ -36,6 +38,7 @@ impl SourceTable {
     pub fn new(job: Arc<Job>, sources: ByKind<Option<Arc<dyn PoolSource>>>) -> Self {
         Self {
             allocator: ThreadAllocator::new(job.thread_count),
+            reserved_duration: Duration::ZERO,
             sources,
             job,
             demands: ByKind::default(),
