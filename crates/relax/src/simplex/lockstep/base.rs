@@ -10,6 +10,9 @@ use crate::simplex::Simplex;
 const COLUMNS_PER_ROW: usize = 5;
 const MINIMUM_COLUMN_COUNT: usize = 600;
 
+/// Candidates are priced in blocks of this many, whose sums are independent and share one loop.
+pub const BLOCK_WIDTH: usize = 4;
+
 pub const NO_CANDIDATE: u32 = u32::MAX;
 
 /// `values[target] -= factor * values[source]`.
@@ -40,6 +43,9 @@ pub struct Base {
     pub row_to_pivot: Vec<u32>,
     pub candidates: Vec<Candidate>,
     pub entries: Vec<(u32, f32)>,
+    /// The entries by block, padded with zeros, and the end of each block.
+    block_entries: Vec<[(u32, f32); BLOCK_WIDTH]>,
+    block_ends: Vec<u32>,
     /// By variable.
     pub candidate_indices: Vec<u32>,
     /// By variable, valid for the basic ones.
@@ -96,6 +102,42 @@ impl Base {
             self.positions[variable as usize] = position;
         }
         self.load_candidates(simplex);
+        self.build_blocks();
+    }
+
+    fn build_blocks(&mut self) {
+        let mut entries = std::mem::take(&mut self.block_entries);
+        entries.clear();
+        self.block_ends.clear();
+        for first in (0..self.candidates.len()).step_by(BLOCK_WIDTH) {
+            let (start, block) =
+                (entries.len(), first..self.candidates.len().min(first + BLOCK_WIDTH));
+            let length = block.clone().map(|candidate| self.get_entries(candidate).len()).max();
+            entries.resize(start + length.unwrap_or(0), Default::default());
+            for candidate in block {
+                for (target, &entry) in entries[start..].iter_mut().zip(self.get_entries(candidate))
+                {
+                    target[candidate - first] = entry;
+                }
+            }
+            self.block_ends.push(entries.len() as u32);
+        }
+        self.block_entries = entries;
+    }
+
+    /// Returns the product of `rows` with each candidate of `block`.
+    #[inline(always)]
+    pub fn multiply_block(&self, block: usize, rows: &[Lanes]) -> [Lanes; BLOCK_WIDTH] {
+        let start = block.checked_sub(1).map_or(0, |previous| self.block_ends[previous]);
+        let mut products = [Lanes::ZERO; BLOCK_WIDTH];
+        for entries in &self.block_entries[start as usize..self.block_ends[block] as usize] {
+            for offset in 0..BLOCK_WIDTH {
+                let (row, value) = entries[offset];
+                products[offset] =
+                    products[offset].add_product(Lanes::splat(value), rows[row as usize]);
+            }
+        }
+        products
     }
 
     fn load_candidates(&mut self, simplex: &Simplex) {

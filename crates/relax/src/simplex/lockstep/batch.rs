@@ -1,6 +1,6 @@
 //! The dual simplex iteration of all lanes: steepest-edge pricing and a one-pass ratio test.
 
-use super::base::{Base, NO_CANDIDATE};
+use super::base::{BLOCK_WIDTH, Base, NO_CANDIDATE};
 use super::etas::Etas;
 use super::lanes::{LANE_COUNT, Lanes, Selection};
 use crate::simplex::{LpStatus, Simplex};
@@ -136,24 +136,24 @@ impl Batch {
     /// Applies the last dual step, computes the pivot rows, and finds the smallest relaxed ratios.
     #[inline(always)]
     fn price_candidates(&mut self, base: &Base) -> Selection {
-        let (mut selection, mut start, steps) = (Selection::default(), 0, self.dual_steps);
-        let inverse_rows = self.inverse_rows.as_slice();
-        for (index, (candidate, column)) in
-            base.candidates.iter().zip(&mut self.columns).enumerate()
+        let (mut selection, steps) = (Selection::default(), self.dual_steps);
+        for (block, columns) in
+            self.columns[..base.candidates.len()].chunks_mut(BLOCK_WIDTH).enumerate()
         {
-            let mut product = Lanes::ZERO;
-            for &(row, value) in &base.entries[start..candidate.end as usize] {
-                product = product.add_product(Lanes::splat(value), inverse_rows[row as usize]);
+            let products = base.multiply_block(block, &self.inverse_rows);
+            for offset in 0..BLOCK_WIDTH {
+                let Some(column) = columns.get_mut(offset) else { break };
+                let slack =
+                    column.slack.abs().subtract_product(steps, column.rate).max(Lanes::ZERO);
+                let rate = products[offset].apply_sign(column.slack);
+                *column = Column { slack: slack.apply_sign(column.slack), rate };
+                let usable_rate =
+                    rate.select_greater(Lanes::splat(PIVOT_TOLERANCE), rate, Lanes::ZERO);
+                selection.consider(
+                    block * BLOCK_WIDTH + offset,
+                    usable_rate * (slack + Lanes::splat(DUAL_TOLERANCE)).estimate_reciprocal(),
+                );
             }
-            start = candidate.end as usize;
-            let slack = column.slack.abs().subtract_product(steps, column.rate).max(Lanes::ZERO);
-            let rate = product.apply_sign(column.slack);
-            *column = Column { slack: slack.apply_sign(column.slack), rate };
-            let usable_rate = rate.select_greater(Lanes::splat(PIVOT_TOLERANCE), rate, Lanes::ZERO);
-            selection.consider(
-                index,
-                usable_rate * (slack + Lanes::splat(DUAL_TOLERANCE)).estimate_reciprocal(),
-            );
         }
         selection
     }
