@@ -12,6 +12,9 @@ struct Arguments {
     models: Vec<PathBuf>,
     #[arg(long)]
     format: Option<Format>,
+    /// Races long solves against the first-order method with a crossover, as the search does.
+    #[arg(long)]
+    crossover: bool,
     /// Nodes to solve after the root.
     #[arg(long, default_value_t = 0)]
     nodes: u64,
@@ -183,6 +186,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let should_stop = || start.elapsed().as_secs_f64() > arguments.time_limit;
         let limits = Limits { should_stop: Some(&should_stop), ..Limits::default() };
         let mut simplex = Simplex::new(&problem);
+        if arguments.crossover {
+            simplex.enable_crossover(shunter_first_order::create_crossover_source);
+        }
         let status = simplex.solve(&limits);
         let (seconds, pivot_count) = (start.elapsed().as_secs_f64(), simplex.get_iteration_count());
         let objective = simplex.get_objective_value();
