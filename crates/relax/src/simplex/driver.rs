@@ -11,6 +11,9 @@ const OPTIMALITY_TOLERANCE: f64 = 1e-9;
 /// Alternations of the dual and primal simplex before a solve fails.
 const ROUND_LIMIT: usize = 20;
 
+/// A solve fails after this many inaccurate factorizations, and one more for each four rows.
+const RECOVERY_LIMIT: usize = 500;
+
 /// The costs are perturbed after this many degenerate pivots.
 const DEGENERATE_PIVOT_LIMIT: usize = 8;
 
@@ -31,9 +34,11 @@ const POLL_INTERVAL: u32 = 16;
 /// The limits of one solve, in terms of the cumulative iteration count.
 pub(super) struct Budget<'a> {
     limits: Limits<'a>,
-    first_iteration: u64,
+    pub first_iteration: u64,
     /// A solve that needs more iterations is cycling.
     failure_iteration_count: u64,
+    /// The factorizations that inaccurate results may still force before the solve fails.
+    remaining_recovery_count: Cell<usize>,
     /// Counts rejected pivots too, so that a long run of them still polls `should_stop`.
     check_count: Cell<u32>,
     /// The [`Simplex::cycle_count`] that ends the solve as the iteration limit does.
@@ -43,6 +48,13 @@ pub(super) struct Budget<'a> {
 }
 
 impl Budget<'_> {
+    /// Follows each iteration, which has dropped the factorization only if it was inaccurate.
+    #[inline]
+    pub fn count_recovery(&self, simplex: &Simplex) {
+        self.remaining_recovery_count
+            .update(|count| count.saturating_sub(usize::from(!simplex.is_factorized)));
+    }
+
     /// Returns the status to stop with, if any.
     #[inline]
     pub fn check(&self, simplex: &Simplex) -> Option<LpStatus> {
@@ -50,7 +62,9 @@ impl Budget<'_> {
         self.check_count.update(|count| (count + 1) % POLL_INTERVAL);
         if used_count >= self.limits.iteration_limit || simplex.cycle_count >= self.cycle_limit {
             Some(LpStatus::IterationLimit)
-        } else if used_count >= self.failure_iteration_count {
+        } else if used_count >= self.failure_iteration_count
+            || self.remaining_recovery_count.get() == 0
+        {
             Some(LpStatus::NumericalFailure)
         } else if self.check_count.get() == 0 && self.limits.should_stop.is_some_and(|stop| stop())
         {
@@ -88,6 +102,7 @@ impl Simplex {
             limits: *limits,
             first_iteration: self.iteration_count,
             failure_iteration_count,
+            remaining_recovery_count: Cell::new(RECOVERY_LIMIT + self.basic_variables.len() / 4),
             check_count: Cell::new(0),
             cycle_limit: u64::MAX,
             is_cold: Cell::new(
@@ -274,9 +289,11 @@ impl Simplex {
                     if self.confirm_infeasibility(position, sign, limit) {
                         return LpStatus::Infeasible;
                     }
+                    budget.count_recovery(self);
                     self.refresh_dual_state();
                 }
             }
+            budget.count_recovery(self);
         }
     }
 

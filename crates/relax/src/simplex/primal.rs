@@ -41,6 +41,7 @@ impl Simplex {
             if let Some(status) = self.perform_primal_iteration(slot, &mut weights) {
                 return status;
             }
+            budget.count_recovery(self);
         }
     }
 

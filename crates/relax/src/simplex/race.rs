@@ -30,7 +30,7 @@ const SETUP_ITERATION_COUNT: u64 = 200;
 
 /// A cold start usually loses, so its first slice is as short as this many approximate iterations.
 const COLD_SLICE_ITERATION_COUNT: u64 = 400;
-const INITIAL_EXPECTED_ITERATION_COUNT: u64 = 4000;
+const MIN_EXPECTED_ITERATION_COUNT: u64 = 4000;
 /// A solve with at most this iteration limit, as in strong branching, does not race.
 const SHORT_ITERATION_LIMIT: u64 = 1000;
 
@@ -45,10 +45,8 @@ pub(super) struct Race {
 impl Simplex {
     /// Lets each long solve race against a solver from `create_solver`.
     pub fn enable_crossover(&mut self, create_solver: ApproximateSolverFactory) {
-        self.race = Some(Race {
-            create_solver,
-            expected_iteration_count: INITIAL_EXPECTED_ITERATION_COUNT,
-        });
+        self.race =
+            Some(Race { create_solver, expected_iteration_count: MIN_EXPECTED_ITERATION_COUNT });
     }
 
     /// Returns the estimated cycles that all solves have spent in the approximate solver.
@@ -96,7 +94,7 @@ impl Simplex {
             let has_new_basis =
                 is_accurate && self.cross_over(column_values, row_duals, limits.should_stop);
             if has_new_basis {
-                budget = self.create_budget(limits);
+                budget.first_iteration = self.iteration_count;
             }
             let simplex_slice = if has_new_basis {
                 2 * slice
@@ -112,7 +110,7 @@ impl Simplex {
             status = self.solve_within(&budget);
             spent_count += iteration_count + (self.cycle_count - first_cycle) / iteration_cycles;
             slice *= 2;
-            race.expected_iteration_count = 2 * spent_count;
+            race.expected_iteration_count = MIN_EXPECTED_ITERATION_COUNT.max(2 * spent_count);
         }
         self.race = Some(race);
         status
