@@ -164,14 +164,12 @@ impl TaskSource for ImproveSource {
         let Some(main) = self.get_main_lineage() else { return };
         self.synchronize_lineage(context, &main);
         let guide = &*self.get_guide();
-        let Self { population, job, problem, structure, .. } = self;
+        let Self { population, job, problem, .. } = self;
         Update {
             population,
             job,
             main: &main,
             problem,
-            structure,
-            guide,
             now: Instant::now(),
             random: context.get_random(),
         }

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use rand::{Rng, seq::IndexedRandom};
 use shunter_model::Problem;
 
-use crate::{RowStructure, point::is_slack_candidate};
+use crate::point::is_slack_candidate;
 
 const SEED_PROBABILITY: f64 = 0.9;
 
@@ -71,36 +71,6 @@ impl Guide {
 
     pub fn get_values(&self) -> &[f64] {
         &self.values
-    }
-
-    /// Returns `problem` with the duals of its long inequality rows as costs, if any has a dual and no
-    /// slack column. The rows remain. A search on it releases a scarce resource where that gains less than
-    /// its price, so that a distant part can use it, which no single neighbourhood could arrange.
-    pub fn price_linking_rows(
-        &self,
-        problem: &Problem,
-        structure: &RowStructure,
-    ) -> Option<Problem> {
-        let (mut objective, mut objective_offset) =
-            (problem.objective.to_vec(), problem.objective_offset);
-        for (row, &dual) in self.duals[..problem.row_count()].iter().enumerate() {
-            let (entries, lower, upper) =
-                (problem.get_row(row), problem.row_lower[row], problem.row_upper[row]);
-            let side = if dual > 0.0 { lower } else { upper };
-            if entries.len() > structure.max_row_length
-                && lower < upper
-                && side.is_finite()
-                && !structure.auxiliary_columns.contains_key(&row)
-            {
-                entries.iter().for_each(|(column, value)| objective[column] -= dual * value);
-                objective_offset += dual * side;
-            }
-        }
-        (objective != *problem.objective).then(|| Problem {
-            objective: objective.into(),
-            objective_offset,
-            ..problem.clone()
-        })
     }
 
     /// Returns a guide that prefers the columns of `values` and cheap columns.

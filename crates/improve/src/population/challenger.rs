@@ -28,8 +28,6 @@ const CREDITED_SHARE: f64 = 0.05;
 pub(crate) struct ChallengerTerms {
     pub id: u64,
     pub time_share: f64,
-    /// Whether the objective includes the prices of the linking rows.
-    pub is_priced: bool,
     /// The threads of the group.
     pub thread_count: usize,
 }

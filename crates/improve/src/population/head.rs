@@ -19,10 +19,6 @@ const BEST_CANDIDATE_SHARE: f64 = 0.75;
 const CHALLENGER_SHARE: f64 = 0.2;
 /// Such a candidate replaces the challenger if its lead is this share of what that has gained.
 const REPLACEMENT_LEAD_SHARE: f64 = 0.25;
-/// A priced challenger starts if doubling the effort closed less than this share of the gap,
-const STALLED_GAP_SHARE: f64 = 0.04;
-/// and the effort amounts to these thread-seconds for each matrix entry.
-const MIN_PRICING_EFFORT: f64 = 2e-4;
 const MIN_BROADCAST_INTERVAL: Duration = Duration::from_millis(600);
 /// For the broadcasts of all groups together.
 const BROADCAST_BYTES_PER_SECOND: f64 = 8e6;
@@ -39,8 +35,6 @@ pub(super) struct GroupHead {
     challenger_id: u64,
     /// Its objective at the start and at its last evaluation.
     challenger_objectives: [f64; 2],
-    /// The thread-seconds and the objective of the main lineage at the last test for a stall.
-    stall_test: Option<(f64, f64)>,
     next_broadcast_at: Option<Instant>,
 }
 
@@ -68,12 +62,7 @@ impl GroupHead {
         if challenger.terms.id != self.challenger_id {
             // The previous head is lost.
             let point = WorkingPoint::clone(&challenger.lineage.get_point());
-            return self.start_challenger(
-                update,
-                point,
-                challenger.terms.time_share,
-                challenger.terms.is_priced,
-            );
+            return self.start_challenger(update, point, challenger.terms.time_share);
         }
         self.evaluate_challenger(update, &challenger);
         let has_ended = update.population.get_challenger().is_none();
@@ -98,7 +87,7 @@ impl GroupHead {
 
     /// Continues a challenger of an earlier run.
     pub fn resume_challenger(&mut self, update: &mut Update, point: WorkingPoint) {
-        self.start_challenger(update, point, CHALLENGER_SHARE, false);
+        self.start_challenger(update, point, CHALLENGER_SHARE);
     }
 
     fn add_candidate(&mut self, update: &mut Update, point: WorkingPoint) {
@@ -108,11 +97,8 @@ impl GroupHead {
         let [start_objective, latest_objective] = self.challenger_objectives;
         if is_best {
             self.best_start_objective = Some(objective);
-            let is_priced =
-                update.population.get_challenger().is_some_and(|current| current.terms.is_priced);
-            if is_priced
-                || start_objective - objective
-                    > REPLACEMENT_LEAD_SHARE * (start_objective - latest_objective)
+            if start_objective - objective
+                > REPLACEMENT_LEAD_SHARE * (start_objective - latest_objective)
             {
                 update.population.replace_challenger(None);
             }
@@ -130,54 +116,29 @@ impl GroupHead {
     }
 
     fn start_next_challenger(&mut self, update: &mut Update) {
-        let (start, seconds) =
-            (update.main.get_point(), update.main.get_strategies().get_total_seconds());
-        let (objective, gap) =
-            (start.get_objective(), start.get_objective() - update.job.get_bound());
-        if let Some((point, time_share)) = self.next_candidate.take() {
-            if point.get_objective() - objective < gap {
-                self.start_challenger(update, point, time_share, false);
-            }
-        } else if self
-            .stall_test
-            .is_none_or(|(previous_seconds, _)| seconds > 2.0 * previous_seconds)
-            && let Some((_, previous_objective)) = self.stall_test.replace((seconds, objective))
-            && previous_objective - objective < STALLED_GAP_SHARE * gap
-            && seconds > MIN_PRICING_EFFORT * update.problem.nonzero_count() as f64
-            && let Some(priced) = update.guide.price_linking_rows(update.problem, update.structure)
+        let objective = update.main.get_objective();
+        if let Some((point, time_share)) = self.next_candidate.take()
+            && point.get_objective() - objective < objective - update.job.get_bound()
         {
-            self.start_challenger(
-                update,
-                WorkingPoint::new(&priced, start.get_values().to_vec()),
-                CHALLENGER_SHARE,
-                true,
-            );
+            self.start_challenger(update, point, time_share);
         }
     }
 
-    fn start_challenger(
-        &mut self,
-        update: &mut Update,
-        point: WorkingPoint,
-        time_share: f64,
-        is_priced: bool,
-    ) {
+    fn start_challenger(&mut self, update: &mut Update, point: WorkingPoint, time_share: f64) {
         let assignment = update.job.get_assignment();
         let thread_count =
             update.job.thread_count * assignment.get_group(assignment.process_index).len();
-        let terms =
-            ChallengerTerms { id: update.random.random(), time_share, is_priced, thread_count };
+        let terms = ChallengerTerms { id: update.random.random(), time_share, thread_count };
         (self.challenger_id, self.challenger_objectives) = (terms.id, [point.get_objective(); 2]);
         update.population.replace_challenger(Some(Challenger::new(point, update.main, terms)));
     }
 
     fn evaluate_challenger(&mut self, update: &mut Update, challenger: &Challenger) {
-        let (point, current, is_priced) =
-            (challenger.lineage.get_point(), update.main.get_point(), challenger.terms.is_priced);
+        let (point, current) = (challenger.lineage.get_point(), update.main.get_point());
         let (objective, main_objective) = (point.get_objective(), current.get_objective());
         let [seconds, main_seconds] = [&challenger.lineage, update.main]
             .map(|lineage| lineage.get_strategies().get_total_seconds());
-        let has_won = !is_priced && objective < main_objective;
+        let has_won = objective < main_objective;
         if !has_won && seconds < challenger.get_effort_seconds() {
             return;
         }
@@ -195,18 +156,13 @@ impl GroupHead {
             self.record_objectives[evaluation_index] = objective;
         }
         let projection = project_objective(previous_objective, objective);
-        tracing::debug!(objective, main_objective, seconds, is_record, is_priced, "challenger");
+        tracing::debug!(objective, main_objective, seconds, is_record, "challenger");
         let is_leading = is_record
             && is_from_candidate
             && seconds < main_seconds
             && project_objective(objective, projection) < main_objective;
         update.fuse_solution(point.get_values());
-        if is_priced {
-            if previous_objective - objective <= 0.5 * (start_objective - previous_objective) {
-                let point = WorkingPoint::new(update.problem, point.get_values().to_vec());
-                self.start_challenger(update, point, BEST_CANDIDATE_SHARE, false);
-            }
-        } else if has_won || (projection >= main_objective && !is_leading) {
+        if has_won || (projection >= main_objective && !is_leading) {
             update.population.replace_challenger(None);
             if has_won {
                 update.population.add_donor(current.get_values());

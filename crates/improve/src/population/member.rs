@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use shunter_lns::{Move, WorkingPoint};
+use shunter_lns::Move;
 use shunter_task::Recipient;
 
 use super::{Challenger, Update};
@@ -26,7 +26,7 @@ impl GroupMember {
         else {
             return;
         };
-        let Some(mut point) = point.unpack_point(update.problem) else { return };
+        let Some(point) = point.unpack_point(update.problem) else { return };
         self.expires_at =
             update.now.checked_add(interval.saturating_mul(MAX_MISSED_BROADCAST_COUNT));
         if let Some(challenger) =
@@ -43,13 +43,6 @@ impl GroupMember {
                     .for_each(|step| _ = state.merger.merge_move(step));
             });
             return;
-        }
-        if terms.is_priced {
-            let Some(priced) = update.guide.price_linking_rows(update.problem, update.structure)
-            else {
-                return;
-            };
-            point = WorkingPoint::new(&priced, point.get_values().to_vec());
         }
         let challenger = Challenger::new(point, update.main, terms);
         challenger.lineage.try_update(|state| state.unsent_moves = Some(Vec::new()));

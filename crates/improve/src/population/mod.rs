@@ -18,7 +18,7 @@ use crossbeam_queue::ArrayQueue;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_lns::{Guide, RowStructure, find_fusion_move};
+use shunter_lns::find_fusion_move;
 use shunter_model::Problem;
 use shunter_task::{Job, Recipient};
 
@@ -46,8 +46,6 @@ pub(crate) struct Update<'a> {
     pub job: &'a Job,
     pub main: &'a Lineage,
     pub problem: &'a Problem,
-    pub structure: &'a RowStructure,
-    pub guide: &'a Guide,
     pub now: Instant,
     pub random: &'a mut Xoshiro256PlusPlus,
 }

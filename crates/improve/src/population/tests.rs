@@ -1,7 +1,7 @@
 use std::{ops::Range, sync::mpsc, time::Duration};
 
 use rand::SeedableRng;
-use shunter_lns::WorkingPoint;
+use shunter_lns::{RowStructure, WorkingPoint};
 use shunter_task::{Assignment, JobEvent, Message, PublishedState, TaskKind};
 
 use super::*;
@@ -57,8 +57,6 @@ impl Group {
 
     fn run_seconds(&mut self, running_indices: Range<usize>, second_count: usize) {
         let (problem, random) = (&self.problem, &mut self.random);
-        let (structure, guide) =
-            (&RowStructure::new(problem), &Guide::from_point(problem, vec![0.0; 40]));
         for _ in 0..second_count {
             self.now += Duration::from_secs(1);
             for (job, main, population) in &self.processes[running_indices.clone()] {
@@ -66,7 +64,7 @@ impl Group {
                     let ImproveMessage::Population(message) = message else { unreachable!() };
                     population.queue_message(message);
                 }
-                Update { population, job, main, problem, structure, guide, now: self.now, random }
+                Update { population, job, main, problem, now: self.now, random }
                     .update_population();
             }
             for event in self.events.try_iter() {
