@@ -14,7 +14,7 @@ const MAX_ORDINARY_SIZE: usize = 400_000;
 /// One in this many attempts may be larger,
 const ATTEMPTS_PER_LARGE_ATTEMPT: usize = 8;
 /// for this share of the age. After longer, its result conflicts with what was merged meanwhile.
-const LARGE_AGE_SHARE: f64 = 0.15;
+const LARGE_AGE_SHARE: f64 = 0.25;
 
 /// Limits on the expected duration of an attempt.
 #[derive(Clone, Copy)]

@@ -36,6 +36,7 @@ pub(super) struct GroupHead {
     /// Its objective at the start and at its last evaluation.
     challenger_objectives: [f64; 2],
     next_broadcast_at: Option<Instant>,
+    next_offer_at: Option<Instant>,
 }
 
 impl GroupHead {
@@ -133,13 +134,34 @@ impl GroupHead {
         update.population.replace_challenger(Some(Challenger::new(point, update.main, terms)));
     }
 
+    /// Offers a challenger that is ahead to the main lineage, and ends it once that has adopted it. At a
+    /// narrow lead, fusion gains more from a few parts than from the whole, so this takes several offers.
+    fn offer_challenger(&mut self, update: &mut Update, point: &WorkingPoint) {
+        if Some(update.now) < self.next_offer_at {
+            return;
+        }
+        self.next_offer_at = Some(update.now + MIN_BROADCAST_INTERVAL);
+        let current = update.main.get_point();
+        let is_adopted = current.is_similar_to(point.get_values());
+        let (objective, main_objective) = (point.get_objective(), current.get_objective());
+        tracing::debug!(objective, main_objective, is_adopted, "challenger ahead");
+        if is_adopted {
+            update.population.replace_challenger(None);
+        } else if !update.population.get_donors().iter().any(|donor| current.is_similar_to(donor)) {
+            update.population.add_donor(current.get_values());
+        }
+        update.fuse_solution(point.get_values());
+        send_solution(update, point);
+    }
+
     fn evaluate_challenger(&mut self, update: &mut Update, challenger: &Challenger) {
         let (point, current) = (challenger.lineage.get_point(), update.main.get_point());
         let (objective, main_objective) = (point.get_objective(), current.get_objective());
         let [seconds, main_seconds] = [&challenger.lineage, update.main]
             .map(|lineage| lineage.get_strategies().get_total_seconds());
-        let has_won = objective < main_objective;
-        if !has_won && seconds < challenger.get_effort_seconds() {
+        if objective < main_objective {
+            return self.offer_challenger(update, &point);
+        } else if seconds < challenger.get_effort_seconds() {
             return;
         }
         let evaluation_index = challenger.skip_to_next_evaluation(seconds) as usize;
@@ -162,11 +184,11 @@ impl GroupHead {
             && seconds < main_seconds
             && project_objective(objective, projection) < main_objective;
         update.fuse_solution(point.get_values());
-        if has_won || (projection >= main_objective && !is_leading) {
+        if current.is_similar_to(point.get_values())
+            || (projection >= main_objective && !is_leading)
+        {
             update.population.replace_challenger(None);
-            if has_won {
-                update.population.add_donor(current.get_values());
-            }
+
             send_solution(update, &point);
         }
     }

@@ -139,3 +139,19 @@ fn restarted_group_continues_from_the_root_state() {
         assert_eq!(main.get_strategies().get_total_seconds(), 7.0);
     }
 }
+
+#[test]
+fn challenger_that_is_ahead_ends_only_once_it_is_adopted() {
+    let mut group = Group::with_challenger();
+    let challenger = group.processes[2].2.get_challenger().unwrap();
+    for task in 0..16 {
+        challenger.lineage.submit_proposal(Proposal { step: switch_task(task), attempt: None });
+    }
+    group.run_seconds(2..3, 1);
+    assert_eq!(group.processes[2].1.get_objective(), 182.0);
+    assert_eq!(group.list_challenger_objectives()[2], Some(182.0));
+    challenger.lineage.submit_proposal(Proposal { step: switch_task(16), attempt: None });
+    group.run_seconds(2..3, 1);
+    assert_eq!(group.processes[2].1.get_objective(), 181.0);
+    assert_eq!(group.list_challenger_objectives()[2], None);
+}
