@@ -7,6 +7,8 @@ use crate::dual_repair::DualRepair;
 
 /// Each loss quadruples the interval between two trials of the other repair, up to this often.
 const LOSS_LIMIT: u32 = 3;
+/// While the bound lags the primal objective by this share, a loss says little about later duals.
+const EARLY_GAP: f64 = 0.2;
 /// The range of the share by which duals shrink toward 0 after they have proven no bound.
 const SHRINK_RANGE: (f64, f64) = (1e-3, 0.3);
 /// Each bound lowers that share, and from this one to 0.
@@ -72,7 +74,10 @@ impl Certification {
             let other =
                 self.certify_repaired_duals(problem, bounds, point, !self.prefers_distant_repair);
             self.prefers_distant_repair ^= other > bound;
-            self.loss_count = if other > bound { 0 } else { LOSS_LIMIT.min(self.loss_count + 1) };
+            let objective = problem.compute_objective(point.0);
+            let is_early = objective - bound.get_value() > EARLY_GAP * objective.abs();
+            let loss_limit = if is_early { 1 } else { LOSS_LIMIT };
+            self.loss_count = if other > bound { 0 } else { loss_limit.min(self.loss_count + 1) };
             self.skip_count = (1 << (2 * self.loss_count)) - 1;
             if other <= bound {
                 self.duals = first_duals;
