@@ -14,6 +14,8 @@ const MAX_PROBATION: Duration = Duration::from_secs(600);
 const SPEED_DECAY: f64 = 0.7;
 /// The same where idle reserved cores lower the speed. It averages over many serial phases.
 const LONG_TERM_SPEED_DECAY: f64 = 0.98;
+/// The threads of the relaxation sleep during its serial parts. Up to this share, that is no overload.
+const MAX_RELAX_IDLE_SHARE: f32 = 0.5;
 /// A process that has sent no report for this many intervals loses capacity in proportion.
 const OVERDUE_INTERVAL_COUNT: u32 = 4;
 
@@ -43,6 +45,8 @@ impl<Id> Member<Id> {
 
     pub fn record_report(&mut self, report: &Report, now: Duration) {
         let thread_seconds: f32 = report.usage.values().map(|usage| usage.thread_seconds).sum();
+        let thread_seconds =
+            thread_seconds - MAX_RELAX_IDLE_SHARE * report.usage[TaskKind::Relax].thread_seconds;
         self.cpu_seconds = SPEED_DECAY * self.cpu_seconds
             + f64::from(report.cpu_seconds + report.reserved_seconds);
         self.thread_seconds = SPEED_DECAY * self.thread_seconds + f64::from(thread_seconds);

@@ -94,6 +94,17 @@ fn a_process_that_keeps_crashing_gets_no_role_until_it_is_stable() {
 }
 
 #[test]
+fn serial_parts_of_the_relaxation_do_not_move_its_role() {
+    for (speed, expected_combiner) in [(0.4, 0), (0.1, 1)] {
+        let (mut fixture, report, mut serial) =
+            (Fixture::new(), create_report(8, 1.0), create_report(8, speed));
+        (serial.usage[Relax], serial.usage[Improve]) = (report.usage[Improve], report.usage[Relax]);
+        assert_eq!(fixture.run_steps(5, &[(0, report), (1, report)]), 0);
+        assert_eq!(fixture.run_steps(20, &[(0, serial), (1, report)]), expected_combiner);
+    }
+}
+
+#[test]
 fn a_new_policy_confirms_the_roles_that_the_processes_hold() {
     let (report, mut holder) = (create_report(8, 1.0), create_report(8, 1.0));
     holder.is_combiner[Relax] = true;
