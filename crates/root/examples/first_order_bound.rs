@@ -1,9 +1,9 @@
-//! Prints the certified bound after each round of the first-order cut loop, with no other work.
+//! Prints the certified bound of the first-order cut loop over time, with no other work.
+//! `RUST_LOG=debug` adds the times and cuts of each round.
 //!
 //! Usage: `first_order_bound MODEL RELAX_THREADS SECONDS [SEPARATE_THREADS]`
 
 use std::{
-    cell::Cell,
     error::Error,
     path::Path,
     sync::{Arc, atomic::AtomicBool},
@@ -12,7 +12,7 @@ use std::{
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::read_model;
+use shunter_model::{Sense, read_model};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::CertifiedBound;
 use shunter_root::{RelaxSource, SeparateSource};
@@ -25,7 +25,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Context {
     deadline: Instant,
     thread_count: usize,
-    bound: Cell<f64>,
+    started_at: Instant,
+    sense: Sense,
     random: Xoshiro256PlusPlus,
 }
 
@@ -43,7 +44,8 @@ impl TaskContext for Context {
     }
 
     fn raise_bound(&self, bound: CertifiedBound) {
-        self.bound.set(bound.get_value());
+        let seconds = self.started_at.elapsed().as_secs_f64();
+        println!("{seconds:7.2} s  bound {:.1}", self.sense.convert_objective(bound.get_value()));
     }
 
     fn record_gain(&self, _gain: f64) {}
@@ -66,17 +68,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     let separate_thread_count = rest.first().map_or(Ok(0), |count| count.parse())?;
     let (thread_count, start) = (thread_count.parse()?, Instant::now());
     let deadline = start + Duration::from_secs(seconds.parse()?);
+    let model = read_model(Path::new(path), None)?;
     let create_context = move |seed| Context {
         deadline,
         thread_count,
-        bound: Cell::new(f64::NEG_INFINITY),
+        started_at: start,
+        sense: model.sense,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
     };
-    let model = read_model(Path::new(path), None)?;
     let presolved = presolve(&model.problem, &Options::new(Mode::Full), &AtomicBool::new(false))
         .map_err(|_| "the model is infeasible")?;
-    let (job, model_row_count) =
-        (Arc::new(Job::new(thread_count, true, |_| {})), presolved.problem.row_count());
+    let job = Arc::new(Job::new(thread_count, true, |_| {}));
     let separate = Arc::new(SeparateSource::new(job.clone(), presolved.into(), None));
     for seed in 1..=separate_thread_count {
         let (source, mut context) = (separate.clone(), create_context(seed));
@@ -92,16 +94,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (relax, mut context) = (RelaxSource::new(separate), create_context(0));
     while !context.should_stop() && relax.get_demand() > 0 {
         relax.run_task(&mut context);
-        let Some(relaxation) = job.get_relaxation() else { continue };
-        println!(
-            "{:7.2} s  round {:3}  bound {:.1}  primal {:.1}  {} cuts  {} nonzeros",
-            start.elapsed().as_secs_f64(),
-            relaxation.round_count,
-            model.sense.convert_objective(context.bound.get()),
-            model.sense.convert_objective(relaxation.problem.compute_objective(&relaxation.values)),
-            relaxation.problem.row_count() - model_row_count,
-            relaxation.problem.nonzero_count(),
-        );
     }
     Ok(())
 }

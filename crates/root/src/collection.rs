@@ -87,6 +87,7 @@ impl<'a> Collection<'a> {
                 std::thread::sleep(POLL_INTERVAL);
             }
         });
+        self.receive_results();
     }
 
     /// Returns whether all results have arrived, or the others are overdue.

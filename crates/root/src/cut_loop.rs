@@ -24,7 +24,9 @@ const MIN_REGION_SIZE: usize = 2000;
 const MAX_REGION_SIZE: usize = 4000;
 const MAX_DIVISION_COUNT: usize = 3;
 /// Each thread that has separated recently gets this many regions, so that further threads find one.
-const REGIONS_PER_THREAD: f64 = 1.4;
+const REGIONS_PER_THREAD: f64 = 2.0;
+/// Keeps the regions and the cuts of a short round within the bandwidth of the relay.
+const MAX_REGION_COUNT: usize = 180;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 
@@ -183,8 +185,11 @@ impl FirstOrderRoot {
             step_limit: self.schedule.get_step_limit(),
             size_factor: self.schedule.get_size_factor(),
         };
-        let (row_count, region_count) =
-            (self.lp.model.row_count(), (REGIONS_PER_THREAD * thread_count) as usize);
+        let (row_count, region_count) = (
+            self.lp.model.row_count(),
+            ((REGIONS_PER_THREAD * thread_count) as usize)
+                .min(MAX_REGION_COUNT * settings.size_factor),
+        );
         let region_size = settings.size_factor
             * (row_count / region_count.max(1)).clamp(MIN_REGION_SIZE, MAX_REGION_SIZE);
         let division_count = (region_count / row_count.div_ceil(region_size).max(1))

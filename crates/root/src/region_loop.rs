@@ -80,7 +80,7 @@ impl<'a> RegionLoop<'a> {
             let duration = (get_deadline().saturating_duration_since(Instant::now())
                 / remaining_count as u32)
                 .max(step_started_at.elapsed().mul_f64(SEPARATION_FACTOR));
-            let deadline = Instant::now() + duration;
+            let deadline = get_deadline().min(Instant::now() + duration);
             let base_count = if step_count == 1 { BASE_METHOD_COUNT } else { 0 };
             let cuts = self.separate_solution(base_count, deadline, random, should_stop);
             let step_duration = std::mem::replace(&mut step_started_at, Instant::now()).elapsed();
@@ -135,9 +135,8 @@ impl<'a> RegionLoop<'a> {
             &Problem { objective: reduced_costs.clone(), ..lp.solver.get_problem().clone() };
         let solution = ApproximateSolution { problem, values, tolerance: SLACK_TOLERANCE };
         let (mut cuts, mut penalties) = (Vec::new(), [1.0; METHOD_COUNT]);
-        let required_count = base_count + usize::from(self.settings.step_limit > 1);
         for index in (0..METHOD_COUNT)
-            .take_while(|&index| index < required_count || Instant::now() < deadline)
+            .take_while(|&index| index < base_count.max(1) || Instant::now() < deadline)
         {
             let method = if index < base_count {
                 index

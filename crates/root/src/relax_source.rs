@@ -129,7 +129,7 @@ impl RelaxSource {
         collection.separate_regions(context, thread_count);
         let should_stop =
             || collection.is_complete() || context.should_stop() || !self.is_combiner();
-        if !is_separating {
+        if !should_stop() {
             root.run_solver(thread_count, u64::MAX, &should_stop, &mut |bound| {
                 context.raise_bound(bound)
             });
@@ -264,8 +264,16 @@ impl TaskSource for RelaxSource {
                 state.next_publication_at = Instant::now() + state.publication_interval;
                 root
             });
-            if !self.is_finished(&root) {
+            while !self.is_finished(&root) {
                 self.run_round(context, &mut root, &mut state);
+                // Between two tasks, other kinds would take the reserved threads for seconds.
+                if root.get_solver().get_executor().get_thread_count() == 1
+                    || context.should_stop()
+                    || !self.is_combiner()
+                    || self.get_unread_state(&state).is_some()
+                {
+                    break;
+                }
             }
             state.root = Some(root);
         } else if let Some(published) = unread.filter(|_| state.root.is_none()) {

@@ -33,6 +33,8 @@ const MAX_SIZE_FACTOR: usize = 4;
 /// The separation time per unit of LP time, and its limit.
 const SEPARATION_FACTOR: f64 = 3.0;
 const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
+/// On few threads, the limit is this multiple of the LP time instead.
+const SLOW_LP_FACTOR: f64 = 1.2;
 /// The early rounds move the duals too far for the LP of a region to predict the solution. So a region
 /// gets one step for each completed round, up to this limit.
 const MAX_STEP_COUNT: usize = 24;
@@ -79,7 +81,9 @@ impl RoundSchedule {
     /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
     pub fn compute_separation_duration(&self, lp_duration: Duration) -> Duration {
         let factor = SEPARATION_FACTOR.min(self.get_step_limit() as f64 / STEPS_PER_LP_DURATION);
-        lp_duration.mul_f64(factor).min(self.effort * MAX_SEPARATION_DURATION)
+        let limit =
+            (self.effort * MAX_SEPARATION_DURATION).max(lp_duration.mul_f64(SLOW_LP_FACTOR));
+        lp_duration.mul_f64(factor).min(limit)
     }
 
     /// Returns the most steps of the loop of a region.
