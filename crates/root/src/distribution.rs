@@ -28,6 +28,7 @@ struct ProcessLoad {
 pub struct Distributor {
     /// By process index.
     loads: Vec<ProcessLoad>,
+    thread_count: f64,
     /// With the index of their process.
     unsent_shares: Vec<(usize, RegionBatch)>,
     divided_at: Instant,
@@ -38,15 +39,21 @@ pub struct Distributor {
 impl Distributor {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self { loads: Vec::new(), unsent_shares: Vec::new(), divided_at: now, paid_at: now }
+        Self {
+            loads: Vec::new(),
+            thread_count: 0.0,
+            unsent_shares: Vec::new(),
+            divided_at: now,
+            paid_at: now,
+        }
     }
 
-    /// Returns the mean number of threads that have recently separated.
-    pub fn estimate_thread_count(&self) -> f64 {
-        self.loads.iter().map(|load| load.thread_count).sum()
+    /// Returns the mean number of threads that separated in the last round.
+    pub fn get_thread_count(&self) -> f64 {
+        self.thread_count
     }
 
-    /// Returns the share of this process, which has at least `thread_count` threads for it. With 0, it is empty.
+    /// Returns the share of this process, which has at least `thread_count` threads for it, or none.
     pub fn divide_batch(
         &mut self,
         job: &Job,
@@ -58,7 +65,8 @@ impl Distributor {
             .resize(assignment.process_count, ProcessLoad { thread_count: 1.0, seconds: None });
         let own_count = &mut self.loads[assignment.process_index].thread_count;
         *own_count = if thread_count == 0 { 0.0 } else { own_count.max(thread_count as f64) };
-        let regions_per_thread = batch.regions.len() as f64 / self.estimate_thread_count();
+        let total_count: f64 = self.loads.iter().map(|load| load.thread_count).sum();
+        let regions_per_thread = batch.regions.len() as f64 / total_count;
         let mut copies = Vec::new();
         // The remainder varies, so that each process of a large cluster gets a region at times.
         let mut quota = (0.618 * batch.settings.round_count as f64).fract();
@@ -105,10 +113,43 @@ impl Distributor {
 
     pub fn finish_round(&mut self, duration: Duration) {
         self.unsent_shares.clear();
+        self.thread_count = 0.0;
         for load in &mut self.loads {
             let Some(seconds) = load.seconds.take() else { continue };
-            let thread_count = (seconds / duration.as_secs_f64().max(1e-3)).max(MIN_THREAD_COUNT);
-            load.thread_count += SMOOTHING * (thread_count - load.thread_count);
+            let thread_count = seconds / duration.as_secs_f64().max(1e-3);
+            self.thread_count += thread_count;
+            load.thread_count +=
+                SMOOTHING * (thread_count.max(MIN_THREAD_COUNT) - load.thread_count);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_task::Assignment;
+
+    use super::*;
+    use crate::testing::RootFixture;
+
+    #[test]
+    fn each_region_goes_to_one_process_and_shares_follow_the_measured_threads() {
+        let (mut fixture, job) = (RootFixture::new(), Job::new(1, true, |_| {}));
+        job.set_assignment(Assignment { process_count: 3, ..job.get_assignment() });
+        let (mut distributor, mut counts) = (Distributor::new(), Vec::new());
+        for round_count in 5..15 {
+            let mut batch = fixture.create_batch();
+            batch.settings.round_count = round_count;
+            batch.regions = vec![batch.regions[0].clone(); 50];
+            let own_share = distributor.divide_batch(&job, batch, 2);
+            let shares = distributor.unsent_shares.iter().map(|share| &share.1);
+            counts =
+                [&own_share].into_iter().chain(shares).map(|share| share.regions.len()).collect();
+            assert_eq!(counts.iter().sum::<usize>(), 50);
+            distributor.record_seconds(0, 2.0);
+            distributor.record_seconds(1, 4.0);
+            distributor.finish_round(Duration::from_secs(1));
+        }
+        assert!(matches!(counts[..], [15..=17, 31..=33, 1..=3]), "{counts:?}");
+        assert_eq!(distributor.get_thread_count(), 6.0);
     }
 }

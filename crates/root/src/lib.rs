@@ -6,7 +6,7 @@
 //!   a cutoff.
 //! - The published state is all that a new combiner needs. An unreadable state is ignored, because it
 //!   can be recomputed.
-//! - No task waits for a task of another kind or for another process.
+//! - A round waits for other tasks and processes only until its deadline, and advances without them.
 
 mod collection;
 mod cut_loop;
@@ -21,6 +21,8 @@ mod relax_source;
 mod schedule;
 mod separate_source;
 mod snapshot;
+#[cfg(test)]
+mod testing;
 
 pub use relax_source::RelaxSource;
 pub use separate_source::SeparateSource;

@@ -214,3 +214,38 @@ fn add_row_prices(problem: &Problem, cuts: &[Cut], duals: &[f64]) -> Array<f64> 
     }
     costs.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_first_order::RunOptions;
+
+    use super::*;
+    use crate::testing::RootFixture;
+
+    #[test]
+    fn solution_of_the_whole_lp_is_optimal_for_each_region() {
+        let RootFixture { root, separator, mut random } = RootFixture::new();
+        let (model, regions) = (&root.lp.model, pack_regions(&root.lp, 200, 1, &mut random));
+        assert!(regions.len() > 1);
+        for packed in &regions {
+            let Region { mut lp, .. } = Region::unpack_region(packed, model, &separator);
+            let objective = lp.model.compute_objective(lp.solver.get_primal_values());
+            lp.solver.run(
+                &RunOptions { iteration_limit: 5000, tolerance: 0.0, ..Default::default() },
+                |_| {},
+            );
+            let change = lp.solver.get_progress().primal_objective - objective;
+            assert!(change.abs() < 1e-4 * root.get_bound().get_value(), "change {change}");
+        }
+    }
+
+    #[test]
+    fn row_joins_a_region_that_has_most_of_its_columns() {
+        let mut builder = ProblemBuilder::default();
+        (0..5).for_each(|_| _ = builder.add_column(0.0, 0.0, 1.0, true));
+        for columns in [0..2, 0..3, 1..4, 2..5] {
+            builder.add_row(0.0, 1.0, columns.map(|column| (column, 1.0)));
+        }
+        assert_eq!(add_enclosed_rows(&builder.build(), &[1]), [0, 1, 2]);
+    }
+}

@@ -1,7 +1,7 @@
 //! A cut loop on the LP of one region.
 //!
 //! The whole LP takes seconds to react to new cuts, whatever the size of the cluster. That of a region
-//! takes milliseconds and moves in a similar way, so each of its steps saves most of a round
+//! takes milliseconds and moves in a similar way, so its steps replace many rounds
 //! (`journal/region-loops.md`).
 
 use std::time::{Duration, Instant};
@@ -55,13 +55,11 @@ pub struct RegionLoop<'a> {
     region: Region,
     settings: &'a RoundSettings,
     costs: MethodCosts,
-    /// By the hash of a cut.
-    origins: FxHashMap<u64, CutOrigin>,
 }
 
 impl<'a> RegionLoop<'a> {
     pub fn new(region: Region, settings: &'a RoundSettings) -> Self {
-        Self { region, settings, costs: MethodCosts::default(), origins: FxHashMap::default() }
+        Self { region, settings, costs: MethodCosts::default() }
     }
 
     /// Runs one step, and further ones until about the deadline. The result has the
@@ -134,6 +132,7 @@ impl<'a> RegionLoop<'a> {
         let problem =
             &Problem { objective: reduced_costs.clone(), ..lp.solver.get_problem().clone() };
         let solution = ApproximateSolution { problem, values, tolerance: SLACK_TOLERANCE };
+        let mut origins = FxHashMap::default();
         let (mut cuts, mut penalties) = (Vec::new(), [1.0; METHOD_COUNT]);
         for index in (0..METHOD_COUNT)
             .take_while(|&index| index < base_count.max(1) || Instant::now() < deadline)
@@ -149,7 +148,7 @@ impl<'a> RegionLoop<'a> {
             let scaled_method = SeparationMethod::ALL[method].scale_size(size_factor);
             for cut in separator.separate_solution(&solution, scaled_method, random, &should_stop) {
                 let violation = (cut.get_integer_scale() * cut.compute_violation(values)) as f32;
-                self.origins.entry(cut.compute_hash()).or_insert(CutOrigin { method, violation });
+                origins.entry(cut.compute_hash()).or_insert(CutOrigin { method, violation });
                 cuts.push(cut);
             }
             penalties[method] *= REPETITION_PENALTY;
@@ -158,9 +157,42 @@ impl<'a> RegionLoop<'a> {
         }
         let selected = separator.select_for_solution(&mut lp.pool, cuts, &solution).into_iter();
         let add_origin = |cut: Cut| {
-            let origin = self.origins.get(&cut.compute_hash()).copied();
+            let origin = origins.get(&cut.compute_hash()).copied();
             (cut, origin)
         };
         selected.map(add_origin).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::RootFixture;
+
+    /// Returns what one round adds to the bound.
+    fn compute_gain(step_limit: usize) -> f64 {
+        let mut fixture = RootFixture::new();
+        let batch = fixture.create_batch();
+        let RootFixture { root, separator, random } = &mut fixture;
+        let region = Region::unpack_region(&batch.regions[0], &root.lp.model, separator);
+        let settings = RoundSettings { step_limit, ..batch.settings };
+        let get_deadline = || Instant::now() + Duration::from_secs(3600);
+        let result = RegionLoop::new(region, &settings).run_steps(
+            Instant::now(),
+            random,
+            &get_deadline,
+            &|| false,
+        );
+        assert_eq!(result.step_count, step_limit);
+        let old_bound = root.get_bound().get_value();
+        root.start_round(separator, &[result]);
+        root.run_solver(1, 10_000, &|| false, &mut |_| {});
+        root.get_bound().get_value() - old_bound
+    }
+
+    #[test]
+    fn later_steps_of_a_region_raise_the_bound_of_the_same_round() {
+        let gains = [1, 4].map(compute_gain);
+        assert!(gains[0] > 0.0 && gains[1] > 1.15 * gains[0], "{gains:?}");
     }
 }

@@ -24,7 +24,7 @@ use crate::{
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
 /// The combiner separates unless all separating threads are this multiple of its own.
-const MAX_SEPARATION_RATIO: f64 = 4.0;
+const MAX_SEPARATION_RATIO: f64 = 3.5;
 /// The interval between two published states doubles within this range. A fault repeats at most
 /// one interval and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -117,7 +117,7 @@ impl RelaxSource {
     ) {
         let (thread_count, started_at) = (self.reserve_threads(context), Instant::now());
         let lp_duration = std::mem::take(&mut state.lp_duration);
-        let separating_thread_count = state.distributor.estimate_thread_count();
+        let separating_thread_count = state.distributor.get_thread_count();
         let batch = root.create_batch(lp_duration, separating_thread_count, context.get_random());
         let (region_count, packing_duration) = (batch.regions.len(), started_at.elapsed());
         // In a large cluster, further iterations are worth more than a few more separating threads, and

@@ -27,7 +27,7 @@ const SMALL_STALL_GAIN: f64 = 5e-6;
 const STALL_EFFORT: u32 = 4;
 /// The effort doubles whenever those rounds have gained less than `SLOW_GAIN`. It multiplies the
 /// iterations, steps and seconds of a round, and its square root the sizes of regions and windows.
-const MAX_EFFORT: u32 = 256;
+const MAX_EFFORT: u32 = 64;
 /// Larger dense tableaus would take too much memory.
 const MAX_SIZE_FACTOR: usize = 4;
 /// The separation time per unit of LP time, and its limit.
