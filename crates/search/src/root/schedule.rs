@@ -1,6 +1,9 @@
 //! When a process starts its simplex root, and when it searches with the window engine instead.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use shunter_relax::RoundedRows;
@@ -50,6 +53,7 @@ struct WindowTree {
     root: Option<Arc<WindowRoot>>,
     /// The logarithm of the age at which `root` was adopted.
     epoch: i32,
+    attempted: Weak<RootRelaxation>,
     next_attempt_age: Duration,
 }
 
@@ -83,11 +87,14 @@ impl RootSchedule {
             && epoch > tree.epoch
             && job.get_incumbent().is_some();
         let is_stronger = |new: &Arc<RootRelaxation>| {
-            new.round_count > 0 && tree.root.as_ref().is_none_or(|old| new.bound > old.get_bound())
+            new.round_count > 0
+                && !tree.attempted.ptr_eq(&Arc::downgrade(new))
+                && tree.root.as_ref().is_none_or(|old| new.bound > old.get_bound())
         };
         let Some(relaxation) = job.get_relaxation().filter(|new| is_due && is_stronger(new)) else {
             return;
         };
+        tree.attempted = Arc::downgrade(&relaxation);
         tree.next_attempt_age = age.mul_f64(WINDOW_ATTEMPT_AGE_FACTOR);
         let tree = self.0.clone();
         let replace_root = move |context: &mut ThreadContext| {

@@ -189,8 +189,6 @@ impl WindowRoot {
             false => self.certify_node(&child, threshold),
         };
         let bound = bound.get_value().min(self.relaxation.objective_limit);
-        let (window_count, row_limit) = (child.changes.len(), self.row_limit.load(Relaxed));
-        tracing::trace!(bound, solution.gain, window_count, row_limit, "window child");
         (child, bound)
     }
 
@@ -234,7 +232,7 @@ impl NodeEngine for WindowEngine {
     }
 
     fn evaluate_node(&mut self, context: &mut dyn SearchContext) -> NodeResult {
-        let root = &*self.root;
+        let (root, started_at) = (&*self.root, Instant::now());
         let mut node =
             NodeState::new(&root.relaxation.problem, &root.certification.duals, &self.path);
         if let Some(inherited) = self.inherited.take() {
@@ -255,12 +253,12 @@ impl NodeEngine for WindowEngine {
                 return NodeResult::postpone_node(CertifiedBound::TRIVIAL, None);
             }
         }
-        match root.select_branch(&node) {
-            Some(probe) => NodeResult::Suspended(
-                root.build_subtree(&node, &probe, context.get_threshold()).into(),
-            ),
-            None => NodeResult::abandon_node(CertifiedBound::TRIVIAL),
-        }
+        let Some(probe) = root.select_branch(&node) else {
+            return NodeResult::abandon_node(CertifiedBound::TRIVIAL);
+        };
+        let exploration = root.build_subtree(&node, &probe, context.get_threshold());
+        tracing::trace!(depth = self.path.len(), row_limit = root.row_limit.load(Relaxed), gains = ?probe.children.map(|child| child.gain), seconds = started_at.elapsed().as_secs_f32(), "window node");
+        NodeResult::Suspended(exploration.into())
     }
 
     fn enter_child(&mut self, _parent_depth: usize, _decision: Decision, _is_last_child: bool) {
