@@ -12,7 +12,7 @@ profile and pivot counts are the reliable figures.
   and a row eta. Nothing is deleted from U, so L and U are shared between saved states, and a save copies only the
   updates and a few arrays of length m. Product form would share as much, but its etas are dense on rail models.
 - **Factors in pivot order.** A bitmap of nonzeros replaces the depth-first search of hypersparse solves.
-- **One sweep for three right-hand sides**: entering column, steepest-edge products and flips.
+- **One sweep for three right-hand sides**: entering column, steepest-edge products and flips, while the first is dense.
 - **A packed working set.** Unfixed columns occupy consecutive slots, in blocks of 8 with no values for entries of 1.
   A fixed column keeps its slot until pricing it has cost as much as a rebuild.
 - **Refactorization** follows when the updates have cost as much as one factorization: every 50 to 70 pivots on crew models.
@@ -52,6 +52,40 @@ In isolation the flat loop takes 0.72 ns per entry, against a limit of 0.58 ns. 
 row-wise dot products (0.74) gave nothing on air05, and about 25% on a rail basis, so the order stays natural. The
 remaining factor of 2.3 is not explained in detail: the VM has no hardware counters, and its cores were shared. Lockstep
 probing (`lockstep-probing.md`) avoids this limit instead of approaching it.
+
+## Mid-size models
+
+Here the nodes are both children of fractional root columns, on 64 presolved public models. Times are geometric means, with a
+noise of about 2%. Counting nonzeros showed two things that a profile had not:
+
+- After `set_basis`, the weights were 1, and each pivot rejected 1.2 to 17 rows before it took one (0.2 to 0.9 on the hypersparse
+  models). Each rejection is a BTRAN.
+- The steepest-edge products are 2 to 25 times denser than the entering column (bab5: 1,455 nonzeros against 60), and are needed
+  only at its nonzeros. Sharing a sweep made both dense.
+
+| Change | Time per node |
+|---|---:|
+| A basis carries its weights, in one byte each. A saved state, with its factors, gives 0.77 | 0.86 after `set_basis` |
+| Products without the rows of the logicals, sweeps that turn dense halfway, and more updates for large bases, together | 0.93 |
+| Unknown weights from 16 random projections, at half their value | 0.97; 0.90 for a crossover at 50,000 variables |
+| The same at 0.8 of their value | 0.97; 0.99 |
+| Lockstep pricing in blocks of four candidates, six models | 0.89 per lockstep child |
+| Dense solves without lists, a vectorized skip of empty bitmap words, chunked primal pricing | Within noise on two models |
+| One row-wise matrix for all copies, at 12 bytes an entry instead of 32 for each | Memory only |
+
+The density thresholds are flat: halving or doubling any of them changed under 2%.
+
+These lost:
+
+| Attempt | Result |
+|---|---|
+| No products at all: weights from a sketch of the inverse, 16 floats a row, updated with the entering column | 15 to 17% more pivots, up to 78% |
+| Keeping the weights of the previous basis in `set_basis` | 42% more pivots |
+| The large perturbation after 100 pivots; perturbations 5 times larger, or spread 10 times wider | +3%, 0%, +1% pivots |
+| The flat loop without bounds checks | About 4% of a sweep, so no `unsafe` |
+
+Tall models, where 80% of the basis are logicals, still pay for every slack row in each dense pivot. Parking those rows was
+designed, not built: a woken row has no weight, and the first two rows above show what that costs.
 
 ## What failed
 
