@@ -96,13 +96,7 @@ impl Simplex {
             if has_new_basis {
                 budget.first_iteration = self.iteration_count;
             }
-            let simplex_slice = if has_new_basis {
-                2 * slice
-            } else if is_cold {
-                slice / 2
-            } else {
-                slice
-            };
+            let simplex_slice = if has_new_basis { 2 * slice } else { slice };
             budget.cycle_limit = self.cycle_count
                 + simplex_slice * iteration_cycles
                 + 2 * (self.cycle_count - first_cycle);
