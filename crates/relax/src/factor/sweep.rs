@@ -101,7 +101,7 @@ impl<'a, const N: usize> Sweep<'a, N> {
 
     /// As [`Self::set`] for an element that is 0 or marked. It spares later steps the visit of a 0.
     #[inline(always)]
-    pub fn set_likely_zero(&mut self, index: usize, value: [f64; N]) {
+    pub fn set_and_mark_nonzero(&mut self, index: usize, value: [f64; N]) {
         self.values[index] = value;
         if self.is_sparse() {
             let is_nonzero =
