@@ -3,7 +3,7 @@
 //! It comes from the first of three sources: the LP without cuts, a crossover from the first-order root
 //! with its cuts, and another process. If its nodes are too slow, the root is deferred.
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use shunter_engine::SearchContext;
 use shunter_relax::{Limits, LpStatus, State};
@@ -14,7 +14,7 @@ use super::{
     RootEnd, RootInput, check_stop,
     exchange::{decode_root, encode_root, is_justified},
     portable::PortableRoot,
-    schedule::Deferral,
+    schedule::{Deferral, RETRY_AGE_FACTOR},
     solve_root_lp,
     window::list_fractional_columns,
 };
@@ -69,7 +69,10 @@ pub(super) fn find_first_basis(
         {
             let (root, is_optimal) = finish_basis(context, job, &mut relaxation, f64::INFINITY)?;
             first_bound.set(root.lp_objective);
-            if !is_optimal || !have_cuts_gained(context, job, &first_bound) {
+            if !is_optimal
+                || job.get_incumbent().is_none()
+                || !have_cuts_gained(context, job, &first_bound)
+            {
                 break (root, is_optimal);
             }
         }
@@ -120,9 +123,15 @@ fn have_cuts_gained(context: &ThreadContext, job: &Job, first_bound: &Cell<f64>)
         first_bound.update(|bound| bound.min(root.bound));
         let gain = root.bound - first_bound.get();
         gain > MIN_RELATIVE_CUT_GAIN * root.bound.abs().max(1.0)
-            && get_search_age(context.shared).as_secs()
-                >= PLAIN_LP_SECONDS[usize::from(job.get_incumbent().is_some())]
+            && is_plain_lp_optional(job.get_incumbent().is_some(), get_search_age(context.shared))
     })
+}
+
+/// Without an incumbent neither the cuts nor the window tree can be used, so the LP without cuts is then
+/// deferred only once.
+fn is_plain_lp_optional(has_incumbent: bool, age: Duration) -> bool {
+    let delay = Duration::from_secs(PLAIN_LP_SECONDS[usize::from(has_incumbent)]);
+    age >= delay && (has_incumbent || age < RETRY_AGE_FACTOR * delay)
 }
 
 fn get_node_cycle_limit(context: &ThreadContext) -> f64 {
@@ -208,6 +217,16 @@ mod tests {
         let mut lp = input.create_relaxation(&shared.settings).lp;
         assert_eq!(lp.solve(&Limits::default()), LpStatus::Optimal);
         (input.cuts.unwrap().row_count(), lp.get_objective_value(), lp.get_iteration_count())
+    }
+
+    #[test]
+    fn a_job_without_an_incumbent_defers_its_root_at_most_once() {
+        let deferred =
+            (0..1000).map(Duration::from_secs).filter(|&age| is_plain_lp_optional(false, age));
+        assert!(deferred.clone().count() > 0);
+        assert!(
+            !deferred.map(|age| RETRY_AGE_FACTOR * age).any(|age| is_plain_lp_optional(false, age))
+        );
     }
 
     #[test]

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A deferred simplex root is tried again when the age of the search has grown by this factor.
-const RETRY_AGE_FACTOR: u32 = 4;
+pub(super) const RETRY_AGE_FACTOR: u32 = 4;
 /// Before this age, cuts raise the bound far faster than a tree, and the simplex root may yet succeed.
 const WINDOW_TREE_DELAY: Duration = Duration::from_secs(90);
 /// The window tree moves to the latest first-order root when that age has grown by this factor.
