@@ -12,8 +12,6 @@ const ROUND_LIMIT: usize = 12;
 const REPETITION_THRESHOLDS: [f64; 2] = [0.004, 0.04];
 /// Below this nonzero count a pass is so cheap that any change justifies it.
 const SMALL_NONZERO_COUNT: u64 = 10_000;
-/// In this range, a search takes far longer than several times the probing and clique merging.
-const THOROUGH_NONZERO_COUNTS: std::ops::Range<u64> = SMALL_NONZERO_COUNT..1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reduction {
@@ -135,9 +133,6 @@ impl WorkingProblem<'_> {
         work_limit: u64,
     ) -> Outcome {
         let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
-        let is_thorough =
-            self.mode == Mode::Full && THOROUGH_NONZERO_COUNTS.contains(&self.nonzero_count);
-        let effort: u64 = if is_thorough { 4 } else { 1 };
         match reduction {
             Reduction::Doubletons => {
                 self.substitute_doubletons()?;
@@ -167,13 +162,14 @@ impl WorkingProblem<'_> {
             Reduction::Sparsification if self.mode != Mode::Full => {}
             Reduction::Sparsification => self.cancel_nonzeros(self.get_work_limit(5, base_work)),
             Reduction::Probing => {
-                let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000) * effort;
+                let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000);
                 self.probe_binaries(probing, budget, work_limit)?;
             }
-            Reduction::CliqueMerging => self.merge_cliques(
-                &probing.implications,
-                self.get_work_limit(5, 2_000_000 * effort.pow(2)),
-            ),
+            Reduction::CliqueMerging => {
+                let max_budget = if self.mode == Mode::Full { 30_000_000 } else { 2_000_000 };
+                let budget = (300 * self.nonzero_count).clamp(2_000_000, max_budget);
+                self.merge_cliques(&probing.implications, self.get_work_limit(5, budget))
+            }
         }
         Ok(())
     }
