@@ -137,7 +137,10 @@ impl GainTracker {
     pub fn compute_weights(&self) -> ByKind<f32> {
         let mut weights = self.weigh_gains();
         if self.is_tree_leading() {
-            weights[TaskKind::Tree] += LEADING_TREE_WEIGHT + 0.5 * weights[TaskKind::Construct];
+            let tree_gain = self.gains[TaskKind::Tree] + REFERENCE_GAP_FRACTION;
+            let share = tree_gain / (tree_gain + self.gains[TaskKind::Improve]);
+            weights[TaskKind::Tree] +=
+                share as f32 * (LEADING_TREE_WEIGHT + 0.5 * weights[TaskKind::Construct]);
             for kind in [TaskKind::Relax, TaskKind::Separate] {
                 weights[kind] *= TRAILING_RELAXATION_FACTOR;
             }

@@ -159,3 +159,16 @@ fn a_serial_phase_keeps_a_role_and_a_lasting_overload_loses_it() {
     assert_eq!(fixture.run_steps(20, &[(0, serial), (1, healthy)]), 0);
     assert_eq!(fixture.run_steps(60, &[(0, serial), (1, healthy)]), 1);
 }
+
+#[test]
+fn a_slow_tree_outweighs_the_other_kinds_unless_the_relaxation_gains() {
+    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+    (report.has_tree, report.node_count, report.usage[Tree]) = (true, 4, report.usage[Improve]);
+    fixture.run_steps(30, &[(0, report)]);
+    assert!(fixture.get_weight(Tree) > 1.5);
+    for step in 1..=30 {
+        report.usage[Relax].bound = 900.0 + f64::from(step);
+        fixture.run_steps(1, &[(0, report)]);
+    }
+    assert!(fixture.get_weight(Tree) < 0.5);
+}
