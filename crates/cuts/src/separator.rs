@@ -23,9 +23,10 @@ const BASE_WORK: u64 = 60_000;
 const WORK_PER_NONZERO: u64 = 20;
 const WORK_PER_ROW: u64 = 2000;
 
-/// A cut may be this many times as long as the longest row. With a few long rows, as in line planning,
-/// all strong cuts are long, and reduced cost fixing later removes most of their columns.
-const LENGTH_FACTOR: usize = 5;
+/// A cut may have this many entries and this share of the columns, or as many as the longest row. With
+/// a few long rows, as in line planning, all strong cuts are long.
+const BASE_LENGTH: usize = 100;
+const COLUMNS_PER_CUT_ENTRY: usize = 30;
 
 /// The nonzeros that one round may add, relative to those of the model.
 const NONZERO_SHARE: f64 = 0.25;
@@ -125,8 +126,8 @@ impl<'a> Separator<'a> {
         let mut generator =
             Generator::new(&point, &self.variable_bounds, kinds, work_budget, should_stop);
         let longest_row = (0..self.model_row_count).map(|row| problem.get_row(row).len()).max();
-        generator.length_limit =
-            generator.length_limit.max(LENGTH_FACTOR * longest_row.unwrap_or(0));
+        generator.length_limit = (BASE_LENGTH + problem.column_count() / COLUMNS_PER_CUT_ENTRY)
+            .max(longest_row.unwrap_or(0));
         self.run_row_separators(&mut generator, simplex.get_row_duals(), self.round_count);
         if kinds.contains(CutKind::MixedIntegerRounding) {
             generator.separate_by_descent(self.model_row_count, self.round_count);

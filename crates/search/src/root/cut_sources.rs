@@ -7,7 +7,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
     time::{Duration, Instant},
@@ -24,10 +24,11 @@ use super::RootInput;
 use crate::{
     pool::{Shared, ThreadContext},
     relaxation::compute_reduced_costs,
+    sources::get_search_age,
 };
 
-/// A shorter loop belongs to a problem whose tree needs the threads more.
-const START_DELAY: Duration = Duration::from_millis(50);
+/// One more job starts after each such time of the search. In a short one, the tree needs the threads.
+const START_INTERVAL: Duration = Duration::from_millis(400);
 /// A separator runs for the duration of the last round, within these limits.
 const SLICE_DURATIONS: (Duration, Duration) =
     (Duration::from_millis(4), Duration::from_millis(500));
@@ -41,7 +42,7 @@ pub(super) struct CutSources<'a> {
     shared: &'a Shared,
     input: &'a RootInput,
     sender: mpsc::Sender<Cut>,
-    job_count: usize,
+    max_job_count: usize,
     separation: Option<Arc<Separation>>,
     first_order_round_count: usize,
     started_at: Instant,
@@ -62,6 +63,7 @@ struct Target {
     problem: Problem,
     values: Vec<f64>,
     slice_duration: Duration,
+    slice_count: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -90,18 +92,18 @@ impl MethodStatistics {
 }
 
 impl<'a> CutSources<'a> {
-    /// Up to `job_count` threads will separate. The receiver yields the cuts.
+    /// Up to `max_job_count` threads will separate. The receiver yields the cuts.
     pub fn new(
         shared: &'a Shared,
         input: &'a RootInput,
-        job_count: usize,
+        max_job_count: usize,
     ) -> (Self, mpsc::Receiver<Cut>) {
         let ((sender, receiver), started_at) = (mpsc::channel(), Instant::now());
         let sources = Self {
             shared,
             input,
             sender,
-            job_count,
+            max_job_count,
             separation: None,
             first_order_round_count: 0,
             started_at,
@@ -114,7 +116,9 @@ impl<'a> CutSources<'a> {
     pub fn finish_round(&mut self, lp: &mut Simplex) {
         self.send_first_order_cuts();
         let duration = std::mem::replace(&mut self.round_ended_at, Instant::now()).elapsed();
-        if self.job_count == 0 || self.started_at.elapsed() < START_DELAY {
+        let age = self.started_at.elapsed().max(get_search_age(self.shared));
+        let job_count = self.max_job_count.min(age.div_duration_f64(START_INTERVAL) as usize);
+        if job_count == 0 {
             return;
         }
         let problem = Problem {
@@ -124,9 +128,15 @@ impl<'a> CutSources<'a> {
             ..lp.get_problem().clone()
         };
         let slice_duration = duration.clamp(SLICE_DURATIONS.0, SLICE_DURATIONS.1);
-        let target = Target { problem, values: lp.get_column_values().to_vec(), slice_duration };
-        let Some(separation) = &self.separation else { return self.start_jobs(target) };
-        *separation.target.lock() = Arc::new(target);
+        let values = lp.get_column_values().to_vec();
+        let target = Arc::new(Target { problem, values, slice_duration, slice_count: 0.into() });
+        let separation = self.separation.take().unwrap_or_else(|| self.create_separation(&target));
+        let separation = self.separation.insert(separation);
+        *separation.target.lock() = target;
+        // Each job holds one reference.
+        for _ in Arc::strong_count(separation)..=job_count {
+            queue_slice(self.shared, separation.clone());
+        }
         let cut_rows = self.input.presolved.problem.row_count()..lp.get_problem().row_count();
         let statistics = &mut *separation.statistics.lock();
         for row in cut_rows.filter(|&row| !lp.is_row_basic(row)) {
@@ -138,20 +148,17 @@ impl<'a> CutSources<'a> {
         }
     }
 
-    fn start_jobs(&mut self, target: Target) {
+    fn create_separation(&self, target: &Arc<Target>) -> Arc<Separation> {
         let problem = &self.input.presolved.problem;
         let mut separator = self.input.create_separator(problem).into_owned();
         separator.assume_objective_limit(problem, self.shared.signals.threshold.load().next_up());
-        let (sender, target) = (self.sender.clone(), Mutex::new(Arc::new(target)));
-        let separation = Separation {
+        Arc::new(Separation {
             separator,
-            sender,
-            target,
+            sender: self.sender.clone(),
+            target: Mutex::new(target.clone()),
             statistics: Mutex::default(),
             is_finished: false.into(),
-        };
-        let separation = self.separation.insert(Arc::new(separation));
-        (0..self.job_count).for_each(|_| queue_slice(self.shared, separation.clone()));
+        })
     }
 
     fn send_first_order_cuts(&mut self) {
@@ -194,10 +201,13 @@ fn queue_slice(shared: &Shared, separation: Arc<Separation>) {
 }
 
 impl Separation {
-    /// Returns whether the loop is still running.
+    /// Returns false once the loop has ended, or its current solution has had enough slices.
     fn run_slice(&self, context: &mut ThreadContext) -> bool {
         let (target, started_at) = (self.target.lock().clone(), Instant::now());
-        let Target { problem, values, slice_duration } = &*target;
+        let Target { problem, values, slice_duration, slice_count } = &*target;
+        if slice_count.fetch_add(1, Relaxed) >= METHOD_COUNT {
+            return false;
+        }
         let method = self.statistics.lock().choose_method(slice_duration.as_secs_f64());
         let mut random = rand_xoshiro::Xoshiro256PlusPlus::from_rng(&mut context.random);
         let is_over = || self.is_finished.load(Relaxed) || context.should_stop();
@@ -220,49 +230,38 @@ impl Separation {
 
 #[cfg(test)]
 mod tests {
-    use shunter_generate::Generator;
     use shunter_relax::{Limits, LpStatus};
 
     use super::*;
-    use crate::{PoolConfig, Settings, SolveOptions, prepare, solve};
+    use crate::{
+        Settings, SolveOptions,
+        root::testing::{create_pool, generate_rail},
+        solve,
+    };
 
     #[test]
     fn separation_jobs_send_cuts_that_keep_the_optimum_and_end_with_the_loop() {
-        let generator = Generator::parse_arguments("rail --variables 1500 --seed 1").unwrap();
-        let original = generator.generate_model().unwrap().problem;
-        let prepared = Arc::new(prepare(&original, &Default::default(), &AtomicBool::new(false)));
+        let original = generate_rail(1);
+        let shared = create_pool(&original, 0, |_| Settings::default(), None);
+        let prepared = &shared.prepared;
         let optimum =
             prepared.reduce_solution(&solve(&original, &SolveOptions::default()).values.unwrap());
-        let presolved = prepared.get_presolved().unwrap().clone();
-        let columns = Arc::new(crate::restriction::Restriction::identity(optimum.len()));
-        let input =
-            RootInput { presolved, columns, cuts: None, basis: None, should_separate: true };
+        let input = RootInput::from_presolved(prepared.get_presolved().unwrap(), true);
         let mut lp = Simplex::new(prepared.get_problem());
         // Reduced costs fix columns during a loop.
         for column in (0..optimum.len()).step_by(7) {
             lp.set_column_bounds(column, optimum[column], optimum[column]);
         }
         assert_eq!(lp.solve(&Limits::default()), LpStatus::Optimal);
-        let config = PoolConfig {
-            original,
-            prepared,
-            cutoff_rule: Default::default(),
-            thread_count: 1,
-            seed: 0,
-            settings: Settings::default(),
-            max_open_node_count: 0,
-            job: None,
-        };
-        let shared = Shared::new(config, Box::new(|_| {}));
         let (mut sources, receiver) = CutSources::new(&shared, &input, 1);
-        sources.started_at -= START_DELAY;
+        sources.started_at -= START_INTERVAL;
         sources.round_ended_at -= SLICE_DURATIONS.1;
         sources.finish_round(&mut lp);
         let run_job = || {
             let job = shared.lock_state().jobs.pop_front().unwrap();
             job(&mut ThreadContext::new(&shared, 0, None));
         };
-        (0..METHOD_COUNT).for_each(|_| run_job());
+        (1..METHOD_COUNT).for_each(|_| run_job());
         drop(sources);
         run_job();
         assert!(shared.lock_state().jobs.is_empty());

@@ -7,8 +7,9 @@ use shunter_relax::{Certificate, LpStatus, Simplex};
 use super::{RootInput, cut_sources::CutSources};
 use crate::{
     domain::{Domain, Infeasible},
-    pool::ThreadContext,
+    pool::{Shared, ThreadContext},
     relaxation::{Relaxation, apply_reduced_costs},
+    sources::{is_large, is_unraced},
 };
 
 /// The work for the cuts of a sub-MIP in simplex iterations, which is a few dozen nodes.
@@ -21,6 +22,8 @@ const LOCAL_WORK_LIMIT: f64 = 500_000.0;
 /// The threads that separate for the first root loop.
 const SEPARATION_THREAD_SHARE: f64 = 0.4;
 const MAX_SEPARATION_THREAD_COUNT: usize = 12;
+/// A concurrent loop then hands its root to the tree, and later loops continue from that.
+const CONCURRENT_WORK_LIMIT: f64 = 3e6;
 
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
 /// `on_round` sees the solution of each round, and returns whether to go on.
@@ -38,9 +41,9 @@ pub(super) fn separate_cuts(
         round_limit: context.shared.settings.cut_round_limit,
         window_round_limit: context.shared.settings.window_round_limit,
         objective_limit: context.get_threshold().next_up(),
-        // After a restart, the tree waits for the smaller problem.
+        // After a restart, a kept tree waits for the smaller problem.
         is_concurrent: context.shared.thread_count >= super::race::MIN_THREAD_COUNT
-            && input.basis.is_none(),
+            && (input.basis.is_none() || context.shared.lock_state().frontier.is_provisional()),
         ..RootLoopOptions::default()
     };
     if context.shared.settings.limits_cut_work {
@@ -48,13 +51,8 @@ pub(super) fn separate_cuts(
     }
     let shared = context.shared;
     let mut sources = options.is_concurrent.then(|| {
-        // Threads are cheap only while their tree may be discarded.
-        let share =
-            if shared.lock_state().is_root_solved() { 0.0 } else { SEPARATION_THREAD_SHARE };
-        let job_count =
-            ((share * shared.thread_count as f64) as usize).min(MAX_SEPARATION_THREAD_COUNT);
-        let (sources, receiver) = CutSources::new(shared, input, job_count);
-        options.external_cuts = Some(receiver);
+        let (sources, receiver) = CutSources::new(shared, input, choose_job_count(shared));
+        (options.external_cuts, options.work_limit) = (Some(receiver), CONCURRENT_WORK_LIMIT);
         sources
     });
     run_rounds(context, input, relaxation, &options, &mut |lp, domain, certificate| {
@@ -64,6 +62,21 @@ pub(super) fn separate_cuts(
         sources.iter_mut().for_each(|sources| sources.finish_round(lp));
         on_round(lp, domain)
     })
+}
+
+/// Returns the number of other threads that separate for a concurrent loop.
+fn choose_job_count(shared: &Shared) -> usize {
+    let problem = shared.prepared.get_problem();
+    // The tasks of the first-order root run the same separators.
+    if is_unraced(problem) {
+        return 0;
+    }
+    // More threads are cheap only while their tree may be discarded.
+    if is_large(problem) || shared.lock_state().is_root_solved() {
+        return 1;
+    }
+    ((SEPARATION_THREAD_SHARE * shared.thread_count as f64) as usize)
+        .clamp(1, MAX_SEPARATION_THREAD_COUNT)
 }
 
 /// Adds a few rounds of cuts that hold within the domain of `relaxation`, whose LP is optimal.

@@ -31,7 +31,7 @@ mod window;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::SearchContext;
-use shunter_relax::{CertifiedBound, LpStatus};
+use shunter_relax::{Basis, CertifiedBound, LpStatus};
 
 pub(crate) use self::{
     conflict::report_conflict,
@@ -158,6 +158,11 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
         ));
     }
     let status = solve_root_lp(context, &mut relaxation)?;
+    if status != LpStatus::Optimal && input.cuts.is_some() {
+        // Cuts that lost most of their columns can be nearly parallel, and would fail at each node too.
+        let input = RootInput { cuts: None, basis: Some(Basis::default()), ..input.clone() };
+        return Ok(RootResult::Restart(input.into()));
+    }
     let root = Arc::new(RootModel::new(input, &mut relaxation));
     if status != LpStatus::Optimal || !problem.is_integer.contains(&true) {
         return Ok(RootResult::Solved(root));
@@ -198,7 +203,7 @@ fn add_cuts(
     relaxation.fix_by_reduced_costs(context.get_threshold())?;
     let shared = context.shared;
     cuts::separate_cuts(context, input, &mut relaxation, &mut |lp, domain| {
-        race.finish_round(lp, |lp| {
+        race.finish_round(lp, domain, |lp| {
             RootModel::new(
                 input,
                 &mut Relaxation::from_parts(&input.presolved.problem, lp.clone(), domain.clone()),

@@ -185,11 +185,16 @@ impl RootModel {
     }
 
     pub fn is_restart_worthwhile(&self, domain: &Domain) -> bool {
+        self.get_fixed_fraction(domain) > RESTART_FIXED_FRACTION
+    }
+
+    /// Returns the fraction of the integer columns that `domain` fixes.
+    pub fn get_fixed_fraction(&self, domain: &Domain) -> f64 {
         let problem = &self.relaxation.problem;
         let integer_columns =
             (0..problem.column_count()).filter(|&column| problem.is_integer[column]);
         let fixed_count = integer_columns.clone().filter(|&column| domain.is_fixed(column)).count();
-        fixed_count as f64 > RESTART_FIXED_FRACTION * integer_columns.count() as f64
+        fixed_count as f64 / integer_columns.count().max(1) as f64
     }
 
     /// Presolves this root within `domain`, keeping each point and the meaning of each column.

@@ -10,15 +10,16 @@ use shunter_relax::Simplex;
 use shunter_tree::LeafId;
 
 use super::RootModel;
-use crate::{general, heuristics, pool::Shared};
+use crate::{domain::Domain, general, heuristics, pool::Shared};
 
 /// With fewer threads, the heuristics need the ones that the cut loop leaves.
 pub(super) const MIN_THREAD_COUNT: usize = 3;
 /// The assumed logarithm of the tree size. Cuts that close a fraction `g` of the gap then shrink
 /// the tree by `exp(g * LOG_TREE_SIZE)`.
 pub(super) const LOG_TREE_SIZE: f64 = 5.0;
-/// An early incumbent overstates the gap, so it is capped at this fraction of the objective.
+/// An early incumbent overstates the gap, so beyond this fraction of the objective only a part counts.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
+const MIN_GAP_FRACTION: f64 = 0.7;
 /// A tree that has closed this fraction of the gap that the cuts leave is not given up.
 const DECISIVE_GAP_FRACTION: f64 = 0.5;
 /// A provisional tree may be discarded, so heuristics get this multiple of their share.
@@ -26,6 +27,8 @@ const HEURISTIC_SHARE_FACTOR: f64 = 2.0;
 const FIRST_STAGE_ROUND_COUNT: usize = 3;
 /// The tree starts again only for this logarithm of the speedup. For less, it goes on with the new LP.
 const RESTART_LOG_SPEEDUP: f64 = 0.7;
+/// With this fraction of the integer columns fixed, the loop and the tree go on in a smaller problem.
+const EARLY_RESTART_FIXED_FRACTION: f64 = 0.4;
 
 pub(super) struct CutRace<'a> {
     shared: &'a Shared,
@@ -35,6 +38,7 @@ pub(super) struct CutRace<'a> {
     tree_leaf: Option<LeafId>,
     round_count: usize,
     next_stage_round_count: usize,
+    is_restart_due: bool,
 }
 
 impl<'a> CutRace<'a> {
@@ -51,8 +55,14 @@ impl<'a> CutRace<'a> {
             state.frontier.iter_held_leaves().next()
         });
         let next_stage_round_count = FIRST_STAGE_ROUND_COUNT;
-        let race =
-            Self { shared, root: root.clone(), tree_leaf, round_count: 0, next_stage_round_count };
+        let race = Self {
+            shared,
+            root: root.clone(),
+            tree_leaf,
+            round_count: 0,
+            next_stage_round_count,
+            is_restart_due: false,
+        };
         race.restart_tree();
         race
     }
@@ -61,10 +71,13 @@ impl<'a> CutRace<'a> {
     pub fn finish_round(
         &mut self,
         lp: &mut Simplex,
+        domain: &Domain,
         create_root: impl FnOnce(&mut Simplex) -> RootModel,
     ) -> bool {
         self.round_count += 1;
-        if self.is_tree_ahead(lp) {
+        self.is_restart_due = self.tree_leaf.is_some()
+            && self.root.get_fixed_fraction(domain) > EARLY_RESTART_FIXED_FRACTION;
+        if self.is_restart_due || self.is_tree_ahead(lp) {
             return false;
         }
         if self.shared.thread_count >= MIN_THREAD_COUNT
@@ -81,12 +94,12 @@ impl<'a> CutRace<'a> {
 
     /// Returns whether the search should go on from `lp` rather than from [`Self::root`].
     pub fn are_cuts_worthwhile(&self, lp: &Simplex) -> bool {
-        self.estimate_log_speedup(lp) >= 0.0 && !self.is_tree_ahead(lp)
+        self.estimate_log_speedup(lp) >= 0.0 && (self.is_restart_due || !self.is_tree_ahead(lp))
     }
 
     /// Returns whether a new tree on `lp` is expected to overtake the provisional one.
     pub fn is_restart_worthwhile(&self, lp: &Simplex) -> bool {
-        self.estimate_log_speedup(lp) > RESTART_LOG_SPEEDUP
+        self.is_restart_due || self.estimate_log_speedup(lp) > RESTART_LOG_SPEEDUP
     }
 
     /// Ends the race. Returns whether a tree was kept, whose formulation is then published.
@@ -125,13 +138,19 @@ impl<'a> CutRace<'a> {
         let start = self.root.relaxation.lp.get_objective_value();
         let gain = lp.get_objective_value() - start;
         let plausible_gap = (PLAUSIBLE_RELATIVE_GAP * start.abs()).max(2.0 * gain);
-        (gain, plausible_gap.min(self.shared.signals.threshold.load() - start))
+        match self.shared.signals.threshold.load() {
+            f64::MAX => (gain, plausible_gap),
+            threshold => {
+                let gap = threshold - start;
+                (gain, plausible_gap.max(MIN_GAP_FRACTION * gap).min(gap))
+            }
+        }
     }
 
     fn estimate_log_speedup(&self, lp: &Simplex) -> f64 {
         let (gain, gap) = self.measure_progress(lp);
-        let [old_size, new_size] =
-            [&self.root.relaxation.lp, lp].map(|lp| 1.0 + lp.get_problem().nonzero_count() as f64);
+        let [old_size, new_size] = [&self.root.relaxation.lp, lp]
+            .map(|lp| (1.0 + lp.get_problem().nonzero_count() as f64));
         LOG_TREE_SIZE * gain / gap.max(1e-9) - (new_size / old_size).ln()
     }
 
