@@ -290,8 +290,11 @@ const MAX_REMAINING_RANGE_FRACTION: f64 = 0.75;
 
 /// Returns the uncertified reduced cost of each column.
 pub(crate) fn compute_reduced_costs(lp: &mut Simplex) -> Vec<f64> {
-    let duals = lp.get_row_duals().to_vec();
-    let problem = lp.get_problem();
+    price_columns(&lp.get_problem().clone(), lp.get_row_duals())
+}
+
+/// Returns the reduced cost of each column under the row multipliers `duals`.
+pub(crate) fn price_columns(problem: &Problem, duals: &[f64]) -> Vec<f64> {
     let get_reduced_cost = |column: usize| {
         let entries = problem.get_column(column).iter();
         problem.objective[column] - entries.map(|(row, value)| duals[row] * value).sum::<f64>()

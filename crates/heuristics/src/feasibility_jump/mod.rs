@@ -101,11 +101,7 @@ impl FeasibilityJump {
     /// Moves to the nearest point to `values` that satisfies the column bounds and integrality.
     pub fn set_start(&mut self, values: &[f64]) {
         let problem = &self.problem;
-        for (column, &value) in values.iter().enumerate() {
-            let value = if problem.is_integer[column] { value.round() } else { value };
-            self.values[column] =
-                value.max(problem.column_lower[column]).min(problem.column_upper[column]);
-        }
+        self.values = crate::round_to_domains(problem, values);
         for (index, row) in self.rows.iter_mut().enumerate() {
             let entries = problem.get_row(index).iter();
             row.activity = entries.map(|(column, value)| value * self.values[column]).sum();

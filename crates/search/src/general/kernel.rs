@@ -104,7 +104,8 @@ pub(super) fn schedule_kernel(
     shared.update_state(|state| state.jobs.push_back(Box::new(job)));
 }
 
-fn search_kernel(
+/// Frees `free_fraction` of the unfixed integer columns of the solved `relaxation`.
+pub(crate) fn search_kernel(
     context: &mut ThreadContext,
     mut relaxation: Relaxation,
     columns: Arc<Restriction>,

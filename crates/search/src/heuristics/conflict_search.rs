@@ -43,6 +43,7 @@ const MAX_SHARE_FACTOR: f64 = 9.0;
 const MAX_SCHEDULE_WEIGHT: f64 = 50.0;
 /// A search that keeps this fraction of the full share also keeps one thread.
 const INITIAL_SUITABILITY: f64 = 0.5;
+const MIN_SUITABILITY_WITHOUT_SOLUTION: f64 = 0.2;
 /// More searches would mostly repeat each other's conflicts.
 const MAX_RUNNING_COUNT: usize = 2;
 
@@ -75,8 +76,9 @@ impl Heuristic for ConflictSearch {
         self.running_count.load(Relaxed) < MAX_RUNNING_COUNT
     }
 
-    fn get_weight(&self, _has_solution: bool) -> f64 {
-        0.5 + MAX_SCHEDULE_WEIGHT * self.suitability.load()
+    fn get_weight(&self, has_solution: bool) -> f64 {
+        let min_suitability = if has_solution { 0.0 } else { MIN_SUITABILITY_WITHOUT_SOLUTION };
+        0.5 + MAX_SCHEDULE_WEIGHT * self.suitability.load().max(min_suitability)
     }
 
     fn get_share_factor(&self) -> f64 {

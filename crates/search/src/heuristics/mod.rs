@@ -2,10 +2,12 @@
 
 mod conflict_search;
 mod diving;
+mod first_order_rounding;
 mod jump;
 mod locks;
 mod neighbourhood;
 mod propagation;
+mod tabu;
 
 use std::sync::Arc;
 
@@ -15,10 +17,12 @@ pub(crate) use self::neighbourhood::NeighbourhoodSizes;
 use self::{
     conflict_search::ConflictSearch,
     diving::{DiveRule, Diving},
+    first_order_rounding::FirstOrderRounding,
     jump::JumpSearch,
     locks::Locks,
     neighbourhood::{Neighbourhood, NeighbourhoodSearch},
     propagation::FixAndPropagate,
+    tabu::TabuHeuristic,
 };
 use crate::{
     pool::{Heuristic, Shared},
@@ -56,6 +60,10 @@ pub(crate) fn register_lp_free_heuristics(
         shared.update_state(|state| {
             state.heuristics.register_heuristic(search);
             state.heuristics.register_heuristic(propagation);
+            state.heuristics.register_heuristic(Arc::new(TabuHeuristic::new(problem, columns)));
+            if let Some(job) = &shared.job {
+                state.heuristics.register_heuristic(Arc::new(FirstOrderRounding::new(job.clone())));
+            }
         });
     }
 }

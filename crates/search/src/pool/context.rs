@@ -187,12 +187,17 @@ impl<'a> ThreadContext<'a> {
         }
     }
 
+    /// Returns whether the current heuristic has improved the incumbent.
+    pub fn has_improved(&self) -> bool {
+        self.has_improved.load(Relaxed)
+    }
+
     /// Runs the heuristic whose turn it is, as part of the current job. Returns whether it improved the
     /// incumbent, or `None` if no heuristic applies.
     pub fn run_next_heuristic(&mut self) -> Option<bool> {
         let attempt = self.shared.lock_state().start_attempt(Funding::Job)?;
         self.run_attempt(attempt);
-        Some(self.has_improved.load(Relaxed))
+        Some(self.has_improved())
     }
 
     pub(super) fn run_attempt(&mut self, attempt: Attempt) {

@@ -33,6 +33,11 @@ pub(crate) trait Heuristic: Send + Sync {
         false
     }
 
+    /// Returns whether a pool with many threads should run one attempt ahead of all other kinds of task.
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
     /// Is told after each task that `frontier` may have changed. It runs under the pool's lock.
     fn observe_frontier(&self, _frontier: &Frontier, _search_work: f64) {}
 
@@ -57,6 +62,10 @@ struct Record {
 }
 
 impl Record {
+    fn is_urgent(&self, heuristic: &dyn Heuristic) -> bool {
+        self.running_count == 0 && heuristic.is_urgent()
+    }
+
     /// Lower is better. A running call is charged in advance, so that threads choose differently.
     fn get_priority(&self) -> f64 {
         let mean_work = (self.work + 1.0) / (self.call_count as f64 + 1.0);
@@ -78,7 +87,7 @@ pub(crate) enum Incumbent {
 pub(crate) enum Funding {
     /// The share that the tree search has earned.
     Credit,
-    /// That of the job that runs it.
+    /// That of the job that runs it, or nobody's for an urgent heuristic.
     Job,
     /// That of a thread without a node. The attempt ends when one is queued.
     IdleThread,
@@ -150,6 +159,11 @@ impl HeuristicSchedule {
                 && self.entries.iter().any(|(heuristic, _)| heuristic.needs_thread()))
     }
 
+    pub fn has_urgent_heuristic(&self, thread_count: usize) -> bool {
+        thread_count >= MIN_DEDICATING_THREAD_COUNT
+            && self.entries.iter().any(|(heuristic, record)| record.is_urgent(&**heuristic))
+    }
+
     /// Without the incumbent's vector, only a share of the search time goes to heuristics, and none to
     /// those for a first solution. On shared cores they would take the time of searching processes.
     pub fn start_attempt(&mut self, incumbent: Incumbent, funding: Funding) -> Option<Attempt> {
@@ -163,7 +177,8 @@ impl HeuristicSchedule {
                 heuristic.is_applicable(has_solution) && is_allowed(&**heuristic)
             })
             .min_by_key(|(_, (heuristic, record))| {
-                (record.get_priority() / heuristic.get_weight(has_solution)) as u64
+                let priority = record.get_priority() / heuristic.get_weight(has_solution);
+                (!record.is_urgent(&**heuristic), priority as u64)
             })?;
         let call_index = record.call_count;
         record.call_count += 1;

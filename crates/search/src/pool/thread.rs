@@ -192,6 +192,11 @@ impl<'a> PoolThread<'a> {
             state.start_tree_work(index, Activity::Search);
             return Some(Work::Job(job));
         }
+        if state.heuristics.has_urgent_heuristic(shared.thread_count)
+            && let Some(work) = self.take_heuristic(state, Funding::Job)
+        {
+            return Some(work);
+        }
         if let Some(slot) = state.take_source_slot(index, true) {
             return Some(Work::Source(slot));
         }

@@ -2,7 +2,7 @@
 //! are too slow for the loop's own thread.
 //!
 //! The loop never waits. Cuts for the solution of one round reach its pool one or two rounds later,
-//! where the strong ones are still violated (`journal/root-strength.md`).
+//! where the strong ones are still violated (`journal/one-machine.md`).
 
 use std::{
     sync::{

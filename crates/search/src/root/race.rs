@@ -149,8 +149,8 @@ impl<'a> CutRace<'a> {
 
     fn estimate_log_speedup(&self, lp: &Simplex) -> f64 {
         let (gain, gap) = self.measure_progress(lp);
-        let [old_size, new_size] = [&self.root.relaxation.lp, lp]
-            .map(|lp| (1.0 + lp.get_problem().nonzero_count() as f64));
+        let [old_size, new_size] =
+            [&self.root.relaxation.lp, lp].map(|lp| 1.0 + lp.get_problem().nonzero_count() as f64);
         LOG_TREE_SIZE * gain / gap.max(1e-9) - (new_size / old_size).ln()
     }
 
