@@ -65,7 +65,7 @@ impl Default for Settings {
             races_cuts: true,
             reliability: 4,
             conflict_score_weight: 0.01,
-            plunge_gap_fraction: 0.5,
+            plunge_gap_fraction: 1.0,
             deep_plunge_share: 0.25,
             uses_special_engines: true,
             uses_restarts: true,

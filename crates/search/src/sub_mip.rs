@@ -228,7 +228,7 @@ impl<'a> SubMipSearch<'a> {
                 Some(_) => {
                     Settings { heuristic_share: 0.03, plunge_gap_fraction: 0.05, ..settings }
                 }
-                None => settings,
+                None => Settings { plunge_gap_fraction: 0.5, ..settings },
             };
         }
         let is_quick = self.sub_mip.effort == SubMipEffort::Quick;

@@ -122,7 +122,7 @@ impl Dispatcher {
             Ok(Derivation::Stronger(root)) => Some(root),
             Ok(Derivation::Closed) | Err(Infeasible) => None,
         };
-        self.regions.insert_region(path, root, context.shared.thread_count);
+        self.regions.insert_region(path, root, context.shared);
     }
 }
 

@@ -63,9 +63,9 @@ mod tests {
         let (mut limit, mut totals) = (PlungeLimit::new(&settings), [0.0; 2]);
         for _ in 0..10_000 {
             limit.start_plunge();
-            assert_eq!(limit.compute_bound_limit(0.0, 100.0), 50.0);
+            assert_eq!(limit.compute_bound_limit(0.0, 100.0), 100.0);
             limit.record_iterations(50);
-            let is_deep = limit.compute_bound_limit(0.0, 100.0) == 50.0;
+            let is_deep = limit.compute_bound_limit(0.0, 100.0) == 100.0;
             limit.record_iterations(if is_deep { 950 } else { 0 });
             totals[usize::from(is_deep)] += limit.iteration_count as f64;
         }

@@ -13,13 +13,15 @@ use rustc_hash::{FxHashMap, FxHasher};
 use shunter_tree::Decision;
 
 use super::dispatch::Workspace;
-use crate::root::LocalRoot;
+use crate::{pool::Shared, root::LocalRoot};
 
 /// Only nodes at a multiple of this depth are candidates.
 const DEPTH_STEP: usize = 4;
 const MAX_DEPTH: usize = 2000;
 const MAX_COUNTER_COUNT: usize = 200_000;
 const MEMORY_BYTES_PER_THREAD: usize = 192 << 20;
+/// The same while a lack of memory limits the frontier.
+const LOW_MEMORY_BYTES_PER_THREAD: usize = 8 << 20;
 
 /// A subtree with a root of its own.
 pub(super) struct Region {
@@ -135,8 +137,11 @@ impl RegionTable {
         table.rejection_rate += 0.1 * (f64::from(is_rejected) - table.rejection_rate);
     }
 
-    /// Adds a region, and evicts the least recently used ones beyond the memory for `thread_count`.
-    pub fn insert_region(&self, path: &[Decision], root: Option<LocalRoot>, thread_count: usize) {
+    /// Adds a region, and evicts the least recently used ones beyond the memory budget of `shared`.
+    pub fn insert_region(&self, path: &[Decision], root: Option<LocalRoot>, shared: &Shared) {
+        let is_memory_low = shared.lock_state().memory.get_max_open_node_count() < usize::MAX;
+        let budget_bytes = shared.thread_count
+            * if is_memory_low { LOW_MEMORY_BYTES_PER_THREAD } else { MEMORY_BYTES_PER_THREAD };
         let Some((_, hash)) = hash_prefixes(path).pop() else { return };
         let region = Region {
             path: path.to_vec(),
@@ -148,7 +153,7 @@ impl RegionTable {
         let table = &mut *self.table.lock();
         table.byte_count += region.estimate_bytes();
         evicted.extend(table.regions.insert(hash, (Arc::new(region), table.clock)));
-        if table.byte_count > MEMORY_BYTES_PER_THREAD * thread_count {
+        if table.byte_count > budget_bytes {
             let mut uses: Vec<_> = table.regions.values().map(|&(_, last_use)| last_use).collect();
             let limit = *uses.select_nth_unstable(table.regions.len() / 8).1;
             evicted.extend(

@@ -174,7 +174,7 @@ pub(super) fn separate_root(
 ) -> Result<PortableRoot, RootEnd> {
     let Relaxation { lp, domain, .. } = &root.relaxation;
     let lp_work = lp.get_iteration_count() as f64 * root.relaxation.get_iteration_work();
-    let (input, mut relaxation) = if lp_work <= MAX_COLD_START_WORK {
+    let (mut input, mut relaxation) = if lp_work <= MAX_COLD_START_WORK {
         let mut input = root.restrict_to_domain(domain, &context.shared.signals.is_finished)?;
         // Cuts on top of cuts are stronger, and those of a new start are sparser and more diverse.
         input.cuts.take_if(|_| context.random.random());
@@ -187,6 +187,10 @@ pub(super) fn separate_root(
     relaxation.lp.set_seed(context.random.random());
     relaxation.domain.propagate()?;
     solve_to_optimality(context, &mut relaxation)?;
+    // Without a basis the loop is concurrent, and a further thread runs the slow separators for it.
+    let is_cluster =
+        context.shared.job.as_ref().is_some_and(|job| job.get_assignment().process_count > 1);
+    input.basis.take_if(|_| is_cluster || context.random.random());
     separate_cuts(context, &input, &mut relaxation, &mut |_, _| Instant::now() < deadline)?;
     solve_to_optimality(context, &mut relaxation)?;
     Ok(PortableRoot::from_model(context.shared, &RootModel::new(&input, &mut relaxation)))

@@ -15,6 +15,9 @@ const SMALL_TREE_FACTOR: f64 = 1.0;
 /// the incumbent together leave at most the given fraction of the gap that it began with.
 const LARGE_TREE_FACTOR: f64 = 100.0;
 const LARGE_TREE_GAP_FRACTION: f64 = 0.5;
+/// A tree that closed this fraction of its gap and then stalled has branched badly near its top.
+const STALLED_TREE_FACTOR: f64 = 1e5;
+const STALLED_TREE_CLOSED_FRACTION: f64 = 0.4;
 
 /// The state of the job at one time.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +57,10 @@ impl RestartPolicy {
         let is_tree_large = remaining_factor.is_some_and(|factor| factor >= LARGE_TREE_FACTOR)
             && threshold - root_objective
                 < LARGE_TREE_GAP_FRACTION * (self.first_threshold - self.root_objective);
-        if is_root_stronger || is_tree_large {
+        let is_stalled = remaining_factor.is_some_and(|factor| factor >= STALLED_TREE_FACTOR)
+            && tree_gain >= STALLED_TREE_CLOSED_FRACTION * gap;
+        let is_due = is_root_stronger || is_tree_large || is_stalled;
+        if is_due {
             tracing::debug!(
                 ?progress,
                 remaining_factor,
@@ -63,7 +69,7 @@ impl RestartPolicy {
             );
             *self = Self::new(root_objective, threshold, now);
         }
-        is_root_stronger || is_tree_large
+        is_due
     }
 }
 
@@ -100,5 +106,20 @@ mod tests {
         assert_eq!(count_restarts(8.0, 0.0, 49.0), 0);
         assert_eq!(count_restarts(0.0, 0.0, 49.0), 0);
         assert_eq!(count_restarts(1.0, 0.0, 90.0), 0);
+    }
+
+    #[test]
+    fn tree_that_stalls_after_fast_progress_restarts_once() {
+        let start = Instant::now();
+        let mut policy = RestartPolicy::new(0.0, 100.0, start);
+        let mut job_bound = 0.0;
+        let mut restart_count = 0;
+        for seconds in 1..1000 {
+            job_bound += if seconds <= 6 { 10.0 } else { 0.01 * f64::from(restart_count == 0) };
+            let progress = Progress { root_objective: 0.0, job_bound, threshold: 100.0 };
+            restart_count +=
+                u32::from(policy.poll_restart(progress, start + Duration::from_secs(seconds)));
+        }
+        assert_eq!(restart_count, 1);
     }
 }
