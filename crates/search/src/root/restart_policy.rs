@@ -1,6 +1,6 @@
 //! Decides when the tree of the whole job starts again on the published root.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{exchange::estimate_gap, tree_size::TreeSizeEstimator};
 
@@ -30,6 +30,8 @@ pub(super) struct Progress {
 /// The history of the current tree.
 pub(super) struct RestartPolicy {
     started_at: Instant,
+    /// The age at which the previous tree was discarded. Until about then, the job has its bound.
+    previous_age: Duration,
     /// The LP objective of the root that the tree began with.
     root_objective: f64,
     first_threshold: f64,
@@ -39,13 +41,20 @@ pub(super) struct RestartPolicy {
 impl RestartPolicy {
     pub fn new(root_objective: f64, threshold: f64, now: Instant) -> Self {
         let size = TreeSizeEstimator::default();
-        Self { started_at: now, root_objective, first_threshold: threshold, size }
+        Self {
+            started_at: now,
+            previous_age: Duration::ZERO,
+            root_objective,
+            first_threshold: threshold,
+            size,
+        }
     }
 
     /// Returns whether to restart, and then begins the history of the new tree.
     pub fn poll_restart(&mut self, progress: Progress, now: Instant) -> bool {
         let Progress { root_objective, job_bound, threshold } = progress;
-        self.size.record_bound((now - self.started_at).as_secs_f64(), job_bound);
+        let age = now - self.started_at;
+        self.size.record_bound(age.as_secs_f64(), job_bound);
         let remaining_factor = self.size.estimate_remaining_factor(threshold);
         let [root_gain, tree_gain] =
             [root_objective, job_bound].map(|bound| bound - self.root_objective);
@@ -58,6 +67,7 @@ impl RestartPolicy {
             && threshold - root_objective
                 < LARGE_TREE_GAP_FRACTION * (self.first_threshold - self.root_objective);
         let is_stalled = remaining_factor.is_some_and(|factor| factor >= STALLED_TREE_FACTOR)
+            && age >= 4 * self.previous_age
             && tree_gain >= STALLED_TREE_CLOSED_FRACTION * gap;
         let is_due = is_root_stronger || is_tree_large || is_stalled;
         if is_due {
@@ -67,7 +77,7 @@ impl RestartPolicy {
                 is_root_stronger,
                 "requesting a restart of the tree"
             );
-            *self = Self::new(root_objective, threshold, now);
+            *self = Self { previous_age: age, ..Self::new(root_objective, threshold, now) };
         }
         is_due
     }
@@ -75,8 +85,6 @@ impl RestartPolicy {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// The tree begins with a root at 0 and a threshold of 100, and gains `step` with each doubling of
