@@ -26,7 +26,7 @@ const NONZEROS_PER_THREAD: usize = 60_000;
 /// The combiner separates unless all separating threads are this multiple of its own.
 const MAX_SEPARATION_RATIO: f64 = 3.5;
 /// The interval between two published states doubles within this range. A fault repeats at most
-/// one interval and one separation phase.
+/// two intervals and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
 /// The share of its thread time that a process may spend on decoding states.
@@ -164,6 +164,11 @@ impl RelaxSource {
             self.separate_solution(context, root, state);
         }
         let mut started_at = Instant::now();
+        // New cuts disturb the iterate, so a state waits for the end of the round, up to one more interval.
+        let mut export_at = state.next_publication_at;
+        if root.get_round_count() > 0 {
+            export_at = export_at.max(started_at) + MAX_PUBLICATION_INTERVAL;
+        }
         let context = &*context;
         let should_stop = || context.should_stop() || !self.is_combiner();
         let mut status = RunStatus::Interrupted;
@@ -175,8 +180,7 @@ impl RelaxSource {
                     return false;
                 }
                 polled_at.set(Instant::now());
-                polled_at.get() >= state.next_publication_at
-                    || self.reserve_threads(context) != thread_count
+                polled_at.get() >= export_at || self.reserve_threads(context) != thread_count
             };
             status = root.run_iterations(
                 thread_count,
@@ -187,8 +191,11 @@ impl RelaxSource {
             if root.get_solver().is_diverging() {
                 self.handle_divergence(context, root, state);
             }
-            self.job.set_relaxation(root.export_relaxation().into());
-            self.publish_state_if_due(root, state);
+            if status != RunStatus::Interrupted || Instant::now() >= export_at || should_stop() {
+                self.job.set_relaxation(root.export_relaxation().into());
+                self.publish_state_if_due(root, state);
+                export_at = state.next_publication_at;
+            }
         }
         let (round, bound, cut_count) =
             (root.get_round_count(), root.get_bound().get_value(), root.lp.cuts.len());
