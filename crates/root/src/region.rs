@@ -16,6 +16,8 @@ use crate::{
 const CUT_LENGTH_LIMIT: usize = 300;
 /// A row with this share of its columns in a region joins it.
 const ENCLOSED_SHARE: f64 = 0.55;
+/// Limits those rows for each row of the region, because one long row can enclose the whole model.
+const MAX_ENCLOSED_FACTOR: usize = 3;
 
 /// The form in which a region travels.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,16 +82,19 @@ fn pack_division(lp: &CutLp, parts: &[Vec<u32>], adaptations: &[i8]) -> Vec<Pack
 /// at a bound, but their rows constrain the next solutions, and propagate the branches of probing.
 fn add_enclosed_rows(model: &Problem, rows: &[u32]) -> Vec<u32> {
     let (mut counts, mut enclosed_rows) = (vec![0u32; model.row_count()], Vec::new());
-    let share = ENCLOSED_SHARE;
     for column in ColumnMap::new(model, rows, std::iter::empty()).columns {
         for (row, _) in model.get_column(column as usize).iter() {
             enclosed_rows.extend((counts[row] == 0).then_some(row as u32));
             counts[row] += 1;
         }
     }
-    enclosed_rows.retain(|&row| {
-        f64::from(counts[row as usize]) >= share * model.get_row(row as usize).len() as f64
-    });
+    let get_share =
+        |row: u32| f64::from(counts[row as usize]) / model.get_row(row as usize).len() as f64;
+    enclosed_rows
+        .retain(|&row| get_share(row) >= ENCLOSED_SHARE && rows.binary_search(&row).is_err());
+    enclosed_rows.sort_by(|&first, &second| get_share(second).total_cmp(&get_share(first)));
+    enclosed_rows.truncate(MAX_ENCLOSED_FACTOR * rows.len());
+    enclosed_rows.extend(rows);
     enclosed_rows.sort_unstable();
     enclosed_rows
 }
@@ -247,5 +252,16 @@ mod tests {
             builder.add_row(0.0, 1.0, columns.map(|column| (column, 1.0)));
         }
         assert_eq!(add_enclosed_rows(&builder.build(), &[1]), [0, 1, 2]);
+    }
+
+    #[test]
+    fn long_row_does_not_enclose_the_whole_model() {
+        let mut builder = ProblemBuilder::default();
+        let entries =
+            Vec::from_iter((0..50).map(|_| (builder.add_column(0.0, 0.0, 1.0, true), 1.0)));
+        entries.windows(2).for_each(|pair| _ = builder.add_row(0.0, 1.0, pair.iter().copied()));
+        let long_row = builder.add_row(0.0, 9.0, entries) as u32;
+        let rows = add_enclosed_rows(&builder.build(), &[long_row]);
+        assert_eq!((rows.len(), rows.last()), (1 + MAX_ENCLOSED_FACTOR, Some(&long_row)));
     }
 }
