@@ -125,6 +125,27 @@ the products, 7% the updates, 16% evaluation and rebuilding, and about 8% is ser
 reach at most 3 times the rate of 8. No idle 32-core machine was available. Under a load of 30, 32 threads ran 1.5 times
 the iterations of 4. Around each round, dividing the rows, selecting cuts and rebuilding take about 1 s more on one thread.
 
+## 32 threads
+
+Iterations per second of the `thread_scaling` example on an otherwise idle machine with 32 virtual cores, three runs each.
+A loop without memory traffic is 1.85 times slower there on 16 or 32 threads than on 4. So pairs of them probably share a
+core, and the limit for 32 over 4 threads is about 4.3.
+
+| Each row adds to the one above | 4 threads | 16 | 32 |
+|---|---:|---:|---:|
+| Certification beside the iterations; no lock for each task | 677 to 758 | 1,937 to 2,000 | 2,312 to 2,353 |
+| Shares of equal work, long rows spread out, delayed stealing (the host was busier from here on) | 602 to 669 | 1,782 to 1,885 | 1,981 to 2,225 |
+| Threads never yield (not kept) | | | 1,592 to 2,260 |
+| Each task prefetches the cache lines of its source | 681 to 754 | 1,965 to 1,974 | 2,373 to 2,643 |
+
+- The first share of the rows had 3.4 times the mean work. Balancing it left the ratio at 3.3, so stealing had already hidden that.
+- Each of 32 threads reads about 1,500 lines that other cores have just written, and owns 300. Prefetching them had not helped
+  on 8 cores with one cache; there it now won 6 of 8 noisy pairs.
+- With the last row, the iterations alone are 3.9 times faster on 32 threads than on 4. Evaluation is 3.4 times faster, and
+  restarts with their rebuilding 2.4 times. Those two stream the whole problem from memory, and take a fifth of the time.
+- **Wrong guess:** that a better order would halve those lines. Merging rows by their shared columns, level by level, saved
+  about 10% of them for 0.6 s of setup, and nothing from groups of 4 or 16 rows. A network in space and time has a large surface.
+
 ## Rounds of cuts
 
 The same 10 to 12 rounds of cuts were replayed with 1,500 iterations each, at 50,000 variables. Mean bound from round 4 on,
@@ -166,7 +187,7 @@ help alone. With a repair that overshoots too, the bound is within 0.6% of the p
 
 At 50 factorizations a solve and an assumed 300 billion operations a second on 8 cores, one full-size solve takes 2 to 9
 minutes and 2 to 5 GB, before cuts and with no warm start for the next round. Only `consist` would gain. Nested dissection
-might lower these counts, and was not tried. A crossover was not built: the sparse cuts come from windows, not from a basis.
+might lower these counts, and was not tried. The sparse cuts come from windows, and need no basis.
 
 ## What went wrong
 

@@ -4,7 +4,8 @@
 amount of work in each round, and its separators had stopped finding much after 30 rounds.
 
 **Decision.** Lift-and-project cuts on windows of rows, in self-contained regions that any process can separate. The
-time goes to the method and window size that has recently gained most.
+time goes to the method and window size that has recently gained most. `region-loops.md`, `lattice-splits.md` and
+`probing-cuts.md` continue this entry, and overturn its last conclusion.
 
 Figures are single runs on shared 8-core VMs, whose speed varies by a factor of 2. Two runs of the same settings differ
 by up to 0.06% at 5,000 variables. `consist` at 50,000 varies by 0.5%, because its LP converges slowly.
