@@ -14,6 +14,15 @@ use crate::{
 pub const MAX_THREAD_COUNT: usize = 10;
 /// With fewer matrix entries for each thread, independent attempts gain more.
 pub const NONZEROS_PER_THREAD: usize = 150_000;
+/// Above this relative gap, an incumbent is likely a fallback, such as outsourcing every train.
+pub const TRIVIAL_GAP: f64 = 0.4;
+
+/// Returns the relative gap, which is infinite without an incumbent or a bound.
+pub fn compute_gap(job: &Job) -> f64 {
+    let bound = job.get_bound().max(job.get_assignment().job_bound);
+    job.get_incumbent()
+        .map_or(f64::INFINITY, |best| (best.objective - bound) / (best.objective.abs() + 1e-9))
+}
 
 pub struct Attempt<'a> {
     pub context: &'a mut dyn TaskContext,
@@ -22,10 +31,14 @@ pub struct Attempt<'a> {
     pub structure: &'a ChainStructure,
     /// Receives the points of failed repairs.
     pub nearest_point: Option<&'a NearestPoint<RepairState>>,
+    /// The costs of a quick dive, if they differ from those of `problem`.
+    pub capped_problem: Option<&'a Problem>,
     /// Multiplies the work limits. It is 1 for the first attempts of a method.
     pub effort: f64,
     /// Whether any incumbent makes the attempt obsolete.
     pub ends_at_incumbent: bool,
+    /// Whether the time of a first solution counts more than its objective.
+    pub is_urgent: bool,
     pub get_thread_limit: &'a dyn Fn() -> usize,
     /// A repair ends after this long without progress, if its work limit has not ended it.
     pub stall_timeout: Duration,
@@ -47,13 +60,20 @@ impl<'a> Attempt<'a> {
             problem,
             structure,
             nearest_point: None,
+            capped_problem: None,
             effort: 1.0,
             stall_timeout: Duration::MAX,
             ends_at_incumbent: false,
+            is_urgent: false,
             get_thread_limit: &|| MAX_THREAD_COUNT,
             fewest_violations: problem.row_count(),
             started_at: Instant::now(),
         }
+    }
+
+    /// Returns whether the job has an incumbent that is not trivial.
+    pub fn has_useful_incumbent(&self) -> bool {
+        compute_gap(self.job) <= TRIVIAL_GAP
     }
 
     pub fn should_stop(&self) -> bool {

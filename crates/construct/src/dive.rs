@@ -1,5 +1,7 @@
 //! Rounds a first-order solution by penalties, and hands its points to the repair.
 
+use std::time::Instant;
+
 use rand::Rng;
 use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::Problem;
@@ -14,10 +16,12 @@ use crate::{
 /// An early repair waits until at most one in this many columns is unsettled.
 const EARLY_COLUMNS_PER_UNSETTLED: usize = 5;
 /// After a repair, the next one waits for this share of its unsettled columns.
-const EARLY_REPAIR_SHARE: f64 = 0.6;
+const EARLY_REPAIR_SHARE: f64 = 0.3;
 const LATE_REPAIR_SHARE: f64 = 0.35;
 /// A dive ends once its rounding has stalled this often.
 const MAX_STALL_COUNT: usize = 3;
+/// It ends at the first stall with more than one in this many columns unsettled.
+const STALLED_COLUMNS_PER_UNSETTLED: usize = 25;
 const MAX_UNIMPROVED_REPAIR_COUNT: usize = 2;
 const MIN_UNIMPROVED_ROW_COUNT: usize = 15;
 
@@ -74,6 +78,7 @@ impl RepairedDive {
             duals,
             schedule,
             margin_share,
+            is_urgent: attempt.is_urgent,
             cold_epoch_count,
             seed,
         };
@@ -107,17 +112,30 @@ impl RepairedDive {
                 }
                 attempt.request_threads(useful_count)
             };
+            let started_at = Instant::now();
             let point = self.rounding.run_phases(self.unsettled_limit, &request_threads)?;
             let count = point.get_unsettled_count();
             let is_final = count <= final_limit || count > self.unsettled_limit;
-            if is_final || attempt.job.get_incumbent().is_none() && self.settings.repairs_early {
+            let dive_time = started_at.elapsed();
+            if is_final || !attempt.has_useful_incumbent() && self.settings.repairs_early {
                 tracing::debug!(count, time = ?attempt.started_at.elapsed(), "unsettled columns");
                 // The dive would take about this long again to give the repair an easier point.
-                attempt.stall_timeout = attempt.started_at.elapsed() / 4;
+                attempt.stall_timeout = match count > 0 && count <= self.unsettled_limit {
+                    true => dive_time / 8,
+                    false => attempt.started_at.elapsed() / 4,
+                };
                 let previous_count = attempt.fewest_violations;
-                let objective = attempt.repair_point(&point.round_columns().values[..column_count]);
-                let is_unimproved = attempt.fewest_violations
-                    > (previous_count * 3 / 4).max(MIN_UNIMPROVED_ROW_COUNT);
+                // A new repair of as many columns would start behind the one that has stalled.
+                let is_far =
+                    count > self.unsettled_limit.max(column_count / STALLED_COLUMNS_PER_UNSETTLED);
+                let is_repeated = is_far && previous_count < attempt.problem.row_count();
+                let objective = match is_repeated {
+                    true => attempt.continue_nearest_repair(),
+                    false => attempt.repair_point(&point.round_columns().values),
+                };
+                let is_unimproved = !is_repeated
+                    && attempt.fewest_violations
+                        > (previous_count * 3 / 4).max(MIN_UNIMPROVED_ROW_COUNT);
                 self.unimproved_repair_count =
                     if is_unimproved { self.unimproved_repair_count + 1 } else { 0 };
                 self.objective = objective.into_iter().chain(self.objective).reduce(f64::min);

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The variants of each dive take turns with these margins.
-const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.0, 0.05];
+const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.2, 0.0];
 const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
 /// By the number of failed dives. A margin costs about half its own share of the objective.
 const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
@@ -40,7 +40,7 @@ pub const QUICK_DIVE: DiveSettings = DiveSettings {
         warm_up_pull: 0.0,
         first_level: 0.1,
         level_growth: 1.1,
-        epoch_length: 22,
+        epoch_length: 36,
         epoch_limit: 600,
     },
     margin_share: 0.0,
@@ -63,15 +63,24 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
     columns_per_unsettled: 1000,
     gain_per_epoch: 0.0005,
 };
+/// The first dive with cuts usually closes most of the gap, so it has to end soon on few threads too.
+const MEDIUM_DIVE: DiveSettings = DiveSettings {
+    schedule: RoundingSchedule { level_growth: 1.04, epoch_length: 30, ..CAREFUL_DIVE.schedule },
+    columns_per_unsettled: 400,
+    gain_per_epoch: 0.004,
+    ..CAREFUL_DIVE
+};
 /// Holds each column at the plan's value, so the plan changes only where that is needed or pays.
 pub const START_DIVE: DiveSettings = DiveSettings {
     schedule: RoundingSchedule {
-        warm_up_epoch_count: 8,
-        warm_up_pull: 3.0,
-        first_level: 0.4,
+        warm_up_epoch_count: 12,
+        warm_up_pull: 1.0,
+        first_level: 0.05,
         level_growth: 1.05,
+        epoch_length: 22,
         ..QUICK_DIVE.schedule
     },
+    repairs_early: false,
     ..QUICK_DIVE
 };
 
@@ -82,11 +91,18 @@ pub fn create_dive(
     warm_up_factor: usize,
 ) -> RepairedDive {
     let Plan { method, failed_dive_count, .. } = *plan;
-    let (problem, root) = (attempt.problem, attempt.job.get_relaxation());
-    let mut settings = if method == Method::CarefulDive { CAREFUL_DIVE } else { QUICK_DIVE };
+    let (problem, root) = match attempt.capped_problem.filter(|_| method == Method::QuickDive) {
+        Some(problem) => (problem, None),
+        None => (attempt.problem, attempt.job.get_relaxation()),
+    };
+    let mut settings = match method {
+        Method::CarefulDive if variant == 0 => MEDIUM_DIVE,
+        Method::CarefulDive => CAREFUL_DIVE,
+        _ => QUICK_DIVE,
+    };
     let (shares, index) = match method {
         Method::FeasibilityDive => (&FEASIBILITY_MARGIN_SHARES[..], variant),
-        _ if attempt.job.get_incumbent().is_none() => (&QUICK_MARGIN_SHARES[..], variant),
+        Method::QuickDive if !attempt.has_useful_incumbent() => (&QUICK_MARGIN_SHARES[..], variant),
         _ => (&IMPROVING_MARGIN_SHARES[..], failed_dive_count),
     };
     settings.margin_share = shares[index % shares.len()];

@@ -14,6 +14,7 @@ mod polishing;
 mod portfolio;
 mod propagation;
 mod repair;
+mod soft_rows;
 mod source;
 mod start;
 #[cfg(test)]
@@ -22,4 +23,3 @@ mod testing;
 pub use dive::{DiveStart, dive_and_repair};
 pub use propagation::{FirstConflict, FixingRule, count_locks, fix_integer_columns};
 pub use source::ConstructionSource;
-pub use start::repair_start;

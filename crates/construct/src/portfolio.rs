@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use crate::attempt::TRIVIAL_GAP;
+
 /// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
 const QUICK_DIVE_GAP: f64 = 0.15;
 const MAX_QUICK_DIVE_COUNT: usize = 3;
@@ -16,7 +18,7 @@ const ATTEMPTS_PER_DOUBLING: f64 = 1.5;
 const NEAR_VIOLATION_COUNT: usize = 5;
 const MAX_LEVEL: f64 = 1.5;
 /// A repair with more violated rows is not continued beside the lanes.
-const MAX_CONTINUED_VIOLATION_COUNT: usize = 100;
+const MAX_CONTINUED_VIOLATION_COUNT: usize = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -31,6 +33,8 @@ pub enum Method {
     FeasibilityDive,
     /// Continues the repair that came nearest to a solution.
     Continuation,
+    /// Repairs the start of the job.
+    Start,
 }
 
 impl Method {
@@ -50,7 +54,7 @@ impl Method {
 
     /// Returns whether the method starts from the relaxation, and so can beat an incumbent.
     pub fn follows_objective(self) -> bool {
-        matches!(self, Self::QuickDive | Self::Rounding | Self::CarefulDive)
+        matches!(self, Self::QuickDive | Self::Rounding | Self::CarefulDive | Self::Start)
     }
 }
 
@@ -63,6 +67,8 @@ pub struct JobStatus {
     /// Whether this process dives once there is an incumbent.
     pub is_diver: bool,
     pub has_tree: bool,
+    /// Whether a start waits for its repair.
+    pub has_start: bool,
     /// The relative gap, if there is an incumbent.
     pub gap: f64,
     /// The violated rows of the point that a continuation would repair.
@@ -106,7 +112,7 @@ struct Record {
 }
 
 pub struct Portfolio<State> {
-    records: [Record; 7],
+    records: [Record; 8],
     /// The age at the start of the last careful dive.
     last_careful_dive: Option<Duration>,
     failed_dive_count: usize,
@@ -183,8 +189,15 @@ impl<State> Portfolio<State> {
     }
 
     fn choose_method(&self, status: JobStatus) -> Option<Method> {
-        if status.has_incumbent {
+        let is_start_running = self.records[Method::Start as usize].running_count > 0;
+        if status.has_start && !is_start_running {
+            return Some(Method::Start);
+        } else if is_start_running && (status.has_incumbent || status.lane_count == 1) {
+            return None;
+        } else if status.has_incumbent {
             return self.choose_improving_method(status);
+        } else if self.is_continuation_due(status) {
+            return Some(Method::Continuation);
         }
         let get_usage = |&(method, share): &(Method, f64)| {
             let record = &self.records[method as usize];
@@ -211,11 +224,7 @@ impl<State> Portfolio<State> {
                     (single_count == 0 && (is_due || has_free_lane))
                         || (has_free_lane && status.lane_count > 3)
                 }
-                Method::Continuation => status.violation_count.is_some_and(|violation_count| {
-                    has_free_lane
-                        || (record.running_count == 0
-                            && violation_count <= MAX_CONTINUED_VIOLATION_COUNT)
-                }),
+                Method::Continuation => has_free_lane && status.violation_count.is_some(),
                 Method::Rounding => has_free_lane && status.round_count.is_some(),
                 _ => has_free_lane,
             }
@@ -226,8 +235,17 @@ impl<State> Portfolio<State> {
             .map(|&(method, _)| method)
     }
 
+    fn is_continuation_due(&self, status: JobStatus) -> bool {
+        self.records[Method::Continuation as usize].running_count == 0
+            && status.violation_count.is_some_and(|count| count <= MAX_CONTINUED_VIOLATION_COUNT)
+    }
+
     fn choose_improving_method(&self, status: JobStatus) -> Option<Method> {
-        let round_count = status.round_count.filter(|_| status.is_diver)?;
+        if !status.is_diver {
+            return None;
+        } else if status.gap > TRIVIAL_GAP && self.is_continuation_due(status) {
+            return Some(Method::Continuation);
+        }
         let [quick, careful] =
             [Method::QuickDive, Method::CarefulDive].map(|method| self.records[method as usize]);
         if status.gap > QUICK_DIVE_GAP
@@ -237,6 +255,7 @@ impl<State> Portfolio<State> {
         {
             return Some(Method::QuickDive);
         }
+        let round_count = status.round_count?;
         let is_due = match self.last_careful_dive {
             None => {
                 round_count >= FIRST_CAREFUL_ROUND
@@ -258,6 +277,7 @@ mod tests {
         round_count: Some(FIRST_CAREFUL_ROUND),
         is_diver: true,
         has_tree: false,
+        has_start: false,
         gap: 0.05,
         violation_count: None,
         first_dive: Method::QuickDive,

@@ -14,7 +14,7 @@ use shunter_task::SubMip;
 
 use crate::{
     attempt::{Attempt, NONZEROS_PER_THREAD},
-    chain::{ChainRepair, Prices, RepairState},
+    chain::{ChainRepair, Prices, RepairState, RepairStyle},
 };
 
 /// The chains stall after this many passes over the matrix without progress, plus `MIN_STALL_WORK`.
@@ -23,7 +23,7 @@ const MIN_STALL_WORK: f64 = 4e6;
 /// Each violated row, up to a limit, adds the work of a few searches.
 const STALL_WORK_PER_ROW: usize = 50_000;
 const MAX_STALL_ROW_COUNT: usize = 2000;
-const MIN_STALL_ROUND_COUNT: usize = 12;
+const MIN_STALL_ROUND_COUNT: usize = 8;
 /// With fewer violated rows, they wait longer in proportion.
 const FEW_ROW_COUNT: usize = 12;
 /// Progress means that at most this share of the violated rows remains.
@@ -39,7 +39,7 @@ const FAILURES_PER_LEVEL: usize = 4;
 /// Sub-MIPs run on one thread, while the chains could use all.
 const MAX_SUB_MIP_TIMEOUT: Duration = Duration::from_millis(200);
 
-pub enum RepairEnd {
+enum RepairEnd {
     /// With the objective, unless the verifier rejected the point.
     Submitted(Option<f64>),
     /// With whether many of the last violated rows have continuous columns.
@@ -49,12 +49,23 @@ pub enum RepairEnd {
 impl Attempt<'_> {
     /// Rounds `values`, repairs them and submits the result. Returns its objective.
     pub fn repair_point(&mut self, values: &[f64]) -> Option<f64> {
-        let prices = Arc::new(match self.job.get_relaxation() {
-            Some(root) => Prices::new(&root.problem, &root.duals, values),
-            None => Prices::new(self.problem, &vec![0.0; self.problem.row_count()], values),
-        });
+        let prices =
+            Arc::new(match self.job.get_relaxation().filter(|_| self.capped_problem.is_none()) {
+                Some(root) => Prices::new(self.problem, &root.problem, &root.duals, values),
+                None => Prices::new(
+                    self.problem,
+                    self.problem,
+                    &vec![0.0; self.problem.row_count()],
+                    values,
+                ),
+            });
         let start = self.structure.round_point(self.problem, values);
-        let state = RepairState::new(self.problem, self.structure, start.clone(), prices.clone());
+        let style = match self.is_urgent && !self.has_useful_incumbent() {
+            true => RepairStyle::draw_quick_style(self.structure, self.context.get_random()),
+            false => RepairStyle::ECONOMICAL,
+        };
+        let state =
+            RepairState::new(self.problem, self.structure, start.clone(), prices.clone(), style);
         match self.continue_repair(state) {
             RepairEnd::Submitted(objective) => objective,
             RepairEnd::Stalled { has_continuous } => {
@@ -65,15 +76,29 @@ impl Attempt<'_> {
         }
     }
 
+    /// Continues the stalled repair with the fewest violated rows, unless the incumbent is better.
+    pub fn continue_nearest_repair(&mut self) -> Option<f64> {
+        let state = self.nearest_point?.take_repair()?;
+        let objective = self.problem.compute_objective(state.get_values());
+        if self.job.get_incumbent().is_some_and(|best| best.objective < objective) {
+            return None;
+        }
+        match self.continue_repair(state) {
+            RepairEnd::Submitted(objective) => objective,
+            RepairEnd::Stalled { .. } => None,
+        }
+    }
+
     /// Offers the state of a repair that stalls or is stopped to [`Self::nearest_point`].
-    pub fn continue_repair(&mut self, state: RepairState) -> RepairEnd {
+    fn continue_repair(&mut self, state: RepairState) -> RepairEnd {
         let seed = self.context.get_random().random();
         let stall_count = state.stall_count;
         let mut repair = ChainRepair::new(self.problem, self.structure, state, seed);
         let mut previous_count = usize::MAX;
         loop {
             let started_at = Instant::now();
-            let chain_count = self.repair_by_chains(&mut repair);
+            let chain_count =
+                self.repair_by_chains(&mut repair, self.effort * (1 + stall_count) as f64);
             let rows = repair.get_violated_rows();
             let is_continuous = |row: &&u32| self.structure.has_continuous[**row as usize];
             let has_continuous = 3 * rows.iter().filter(is_continuous).count() > rows.len();
@@ -116,11 +141,12 @@ impl Attempt<'_> {
     }
 
     /// Returns the fewest violated rows of any round.
-    fn repair_by_chains(&mut self, repair: &mut ChainRepair) -> usize {
+    fn repair_by_chains(&mut self, repair: &mut ChainRepair, effort: f64) -> usize {
         let nonzero_count = self.problem.nonzero_count();
-        let stall_work = self.effort * (MIN_STALL_WORK + STALL_PASS_COUNT * nonzero_count as f64);
+        let stall_work = effort * (MIN_STALL_WORK + STALL_PASS_COUNT * nonzero_count as f64);
         let mut best_count = repair.count_violations();
-        let mut progress = (best_count, repair.get_work(), Instant::now());
+        let started_at = Instant::now();
+        let mut progress = (best_count, repair.get_work(), started_at);
         let mut stalled_round_count = 0;
         while best_count > 0
             && let Some(thread_count) = self.request_threads(nonzero_count / NONZEROS_PER_THREAD)
@@ -129,7 +155,8 @@ impl Attempt<'_> {
             let work_limit = stall_work as usize * (best_count + FEW_ROW_COUNT) / best_count.max(2)
                 + STALL_WORK_PER_ROW * best_count.min(MAX_STALL_ROW_COUNT);
             let is_stalled = repair.get_work() > progress_work + work_limit.max(progress_work / 2)
-                || progress_time.elapsed() > self.stall_timeout;
+                || progress_time.elapsed()
+                    > self.stall_timeout.saturating_add((progress_time - started_at) / 3);
             if is_stalled && stalled_round_count >= MIN_STALL_ROUND_COUNT {
                 break;
             }

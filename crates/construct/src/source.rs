@@ -1,7 +1,10 @@
 //! The tasks that construct solutions: one attempt of one method each.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -10,13 +13,13 @@ use shunter_model::Problem;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD},
+    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, compute_gap},
     chain::{ChainStructure, RepairState},
     dive::RepairedDive,
     dive_variants::create_dive,
     nearest_point::NearestPoint,
     portfolio::{JobStatus, Method, Outcome, Plan, Portfolio},
-    repair::RepairEnd,
+    soft_rows::SoftRows,
 };
 
 /// For the second dive after [`RepairedDive::has_infeasible_start`].
@@ -26,6 +29,7 @@ const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
 /// A process with more threads has enough for both, and does not wait.
 const MAX_WAITING_THREAD_COUNT: usize = 15;
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
 /// A repair without a dive that progresses more slowly frees its threads for the dives.
@@ -38,8 +42,12 @@ const DIVER_COUNT: usize = 4;
 pub struct ConstructionSource {
     problem: Problem,
     job: Arc<Job>,
-    structure: ChainStructure,
-    nearest_point: NearestPoint<RepairState>,
+    soft_rows: Option<SoftRows>,
+    /// For the problem, and for the strict problem of `soft_rows`.
+    structures: [OnceLock<ChainStructure>; 2],
+    nearest_points: [NearestPoint<RepairState>; 2],
+    /// Whether the strict problem has turned out infeasible, or too hard.
+    needs_slacks: AtomicBool,
     portfolio: Mutex<Portfolio<RepairedDive>>,
     created_at: Instant,
 }
@@ -49,11 +57,17 @@ impl ConstructionSource {
         Self {
             problem: problem.clone(),
             job,
-            structure: ChainStructure::new(problem),
-            nearest_point: NearestPoint::default(),
+            soft_rows: SoftRows::detect_slacks(problem),
+            structures: Default::default(),
+            nearest_points: Default::default(),
+            needs_slacks: false.into(),
             portfolio: Mutex::default(),
             created_at: Instant::now(),
         }
+    }
+
+    fn is_strict(&self) -> bool {
+        self.soft_rows.is_some() && !self.needs_slacks.load(Relaxed)
     }
 
     fn get_useful_thread_count(&self) -> usize {
@@ -65,8 +79,12 @@ impl ConstructionSource {
         if method.is_single_threaded() {
             return 1;
         }
-        let [single_count, count] = self.portfolio.lock().count_running_attempts();
-        let available_count = self.job.thread_count.saturating_sub(single_count + count - 1);
+        let (status, portfolio) = (self.get_status(), self.portfolio.lock());
+        let [single_count, count] = portfolio.count_running_attempts();
+        // An attempt that is due needs a free thread to start on.
+        let due_count = usize::from(portfolio.get_demand(status) > single_count + count);
+        let available_count =
+            self.job.thread_count.saturating_sub(single_count + due_count + count - 1);
         available_count.div_ceil(count).min(self.get_useful_thread_count())
     }
 
@@ -75,22 +93,26 @@ impl ConstructionSource {
         let age = self.created_at.elapsed();
         let timeout =
             MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
-        let objective = self.job.get_incumbent().map(|best| best.objective);
         let round_count = self.job.get_relaxation().map(|root| root.round_count);
         let round_count = round_count.filter(|&count| count > 0 || age >= timeout);
         let is_waiting = assignment.is_combiner[TaskKind::Relax]
             && self.job.thread_count <= MAX_WAITING_THREAD_COUNT;
+        // Without its index, each process would start with the same variant.
+        let is_unassigned = assignment.process_count == 1
+            && !assignment.is_combiner[TaskKind::Relax]
+            && age < ASSIGNMENT_TIMEOUT;
         JobStatus {
-            has_incumbent: objective.is_some(),
-            gap: objective
-                .map_or(0.0, |value| (value - self.job.get_bound()) / (value.abs() + 1e-9)),
+            has_incumbent: self.job.get_incumbent().is_some(),
+            gap: compute_gap(&self.job),
             are_cuts_expected: age < CUT_TIMEOUT_FACTOR * timeout,
             round_count,
             lane_count: self.job.thread_count.div_ceil(self.get_useful_thread_count()),
-            is_early: is_waiting && age < timeout && round_count.is_none(),
+            is_early: is_unassigned || (is_waiting && age < timeout && round_count.is_none()),
             first_dive: [Method::QuickDive, Method::FeasibilityDive][assignment.process_index % 2],
-            violation_count: self.nearest_point.get_violation_count(),
+            violation_count: self.nearest_points[usize::from(self.is_strict())]
+                .get_violation_count(),
             has_tree: assignment.has_tree,
+            has_start: self.job.has_start(),
             is_diver: assignment.is_combiner[TaskKind::Construct]
                 || assignment.process_index < DIVER_COUNT,
             age,
@@ -105,18 +127,33 @@ impl TaskSource for ConstructionSource {
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
-        let (Self { problem, job, structure, .. }, status) = (self, self.get_status());
+        let (job, status) = (&self.job, self.get_status());
         let Some(mut plan) = self.portfolio.lock().start_attempt(status) else {
             return;
         };
         let Plan { method, effort, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
+        if let Some(soft) = &self.soft_rows {
+            let root = job.get_relaxation().filter(|root| root.round_count > 0);
+            let is_used = root.is_some_and(|root| soft.is_slack_used(&root.values));
+            self.needs_slacks.store(is_used || plan.failed_dive_count % 2 == 1, Relaxed);
+        }
+        let strict = self.soft_rows.as_ref().filter(|_| self.is_strict());
+        let problem = strict.map_or(&self.problem, |soft| &soft.strict_problem);
+        let index = usize::from(strict.is_some());
+        let structure = self.structures[index].get_or_init(|| ChainStructure::new(problem));
         let ends_at_incumbent = !method.follows_objective();
         let mut attempt = Attempt {
             effort,
             ends_at_incumbent,
+            is_urgent: !matches!(method, Method::CarefulDive | Method::Start),
             get_thread_limit: &|| self.get_thread_limit(method),
-            nearest_point: Some(&self.nearest_point),
+            nearest_point: Some(&self.nearest_points[index]),
+            capped_problem: self
+                .soft_rows
+                .as_ref()
+                .filter(|_| strict.is_none())
+                .map(|soft| &soft.capped_problem),
             ..Attempt::new(context, job, problem, structure)
         };
         let objective = run_method(&mut attempt, &mut plan);
@@ -151,14 +188,21 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
             let dive = create_dive(attempt, plan, variant, LONG_WARM_UP_FACTOR);
             return plan.state.insert(dive).find_solution(attempt);
         }
+        Method::Start => {
+            let start = attempt.job.take_start()?;
+            let objective = attempt.repair_start(&start.values, &mut plan.state);
+            if objective.is_none() && attempt.should_stop() && !attempt.job.has_start() {
+                attempt.job.offer_start(start);
+            } else {
+                plan.state = None;
+                (start.on_end)(objective.is_some());
+            }
+            return objective;
+        }
         Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
         Method::Continuation => {
-            let state = attempt.nearest_point?.take_repair()?;
-            attempt.effort *= (1 + state.stall_count) as f64;
-            return match attempt.continue_repair(state) {
-                RepairEnd::Submitted(objective) => objective,
-                RepairEnd::Stalled { .. } => None,
-            };
+            attempt.ends_at_incumbent = attempt.job.get_incumbent().is_none();
+            return attempt.continue_nearest_repair();
         }
         Method::Origin => vec![0.0; problem.column_count()],
         Method::Propagation => return attempt.fix_and_propagate(variant),

@@ -1,43 +1,41 @@
 //! Turns a stale plan, such as last week's, into a solution of a large problem.
 
-use shunter_model::Problem;
-use shunter_task::{Job, TaskContext};
-
 use crate::{
     attempt::Attempt,
-    chain::ChainStructure,
     dive::{DiveStart, RepairedDive},
     dive_variants::START_DIVE,
 };
 
-/// Repairs `values`, submits the result and offers it to the population of `job`. The values are
-/// finite, with 0 for an undecided column. Returns whether that gave a solution.
-pub fn repair_start(
-    context: &mut dyn TaskContext,
-    job: &Job,
-    problem: &Problem,
-    values: &[f64],
-) -> bool {
-    let structure = &ChainStructure::new(problem);
-    let mut attempt = Attempt::new(context, job, problem, structure);
-    let values = &structure.round_point(problem, values);
-    if attempt.repair_point(values).is_some() {
-        return true;
+impl Attempt<'_> {
+    /// Returns the objective of the repaired `values`. `dive` keeps the state across a stop request.
+    pub fn repair_start(&mut self, values: &[f64], dive: &mut Option<RepairedDive>) -> Option<f64> {
+        let (problem, values) = (self.problem, &self.structure.round_point(self.problem, values));
+        let relaxation = self.capped_problem.unwrap_or(problem);
+        let start = DiveStart { relaxation, values, duals: &vec![0.0; problem.row_count()] };
+        let dive =
+            dive.get_or_insert_with(|| RepairedDive::new(self, relaxation, start, START_DIVE));
+        // Chains alone lose several percent, because they change nothing around the violated rows.
+        dive.find_solution(self)
+            .or_else(|| (!self.should_stop()).then(|| self.repair_point(values))?)
     }
-    let start = DiveStart { relaxation: problem, values, duals: &vec![0.0; problem.row_count()] };
-    RepairedDive::new(&mut attempt, problem, start, START_DIVE)
-        .find_solution(&mut attempt)
-        .is_some()
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use shunter_model::Problem;
+    use shunter_task::{Job, StartPlan, TaskSource};
+
+    use crate::ConstructionSource;
     use crate::testing::{TestContext, build_circulation_problem};
 
     fn repair_values(problem: &Problem, values: &[f64]) -> Vec<f64> {
-        let job = Job::new(1, true, |_| {});
-        assert!(repair_start(&mut TestContext::new(problem, &job, 1), &job, problem, values));
+        let (job, (sender, outcomes)) =
+            (std::sync::Arc::new(Job::new(1, true, |_| {})), std::sync::mpsc::channel());
+        let on_end = Box::new(move |is_repaired| sender.send(is_repaired).unwrap());
+        job.offer_start(StartPlan { values: values.to_vec(), on_end });
+        ConstructionSource::new(problem, job.clone())
+            .run_task(&mut TestContext::new(problem, &job, 1));
+        assert_eq!(outcomes.try_recv(), Ok(true));
         job.take_candidates().pop().unwrap().values.to_vec()
     }
 

@@ -28,6 +28,7 @@ fn round_from(
         duals,
         schedule,
         margin_share: 0.0,
+        is_urgent: false,
         cold_epoch_count: 0,
         seed: 1,
     };

@@ -27,6 +27,11 @@ const IMPLICATION_LIMIT: usize = 64;
 /// With longer rows, the budget would last for a negligible share of the columns.
 const MEAN_ROW_LENGTH_LIMIT: u64 = 2000;
 
+/// From this size on, rare successes can keep the probes going for many seconds, while all other threads
+/// wait. So they end at `TOTAL_WORK_LIMIT` (`journal/construction.md`).
+const LARGE_NONZERO_COUNT: u64 = 1_000_000;
+const TOTAL_WORK_LIMIT: u64 = 40_000_000;
+
 /// Longer rows are rarely redundant in a probe.
 const STRENGTHENED_ROW_LENGTH_LIMIT: u32 = 50;
 /// Relative to the coefficient, a smaller slack is not worth a change.
@@ -38,6 +43,8 @@ pub struct ProbingState {
     /// Implications between binary columns that a single row states are omitted.
     pub implications: Vec<Implication>,
     probe_counts: Vec<u8>,
+    /// The work of all probes of a large problem so far.
+    work: u64,
 }
 
 /// `column = offset + scale * binary`
@@ -64,6 +71,9 @@ impl WorkingProblem<'_> {
         budget: u64,
         hard_limit: u64,
     ) -> Outcome {
+        if state.work >= TOTAL_WORK_LIMIT {
+            return Ok(());
+        }
         state.probe_counts.resize(self.columns.len(), 0);
         let mut candidates = self.list_active_columns();
         candidates
@@ -86,12 +96,13 @@ impl WorkingProblem<'_> {
         let mut findings = Findings::default();
         let mut work_limit = self.work + budget;
         for column in candidates {
-            if self.should_stop(work_limit.min(hard_limit)) {
+            if self.should_stop(work_limit.min(hard_limit)) || state.work >= TOTAL_WORK_LIMIT {
                 break;
             } else if !propagator.is_fixed(column) {
                 state.probe_counts[column] += 1;
                 let is_successful =
                     self.probe_column(column, &mut propagator, state, &mut findings)?;
+                state.work += propagator.work * u64::from(nonzero_count >= LARGE_NONZERO_COUNT);
                 self.work += std::mem::take(&mut propagator.work);
                 if is_successful {
                     work_limit = (work_limit + budget / 8).min(self.work + budget);

@@ -191,6 +191,9 @@ impl SearchPool {
     /// Verifies, completes or repairs a start solution in the background. `values` has one entry
     /// per original column, `None` for undecided. [`SearchEvent::StartSolutionProcessed`] follows.
     pub fn repair_start_solution(&self, values: Vec<Option<f64>>) {
+        let Some(values) = start_solution::offer_to_construction(&self.shared, values) else {
+            return;
+        };
         let job = move |context: &mut ThreadContext| {
             start_solution::process_start_solution(context, values);
         };

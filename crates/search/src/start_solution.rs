@@ -7,6 +7,7 @@ use std::sync::{
 
 use rand::Rng;
 use shunter_engine::Submission;
+use shunter_task::StartPlan;
 use shunter_task::SubMip;
 
 use crate::{
@@ -30,7 +31,7 @@ const MIN_SPARING_THREAD_COUNT: usize = 3;
 /// [`SearchEvent::StartSolutionProcessed`] follows, now or after later attempts.
 pub(crate) fn process_start_solution(context: &mut ThreadContext, values: Vec<Option<f64>>) {
     let shared = context.shared;
-    if let Some(outcome) = decide_outcome(context, &values) {
+    if let Some(outcome) = decide_outcome(shared, &values) {
         return shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
     }
     let repair = StartRepair { values, attempt_count: 0.into(), is_finished: Arc::default() };
@@ -41,9 +42,8 @@ pub(crate) fn process_start_solution(context: &mut ThreadContext, values: Vec<Op
     shared.update_state(|state| state.heuristics.register_heuristic(Arc::new(repair)));
 }
 
-/// Returns `None` if the start needs a [`StartRepair`].
-fn decide_outcome(context: &mut ThreadContext, values: &[Option<f64>]) -> Option<StartOutcome> {
-    let shared = context.shared;
+/// Returns `None` if the start needs a repair.
+fn decide_outcome(shared: &Arc<Shared>, values: &[Option<f64>]) -> Option<StartOutcome> {
     if values.len() != shared.original.column_count() {
         return Some(StartOutcome::Ignored);
     }
@@ -65,18 +65,39 @@ fn decide_outcome(context: &mut ThreadContext, values: &[Option<f64>]) -> Option
             });
         }
     }
+    None
+}
+
+/// Gives the start of a large problem to the construction, because a job of the tree could wait for the
+/// simplex root. Returns `values` if they need [`process_start_solution`] instead.
+pub(crate) fn offer_to_construction(
+    shared: &Arc<Shared>,
+    values: Vec<Option<f64>>,
+) -> Option<Vec<Option<f64>>> {
     let problem = shared.prepared.get_problem();
-    let is_for_dive = match shared.thread_count {
+    let is_large = match shared.thread_count {
         1 => sources::is_unraced(problem),
         _ => sources::is_large(problem),
     };
-    let job = shared.job.as_ref().filter(|_| is_for_dive)?;
+    let Some(job) =
+        shared.job.as_ref().filter(|_| is_large && shared.lock_state().sources.is_some())
+    else {
+        return Some(values);
+    };
+    if let Some(outcome) = decide_outcome(shared, &values) {
+        shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
+        return None;
+    }
     let get_value = |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
     let values = shared.prepared.reduce_solution(&Vec::from_iter(values.iter().map(get_value)));
-    Some(match shunter_construct::repair_start(context, job, problem, &values) {
-        true => StartOutcome::Repaired,
-        false => StartOutcome::Ignored,
-    })
+    let weak_shared = Arc::downgrade(shared);
+    let on_end = Box::new(move |is_repaired| {
+        let outcome = if is_repaired { StartOutcome::Repaired } else { StartOutcome::Ignored };
+        let event = SearchEvent::StartSolutionProcessed { outcome };
+        weak_shared.upgrade().inspect(|shared| shared.emit_event(event));
+    });
+    job.offer_start(StartPlan { values, on_end });
+    None
 }
 
 /// Solves sub-MIPs around the start. They are on the original problem, because presolve may have

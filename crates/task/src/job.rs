@@ -32,6 +32,14 @@ pub struct RootRelaxation {
     pub objective_limit: f64,
 }
 
+/// A start that is partial or infeasible, such as last week's plan.
+pub struct StartPlan {
+    /// In the presolved columns. They are finite, with 0 for an undecided column.
+    pub values: Vec<f64>,
+    /// Receives whether the repair gave a solution.
+    pub on_end: Box<dyn Fn(bool) + Send + Sync>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
     pub sender_index: usize,
@@ -70,6 +78,7 @@ struct JobState {
     committed_threshold: f64,
     relaxation: Option<Arc<RootRelaxation>>,
     gap_columns: Arc<[u32]>,
+    start: Option<StartPlan>,
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
@@ -150,6 +159,19 @@ impl Job {
         self.state.lock().gap_columns = columns;
     }
 
+    pub fn offer_start(&self, start: StartPlan) {
+        let replaced = self.state.lock().start.replace(start);
+        replaced.inspect(|start| (start.on_end)(false));
+    }
+
+    pub fn has_start(&self) -> bool {
+        self.state.lock().start.is_some()
+    }
+
+    pub fn take_start(&self) -> Option<StartPlan> {
+        self.state.lock().start.take()
+    }
+
     /// Offers a feasible point, better than the incumbent or not, to the population of this process.
     pub fn offer_candidate(&self, candidate: Solution) {
         let candidates = &mut self.state.lock().candidates;
@@ -226,6 +248,7 @@ impl Job {
             committed_threshold: f64::MAX,
             relaxation: None,
             gap_columns: Arc::default(),
+            start: None,
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
             states: ByKind::default(),

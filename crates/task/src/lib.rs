@@ -17,6 +17,6 @@ pub mod testing;
 pub use context::{
     CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
 };
-pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
+pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution, StartPlan};
 pub use shunter_engine::Submission;
 pub use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};

@@ -3,6 +3,12 @@
 use shunter_model::Problem;
 
 use super::point::WeightedPoint;
+use crate::soft_rows::compute_cost_limit;
+
+/// In typical costs. Of a higher loss, only the logarithm counts, and the cost weight does not lower it.
+/// So a repair uses a prohibitive slack, but only after the weight of its row has risen.
+const MAX_LINEAR_LOSS: f32 = 30.0;
+const LEVEL_PER_LOGARITHM: f32 = 2.0;
 
 /// The objective and an approximate dual solution, over the mean cost of the columns in use.
 pub struct Prices {
@@ -12,10 +18,11 @@ pub struct Prices {
 }
 
 impl Prices {
-    /// `relaxation` may have cuts as its last rows, and `duals` has an entry for each of its rows.
-    pub fn new(relaxation: &Problem, duals: &[f64], values: &[f64]) -> Self {
-        let (mut total_cost, mut total_usage) = (1e-30, 1e-30);
-        for (cost, value) in relaxation.objective.iter().zip(values).filter(|pair| *pair.0 != 0.0) {
+    /// `relaxation` may add cuts to `problem`, and `duals` has an entry for each of its rows.
+    pub fn new(problem: &Problem, relaxation: &Problem, duals: &[f64], values: &[f64]) -> Self {
+        let (mut total_cost, mut total_usage, limit) = (1e-30, 1e-30, compute_cost_limit(problem));
+        let costs = problem.objective.iter().zip(values);
+        for (cost, value) in costs.filter(|pair| *pair.0 != 0.0 && *pair.0 <= limit) {
             let usage = value.abs().min(1.0) + 1e-3;
             (total_cost, total_usage) = (total_cost + usage * cost.abs(), total_usage + usage);
         }
@@ -48,9 +55,16 @@ impl MoveCosts<'_> {
         point: &WeightedPoint,
         column: usize,
         change: f64,
+        cost_weight: f32,
     ) -> f32 {
         match self {
-            Self::Losses(prices) => (prices.reduced_costs[column] * change as f32).max(0.0),
+            Self::Losses(prices) => match prices.reduced_costs[column] * change as f32 {
+                loss if loss <= MAX_LINEAR_LOSS => cost_weight * loss.max(0.0),
+                loss => {
+                    cost_weight * MAX_LINEAR_LOSS
+                        + LEVEL_PER_LOGARITHM * (loss / MAX_LINEAR_LOSS).ln()
+                }
+            },
             Self::Lagrangian(prices) => {
                 let price_violation = |(index, value): (usize, f64)| {
                     let row = &point.rows[index];
@@ -58,7 +72,7 @@ impl MoveCosts<'_> {
                     prices.duals[index] * (after - row.get_shortfall(0.0)) as f32
                 };
                 let price: f32 = problem.get_column(column).iter().map(price_violation).sum();
-                prices.costs[column] * change as f32 + price
+                cost_weight * (prices.costs[column] * change as f32 + price)
             }
         }
     }

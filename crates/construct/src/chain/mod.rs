@@ -7,7 +7,6 @@ mod point;
 mod potentials;
 mod repair;
 mod search;
-mod settings;
 mod structure;
 mod team;
 #[cfg(test)]
@@ -16,6 +15,6 @@ mod tests;
 pub use costs::Prices;
 pub use descent::{improve_point, list_first_moves};
 pub use point::WeightedPoint;
-pub use repair::{ChainRepair, RepairState};
+pub use repair::{ChainRepair, RepairState, RepairStyle};
 pub use structure::ChainStructure;
 pub use team::SearchTeam;

@@ -24,6 +24,8 @@ pub struct Network {
     node_rows: Vec<u32>,
     arc_starts: Vec<u32>,
     arcs: Vec<Arc>,
+    /// The share of the constrained arcs that are binary.
+    pub binary_share: f64,
 }
 
 impl Network {
@@ -34,7 +36,7 @@ impl Network {
         is_long: impl Fn(usize) -> bool,
     ) -> Self {
         let (mut nodes, mut node_rows) = (vec![u32::MAX; problem.row_count()], Vec::new());
-        let mut arcs = Vec::new();
+        let (mut arcs, mut constrained_count, mut binary_count) = (Vec::new(), 1.0, 0.0);
         for column in 0..problem.column_count() {
             let entries = problem.get_column(column).iter();
             let mut ends = entries.clone().filter(|entry| is_node(entry.0));
@@ -42,7 +44,12 @@ impl Network {
                 continue;
             };
             let is_free = entries.filter(|entry| !is_long(entry.0)).count() == 2;
-            let length = if is_free { 1 } else { CONSTRAINED_LENGTH as u32 as u16 };
+            let length = if is_free { 1 } else { CONSTRAINED_LENGTH };
+            if !is_free {
+                constrained_count += 1.0;
+                binary_count +=
+                    f64::from(problem.column_upper[column] - problem.column_lower[column] <= 1.0);
+            }
             // The states that an increase of the column violates.
             let [first, second] = [first, second].map(|(row, value)| {
                 if nodes[row] == u32::MAX {
@@ -61,7 +68,12 @@ impl Network {
         let mut arc_starts = vec![0; 2 * node_rows.len() + 1];
         arcs.iter().for_each(|entry| arc_starts[entry.0 as usize + 1] += 1);
         (1..arc_starts.len()).for_each(|state| arc_starts[state] += arc_starts[state - 1]);
-        Self { node_rows, arc_starts, arcs: arcs.into_iter().map(|entry| entry.1).collect() }
+        Self {
+            node_rows,
+            arc_starts,
+            binary_share: binary_count / constrained_count,
+            arcs: arcs.into_iter().map(|entry| entry.1).collect(),
+        }
     }
 
     pub fn get_arc_count(&self) -> usize {

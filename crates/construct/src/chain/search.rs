@@ -294,8 +294,13 @@ impl<'a> ChainSearch<'a> {
 
     fn add_node(&mut self, parent: u32, column: usize, value: f64, options: &ChainOptions) {
         let (previous, change) = (self.nodes[parent as usize], value - self.point.values[column]);
-        let cost = options.cost_weight
-            * options.costs.compute_cost(self.problem, &self.point, column, change);
+        let cost = options.costs.compute_cost(
+            self.problem,
+            &self.point,
+            column,
+            change,
+            options.cost_weight,
+        );
         let increase = self.point.evaluate_move(self.problem, column, change);
         let node = Node {
             parent,

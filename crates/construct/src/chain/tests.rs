@@ -6,8 +6,9 @@ use crate::testing::{build_circulation_problem, solve_relaxation};
 /// Returns the point after at most `round_limit` rounds from the origin.
 fn repair_origin(problem: &Problem, round_limit: usize, thread_count: usize) -> Vec<f64> {
     let (structure, values) = (ChainStructure::new(problem), vec![0.0; problem.column_count()]);
-    let prices = Prices::new(problem, &vec![0.0; problem.row_count()], &values);
-    let state = RepairState::new(problem, &structure, values, prices.into());
+    let prices = Prices::new(problem, problem, &vec![0.0; problem.row_count()], &values);
+    let state =
+        RepairState::new(problem, &structure, values, prices.into(), RepairStyle::ECONOMICAL);
     let mut repair = ChainRepair::new(problem, &structure, state, 1);
     (0..round_limit).for_each(|round| repair.run_round(1 + round % thread_count));
     repair.get_values().to_vec()
@@ -36,7 +37,7 @@ fn a_changing_number_of_threads_repairs_and_improves_a_circulation() {
     let first_objective = problem.verify_solution(&mut values).unwrap();
 
     let (structure, root) = (ChainStructure::new(&problem), solve_relaxation(&problem));
-    let prices = Prices::new(&problem, &root.duals, &values);
+    let prices = Prices::new(&problem, &problem, &root.duals, &values);
     let point = WeightedPoint::new(&problem, &structure, values);
     let team = &mut SearchTeam::new(&problem, &structure, point, 1);
     let first_moves = list_first_moves(team, &root.values);

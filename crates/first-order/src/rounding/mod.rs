@@ -69,6 +69,8 @@ pub struct RoundingRequest<'a> {
     pub schedule: RoundingSchedule,
     /// The share of each budget, such as a fleet, that the rounding leaves to a later repair.
     pub margin_share: f64,
+    /// Whether to reach a nearly feasible point sooner, at some cost in the objective.
+    pub is_urgent: bool,
     /// Epochs before the warm-up, for `values` and `duals` that are far from solving the relaxation.
     pub cold_epoch_count: usize,
     pub seed: u64,

@@ -24,7 +24,8 @@ const NONZEROS_PER_THREAD: usize = 50_000;
 const WARM_UP_EPOCH_LENGTH: usize = 80;
 /// The epochs of a phase. The first one also lasts while the level rises.
 const MIN_EPOCH_COUNT: usize = 8;
-const MAX_EPOCH_COUNT: usize = 25;
+/// The second value of each pair is for [`RoundingRequest::is_urgent`].
+const MAX_EPOCH_COUNTS: [usize; 2] = [25, 12];
 const MAX_LEVEL: f32 = 1.5;
 const STIFFNESS_GROWTH: f64 = 2.0;
 const MAX_STIFFNESS: f64 = 256.0;
@@ -34,7 +35,7 @@ const WEIGHT_DAMPING: f64 = 0.2;
 /// pulls only the duals move, and an unlimited correction would freeze the columns.
 const WEIGHT_RANGE: (f64, f64) = (0.3, 10.0);
 /// The duals have to outgrow the pulls along a whole path, so their steps rise with the level.
-const MIN_WEIGHT_PER_PULL: f64 = 5.0;
+const MIN_WEIGHTS_PER_PULL: [f64; 2] = [5.0, 12.0];
 /// A region can be infeasible, so its duals may move only by this many typical costs.
 const DUAL_RADIUS: f64 = 30.0;
 /// A fixed column joins the next region if its reduced cost asks for that by this many typical costs.
@@ -62,6 +63,7 @@ pub struct PhaseState {
     switches: Switches,
     budgets: Vec<Budget>,
     margin_share: f64,
+    is_urgent: bool,
     /// By column, its position in the engine of the current phase, or `NO_VECTOR`.
     positions: Vec<u32>,
     cost_scale: f64,
@@ -101,6 +103,7 @@ impl PhaseState {
             switches: Switches::default(),
             budgets: Vec::new(),
             margin_share: request.margin_share,
+            is_urgent: request.is_urgent,
             restriction: Restriction::keep_all(relaxation),
             engine: None,
             phase_start_epoch: 0,
@@ -193,7 +196,9 @@ impl PhaseState {
             self.schedule;
         let rising_count = (MAX_LEVEL / first_level).log(level_growth) as usize;
         let first_epoch = self.phase_start_epoch;
-        let last_epoch = rising_count.max(first_epoch).saturating_add(MAX_EPOCH_COUNT);
+        let last_epoch = rising_count
+            .max(first_epoch)
+            .saturating_add(MAX_EPOCH_COUNTS[usize::from(self.is_urgent)]);
         let reference_weight = *self.reference_weight.get_or_insert(engine.primal_weight);
         while self.epoch < last_epoch.min(epoch_limit) {
             self.executor.set_thread_count(request_threads()?);
@@ -205,9 +210,11 @@ impl PhaseState {
             let ratio = engine.primal_weight / reference_weight;
             engine.primal_weight =
                 reference_weight * ratio.clamp(WEIGHT_RANGE.0, WEIGHT_RANGE.1 * self.stiffness);
-            engine.primal_weight = engine
-                .primal_weight
-                .max(MIN_WEIGHT_PER_PULL * f64::from(self.get_level()) * self.cost_scale);
+            engine.primal_weight = engine.primal_weight.max(
+                MIN_WEIGHTS_PER_PULL[usize::from(self.is_urgent)]
+                    * f64::from(self.get_level())
+                    * self.cost_scale,
+            );
             self.epoch += 1;
         }
         self.phase_start_epoch = self.epoch;
