@@ -16,6 +16,8 @@ use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 const MAX_SAMPLE_COUNTS: (f64, f64) = (3000.0, 11.0);
 /// The probability that a neighbourhood admits columns of any reduced cost.
 const UNPRICED_PROBABILITY: f64 = 0.35;
+/// The range of the limit on the duals of the rows that a column would cover twice, relative to its cost.
+const MAX_SURPLUS_SHARES: std::ops::Range<f64> = 0.2..0.7;
 const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
 
@@ -134,10 +136,7 @@ fn grow_region(
             break;
         }
     }
-    structure.add_auxiliary_columns(
-        point,
-        growth.free_columns.ones().map(|column| column as u32).collect(),
-    )
+    structure.add_auxiliary_columns(point, growth.list_useful_columns())
 }
 
 impl<R: Rng> Growth<'_, R> {
@@ -187,6 +186,27 @@ impl<R: Rng> Growth<'_, R> {
             }
         }
         self.cross_column(best.1, 0.0);
+    }
+
+    /// Returns the free columns, without the unused ones that mostly cover choice rows of fixed columns.
+    fn list_useful_columns(&mut self) -> Vec<u32> {
+        let max_share = self.random.random_range(MAX_SURPLUS_SHARES);
+        let (point, problem) = (self.point, &self.point.problem);
+        let mut released_rows = FixedBitSet::with_capacity(problem.row_count());
+        let used_columns = self.free_columns.ones().filter(|&column| self.is_used(column));
+        let rows = used_columns.flat_map(|column| problem.get_column(column).indices);
+        released_rows.extend(rows.map(|&row| row as usize));
+
+        let is_useful = |&column: &usize| {
+            let is_fixed_choice = |&(row, _): &(usize, f64)| {
+                !released_rows.contains(row) && self.structure.is_in_classes(row, ClassSet::CHOICES)
+            };
+            let entries = problem.get_column(column).iter().filter(is_fixed_choice);
+            let surplus_value: f64 =
+                entries.map(|(row, value)| (self.guide.duals[row] * value).max(0.0)).sum();
+            !point.is_feasible() || surplus_value <= max_share * problem.objective[column].abs()
+        };
+        self.free_columns.ones().filter(is_useful).map(|column| column as u32).collect()
     }
 
     /// Of a long `row`, a random part is enough to start from.

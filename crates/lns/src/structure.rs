@@ -26,6 +26,7 @@ const MIN_PENALTY_RATIO: f64 = 100.0;
 pub struct ClassSet(pub u8);
 
 impl ClassSet {
+    pub(crate) const CHOICES: Self = Self(CHOICE_ROWS);
     pub(crate) const LINKS: Self = Self(LINK_ROWS);
     pub const ALL: Self = Self((1 << CLASS_COUNT) - 1);
 }

@@ -21,7 +21,7 @@ const SCHEDULE: RoundingSchedule = RoundingSchedule {
 };
 const TIME_LIMIT_PER_NONZERO: Duration = Duration::from_micros(120);
 /// See [`find_dive_point`].
-const BIASES: [f64; 3] = [0.015, 0.05, 0.15];
+const BIASES: [f64; 4] = [0.003, 0.015, 0.05, 0.15];
 
 /// Rounds the relaxation with a bias toward the start, and fuses the result into the start.
 pub(crate) fn dive_near_start(

@@ -24,7 +24,7 @@ const FIRST_CHOICE_SIZE: usize = 40_000;
 /// The largest size is about this multiple of the whole problem.
 const MAX_SIZE_RATIO: usize = 16;
 /// A series of sub-MIPs gains nothing from sizes beyond this.
-const MAX_TRIAL_SIZE: usize = 9000;
+const MAX_TRIAL_SIZE: usize = 18_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Method {
