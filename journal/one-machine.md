@@ -10,7 +10,7 @@ This time I started from an audit and a profile of 113 public models, and kept a
 | Component | Finding |
 |---|---|
 | Presolve, 76 models | Relative to HiGHS: 1.05 times the rows, 1.00 the columns and 1.03 the nonzeros. Nonzero cancellation and all multi-row coefficient tightening were missing. |
-| Root cuts, 13 models | As strong as those of HiGHS and SCIP, or stronger, on 11. But on 47 models they multiplied the nonzeros by 2.25. 60% of the loop is the LP, so running its own separators in parallel would gain little. |
+| Root cuts, 47 models | At least as strong as those of both HiGHS and SCIP (12 s each) on 30. But they multiplied the nonzeros by 2.25. 60% of the loop is the LP, so running its own separators in parallel would gain little. |
 | Thread time, first 20 s of 85 models | Nodes 23%, strong branching 11%, local roots 3%. Improvement tasks 16%, the tree's sub-MIPs 9%, construction 6%, dives 4%, cut loops 9%, first-order root 8%. |
 | Generated models of 0.8 to 8 million nonzeros | No superlinear step, but gaps of 50 to 99% after 25 s: before the simplex root, the tree had no heuristic with an objective. |
 
@@ -53,6 +53,9 @@ sum of those that I kept overstates the gain.
 | Sub-MIP budgets times 5; times 1/3 | +3%; +8% | +14%; -2% | No |
 | Charge heuristics their wall time | +11% | -6% | No |
 | Conflict search under assumed objective limits, to raise the bound | +6% | -1% | No |
+| Dives that continue as a sub-MIP after a conflict | +2% | +10% | No |
+| The cut race also charges for binding rows | 0% | +14% | No |
+| The tree's further weight falls while the improvement gains (24 models) | +21% (error 20) | -13% | Yes |
 | Tabu search on all models (two) | +1%, -1% | +10%, +13% | Large ones only |
 
 My main wrong guess was that the dense cuts should be stopped or removed afterwards. Not selecting them is what pays, because
@@ -83,6 +86,6 @@ doubled the presolve of air05. Fifty times the symmetry work changed four, so I 
 
 Single runs of 60 s on 8 threads.
 
-- Tabu search: better on 11 of 14 models, among them generated ones for clique partitioning (-1,342 to -1,848) and job shops (131,290 to 67,131).
+- Tabu search: better on 10 of 14 models, among them generated ones for clique partitioning (-1,342 to -1,848) and job shops (131,290 to 67,131).
 - Rounding the first-order solution: neos-873061 reached 119.6 in 15 s on 3 threads, against 129.9 in 60 s on 8 (optimum 113.7).
   It first ran only on threads that the policy left to the tree, which was almost never, so it now goes ahead of the other tasks.

@@ -138,7 +138,9 @@ impl GainTracker {
         let mut weights = self.weigh_gains();
         if self.is_tree_leading() {
             let tree_gain = self.gains[TaskKind::Tree] + REFERENCE_GAP_FRACTION;
-            let share = tree_gain / (tree_gain + self.gains[TaskKind::Improve]);
+            // A slow tree does not close a large gap.
+            let position = self.objective.map_or(0.0, |objective| self.get_gap_position(objective));
+            let share = (1.0 - position) * tree_gain / (tree_gain + self.gains[TaskKind::Improve]);
             weights[TaskKind::Tree] +=
                 share as f32 * (LEADING_TREE_WEIGHT + 0.5 * weights[TaskKind::Construct]);
             for kind in [TaskKind::Relax, TaskKind::Separate] {
@@ -185,11 +187,15 @@ impl GainTracker {
 
     /// See [`TRIVIAL_INCUMBENT_GAPS`]. A job with a tree has dives of its own.
     fn get_regained_share(&self, objective: f64) -> f32 {
+        (0.5 * self.get_gap_position(objective) / (1.0 + self.node_count)) as f32
+    }
+
+    /// Maps the gap of `objective` from [`TRIVIAL_INCUMBENT_GAPS`] to `0..=1`.
+    fn get_gap_position(&self, objective: f64) -> f64 {
         let (low_gap, high_gap) = TRIVIAL_INCUMBENT_GAPS;
         let gap =
             self.bound.map_or(high_gap, |bound| (objective - bound) / objective.abs().max(1.0));
-        let position = ((gap - low_gap) / (high_gap - low_gap)).clamp(0.0, 1.0);
-        (0.5 * position / (1.0 + self.node_count)) as f32
+        ((gap - low_gap) / (high_gap - low_gap)).clamp(0.0, 1.0)
     }
 
     fn is_relaxation_bound_best(&self) -> bool {

@@ -141,6 +141,13 @@ impl Job {
         self.state.lock().committed_threshold
     }
 
+    /// Returns the relative gap between the incumbent and the bound, or infinity without one of them.
+    pub fn get_relative_gap(&self) -> f64 {
+        self.get_incumbent().map_or(f64::INFINITY, |Solution { objective, .. }| {
+            (objective - self.get_bound()) / objective.abs().max(1e-9)
+        })
+    }
+
     pub fn get_relaxation(&self) -> Option<Arc<RootRelaxation>> {
         self.state.lock().relaxation.clone()
     }

@@ -105,7 +105,7 @@ pub(super) fn schedule_kernel(
 }
 
 /// Frees `free_fraction` of the unfixed integer columns of the solved `relaxation`.
-pub(crate) fn search_kernel(
+fn search_kernel(
     context: &mut ThreadContext,
     mut relaxation: Relaxation,
     columns: Arc<Restriction>,

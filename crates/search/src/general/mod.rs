@@ -24,7 +24,7 @@ pub(crate) use self::{
     basis_cache::BasisCache,
     dispatch::Dispatcher,
     hint::NodeHint,
-    kernel::{KernelSchedule, search_kernel},
+    kernel::KernelSchedule,
     root_probing::{Shard, probe_root},
 };
 use self::{

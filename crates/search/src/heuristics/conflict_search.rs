@@ -23,6 +23,7 @@ use crate::{
     pool::{Heuristic, ThreadContext},
     relaxation::Relaxation,
     root::RootModel,
+    sources::is_unraced,
 };
 
 const LIMITS: ConflictLimits =
@@ -44,6 +45,7 @@ const MAX_SCHEDULE_WEIGHT: f64 = 50.0;
 /// A search that keeps this fraction of the full share also keeps one thread.
 const INITIAL_SUITABILITY: f64 = 0.5;
 const MIN_SUITABILITY_WITHOUT_SOLUTION: f64 = 0.2;
+const MIN_SUITABILITY_WITHOUT_TREE: f64 = 0.02;
 /// More searches would mostly repeat each other's conflicts.
 const MAX_RUNNING_COUNT: usize = 2;
 
@@ -72,8 +74,12 @@ impl Heuristic for ConflictSearch {
         "conflict search"
     }
 
-    fn is_applicable(&self, _has_solution: bool) -> bool {
-        self.running_count.load(Relaxed) < MAX_RUNNING_COUNT
+    fn is_applicable(&self, has_solution: bool) -> bool {
+        // Without a tree it would be the only heuristic, and get all threads of that kind.
+        let is_retired = has_solution
+            && self.suitability.load() < MIN_SUITABILITY_WITHOUT_TREE
+            && is_unraced(&self.root.relaxation.problem);
+        !is_retired && self.running_count.load(Relaxed) < MAX_RUNNING_COUNT
     }
 
     fn get_weight(&self, has_solution: bool) -> f64 {

@@ -10,7 +10,6 @@ use shunter_tree::Side;
 use super::locks::Locks;
 use crate::{
     domain::Infeasible,
-    general::search_kernel,
     learning::{ConflictLimits, Learner},
     pool::{Heuristic, ThreadContext},
     relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
@@ -19,9 +18,6 @@ use crate::{
 
 /// A dive gives up after this many roundings that had to be reversed.
 const MAX_BACKTRACK_COUNT: usize = 30;
-/// Some dives continue as a sub-MIP after this many reversed roundings or estimated microseconds.
-const KERNEL_BACKTRACK_COUNT: usize = 0;
-const KERNEL_WORK: f64 = 5e5;
 /// With more fractional columns than this, one LP solve follows several roundings.
 const FRACTIONAL_COUNT_PER_ROUNDING: usize = 50;
 
@@ -103,8 +99,6 @@ impl Diving {
         let (mut fractionals, mut state) = (Vec::new(), State::default());
         let mut status = relaxation.estimate_lp(context, iteration_limit);
         let mut backtrack_count = 0;
-        let ends_with_kernel =
-            context.shared.settings.searches_neighbourhoods && context.random.random_bool(0.6);
         // The count of steps is bounded because an unbounded integer column can be rounded forever.
         for _ in 0..100 + 2 * relaxation.problem.column_count() {
             if status != LpStatus::Optimal
@@ -122,11 +116,6 @@ impl Diving {
                 return;
             }
             self.try_simple_rounding(context, relaxation, &fractionals);
-            if ends_with_kernel
-                && (backtrack_count > KERNEL_BACKTRACK_COUNT || relaxation.get_work() > KERNEL_WORK)
-            {
-                return self.finish_with_kernel(context, relaxation, fractionals.len());
-            }
             let roundings = self.choose_roundings(context, &fractionals, incumbent, noise);
             let (first, first_side) = roundings[0];
             let trail_length = relaxation.domain.get_trail_length();
@@ -153,21 +142,6 @@ impl Diving {
                 relaxation.lp.restore_state(&state);
             }
         }
-    }
-
-    fn finish_with_kernel(
-        &self,
-        context: &mut ThreadContext,
-        relaxation: &Relaxation,
-        fractional_count: usize,
-    ) {
-        let Relaxation { problem, domain, .. } = relaxation;
-        let is_free = |&column: &usize| problem.is_integer[column] && !domain.is_fixed(column);
-        let free_count = (0..problem.column_count()).filter(is_free).count();
-        let kernel_size = (20 + fractional_count) * context.random.random_range(2..8);
-        let fraction = (kernel_size as f64 / free_count as f64).min(1.0);
-        let work_limit = relaxation.get_work() + 1000.0 * relaxation.get_iteration_work();
-        search_kernel(context, relaxation.clone(), self.root.columns.clone(), fraction, work_limit);
     }
 
     /// Submits the point that results if every fractional column has a side without locks.

@@ -65,12 +65,9 @@ impl Heuristic for FirstOrderRounding {
     }
 
     fn is_applicable(&self, _has_solution: bool) -> bool {
-        let is_gap_large = self.job.get_incumbent().is_none_or(|incumbent| {
-            incumbent.objective - self.job.get_bound() > MIN_GAP * incumbent.objective.abs()
-        });
         let is_due =
             self.backoff.try_lock().is_some_and(|backoff| backoff.due_at <= Instant::now());
-        is_gap_large
+        self.job.get_relative_gap() > MIN_GAP
             && is_due
             && self.job.get_relaxation().is_some()
             && self.job.get_assignment().is_combiner[TaskKind::Tree]

@@ -30,6 +30,9 @@ const MIN_ROUND_COUNT: usize = 12;
 const MAX_NODE_CYCLES: f64 = 5e8;
 const NODE_CYCLES_PER_SECOND: f64 = 3e6;
 const SAMPLE_NODE_COUNT: usize = 8;
+/// Where the first-order cuts leave this relative gap, the network and Gomory cuts of the simplex root
+/// are tried however slow its nodes are.
+const WEAK_ROOT_GAP: f64 = 0.5;
 /// A node costs at least about this many cycles, times the fractional columns, times the nonzeros.
 const NODE_CYCLE_FACTOR: f64 = 0.1;
 /// The LP without cuts is given up after these times without and with an incumbent, if
@@ -102,7 +105,9 @@ fn finish_basis(
     root.basis = Some(lp.get_basis());
     // Without an incumbent, even slow dives are worth their time.
     let is_optional = is_optimal && !job.get_assignment().has_tree && job.get_incumbent().is_some();
-    if is_optional && !are_nodes_affordable(context, relaxation) {
+    let needs_simplex_cuts =
+        get_first_order_root(job).is_some() && job.get_relative_gap() > WEAK_ROOT_GAP;
+    if is_optional && !needs_simplex_cuts && !are_nodes_affordable(context, relaxation) {
         return Err(RootEnd::Deferred(Deferral::SlowNodes));
     }
     Ok((root, is_optimal))

@@ -27,6 +27,8 @@ const HEURISTIC_SHARE_FACTOR: f64 = 2.0;
 const FIRST_STAGE_ROUND_COUNT: usize = 3;
 /// The tree starts again only for this logarithm of the speedup. For less, it goes on with the new LP.
 const RESTART_LOG_SPEEDUP: f64 = 0.7;
+/// Below this, later rounds are unlikely to repay the size of the LP.
+const MIN_LOG_SPEEDUP: f64 = -0.7;
 /// With this fraction of the integer columns fixed, the loop and the tree go on in a smaller problem.
 const EARLY_RESTART_FIXED_FRACTION: f64 = 0.4;
 
@@ -77,7 +79,9 @@ impl<'a> CutRace<'a> {
         self.round_count += 1;
         self.is_restart_due = self.tree_leaf.is_some()
             && self.root.get_fixed_fraction(domain) > EARLY_RESTART_FIXED_FRACTION;
-        if self.is_restart_due || self.is_tree_ahead(lp) {
+        let are_cuts_too_dense =
+            self.tree_leaf.is_some() && self.estimate_log_speedup(lp) < MIN_LOG_SPEEDUP;
+        if self.is_restart_due || are_cuts_too_dense || self.is_tree_ahead(lp) {
             return false;
         }
         if self.shared.thread_count >= MIN_THREAD_COUNT
