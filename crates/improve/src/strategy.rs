@@ -197,7 +197,9 @@ impl StrategyTable {
         let family_shares = self.compute_family_shares(total);
         let get_probability = |(strategy, rate, weight): &(Strategy, f64, f64)| {
             let family_index = strategy.method.get_family_index();
-            let exploration = family_shares[family_index] * weight / exploration_sums[family_index];
+            let exploration =
+                strategy.method.get_exploration_factor() * family_shares[family_index] * weight
+                    / exploration_sums[family_index];
             let is_untried = matches!(strategy.method, Method::Dive | Method::Restart)
                 && self.get_usage(strategy.index).attempt_count == 0;
             let affordable_count =

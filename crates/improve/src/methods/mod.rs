@@ -58,6 +58,15 @@ impl Method {
         }
     }
 
+    /// Returns the factor on the time for exploration. The gains of restarts are too rare to be estimated.
+    pub fn get_exploration_factor(self) -> f64 {
+        match self {
+            Self::Restart => 4.0,
+            Self::Alternation => 0.3,
+            _ => 1.0,
+        }
+    }
+
     pub fn is_nested(self) -> bool {
         matches!(self, Self::Restart | Self::Alternation)
     }
