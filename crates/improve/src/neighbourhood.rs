@@ -57,6 +57,10 @@ impl NeighbourhoodSearch<'_> {
         let table = lineage.get_strategies();
         let strategy = table.choose_strategy(table.get_age(), is_allowed, context.get_random());
         let Some(strategy) = strategy else { return };
+        self.run_attempt(context, lineage, strategy);
+    }
+
+    fn run_attempt(&self, context: &mut dyn TaskContext, lineage: &Lineage, strategy: Strategy) {
         let (started_at, start) = (Instant::now(), lineage.get_point());
         let timeout = (MAX_DURATION_RATIO * strategy.expected_seconds).max(MIN_TIMEOUT_SECONDS);
         let (problem, deadline) =

@@ -5,7 +5,8 @@
 //! at which it breaks no row or bound, so the moves of many threads and workers combine.
 //!
 //! Invariants:
-//! - A [`WorkingPoint`] satisfies the column bounds and integrality. It may violate rows.
+//! - A [`WorkingPoint`] satisfies the column bounds and integrality. It may violate rows. Only that of
+//!   a [`TrialPoint`] may also violate bounds, or get worse.
 //! - No move increases the violation of a row, so a feasible point stays feasible.
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 

@@ -74,7 +74,8 @@ pub(crate) fn find_dive_point(
     context.reserve_threads(1);
     // If the deadline came before their exact solve, the continuous columns have single precision.
     let is_exact = |solution: &Solution| {
-        Instant::now() < deadline || problem.compute_largest_violation(&solution.values) < 1e-10
+        (Instant::now() < deadline && !context.should_stop())
+            || problem.compute_largest_violation(&solution.values) < 1e-10
     };
     job.take_candidates().pop().filter(is_exact).map(|solution| solution.values.to_vec())
 }

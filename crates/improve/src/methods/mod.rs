@@ -1,4 +1,4 @@
-//! The methods that search a neighbourhood. Each returns a feasible point of the subproblem.
+//! The methods that search a neighbourhood. Each returns a feasible point of its subproblem, or a move.
 
 mod annealing;
 mod choice;

@@ -11,7 +11,10 @@ use shunter_lns::WorkingPoint;
 use shunter_task::{Recipient, TaskKind};
 
 use super::{Challenger, ChallengerTerms, Update, project_objective};
-use crate::message::{PackedPoint, PopulationMessage};
+use crate::{
+    exchange::is_better,
+    message::{PackedPoint, PopulationMessage},
+};
 
 /// The share of the time for a candidate that is better than all before it,
 const BEST_CANDIDATE_SHARE: f64 = 0.75;
@@ -159,7 +162,7 @@ impl GroupHead {
         let (objective, main_objective) = (point.get_objective(), current.get_objective());
         let [seconds, main_seconds] = [&challenger.lineage, update.main]
             .map(|lineage| lineage.get_strategies().get_total_seconds());
-        if objective < main_objective {
+        if is_better(objective, main_objective) {
             return self.offer_challenger(update, &point);
         } else if seconds < challenger.get_effort_seconds() {
             return;
