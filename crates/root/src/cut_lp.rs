@@ -13,6 +13,16 @@ const IDLE_WEIGHT_SHARE: f64 = 0.02;
 const MAX_SHORT_LENGTH: usize = 12;
 const MAX_RELATIVE_SLACK: f64 = 0.05;
 
+/// Returns less than the first quartile of the positive `weights`, because a few cuts against penalty
+/// costs can dominate the mean.
+fn compute_idle_weight(mut weights: Vec<f64>) -> f64 {
+    let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+    weights.retain(|&weight| weight > 0.0);
+    let Some(last_index) = weights.len().checked_sub(1) else { return 0.0 };
+    let quartile = weights.select_nth_unstable_by(last_index / 4, f64::total_cmp).1;
+    quartile.next_down().min(IDLE_WEIGHT_SHARE * mean)
+}
+
 pub struct CutLp {
     pub model: Problem,
     /// The solver's rows after the model's.
@@ -42,7 +52,7 @@ impl CutLp {
         self.solver.get_row_duals()[self.model.row_count() + index].abs()
     }
 
-    /// Returns the most that cut `index` changes a reduced cost, per entry.
+    /// Returns the most that cut `index` changes a reduced cost, over its cost in an iteration.
     fn compute_weight(&self, index: usize) -> f64 {
         let values = self.solver.get_problem().get_row(self.model.row_count() + index).values;
         let largest = values.iter().fold(0.0, |largest, value| value.abs().max(largest));
@@ -51,8 +61,8 @@ impl CutLp {
 
     /// A first-order method spreads small duals over the many tight cuts that the bound does not need.
     pub fn update_idle_weight(&mut self) {
-        let total: f64 = (0..self.cuts.len()).map(|index| self.compute_weight(index)).sum();
-        self.idle_weight = IDLE_WEIGHT_SHARE * total / self.cuts.len().max(1) as f64;
+        let weights = (0..self.cuts.len()).map(|index| self.compute_weight(index));
+        self.idle_weight = compute_idle_weight(weights.collect());
     }
 
     /// Returns whether cut `index` is active, or is cheap and likely to become active again.
@@ -89,5 +99,17 @@ impl CutLp {
         let problem = append_cuts(&self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::compute_idle_weight;
+
+    #[test]
+    fn one_huge_dual_does_not_make_the_other_cuts_inactive() {
+        assert!(compute_idle_weight(vec![0.0, 1.0, 1.0, 1.0, 1e9]) < 1.0);
+        assert!((1e-3..1.0).contains(&compute_idle_weight(vec![1e-3, 1.0, 1.0, 1.0, 1.0])));
+        assert_eq!(compute_idle_weight(Vec::new()), 0.0);
     }
 }
