@@ -46,6 +46,7 @@ pub use cut::{Cut, hash_cut};
 pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
 pub use separator::Separator;
+pub use window_rounds::WindowRounds;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum CutKind {

@@ -99,7 +99,7 @@ impl Separator<'_> {
                 break;
             }
         }
-        let mut window_rounds = WindowRounds::new(simplex.get_iteration_count());
+        let mut window_rounds = WindowRounds::with_cheap_methods(simplex.get_iteration_count());
         for _ in 0..options.window_round_limit {
             if status != LpStatus::Optimal || !on_round(simplex) {
                 break;

@@ -1,27 +1,40 @@
-//! Continues a stalled simplex loop with the separators that need no basis.
+//! Rounds of cuts on a simplex LP, with Gomory cuts and ever larger windows of rows.
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::Problem;
 use shunter_relax::Simplex;
 
-use crate::{ApproximateSolution, Cut, SeparationMethod, Separator, approximate::SELECTION};
+use crate::{
+    ApproximateSolution, Cut, CutKind, CutKinds, SeparationMethod, Separator,
+    approximate::SELECTION,
+};
 
 /// Each slow round adds one method to the first ones. The rounds end when none is left.
-const METHODS: [SeparationMethod; 6] = [
+const METHODS: [SeparationMethod; 10] = [
     SeparationMethod::Rows,
     SeparationMethod::ZeroHalf,
     SeparationMethod::Elimination,
     SeparationMethod::Splits { row_count: 24 },
+    SeparationMethod::ProbingHulls { column_count: 0 },
     SeparationMethod::Splits { row_count: 64 },
     SeparationMethod::LocalHulls { is_choice_only: true, row_count: 20 },
+    SeparationMethod::Splits { row_count: 160 },
+    SeparationMethod::LocalHulls { is_choice_only: false, row_count: 14 },
+    SeparationMethod::Splits { row_count: 400 },
 ];
-const FIRST_METHOD_COUNT: usize = 4;
+const FIRST_METHOD_COUNT: usize = 3;
+/// The methods that pay for the cuts of a single search.
+const CHEAP_METHOD_COUNT: usize = 5;
 /// A round is slow if it gains less than this share of what all these rounds have gained.
 const SLOW_GAIN_SHARE: f64 = 0.02;
+/// Cuts of many rounds are derived from each other, and would make the LP dense.
+const MAX_CUT_LENGTH: usize = 200;
 const SLACK_TOLERANCE: f64 = 0.01;
 
-pub(crate) struct WindowRounds {
+/// The state of such rounds.
+pub struct WindowRounds {
+    methods: &'static [SeparationMethod],
     method_count: usize,
     /// The LP objective before each round.
     objectives: Vec<f64>,
@@ -29,9 +42,14 @@ pub(crate) struct WindowRounds {
 }
 
 impl WindowRounds {
-    pub fn new(seed: u64) -> Self {
+    /// Returns rounds for cuts that serve many searches.
+    pub fn with_all_methods(seed: u64) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { method_count: FIRST_METHOD_COUNT, objectives: Vec::new(), random }
+        Self { methods: &METHODS, method_count: FIRST_METHOD_COUNT, objectives: Vec::new(), random }
+    }
+
+    pub(crate) fn with_cheap_methods(seed: u64) -> Self {
+        Self { methods: &METHODS[..CHEAP_METHOD_COUNT], ..Self::with_all_methods(seed) }
     }
 
     /// Returns the cuts of the next round, or none once the rounds have stalled.
@@ -47,7 +65,9 @@ impl WindowRounds {
             self.method_count += usize::from(objective - previous <= required_gain);
         }
         self.objectives.push(objective);
-        let Some(methods) = METHODS.get(..self.method_count) else { return Vec::new() };
+        let Some(methods) = self.methods.get(..self.method_count) else { return Vec::new() };
+        let mut cuts =
+            separator.separate_cuts(simplex, CutKinds::from_iter([CutKind::Gomory]), should_stop);
         let (duals, lp) = (simplex.get_row_duals().to_vec(), simplex.get_problem());
         let compute_reduced_cost = |column: usize| {
             let prices = lp.get_column(column).iter().map(|(row, value)| value * duals[row]);
@@ -61,7 +81,8 @@ impl WindowRounds {
         };
         let separate_cuts =
             |&method| separator.separate_solution(&solution, method, &mut self.random, should_stop);
-        let cuts = methods.iter().flat_map(separate_cuts).collect();
+        cuts.extend(methods.iter().flat_map(separate_cuts));
+        cuts.retain(|cut| cut.get_vector().len() <= MAX_CUT_LENGTH);
         separator.select_cuts(cuts, &separator.create_point(lp, simplex), SELECTION)
     }
 }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use shunter_tree::get_optimality_tolerance;
 
-use crate::{bundle::Bundle, evaluation::Evaluation, pool::Point, structure::Structure};
+use crate::{
+    bundle::Bundle, evaluation::Evaluation, pool::Point, pricing::Pricing, structure::Structure,
+};
 
 const SAMPLE_SIZE: usize = 8;
 /// An evaluation is tractable if this fraction of its blocks is.
@@ -25,6 +27,8 @@ pub(crate) struct Bounding {
     /// The thread time of the cluster since the start of the evaluation, and that of its first tasks.
     pub elapsed_thread_seconds: f64,
     pub first_pass_seconds: f64,
+    /// The thread time of the cluster since the latest cuts.
+    pub seconds_since_cuts: f64,
     /// The bound of the first complete pass since the latest duals of the root.
     pub initial_bound: Option<f64>,
     /// The highest cost of a pass so far.
@@ -61,6 +65,7 @@ impl Bounding {
             time_factor: 1.0,
             elapsed_thread_seconds: 0.0,
             first_pass_seconds: 0.0,
+            seconds_since_cuts: 0.0,
             initial_bound: None,
             pass_seconds: 0.0,
             is_repetition: false,
@@ -70,11 +75,6 @@ impl Bounding {
 
     pub fn is_sampling(&self) -> bool {
         !self.sample.is_empty()
-    }
-
-    /// Returns whether each block has had a complete search for some multipliers.
-    pub fn has_searched_blocks(&self, estimates: &Estimates) -> bool {
-        self.evaluation.generation > 1 || (!self.is_sampling() && estimates.result_fraction >= 0.9)
     }
 
     fn iter_blocks(&self) -> impl Iterator<Item = usize> + Clone {
@@ -168,7 +168,7 @@ impl Bounding {
     }
 
     /// Returns whether the centre should replace the multipliers of the evaluation.
-    pub fn is_evaluation_due(&self, estimates: &Estimates, gap: f64, is_converged: bool) -> bool {
+    pub fn is_evaluation_due(&self, estimates: &Estimates, gap: f64, pricing: &Pricing) -> bool {
         let Estimates { result_fraction, multiplier_gain, open_gap, .. } = *estimates;
         let block_count = self.evaluation.proofs.len() as f64;
 
@@ -179,7 +179,8 @@ impl Bounding {
         let is_closed = self.evaluation.proofs.iter().all(|proof| proof.is_closed);
         (is_closed && open_gap > tolerance && !self.is_repetition)
             || (multiplier_gain > tolerance.max(OPEN_GAP_FRACTION * open_gap)
-                && (is_converged || self.is_pass_worthwhile(multiplier_gain, gap)))
+                && (pricing.is_converged
+                    || (pricing.is_step_tested() && self.is_pass_worthwhile(multiplier_gain, gap))))
     }
 
     /// The required `gain` falls with the age of the evaluation.

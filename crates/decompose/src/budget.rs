@@ -1,5 +1,5 @@
-//! How many tasks the decomposition may have. The policy gives it a high weight, because a pass gains
-//! nothing before its end, so it limits its own demand where it does not pay.
+//! How many tasks the decomposition may have. A pass gains nothing before its end, so the policy
+//! cannot rate it, and it limits its own demand where it does not pay.
 
 use std::time::Duration;
 

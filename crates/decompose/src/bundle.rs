@@ -72,12 +72,14 @@ impl Bundle {
         relaxation: Option<&RootRelaxation>,
         incumbent: Option<Solution>,
         previous: Option<(&Self, f64)>,
+        pass_count: usize,
     ) -> Self {
         let (mut cuts, mut duals) = match relaxation {
             Some(relaxation) => RootCuts::from_relaxation(
                 problem,
                 relaxation,
                 incumbent.map(|known| known.objective),
+                pass_count,
             ),
             None => (RootCuts::NONE, vec![0.0; problem.row_count()]),
         };

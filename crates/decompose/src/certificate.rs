@@ -81,7 +81,7 @@ pub fn read_certificate(
         }
     }
     let create_record = |(block, proof): (&Block, &BlockProof)| {
-        let (rows, cuts) = block.rows.split_at(block.rows.partition_point(|&row| row < row_count));
+        let (rows, cuts) = structure.split_rows(block);
         let multipliers = block.gather_multipliers(&evaluation.multipliers);
         BlockRecord {
             columns: block.columns.clone(),

@@ -92,7 +92,27 @@ fn find_stable_clustering(graph: &Graph) -> Option<Clustering> {
             break;
         }
     }
-    best.map(|(_, clustering)| merge_fragments(graph, merge_fragments(graph, clustering)))
+    best.map(|(_, clustering)| {
+        merge_split_networks(graph, merge_fragments(graph, merge_fragments(graph, clustering)))
+    })
+}
+
+/// Merges the clusters that an unbounded column in an equation connects, unless such links are the rule.
+fn merge_split_networks(graph: &Graph, clustering: Clustering) -> Clustering {
+    let (labels, cluster_count) = (&clustering.labels, clustering.sizes.len());
+    let mut sets = DisjointSets::new(cluster_count);
+    for row in (0..graph.row_count).filter(|&row| graph.is_ray_prone[row]) {
+        for (column, _) in graph.iter_edges(row).filter(|edge| graph.is_ray_prone[edge.0]) {
+            sets.merge_sets(labels[row] as usize, labels[column] as usize);
+        }
+    }
+    let parents = Vec::from_iter((0..cluster_count).map(|cluster| sets.find_root(cluster) as u32));
+    let merged = clustering.merge_clusters(graph, &parents);
+    if clustering.compute_entropy() - merged.compute_entropy() < CHANCE_ENTROPY_LOSS {
+        merged
+    } else {
+        clustering
+    }
 }
 
 /// Merges each cluster with its closest neighbour if they have unusually many links, in all or per vertex.

@@ -123,7 +123,7 @@ impl<Purpose> Dispatcher<Purpose> {
             let task_count = task_count.max(lease_counts.get(&process_index).copied().unwrap_or(0));
             let create_slot =
                 |index| Slot { process_index, load: index as f64 / thread_count.max(1) as f64 };
-            slots.extend((task_count..=thread_count.max(1) * 5 / 4).map(create_slot));
+            slots.extend((task_count..=thread_count.max(1) * 3 / 2).map(create_slot));
         }
         slots.sort_by(|left, right| left.load.total_cmp(&right.load));
         slots

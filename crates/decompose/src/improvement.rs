@@ -172,7 +172,7 @@ impl Improvement {
     ) -> Option<(GroupTarget, SearchRequest, f64)> {
         let (structure, base) = (&*bundle.structure, self.best.clone()?);
         let (method_index, method, size) = self.methods.choose_method(&mut self.random);
-        let SearchMethod { block_count, is_crossover, .. } = method;
+        let SearchMethod { block_count, kind, .. } = method;
         let blocks = self.select_blocks(bundle, proofs, &base, block_count);
         let is_priced = self.random.random_bool(0.5);
         let is_dropped =
@@ -180,11 +180,8 @@ impl Improvement {
         let get_multiplier = |&link: &usize| {
             if is_dropped(link) { bundle.centre[link] } else { 0.0 }
         };
-        let mut request = SearchRequest {
-            free_fraction: size.free_fraction,
-            is_crossover,
-            ..SearchRequest::default()
-        };
+        let mut request =
+            SearchRequest { free_fraction: size.free_fraction, kind, ..SearchRequest::default() };
         let mut activities = BTreeMap::<usize, f64>::new();
         for &index in &blocks {
             let (block, point) = (&structure.blocks[index], &base.points[index]);

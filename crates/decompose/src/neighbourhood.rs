@@ -6,6 +6,8 @@ use bytes::Bytes;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use shunter_improve::restart_problem;
+use shunter_lns::Guide;
 use shunter_model::{Problem, ProblemBuilder, decode_solution, encode_solution};
 use shunter_relax::{Basis, Limits, LpStatus, Simplex};
 use shunter_task::{CancelCondition, SubMip, TaskContext};
@@ -28,6 +30,17 @@ pub(crate) struct BlockInput {
     pub points: Vec<Bytes>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SearchKind {
+    /// A sub-MIP around the start and the LP solution.
+    #[default]
+    Relaxation,
+    /// A sub-MIP on the columns on which the points disagree.
+    Crossover,
+    /// A dive from the LP solution, and a neighbourhood search from its result.
+    Restart,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SearchRequest {
     pub blocks: Vec<BlockInput>,
@@ -38,8 +51,7 @@ pub(crate) struct SearchRequest {
     pub basis: Option<Basis>,
     /// Of the integer columns on which the start agrees with the LP solution.
     pub free_fraction: f64,
-    /// Whether the search solves no LP, and frees the columns on which the points disagree.
-    pub is_crossover: bool,
+    pub kind: SearchKind,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,10 +115,13 @@ impl<'a> TaskLimits<'a> {
         }
     }
 
+    pub fn should_stop(self, context: &dyn TaskContext, deadline: Instant) -> bool {
+        context.should_stop() || (self.should_cancel)(context) || Instant::now() > deadline
+    }
+
     pub fn solve_lp(self, context: &dyn TaskContext, lp: &mut Simplex) -> LpStatus {
         let deadline = Instant::now() + LP_TIME_FACTOR * self.time_limit;
-        let should_stop =
-            || context.should_stop() || (self.should_cancel)(context) || Instant::now() > deadline;
+        let should_stop = || self.should_stop(context, deadline);
         lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() })
     }
 }
@@ -118,23 +133,40 @@ impl SearchRequest {
         context: &mut dyn TaskContext,
         limits: TaskLimits,
     ) -> SearchResult {
-        let mut problem = self.build_problem(structure);
+        let mut problem = self.build_problem(structure, true);
         let (start, is_disputed) = self.decode_points(structure).unzip();
         let (points, mut basis) = (start.as_deref().zip(is_disputed.as_deref()), None);
-        let (lower, upper) =
-            if let Some((start, is_disputed)) = points.filter(|_| self.is_crossover) {
-                fix_undisputed_columns(&problem, start, is_disputed)
-            } else {
-                let mut lp = Simplex::new(&problem);
-                self.basis.iter().for_each(|basis| lp.set_basis(basis));
-                if limits.solve_lp(context, &mut lp) == LpStatus::Unbounded {
-                    bound_columns(&mut problem, start.as_deref().unwrap_or(lp.get_column_values()));
-                    lp = Simplex::new(&problem);
-                    limits.solve_lp(context, &mut lp);
-                }
-                basis = Some(lp.get_basis().clone());
-                self.fix_columns(context, &mut lp, points)
-            };
+        let (lower, upper) = if let Some((start, is_disputed)) =
+            points.filter(|_| self.kind == SearchKind::Crossover)
+        {
+            fix_undisputed_columns(&problem, start, is_disputed)
+        } else {
+            let mut lp = Simplex::new(&problem);
+            self.basis.iter().for_each(|basis| lp.set_basis(basis));
+            if limits.solve_lp(context, &mut lp) == LpStatus::Unbounded {
+                bound_columns(&mut problem, start.as_deref().unwrap_or(lp.get_column_values()));
+                lp = Simplex::new(&problem);
+                limits.solve_lp(context, &mut lp);
+            }
+            if self.kind == SearchKind::Restart {
+                let guide = Guide::new(&problem, lp.get_column_values().into(), lp.get_row_duals());
+                let model = self.build_problem(structure, false);
+                let request = SubMip { start: start.as_deref(), ..limits.create_sub_mip(&model) };
+                let points = restart_problem(context, &request, &guide);
+                let solutions = points
+                    .iter()
+                    .flatten()
+                    .rev()
+                    .map(|values| self.split_values(structure, values));
+                return SearchResult {
+                    solutions: solutions.collect(),
+                    basis: None,
+                    is_exhausted: true,
+                };
+            }
+            basis = Some(lp.get_basis().clone());
+            self.fix_columns(context, &mut lp, points)
+        };
         let threshold = start.map_or(f64::MAX, |start| {
             let objective = problem.compute_objective(&start);
             objective - 10.0 * get_optimality_tolerance(objective)
@@ -152,8 +184,8 @@ impl SearchRequest {
         }
     }
 
-    /// The columns are those of the blocks and then the master columns.
-    fn build_problem(&self, structure: &Structure) -> Problem {
+    /// The columns are those of the blocks and then the master columns. The cuts are the last rows.
+    fn build_problem(&self, structure: &Structure, has_cuts: bool) -> Problem {
         let mut builder = ProblemBuilder::default();
         let mut link_entries: FxHashMap<usize, Vec<(usize, f64)>> =
             self.constraints.iter().map(|constraint| (constraint.0, Vec::new())).collect();
@@ -172,6 +204,7 @@ impl SearchRequest {
                         .and_modify(|entries| entries.push((index, value)));
                 }
             };
+        let mut cuts = Vec::new();
         for input in &self.blocks {
             let (block, offset) = (&structure.blocks[input.block], builder.objective.len());
             for (column, cost) in
@@ -181,9 +214,16 @@ impl SearchRequest {
             }
             let problem = &block.problem;
             for row in 0..problem.row_count() {
-                let entries =
-                    problem.get_row(row).iter().map(|(column, value)| (offset + column, value));
-                builder.add_row(problem.row_lower[row], problem.row_upper[row], entries);
+                let entries = problem
+                    .get_row(row)
+                    .iter()
+                    .map(move |(column, value)| (offset + column, value));
+                let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
+                if block.rows[row] < structure.problem.row_count() {
+                    builder.add_row(lower, upper, entries);
+                } else if has_cuts {
+                    cuts.push((lower, upper, entries));
+                }
             }
         }
         for &(column, cost, _) in &self.master_columns {
@@ -192,6 +232,8 @@ impl SearchRequest {
         for (link, lower, upper) in &self.constraints {
             builder.add_row(*lower, *upper, link_entries[link].iter().copied());
         }
+        cuts.into_iter()
+            .for_each(|(lower, upper, entries)| _ = builder.add_row(lower, upper, entries));
         builder.build()
     }
 

@@ -29,6 +29,7 @@ const MIN_GAIN_FRACTION: f64 = 0.005;
 /// The step size doubles up to this often between passes while a step closes less than this of the gap.
 const MAX_INCREASE_COUNT: usize = 2;
 const SHORT_STEP_FRACTION: f64 = 0.05;
+const MIN_ROUNDS_PER_STEP: usize = 5;
 const SECONDS_PER_SIZE: f64 = 20e-6;
 const REFERENCE_COUNT: usize = 5;
 
@@ -76,6 +77,8 @@ pub(crate) struct Pricing {
     round: Option<Round>,
     iterate: MasterIterate,
     sweep_count: usize,
+    /// The round count at the end of the latest pass.
+    first_round: usize,
     is_block_frozen: Vec<bool>,
     /// The increases of the step size since the latest pass.
     increase_count: usize,
@@ -86,11 +89,11 @@ pub(crate) struct Pricing {
 impl Pricing {
     pub fn new(structure: &Structure, state: PricingState) -> Self {
         Self {
+            first_round: state.round_count,
             state,
             is_converged: structure.links.is_empty(),
             converged_value: f64::NEG_INFINITY,
             round: None,
-
             iterate: MasterIterate::new(structure),
             sweep_count: 0,
             is_block_frozen: vec![false; structure.blocks.len()],
@@ -128,6 +131,11 @@ impl Pricing {
         }
     }
 
+    /// Returns whether enough rounds have had the chance to refute the gain of the centre.
+    pub fn is_step_tested(&self) -> bool {
+        self.state.round_count >= self.first_round + MIN_ROUNDS_PER_STEP
+    }
+
     /// Records the prediction for a pass at the centre.
     pub fn start_step(&mut self, bundle: &Bundle) {
         self.state.step_gain =
@@ -153,6 +161,7 @@ impl Pricing {
         }
         bundle.centre.clone_from(&bundle.anchor);
         state.round_count += 1;
+        self.first_round = state.round_count;
         (self.round, self.is_converged, self.increase_count) = (None, bundle.centre.is_empty(), 0);
     }
 

@@ -1,9 +1,12 @@
 //! The task that bounds one block, or some leaves of its tree, for one cost vector.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::{Problem, SparseVector, decode_solution, encode_solution};
-use shunter_relax::{CertifiedBound, Simplex};
+use shunter_relax::CertifiedBound;
 use shunter_task::{SubMip, SubMipEffort, SubMipTree, TaskContext};
 use shunter_tree::get_optimality_tolerance;
 
@@ -15,6 +18,9 @@ use crate::{
 
 /// The tolerances of all blocks sum to about this fraction of the job's.
 const TOLERANCE_FRACTION: f64 = 0.25;
+const LP_TOLERANCE: f64 = 1e-6;
+const LP_ITERATION_LIMIT: u64 = 20_000;
+const LP_TIME_DIVISOR: u32 = 8;
 const MAX_MEAN_COUNT_COEFFICIENT: f64 = 1.5;
 
 /// A sub-MIP minimizes `factor * costs + offset`, which tightens its absolute and relative tolerance.
@@ -96,6 +102,26 @@ pub(crate) fn describe_proof<'a>(sub_mip: SubMip<'a>, sums: &'a [SparseVector]) 
     SubMip { effort: SubMipEffort::Proof, sums, ..sub_mip }
 }
 
+/// Returns a certified bound and an estimate of the LP optimum. Unlike the simplex method, a first-order
+/// method takes a predictable time on a block with many cuts.
+fn bound_relaxation(
+    problem: &Problem,
+    context: &dyn TaskContext,
+    limits: TaskLimits,
+) -> (CertifiedBound, f64) {
+    let (mut solver, deadline) =
+        (FirstOrderSolver::new(problem), Instant::now() + limits.time_limit / LP_TIME_DIVISOR);
+    let should_stop = || limits.should_stop(context, deadline);
+    let options = RunOptions {
+        tolerance: LP_TOLERANCE,
+        should_stop: Some(&should_stop),
+        iteration_limit: LP_ITERATION_LIMIT,
+        thread_count: 1,
+    };
+    solver.run(&options, |_| {});
+    (solver.certify(), solver.get_progress().primal_objective)
+}
+
 impl ProofRequest {
     pub fn run_proof(
         &self,
@@ -109,21 +135,13 @@ impl ProofRequest {
             let mut values = decode_solution(bytes, problem.column_count()).ok()?;
             problem.verify_solution(&mut values).ok().map(|objective| (objective, values))
         });
-        let (mut lp_bound, mut estimate) =
-            (CertifiedBound::TRIVIAL, start.as_ref().map_or(0.0, |start| start.0));
-        if self.is_lp_only || (start.is_none() && self.region.is_none()) {
-            let mut lp = Simplex::new(&problem);
-            limits.solve_lp(context, &mut lp);
-            let certificate = lp.certify(f64::INFINITY);
-            if !certificate.uses_tolerance {
-                lp_bound = sum_bounds([certificate.bound, correction]);
-            }
-            estimate = lp.get_objective_value();
-        }
-        let lp_bound = lp_bound.get_value();
+        let lp = (self.is_lp_only || (start.is_none() && self.region.is_none()))
+            .then(|| bound_relaxation(&problem, context, limits));
+        let mut bound = sum_bounds([lp.map_or(CertifiedBound::TRIVIAL, |lp| lp.0), correction]);
         if self.is_lp_only {
-            return ProofResult { bound: lp_bound, region: None, points: Vec::new() };
+            return ProofResult { bound: bound.get_value(), region: None, points: Vec::new() };
         }
+        let estimate = start.as_ref().map(|start| start.0).or(lp.map(|lp| lp.1)).unwrap_or(0.0);
         let scaling = self.region.as_ref().map(|region| region.scaling).unwrap_or_else(|| {
             self.choose_scaling(estimate, structure.blocks.len() as f64, correction)
         });
@@ -134,9 +152,15 @@ impl ProofRequest {
             tree: self.region.as_ref().map(|region| &region.tree),
             ..describe_proof(limits.create_sub_mip(&problem), &sums)
         });
+        bound = bound.max(scaling.convert_bound(result.bound.get_value()));
+        // The simplex method may not have finished the root.
+        if !result.is_exhausted && result.tree.iter().all(|tree| tree.subtree.nodes().len() == 1) {
+            let lp_bound = bound_relaxation(&problem, context, limits).0;
+            bound = bound.max(scaling.convert_bound(lp_bound.get_value()));
+        }
         let solutions = result.solutions.iter();
         ProofResult {
-            bound: scaling.convert_bound(result.bound.get_value()).get_value().max(lp_bound),
+            bound: bound.get_value(),
             region: result.tree.map(|tree| Region { tree, scaling }),
             points: solutions.map(|solution| encode_solution(&solution.values).into()).collect(),
         }

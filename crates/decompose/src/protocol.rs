@@ -9,6 +9,7 @@ use crate::{
     master::MasterRequest,
     neighbourhood::{SearchRequest, SearchResult},
     proof::{ProofRequest, ProofResult},
+    separation::{BlockRelaxation, SeparationRequest},
     shares::Shares,
 };
 
@@ -37,6 +38,7 @@ pub(crate) struct Task {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
+    Cuts(SeparationRequest),
     Proof(ProofRequest),
     Search(SearchRequest),
     Master(MasterRequest),
@@ -44,6 +46,7 @@ pub(crate) enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
+    Cuts(Option<BlockRelaxation>),
     Proof(ProofResult),
     Search(SearchResult),
     /// The encoded values of the best solution, and whether it is optimal.

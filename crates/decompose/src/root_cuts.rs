@@ -1,4 +1,4 @@
-//! The active cuts of a root relaxation, as further rows of the decomposed problem.
+//! The active cuts of a root relaxation or a cut pass, as further rows of the decomposed problem.
 //!
 //! With them, the blocks' LP bounds at the root's duals sum to the root bound, and their trees add to it.
 
@@ -19,15 +19,25 @@ pub(crate) struct Row<'a> {
     pub entries: SparseVector<'a>,
 }
 
+/// `(lower, upper, columns, coefficients)`.
+pub(crate) type CutRow = (f64, f64, Vec<u32>, Vec<f64>);
+
+impl<'a> From<&'a CutRow> for Row<'a> {
+    fn from(&(lower, upper, ref indices, ref values): &'a CutRow) -> Self {
+        Self { lower, upper, entries: SparseVector { indices, values } }
+    }
+}
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RootCuts {
-    /// `(lower, upper, columns, coefficients)`.
-    rows: Vec<(f64, f64, Vec<u32>, Vec<f64>)>,
+    rows: Vec<CutRow>,
     /// The cuts hold for points up to this objective, so it caps each bound.
     pub objective_limit: f64,
     /// The bound of their relaxation, for decisions only.
     pub root_bound: f64,
     pub round_count: usize,
+    /// The [`crate::cut_pass`]es since those rounds.
+    pub pass_count: usize,
 }
 
 impl RootCuts {
@@ -36,6 +46,7 @@ impl RootCuts {
         objective_limit: f64::INFINITY,
         root_bound: f64::NEG_INFINITY,
         round_count: 0,
+        pass_count: 0,
     };
 
     /// Also returns the dual of each row of [`Self::iter_rows`]. It takes no cuts whose objective limit
@@ -44,6 +55,7 @@ impl RootCuts {
         problem: &Problem,
         relaxation: &RootRelaxation,
         incumbent_objective: Option<f64>,
+        pass_count: usize,
     ) -> (Self, Vec<f64>) {
         let (mut rows, mut duals) = (Vec::new(), relaxation.duals[..problem.row_count()].to_vec());
         let extended = &relaxation.problem;
@@ -51,7 +63,8 @@ impl RootCuts {
             objective + LIMIT_MARGIN * objective.abs().max(1.0)
         });
         for row in problem.row_count()..extended.row_count() {
-            if relaxation.duals[row].abs() > MIN_DUAL
+            // A cut pass gives tight cuts only.
+            if (pass_count > 0 || relaxation.duals[row].abs() > MIN_DUAL)
                 && objective_limit <= relaxation.objective_limit
             {
                 let SparseVector { indices, values } = extended.get_row(row);
@@ -70,6 +83,7 @@ impl RootCuts {
                 objective_limit,
                 root_bound: relaxation.bound,
                 round_count: relaxation.round_count,
+                pass_count,
             },
             duals,
         )
@@ -91,11 +105,7 @@ impl RootCuts {
             upper: problem.row_upper[row],
             entries: problem.get_row(row),
         };
-        let cuts = self.rows.iter().map(|&(lower, upper, ref indices, ref values)| Row {
-            lower,
-            upper,
-            entries: SparseVector { indices, values },
-        });
+        let cuts = self.rows.iter().map(Row::from);
         (0..problem.row_count()).map(get_row).chain(cuts)
     }
 }

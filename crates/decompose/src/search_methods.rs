@@ -2,7 +2,7 @@
 
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::neighbourhood::NeighbourhoodSize;
+use crate::neighbourhood::{NeighbourhoodSize, SearchKind};
 
 /// The share of the history that each result keeps.
 const DECAY: f64 = 0.99;
@@ -11,25 +11,27 @@ const EXPLORATION_SHARE: f64 = 0.04;
 /// The points of each block that guide a search around the LP solution, and the most for a crossover.
 const REFERENCE_COUNT: usize = 4;
 const MAX_PARENT_COUNT: f64 = 30.0;
-const METHODS: [SearchMethod; 5] = [
-    SearchMethod { block_count: 1, is_crossover: false, seconds_per_size: 25e-6 },
-    SearchMethod { block_count: 2, is_crossover: false, seconds_per_size: 25e-6 },
-    SearchMethod { block_count: 3, is_crossover: true, seconds_per_size: 10e-6 },
-    SearchMethod { block_count: 6, is_crossover: true, seconds_per_size: 10e-6 },
-    SearchMethod { block_count: 14, is_crossover: true, seconds_per_size: 10e-6 },
+const METHODS: [SearchMethod; 7] = [
+    SearchMethod { block_count: 1, kind: SearchKind::Relaxation, seconds_per_size: 25e-6 },
+    SearchMethod { block_count: 2, kind: SearchKind::Relaxation, seconds_per_size: 25e-6 },
+    SearchMethod { block_count: 3, kind: SearchKind::Crossover, seconds_per_size: 10e-6 },
+    SearchMethod { block_count: 6, kind: SearchKind::Crossover, seconds_per_size: 10e-6 },
+    SearchMethod { block_count: 14, kind: SearchKind::Crossover, seconds_per_size: 10e-6 },
+    SearchMethod { block_count: 1, kind: SearchKind::Restart, seconds_per_size: 150e-6 },
+    SearchMethod { block_count: 2, kind: SearchKind::Restart, seconds_per_size: 150e-6 },
 ];
 
 #[derive(Clone, Copy)]
 pub(crate) struct SearchMethod {
     pub block_count: usize,
-    pub is_crossover: bool,
+    pub kind: SearchKind,
     pub seconds_per_size: f64,
 }
 
 impl SearchMethod {
     /// Returns how many points of each block a search gets besides its start.
     pub fn get_reference_count(self, size: NeighbourhoodSize) -> usize {
-        if self.is_crossover {
+        if self.kind == SearchKind::Crossover {
             (size.free_fraction * MAX_PARENT_COUNT) as usize
         } else {
             REFERENCE_COUNT

@@ -3,15 +3,17 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
+use shunter_cuts::Separator;
 use shunter_model::Problem;
+use shunter_presolve::{CliqueTable, Presolved};
 use shunter_task::{Job, PublishedState, Recipient, TaskContext, TaskKind, TaskSource};
 
 use crate::{
@@ -38,6 +40,8 @@ pub struct DecomposeSource {
     job: Arc<Job>,
     problem: Problem,
     given_partition: Option<Partition>,
+    presolved: Option<Arc<Presolved>>,
+    separator: OnceLock<Separator<'static>>,
     /// Held briefly.
     queue: Mutex<Queue>,
     /// Held by the thread that reads the mailbox. No thread waits for it.
@@ -101,9 +105,29 @@ impl DecomposeSource {
             job,
             problem,
             given_partition: partition,
+            presolved: None,
+            separator: OnceLock::new(),
             queue: Mutex::default(),
             control: control.into(),
         }
+    }
+
+    /// Lets the cuts use what presolve has learned about the problem.
+    pub fn with_presolved(self, presolved: Arc<Presolved>) -> Self {
+        Self { presolved: Some(presolved), ..self }
+    }
+
+    fn get_separator(&self) -> &Separator<'static> {
+        self.separator.get_or_init(|| match self.presolved.as_deref() {
+            Some(Presolved { cliques, implications, is_implied_integer, .. }) => {
+                Separator::new(&self.problem, cliques, implications, is_implied_integer)
+                    .into_owned()
+            }
+            None => {
+                let cliques = CliqueTable::new(self.problem.column_count(), &[]);
+                Separator::new(&self.problem, &cliques, &[], &[]).into_owned()
+            }
+        })
     }
 
     fn is_combiner(&self) -> bool {
@@ -183,6 +207,7 @@ impl DecomposeSource {
                 relaxation.as_deref(),
                 self.job.get_incumbent(),
                 None,
+                0,
             );
             control.combiner = Some(Combiner::new(
                 self.job.clone(),
@@ -281,12 +306,33 @@ impl DecomposeSource {
         is_polled
     }
 
+    fn poll_mailbox(&self, context: &dyn TaskContext) {
+        if let Some(mut control) = self.control.try_lock()
+            && control.read_at.elapsed() >= MAILBOX_INTERVAL
+        {
+            self.serve_mailbox(&mut control, context);
+        }
+    }
+
     fn run_control(&self, context: &mut dyn TaskContext) {
         let Some(mut control) = self.control.try_lock() else { return };
         if self.is_combiner() {
             self.start_combiner(&mut control, context);
         }
         self.serve_mailbox(&mut control, context);
+        if let Some(results) = control.combiner.as_mut().and_then(Combiner::take_cut_pass_results) {
+            let should_stop = || {
+                self.poll_mailbox(context);
+                context.should_stop()
+            };
+            let relaxation = MutexGuard::unlocked(&mut control, || {
+                results.solve_relaxation(context, &should_stop)
+            });
+            if let Some(combiner) = &mut control.combiner {
+                combiner.finish_cut_pass(relaxation);
+            }
+            self.serve_mailbox(&mut control, context);
+        }
         let now = Instant::now();
         if now >= control.next_submission_at
             && let Some(values) = control.combiner.as_mut().and_then(Combiner::take_solution)
@@ -303,17 +349,19 @@ impl DecomposeSource {
             return;
         };
         let should_cancel = |context: &dyn TaskContext| {
-            if let Some(mut control) = self.control.try_lock()
-                && control.read_at.elapsed() >= MAILBOX_INTERVAL
-            {
-                self.serve_mailbox(&mut control, context);
-            }
+            self.poll_mailbox(context);
             is_cancelled.load(Relaxed)
         };
         let time_limit = Duration::from_secs_f64(task.time_limit_seconds);
         let (limits, started_at) =
             (TaskLimits { time_limit, should_cancel: &should_cancel }, Instant::now());
         let response = match task.request {
+            Request::Cuts(request) => Response::Cuts(request.run_cut_loop(
+                &structure,
+                self.get_separator(),
+                context,
+                limits,
+            )),
             Request::Proof(request) => {
                 Response::Proof(request.run_proof(&structure, context, limits))
             }

@@ -95,6 +95,11 @@ impl Block {
 }
 
 impl Structure {
+    /// Splits [`Block::rows`] into the rows of the problem and the cuts.
+    pub fn split_rows<'a>(&self, block: &'a Block) -> (&'a [usize], &'a [usize]) {
+        block.rows.split_at(block.rows.partition_point(|&row| row < self.problem.row_count()))
+    }
+
     /// Returns about equally many columns for each entry of `blocks`, and other ones for a repeated entry.
     pub fn sample_columns(&self, blocks: &[usize]) -> Arc<[u32]> {
         let blocks = blocks.iter().filter_map(|&block| self.blocks.get(block)).enumerate();

@@ -23,4 +23,5 @@ mod strategy;
 #[cfg(test)]
 mod testing;
 
+pub use restart::restart_problem;
 pub use source::ImproveSource;

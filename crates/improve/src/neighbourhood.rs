@@ -65,7 +65,8 @@ impl NeighbourhoodSearch<'_> {
         let timeout = (MAX_DURATION_RATIO * strategy.expected_seconds).max(MIN_TIMEOUT_SECONDS);
         let (problem, deadline) =
             (start.get_problem(), started_at + Duration::from_secs_f64(timeout));
-        let context = &mut RegionContext { parent: context, problem, deadline };
+        let context =
+            &mut RegionContext { parent: context, problem, deadline, should_cancel: None };
         let mut step = self.find_move(context, lineage, &start, strategy).unwrap_or_default();
         let found_gain = start.estimate_gain(&step);
         if strategy.size >= MIN_REBASED_SIZE && !step.0.is_empty() {
@@ -109,7 +110,12 @@ impl NeighbourhoodSearch<'_> {
         let (problem, deadline) =
             (&lineage.get_point().get_problem().clone(), Instant::now() + duration);
         // The last attempt may take as long again.
-        let context = &mut RegionContext { parent, problem, deadline: deadline + duration };
+        let context = &mut RegionContext {
+            parent,
+            problem,
+            deadline: deadline + duration,
+            should_cancel: None,
+        };
         while lineage.get_objective() >= target
             && Instant::now() < deadline
             && !context.should_stop()

@@ -5,18 +5,21 @@ use std::time::Instant;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
-use shunter_task::{SubMip, SubMipResult, Submission, TaskContext};
+use shunter_task::{CancelCondition, SubMip, SubMipResult, Submission, TaskContext};
 
 ///  No solution, bound or gain of `problem` reaches the job.
 pub(crate) struct RegionContext<'a> {
     pub parent: &'a mut dyn TaskContext,
     pub problem: &'a Problem,
     pub deadline: Instant,
+    pub should_cancel: Option<CancelCondition<'a>>,
 }
 
 impl TaskContext for RegionContext<'_> {
     fn should_stop(&self) -> bool {
-        self.parent.should_stop() || Instant::now() > self.deadline
+        self.parent.should_stop()
+            || Instant::now() > self.deadline
+            || self.should_cancel.is_some_and(|should_cancel| should_cancel(self.parent))
     }
 
     fn get_random(&mut self) -> &mut Xoshiro256PlusPlus {
@@ -34,7 +37,11 @@ impl TaskContext for RegionContext<'_> {
 
     fn solve_sub_mip(&mut self, sub_mip: &SubMip) -> SubMipResult {
         let deadline = Some(sub_mip.deadline.map_or(self.deadline, |time| time.min(self.deadline)));
-        self.parent.solve_sub_mip(&SubMip { deadline, ..*sub_mip })
+        self.parent.solve_sub_mip(&SubMip {
+            deadline,
+            should_cancel: sub_mip.should_cancel.or(self.should_cancel),
+            ..*sub_mip
+        })
     }
 
     fn reserve_threads(&self, thread_count: usize) -> usize {

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 use shunter_lns::{Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, WorkingPoint};
-use shunter_task::TaskContext;
+use shunter_task::{SubMip, TaskContext};
 
 use crate::{
     lineage::Lineage, methods::find_dive_point, neighbourhood::NeighbourhoodSearch,
-    population::project_objective, selection::Selector, strategy::StrategyTable,
+    population::project_objective, region_context::RegionContext, selection::Selector,
+    strategy::StrategyTable,
 };
 
 /// See [`find_dive_point`].
@@ -18,6 +19,23 @@ const BIASES: [f64; 2] = [0.0, 0.01];
 /// The first period of the nested search, as a share of the time of the dive. Each later one doubles.
 const FIRST_PERIOD_SHARE: f64 = 0.5;
 const MAX_PERIOD_COUNT: u32 = 3;
+
+/// As `restart_region`, for the problem of `request`, which needs a feasible start and a deadline.
+pub fn restart_problem(
+    context: &mut dyn TaskContext,
+    request: &SubMip,
+    guide: &Guide,
+) -> Option<[Vec<f64>; 2]> {
+    let SubMip { problem, start, deadline, should_cancel, .. } = *request;
+    let context =
+        &mut RegionContext { parent: context, problem, deadline: deadline?, should_cancel };
+    let point =
+        Some(WorkingPoint::new(problem, start?.into())).filter(WorkingPoint::is_feasible)?;
+    let subproblem = Subproblem::new(&point, (0..problem.column_count() as u32).collect(), 0.0);
+    let relaxation = GuidedRelaxation::new(&subproblem, &point, guide);
+    let strategies = StrategyTable::new(&RowStructure::new(problem));
+    restart_region(context, &subproblem, relaxation, 1.0, &strategies)
+}
 
 /// Returns the fusion of the new solution with the start, and the new solution itself.
 pub(crate) fn restart_region(

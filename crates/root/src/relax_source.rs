@@ -85,9 +85,8 @@ impl RelaxSource {
         let assignment = self.job.get_assignment();
         let job_bound = assignment.job_bound.max(self.job.get_bound());
         // The decomposition builds on these cuts, so its bound does not make them useless.
-        let is_overtaken = !self.job.has_minimum_share(TaskKind::Relax)
-            && assignment.has_tree
-            && root.schedule.is_overtaken(job_bound, assignment.has_tree);
+        let is_overtaken =
+            assignment.has_tree && root.schedule.is_overtaken(job_bound, assignment.has_tree);
         root.is_separation_due() && (root.has_stalled() || is_overtaken)
     }
 

@@ -66,6 +66,12 @@ impl Prepared {
         }
     }
 
+    /// Returns the continuous columns that some optimal solution has integral values in.
+    pub fn list_implied_integers(&self) -> Vec<usize> {
+        let flags = self.get_presolved().map_or(&[][..], |presolved| &presolved.is_implied_integer);
+        (0..flags.len()).filter(|&column| flags[column]).collect()
+    }
+
     pub fn get_lattice(&self) -> Option<ObjectiveLattice> {
         self.get_presolved()?.lattice
     }

@@ -41,11 +41,14 @@ fn create_source(
 
         TaskKind::Separate => Some(get_separation()),
 
-        TaskKind::Decompose => Some(Arc::new(shunter_decompose::DecomposeSource::new(
-            job.clone(),
-            presolved.problem.clone(),
-            &presolved.row_blocks,
-        ))),
+        TaskKind::Decompose => Some(Arc::new(
+            shunter_decompose::DecomposeSource::new(
+                job.clone(),
+                presolved.problem.clone(),
+                &presolved.row_blocks,
+            )
+            .with_presolved(presolved.clone()),
+        )),
 
         TaskKind::Construct => Some(Arc::new(shunter_construct::ConstructionSource::new(
             &presolved.problem,

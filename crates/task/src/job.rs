@@ -121,10 +121,6 @@ impl Job {
         self.state.lock().minimum_shares[kind] = share;
     }
 
-    pub fn has_minimum_share(&self, kind: TaskKind) -> bool {
-        self.state.lock().minimum_shares[kind] > 0.0
-    }
-
     /// Returns the best solution whose values this process has. Presolve may have removed it, if it
     /// stems from a start, so its values can violate rows of the presolved problem.
     pub fn get_incumbent(&self) -> Option<Solution> {

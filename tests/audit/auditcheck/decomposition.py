@@ -4,6 +4,7 @@ For any multipliers, the objective of a feasible point is the sum of its Lagrang
 blocks, its costs outside them, and the multiples of its row activities. Each term is bounded.
 """
 
+import copy
 import math
 from dataclasses import dataclass
 from fractions import Fraction
@@ -43,7 +44,10 @@ class Decomposition:
     """`cuts` and `box` are claimed to hold for the points up to `objective_limit`."""
 
     def __init__(self, record: JsonObject, model: Model) -> None:
-        self.model, self._reported_bound = model, parse_value(record["bound"])
+        self.model, self._reported_bound = copy.copy(model), parse_value(record["bound"])
+        self.model.is_integer = list(model.is_integer)
+        for column in record["implied_integers"]:
+            self.model.is_integer[column] = True
         self.objective_limit = parse_value(record["objective_limit"])
         self.cuts = [parse_cut(cut) for cut in record["cuts"]]
         self.box = Box(list(model.box.lower), list(model.box.upper))
@@ -79,9 +83,9 @@ class Decomposition:
         for block in self.blocks:
             for column in block.costs.keys() & costs.keys():
                 owners[column], block.costs[column] = block, costs.pop(column)
-        for copy in copies:
-            column, multiplier = copy["column"], Fraction(copy["multiplier"])
-            block = self.blocks[copy["block"]]
+        for entry in copies:
+            column, multiplier = entry["column"], Fraction(entry["multiplier"])
+            block = self.blocks[entry["block"]]
             require(column in block.costs, f"{block.name} has no copy of column {column}")
             owners[column].costs[column] -= multiplier
             block.costs[column] += multiplier

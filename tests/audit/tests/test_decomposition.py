@@ -62,6 +62,7 @@ def create_decomposition():
     return {
         "bound": 3.5,
         "objective_limit": 10,
+        "implied_integers": [],
         "cuts": [cut],
         "column_bounds": [{"column": 3, "lower": 0, "upper": 2}],
         "linking_rows": [{"row": 2, "multiplier": 0.5}],
@@ -107,6 +108,16 @@ def test_valid_decomposition_is_fully_confirmed(tmp_path):
     expected = {"block bounds": 2, "block leaves": 3, "cuts": 1, "column bounds": 1}
     assert {kind: counts[f"{kind} confirmed"] for kind in expected} == expected
     assert counts["open bounds implied by blocks"] == 1
+
+
+def test_cut_may_assume_an_implied_integer(tmp_path):
+    decomposition = create_decomposition()
+    decomposition["cuts"].append({**decomposition["cuts"][0], "lower": "-inf", "upper": 1})
+    decomposition["cuts"][1] |= {"columns": [3], "coefficients": [1]}
+    with pytest.raises(AuditError, match="cut 1 claims"):
+        check_decomposition(decomposition, tmp_path)
+    counts = check_decomposition(decomposition | {"implied_integers": [3]}, tmp_path)
+    assert counts["cuts confirmed"] == 2
 
 
 @pytest.mark.parametrize("path, value, message", TAMPERINGS)

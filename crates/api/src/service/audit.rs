@@ -76,11 +76,12 @@ impl Service {
         let job = self.complete_status(record)?;
         let model = self.load_model(record).await?;
         let values = self.load_values(record).await?;
-        let mut presolved = None;
+        let (mut presolved, mut implied_integers) = (None, Vec::new());
         if let Some(hash) = record.presolved_blob {
             let blob = Array::from_owner(self.get_blob(hash).await?);
-            presolved =
-                Some(Prepared::decode(blob).map_err(ApiError::failed)?.get_problem().clone());
+            let prepared = Prepared::decode(blob).map_err(ApiError::failed)?;
+            (presolved, implied_integers) =
+                (Some(prepared.get_problem().clone()), prepared.list_implied_integers());
         }
         let mut decomposition_state = None;
         if let Some(hash) = snapshot.decomposition_blob {
@@ -89,7 +90,9 @@ impl Service {
         run_blocking(move || {
             let certificate = (decomposition_state.zip(presolved.as_ref()))
                 .and_then(|(state, problem)| read_certificate(&state, problem, presolve_proof));
-            let decomposition = certificate.map(convert_certificate).transpose()?;
+            let decomposition = certificate
+                .map(|certificate| convert_certificate(certificate, &implied_integers))
+                .transpose()?;
             let header = AuditLine::Header {
                 format_version: AUDIT_FORMAT_VERSION,
                 job: job.into(),

@@ -6,7 +6,10 @@ use shunter_decompose::{BlockRecord, Certificate, CutRecord, TreeRecord};
 
 use super::audit::{convert_open_leaf, convert_refinement, encode_number, format_presolved_mps};
 
-pub(super) fn convert_certificate(certificate: Certificate) -> Result<Value, ApiError> {
+pub(super) fn convert_certificate(
+    certificate: Certificate,
+    implied_integers: &[usize],
+) -> Result<Value, ApiError> {
     let column_bounds = certificate.column_bounds.iter().map(|&(column, lower, upper)| {
         json!({ "column": column, "lower": encode_number(lower), "upper": encode_number(upper) })
     });
@@ -19,6 +22,7 @@ pub(super) fn convert_certificate(certificate: Certificate) -> Result<Value, Api
     Ok(json!({
         "bound": encode_number(certificate.bound),
         "objective_limit": encode_number(certificate.objective_limit),
+        "implied_integers": implied_integers,
         "cuts": Value::from_iter(certificate.cuts.iter().map(convert_cut)),
         "column_bounds": Value::from_iter(column_bounds),
         "linking_rows": Value::from_iter(linking_rows),

@@ -1,5 +1,6 @@
 //! The state of the process that creates the tasks and combines their results.
 
+mod cutting;
 mod planning;
 mod publication;
 mod tasks;
@@ -16,7 +17,7 @@ use shunter_relax::CertifiedBound;
 use shunter_task::{Job, TaskContext};
 use shunter_tree::get_optimality_tolerance;
 
-use self::tasks::Purpose;
+use self::{cutting::CutState, tasks::Purpose};
 use crate::{
     assembly::Assembly,
     bounding::{Bounding, Estimates},
@@ -51,6 +52,9 @@ pub(crate) struct Combiner {
     bounding: Bounding,
     improvement: Improvement,
     dispatcher: Dispatcher<Purpose>,
+    cut_state: CutState,
+    /// The solution of the LP of the latest cut pass.
+    lp_values: Option<Vec<f64>>,
     estimates: Estimates,
     budget: Budget,
     /// Whether a bound has exceeded that of the other kinds of tasks.
@@ -141,6 +145,8 @@ impl Combiner {
             bundle,
             bounding,
             dispatcher: Dispatcher::new(),
+            cut_state: CutState::Idle,
+            lp_values: None,
             estimates: Estimates::default(),
             budget,
             is_waiting_for_root: false,
@@ -222,6 +228,7 @@ impl Combiner {
         if now >= self.planned_at + PLANNING_INTERVAL {
             self.update_plan(now);
         }
+        self.start_cut_pass_if_due();
         self.poll_processes(now);
         if self.budget.get_task_limit(self.get_thread_count()) > 0 && !self.is_waiting_for_root {
             if self.is_pricing_useful() {

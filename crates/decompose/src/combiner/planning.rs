@@ -9,6 +9,7 @@ use shunter_task::RootRelaxation;
 
 use super::{
     Combiner,
+    cutting::CutState,
     tasks::{Purpose, cancel_tasks},
 };
 use crate::{
@@ -31,9 +32,11 @@ const MERGE_FRACTION: f64 = 0.2;
 /// A pass takes new cuts if they add this fraction of what the multipliers add.
 const RENEWAL_FRACTION: f64 = 0.3;
 /// Blocks count as hard if this fraction of their size is open.
-const HARD_FRACTION: f64 = 0.2;
+const HARD_FRACTION: f64 = 0.4;
 /// A block with this many times its part of the job's gap keeps its multipliers, and so its tree.
 const FROZEN_GAP_FACTOR: f64 = 3.0;
+/// Further threads hardly shorten a pass or a round of pricing.
+const USEFUL_THREADS_PER_BLOCK: f64 = 0.8;
 /// The root is mature after this many rounds of cuts, or when a round takes longer than the timeout.
 const MIN_CUT_ROUND_COUNT: usize = 14;
 const CUT_ROUND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,13 +45,13 @@ impl Combiner {
     /// Pricing from poor points is slow, so it precedes the first pass only if the sample is too weak.
     pub(super) fn is_pricing_useful(&self) -> bool {
         let Estimates { is_tractable, result_fraction, .. } = self.estimates;
-        if self.are_blocks_hard()
-            && (self.bounding.is_sampling() || self.is_root_early(self.planned_at))
+        if result_fraction < 1.0
+            || self.are_cuts_pending()
+            || (self.are_blocks_hard() && self.bounding.is_sampling())
         {
             return false;
         }
-        self.bounding.has_searched_blocks(&self.estimates)
-            || (self.bounding.is_sampling() && is_tractable && result_fraction == 1.0)
+        !self.bounding.is_sampling() || is_tractable
     }
 
     /// Returns by how much further pricing and a new evaluation are expected to raise the bound.
@@ -57,11 +60,11 @@ impl Combiner {
     }
 
     pub(super) fn are_blocks_hard(&self) -> bool {
-        self.estimates.open_fraction > HARD_FRACTION
+        self.estimates.open_fraction > HARD_FRACTION || self.bundle.structure.cuts.pass_count > 0
     }
 
     /// Returns whether the root is in its first rounds of cuts, and advancing.
-    pub(super) fn is_root_early(&self, now: Instant) -> bool {
+    fn is_root_early(&self, now: Instant) -> bool {
         self.cut_round.0 < MIN_CUT_ROUND_COUNT
             && now < self.cut_round.1 + CUT_ROUND_TIMEOUT
             && !self.is_tree_preferred()
@@ -93,24 +96,34 @@ impl Combiner {
     pub(super) fn update_plan(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.planned_at, now);
         self.budget.record_elapsed_time(elapsed, self.get_thread_count());
-        self.bounding.elapsed_thread_seconds +=
-            elapsed.as_secs_f64() * self.get_thread_count() as f64;
+        let thread_seconds = elapsed.as_secs_f64() * self.get_thread_count() as f64;
+        self.bounding.elapsed_thread_seconds += thread_seconds;
+        self.bounding.seconds_since_cuts += thread_seconds
+            .min(elapsed.as_secs_f64() * USEFUL_THREADS_PER_BLOCK * self.bundle.pools.len() as f64);
         let (pricing, evaluation) = (&mut self.pricing, &mut self.bounding.evaluation);
         self.dispatcher.expire_leases(now, |purpose| match purpose {
             Purpose::Pricing { round_count, .. } => pricing.finish_task(*round_count),
             Purpose::Proof(target) => evaluation.release_target(target),
+            Purpose::Cuts { block } => {
+                if let CutState::Separating(pass) = &mut self.cut_state {
+                    pass.release_block(*block);
+                }
+            }
             _ => {}
         });
         let (gap, job_bound, relaxation) =
             (self.get_gap(), self.get_job_bound(), self.job.get_relaxation());
-        self.estimates = self
-            .bounding
-            .compute_estimates(&self.bundle, relaxation.as_ref().map(|root| &*root.values));
+        let lp_values = self.lp_values.as_deref().or(relaxation.as_ref().map(|root| &*root.values));
+        self.estimates = self.bounding.compute_estimates(&self.bundle, lp_values);
         let (estimates, rating) = (self.estimates, self.rate_bound());
         let is_pass_complete = estimates.result_fraction == 1.0;
 
         let objective = self.improvement.get_objective();
         tracing::trace!(?estimates, job_bound, ?rating, objective, "plan");
+        if self.are_cuts_pending() {
+            self.is_waiting_for_root = false;
+            return;
+        }
         if is_pass_complete && !self.bounding.is_sampling() {
             let proofs = self.bounding.evaluation.proofs.iter();
             let max_gap = FROZEN_GAP_FACTOR * gap / proofs.len() as f64;
@@ -147,19 +160,18 @@ impl Combiner {
         }
         let is_renewal_due = |root: &RootRelaxation| {
             (is_root_ready
-                || self.are_cuts_obsolete(root)
                 || (is_pass_complete && !is_sample_passed && self.has_root_advanced(root)))
                 && self.budget.get_task_limit(1) > 0
         };
         if let Some(root) = relaxation.filter(|root| is_renewal_due(root)) {
-            self.renew_structure(&root);
+            self.renew_structure(&root, self.forecast_renewal_gain(&root), 0);
         } else if is_duality_gap_left
             && self.budget.is_promising()
             && let Some(bundle) = merge_blocks(&self.bundle)
         {
             self.replace_bundle(bundle, false);
         } else if is_sample_passed
-            || self.bounding.is_evaluation_due(&estimates, gap, self.pricing.is_converged)
+            || self.bounding.is_evaluation_due(&estimates, gap, &self.pricing)
         {
             tracing::debug!(?estimates, job_bound, "new evaluation");
             self.pricing.start_step(&self.bundle);
@@ -198,7 +210,10 @@ impl Combiner {
     /// lead of a pass over its root falls about as the reciprocal of the root's rounds.
     fn forecast_renewal_gain(&self, root: &RootRelaxation) -> f64 {
         let used = &self.bundle.structure.cuts;
-        if self.bundle.centre.is_empty() || root.round_count <= used.round_count {
+        if self.bundle.centre.is_empty()
+            || root.round_count <= used.round_count
+            || root.bound <= used.root_bound
+        {
             return 0.0;
         }
         let lead = (self.estimates.bound - used.root_bound).clamp(0.0, f64::MAX);
@@ -218,15 +233,6 @@ impl Combiner {
             && self.job.get_relaxation().is_some_and(is_above)
     }
 
-    /// Returns whether hard blocks lack most of the cuts of a mature `root`, so that their pass is abandoned.
-    fn are_cuts_obsolete(&self, root: &RootRelaxation) -> bool {
-        let used_count = self.bundle.structure.cuts.round_count;
-        self.are_blocks_hard()
-            && self.budget.is_promising()
-            && !self.bundle.centre.is_empty()
-            && root.round_count >= MIN_CUT_ROUND_COUNT.max(3 * used_count)
-    }
-
     fn has_root_advanced(&self, root: &RootRelaxation) -> bool {
         let limit = self.bundle.structure.cuts.objective_limit;
         if self.bounding.best_bound >= limit {
@@ -243,13 +249,13 @@ impl Combiner {
     }
 
     /// Takes the cuts of `root`. Its duals and the centre are weighted by what each has gained.
-    fn renew_structure(&mut self, root: &RootRelaxation) {
+    pub(super) fn renew_structure(&mut self, root: &RootRelaxation, gain: f64, pass_count: usize) {
         let Structure { problem, partition, .. } = &*self.bundle.structure;
-        let gain = self.forecast_renewal_gain(root);
         let pricing_gain = self
             .bounding
             .initial_bound
             .map_or(0.0, |bound| (self.estimates.bound - bound).max(0.0));
+        let pricing_gain = pricing_gain + 0.5 * self.estimates.multiplier_gain;
         let weight = pricing_gain / (gain + pricing_gain);
         let previous = (weight > 0.0).then_some((&self.bundle, weight));
         let bundle = Bundle::from_relaxation(
@@ -258,10 +264,13 @@ impl Combiner {
             Some(root),
             self.job.get_incumbent(),
             previous,
+            pass_count,
         );
         tracing::debug!(gain, pricing_gain, "new structure");
-        self.replace_bundle(bundle, self.bounding.is_sampling() || !self.budget.is_promising());
-        self.bounding.initial_bound = None;
+        let is_ahead = pass_count > 0 && root.bound > self.get_job_bound();
+        let needs_sample = self.bounding.is_sampling() && !is_ahead;
+        self.replace_bundle(bundle, needs_sample || !self.budget.is_promising());
+        (self.bounding.initial_bound, self.bounding.seconds_since_cuts) = (None, 0.0);
     }
 
     fn replace_bundle(&mut self, mut bundle: Bundle, starts_with_sample: bool) {

@@ -8,7 +8,7 @@ use std::{
 use enum_map::{Enum, EnumMap};
 use shunter_task::{Job, Recipient, TaskContext};
 
-use super::{Combiner, MIN_PROMISING_BLOCK_COUNT, is_large};
+use super::{Combiner, MIN_PROMISING_BLOCK_COUNT, cutting::CutState, is_large};
 use crate::{
     dispatcher::{Dispatcher, Slot},
     evaluation::ProofTarget,
@@ -26,16 +26,11 @@ const MIN_TIME_LIMIT_SECONDS: f64 = 0.05;
 const PASS_WEIGHT: f64 = 10.0;
 const SOLUTION_WEIGHT: f64 = 0.125;
 const GAP_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
-const INDEPENDENT_SHARES: Shares = Shares { blocks: 1.0, root: 0.0, improvement: 0.0 };
-const FIRST_PASS_SHARES: Shares = Shares { blocks: 0.85, root: 0.0, improvement: 0.0 };
-/// Early rounds of root cuts shorten the searches of hard blocks by more than they cost.
-const EARLY_ROOT_SHARES: Shares = Shares { blocks: 0.15, root: 0.45, improvement: 0.0 };
-const PASS_SHARES: Shares = Shares { blocks: 0.55, root: 0.12, improvement: 0.1 };
-const BASE_SHARES: Shares = Shares { blocks: 0.35, root: 0.17, improvement: 0.25 };
 /// Searches of adjacent blocks never run out, but other kinds of tasks use further threads better.
 const MAX_GROUP_SHARE: f64 = 0.15;
 
 pub(super) enum Purpose {
+    Cuts { block: usize },
     Pricing { block: usize, round_count: usize },
     Proof(ProofTarget),
     Group(GroupTarget),
@@ -44,6 +39,7 @@ pub(super) enum Purpose {
 
 #[derive(Clone, Copy, Debug, PartialEq, Enum)]
 enum Kind {
+    Cuts,
     Pricing,
     Proof,
     Group,
@@ -53,6 +49,7 @@ enum Kind {
 impl Purpose {
     fn get_kind(&self) -> Kind {
         match self {
+            Self::Cuts { .. } => Kind::Cuts,
             Self::Pricing { .. } => Kind::Pricing,
             Self::Proof(_) => Kind::Proof,
             Self::Group(_) => Kind::Group,
@@ -75,6 +72,11 @@ impl Combiner {
         self.budget.record_task(seconds);
         self.has_unpublished_results = true;
         match (purpose, response) {
+            (Purpose::Cuts { block }, Response::Cuts(result)) => {
+                if let CutState::Separating(pass) = &mut self.cut_state {
+                    pass.handle_result(block, result);
+                }
+            }
             (Purpose::Pricing { block, round_count }, Response::Search(result)) => {
                 self.pricing.handle_result(&mut self.bundle, block, result);
                 if !is_expired {
@@ -130,33 +132,23 @@ impl Combiner {
             && !is_large(&self.bundle.structure.problem)
     }
 
-    fn choose_shares(&self, now: Instant) -> Shares {
+    fn choose_shares(&self) -> Shares {
         let (is_pass_running, are_blocks_hard) =
             (self.estimates.result_fraction < 1.0, self.are_blocks_hard());
         let is_limited = self.budget.get_task_limit(self.get_thread_count()) < usize::MAX;
         let has_many_blocks = self.bundle.pools.len() as f64 >= MIN_PROMISING_BLOCK_COUNT;
-        if is_limited && self.budget.is_promising() && !self.is_tree_preferred() {
-            Shares { blocks: 0.15, ..BASE_SHARES }
-        } else if is_limited
-            || (self.is_waiting_for_root && !are_blocks_hard)
-            || self.is_tree_preferred()
-        {
+        if !self.budget.is_promising() || self.is_waiting_for_root || self.is_tree_preferred() {
             Shares::default()
-        } else if self.bundle.centre.is_empty() {
-            let is_end_near = has_many_blocks && (is_pass_running || !are_blocks_hard);
-            if is_end_near { INDEPENDENT_SHARES } else { BASE_SHARES }
-        } else if are_blocks_hard && self.is_root_early(now) {
-            EARLY_ROOT_SHARES
-        } else if !self.has_raised_bound
-            && is_pass_running
-            && !self.bounding.is_sampling()
-            && self.is_root_early(now)
-        {
-            FIRST_PASS_SHARES
-        } else if is_pass_running {
-            PASS_SHARES
+        } else if is_limited {
+            Shares::STAGNATION
+        } else if self.bundle.centre.is_empty() && has_many_blocks && !are_blocks_hard {
+            Shares::INDEPENDENT_BLOCKS
+        } else if has_many_blocks && !are_blocks_hard && !self.improvement.is_stagnant() {
+            Shares::EASY_BLOCKS
+        } else if is_pass_running || self.are_cuts_pending() {
+            Shares::HARD_PASS
         } else {
-            BASE_SHARES
+            Shares::HARD_BLOCKS
         }
     }
 
@@ -167,7 +159,7 @@ impl Combiner {
     }
 
     pub(super) fn poll_processes(&mut self, now: Instant) {
-        let shares = self.choose_shares(now);
+        let shares = self.choose_shares();
         let has_changed = self.shares.replace(shares) != Some(shares);
         let structure_hash =
             self.budget.is_promising().then_some(self.bundle.structure.structure_hash);
@@ -198,7 +190,15 @@ impl Combiner {
         }
         let (mut counts, mut slots) = (EnumMap::default(), self.dispatcher.list_slots());
         self.dispatcher.iter_purposes().for_each(|purpose| counts[purpose.get_kind()] += 1.0);
-        slots.retain(|slot| slot.process_index == own_index || self.budget.is_promising());
+        let is_solving_lp =
+            self.is_cut_pass_complete() || matches!(self.cut_state, CutState::Solving);
+        slots.retain(|slot| {
+            if slot.process_index == own_index {
+                !is_solving_lp
+            } else {
+                self.budget.is_promising()
+            }
+        });
         slots.truncate(task_limit.saturating_sub(self.dispatcher.iter_purposes().count()));
         let mut tasks = BTreeMap::<_, Vec<_>>::new();
         for Slot { process_index, .. } in slots {
@@ -233,7 +233,7 @@ impl Combiner {
         is_local: bool,
     ) -> Option<(Purpose, Request, f64)> {
         let proof_weight = match self.estimates.result_fraction {
-            1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 0.5),
+            1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 0.3),
             _ => PASS_WEIGHT,
         };
         let is_stagnant = self.improvement.is_stagnant();
@@ -241,6 +241,7 @@ impl Combiner {
         let is_primal_gap_dominant = !is_stagnant && dual_gap < 0.6 * self.get_gap();
         let compute_load = |(kind, count): (Kind, &f64)| {
             let weight = match kind {
+                Kind::Cuts => PASS_WEIGHT,
                 Kind::Pricing => 1.0,
                 Kind::Proof => proof_weight,
                 Kind::Group if is_primal_gap_dominant => 1.5,
@@ -266,11 +267,15 @@ impl Combiner {
     /// Also returns the time limit in seconds.
     fn create_request(&mut self, kind: Kind, is_local: bool) -> Option<(Purpose, Request, f64)> {
         match kind {
+            Kind::Cuts => {
+                let CutState::Separating(pass) = &mut self.cut_state else { return None };
+                let (request, seconds) = pass.create_request(&self.bundle)?;
+                Some((Purpose::Cuts { block: request.block }, Request::Cuts(request), seconds))
+            }
+            Kind::Proof if self.are_cuts_pending() => None,
             Kind::Proof => self.create_proof_request(),
             _ if self.bundle.centre.is_empty() => None,
-            Kind::Pricing if !self.is_pricing_useful() || self.estimates.result_fraction < 1.0 => {
-                None
-            }
+            Kind::Pricing if !self.is_pricing_useful() => None,
             Kind::Pricing => {
                 let (block, request, seconds) = self.pricing.create_request(&self.bundle)?;
                 let round_count = self.pricing.state.round_count;

@@ -138,6 +138,33 @@ fn interrupted_block_trees_are_split_and_completed_despite_faults() {
 }
 
 #[test]
+fn cuts_of_hard_blocks_keep_the_optimum_despite_faults() {
+    run_seeds(4, |seed| {
+        let shape = Shape { block_count: 3, block_row_count: 20, block_column_count: 16, ..LINKED };
+        let (problem, partition) = generate_block_model(shape, seed);
+        let optimum = solve(&problem, &SolveOptions::default());
+        let (objective, values) = (optimum.objective.unwrap(), optimum.values.unwrap());
+        let mut cluster = Cluster::new(&problem, partition, 2, seed);
+        // At this rate, no search passes its root.
+        (cluster.fault_probability, cluster.findings.work_rate, cluster.is_audited) =
+            (0.05, 1.0, true);
+        let list_cuts = |cluster: &Cluster| {
+            let certificate =
+                read_certificate(&cluster.state.as_ref()?.payload, &problem, presolve_proof)?;
+            Some(certificate.cuts).filter(|cuts| !cuts.is_empty())
+        };
+        cluster.run_until(|cluster| list_cuts(cluster).is_some());
+        assert!(get_gap(&cluster, objective) >= 0.0);
+        for cut in list_cuts(&cluster).unwrap() {
+            let entries = SparseVector { indices: &cut.columns, values: &cut.coefficients };
+            let activity: f64 = entries.iter().map(|(column, value)| value * values[column]).sum();
+            assert!(activity <= cut.upper + 1e-6, "seed {seed}: a cut excludes the optimum");
+        }
+        0
+    });
+}
+
+#[test]
 fn state_of_an_audited_job_proves_each_bound_with_a_complete_block_tree() {
     let tree_count = run_seeds(4, |seed| {
         let shape =

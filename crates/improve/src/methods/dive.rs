@@ -65,7 +65,7 @@ pub(crate) fn find_dive_point(
     let deadline =
         Instant::now() + TIME_LIMIT_PER_NONZERO.mul_f64(effort * relaxation.nonzero_count() as f64);
     dive_and_repair(
-        &mut RegionContext { parent: context, problem, deadline },
+        &mut RegionContext { parent: context, problem, deadline, should_cancel: None },
         &job,
         problem,
         DiveStart { relaxation, values, duals },
