@@ -42,7 +42,8 @@ def add_headways(model: Model, shifts: dict[Train, Column]) -> None:
 
 
 def add_crews(model: Model, timetable: Timetable, shifts: dict[Train, Column]) -> None:
-    labels, connections = {}, {}
+    labels: dict[Train, Column] = {}
+    connections: dict[tuple[Train, Train], bool] = {}
     incoming: dict[Train, Terms] = defaultdict(list)
     outgoing: dict[Train, Terms] = defaultdict(list)
     starts: dict[int, Terms] = defaultdict(list)
@@ -82,8 +83,14 @@ def build_model(rng: Random, variable_count: int) -> Model:
         train: model.add_column(rng.random(), MAX_SHIFT_MINUTES / 2, MAX_SHIFT_MINUTES, False)
         for train in timetable.trains
     }
+    add_headways(model, shifts)
+    add_crews(model, timetable, shifts)
+    connections = sorted(
+        sample_locomotive_connections(timetable, VARIABLES_PER_TRAIN, 0).items(),
+        key=lambda item: (not item[1], compute_wait(*item[0])),
+    )
     arcs, fleet = [], Terms()
-    for (first, second), is_planted in sample_locomotive_connections(timetable, 6, 0).items():
+    for (first, second), is_planted in connections[: variable_count - len(model.columns)]:
         wait, week_count = compute_wait(first, second), count_week_ends(first, second, 0)
         arc = model.add_column(0.1 * wait + week_count * timetable.types[0].weekly_cost, is_planted)
         arcs.append(((first, second), arc))
@@ -92,6 +99,4 @@ def build_model(rng: Random, variable_count: int) -> Model:
         add_precedence_row(model, (shifts[first], shifts[second]), arc, spare_minutes)
     add_assignment_rows(model, arcs)
     model.add_capacity_row(fleet, margin=0.05)
-    add_headways(model, shifts)
-    add_crews(model, timetable, shifts)
     return model

@@ -17,7 +17,10 @@ BIG_M_FACTOR = 100
 
 def split_equation(model: Model, rng: Random, row: Row) -> Iterator[Row]:
     terms, sense, rhs = row
-    yield from [(terms, "L", rhs), (terms, "G", rhs)] if sense == "E" else [row]
+    if sense != "G":
+        yield terms, "L", rhs
+    if sense != "L":
+        yield terms, "G", rhs
 
 
 def add_slack(model: Model, rng: Random, row: Row) -> Iterator[Row]:

@@ -9,7 +9,8 @@ import highspy
 import pytest
 
 from formulations import SHAPES
-from formulations.model import Model
+from formulations.model import Model, make_terms
+from formulations.rewritings import MIN_CAPACITY_ROW_LENGTH, REWRITINGS, rewrite_model
 
 GENERATOR = Path(__file__).parents[1] / "generate_formulation.py"
 
@@ -60,3 +61,17 @@ def test_violated_row_is_rejected(sense, rhs):
     model = Model()
     with pytest.raises(ValueError, match="violates row 0 by 1"):
         model.add_row([(model.add_column(cost=0, witness=1), 1)], sense, rhs)
+
+
+@pytest.mark.parametrize("rewriting", REWRITINGS)
+def test_rewriting_changes_the_model_and_keeps_the_witness(rewriting):
+    model = Model()
+    flows = [model.add_column(1, 1, 4) for _ in range(MIN_CAPACITY_ROW_LENGTH)]
+    switch, fallback = model.add_column(1, 1), model.add_column(9, 0)
+    model.add_row([*make_terms(flows[:2]), (switch, -6)], "L")
+    model.add_row([(flows[0], 1), (fallback, 1)], "E", 1)
+    model.add_capacity_row(make_terms(flows), margin=0.5)
+    original = list(model.format_mps())
+    # `add_row` raises ValueError if the witness violates a new row.
+    rewrite_model(model, Random(1), REWRITINGS[rewriting])
+    assert list(model.format_mps()) != original
