@@ -39,6 +39,8 @@ pub struct Attempt<'a> {
     pub ends_at_incumbent: bool,
     /// Whether the time of a first solution counts more than its objective.
     pub is_urgent: bool,
+    /// Whether chains improve each solution.
+    pub is_polished: bool,
     pub get_thread_limit: &'a dyn Fn() -> usize,
     /// A repair ends after this long without progress, if its work limit has not ended it.
     pub stall_timeout: Duration,
@@ -65,6 +67,7 @@ impl<'a> Attempt<'a> {
             stall_timeout: Duration::MAX,
             ends_at_incumbent: false,
             is_urgent: false,
+            is_polished: true,
             get_thread_limit: &|| MAX_THREAD_COUNT,
             fewest_violations: problem.row_count(),
             started_at: Instant::now(),

@@ -20,7 +20,7 @@ const EARLY_REPAIR_SHARE: f64 = 0.3;
 const LATE_REPAIR_SHARE: f64 = 0.35;
 /// A dive ends once its rounding has stalled this often.
 const MAX_STALL_COUNT: usize = 3;
-/// It ends at the first stall with more than one in this many columns unsettled.
+/// A stall with more than one in this many columns unsettled gives no new point to repair.
 const STALLED_COLUMNS_PER_UNSETTLED: usize = 25;
 const MAX_UNIMPROVED_REPAIR_COUNT: usize = 2;
 const MIN_UNIMPROVED_ROW_COUNT: usize = 15;
@@ -57,7 +57,7 @@ pub struct RepairedDive {
     /// The repairs in a row that left many violated rows, and hardly fewer than the earlier ones.
     unimproved_repair_count: usize,
     /// The objective of the best solution so far.
-    objective: Option<f64>,
+    pub objective: Option<f64>,
 }
 
 impl RepairedDive {
@@ -98,7 +98,7 @@ impl RepairedDive {
         self.unimproved_repair_count >= MAX_UNIMPROVED_REPAIR_COUNT
     }
 
-    /// While the job has no incumbent, repairs early points too: a repair is quicker for most models,
+    /// Without a useful incumbent, repairs early points too: a repair is quicker for most models,
     /// and the dive for the others. Returns the objective. After a stop request it returns `None`, and
     /// another call continues.
     pub fn find_solution(&mut self, attempt: &mut Attempt) -> Option<f64> {

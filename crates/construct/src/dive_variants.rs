@@ -10,8 +10,8 @@ use crate::{
 };
 
 /// The variants of each dive take turns with these margins.
-const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.12, 0.2, 0.0];
-const QUICK_MARGIN_SHARES: [f64; 3] = [0.03, 0.11, 0.0];
+const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.06, 0.13, 0.0];
+const QUICK_MARGIN_SHARES: [f64; 3] = [0.05, 0.1, 0.0];
 /// By the number of failed dives. A margin costs about half its own share of the objective.
 const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
 

@@ -31,3 +31,17 @@ impl<State> NearestPoint<State> {
         Some(self.0.lock().take()?.state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_repair_with_the_fewest_violations_is_continued_once() {
+        let nearest = NearestPoint::default();
+        for (violation_count, state) in [(5, "first"), (2, "second"), (3, "third")] {
+            nearest.offer_repair(violation_count, state);
+        }
+        assert_eq!([nearest.take_repair(), nearest.take_repair()], [Some("second"), None]);
+    }
+}

@@ -24,8 +24,10 @@ impl Attempt<'_> {
     pub fn submit_point(&mut self, mut values: Vec<f64>, prices: &Prices) -> Option<f64> {
         let ends_at_incumbent = std::mem::take(&mut self.ends_at_incumbent);
         let mut best = self.verify_point(&values);
-        if let Some(improved) =
-            best.as_ref().and_then(|start| self.descend_by_chains(start, prices))
+        if let Some(improved) = best
+            .as_ref()
+            .filter(|_| self.is_polished)
+            .and_then(|start| self.descend_by_chains(start, prices))
         {
             values = improved.values.to_vec();
             best = Some(improved);

@@ -77,6 +77,8 @@ pub struct JobStatus {
     pub first_dive: Method,
     /// The attempts that it takes to use all threads of the process.
     pub lane_count: usize,
+    /// Whether the other kind of dive starts even without a free lane.
+    pub is_second_dive_due: bool,
     /// Whether the dives leave the threads to the first round of the relaxation.
     pub is_early: bool,
     pub are_cuts_expected: bool,
@@ -192,7 +194,10 @@ impl<State> Portfolio<State> {
         let is_start_running = self.records[Method::Start as usize].running_count > 0;
         if status.has_start && !is_start_running {
             return Some(Method::Start);
-        } else if is_start_running && (status.has_incumbent || status.lane_count == 1) {
+        } else if is_start_running
+            && !status.is_second_dive_due
+            && (status.has_incumbent || status.lane_count == 1)
+        {
             return None;
         } else if status.has_incumbent {
             return self.choose_improving_method(status);
@@ -215,6 +220,9 @@ impl<State> Portfolio<State> {
         let [single_count, count] = self.count_running_attempts();
         let has_free_lane =
             !status.is_early && count + single_count.saturating_sub(1) < status.lane_count;
+        let dives = [Method::QuickDive, Method::FeasibilityDive];
+        let dive_count: usize =
+            dives.iter().map(|&dive| self.records[dive as usize].running_count).sum();
         let can_start = |method: Method| {
             let record = &self.records[method as usize];
             match method {
@@ -226,7 +234,13 @@ impl<State> Portfolio<State> {
                 }
                 Method::Continuation => has_free_lane && status.violation_count.is_some(),
                 Method::Rounding => has_free_lane && status.round_count.is_some(),
-                _ => has_free_lane,
+                // A dive can go on for long without success, where the other kind needs seconds.
+                _ => {
+                    has_free_lane
+                        || (status.is_second_dive_due
+                            && dive_count < 2
+                            && record.running_count + record.finished_count == 0)
+                }
             }
         };
         (Method::FIRST.iter())
@@ -282,6 +296,7 @@ mod tests {
         violation_count: None,
         first_dive: Method::QuickDive,
         lane_count: 8,
+        is_second_dive_due: false,
         is_early: false,
         are_cuts_expected: true,
         age: Duration::from_secs(10),

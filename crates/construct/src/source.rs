@@ -24,11 +24,13 @@ use crate::{
 
 /// For the second dive after [`RepairedDive::has_infeasible_start`].
 const LONG_WARM_UP_FACTOR: usize = 4;
-/// Dives wait this long for the first round of the relaxation. Its earlier iterates mislead.
+/// In the process that solves the relaxation, dives wait this long for its first round.
 const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
 /// A process with more threads has enough for both, and does not wait.
 const MAX_WAITING_THREAD_COUNT: usize = 15;
+/// The other kind of dive waits this many times as long, in the only process and in one of several.
+const SECOND_DIVE_FACTORS: [u32; 2] = [4, 15];
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
@@ -107,6 +109,8 @@ impl ConstructionSource {
             are_cuts_expected: age < CUT_TIMEOUT_FACTOR * timeout,
             round_count,
             lane_count: self.job.thread_count.div_ceil(self.get_useful_thread_count()),
+            is_second_dive_due: age
+                > timeout * SECOND_DIVE_FACTORS[usize::from(assignment.process_count > 1)],
             is_early: is_unassigned || (is_waiting && age < timeout && round_count.is_none()),
             first_dive: [Method::QuickDive, Method::FeasibilityDive][assignment.process_index % 2],
             violation_count: self.nearest_points[usize::from(self.is_strict())]

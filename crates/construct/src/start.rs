@@ -12,11 +12,15 @@ impl Attempt<'_> {
         let (problem, values) = (self.problem, &self.structure.round_point(self.problem, values));
         let relaxation = self.capped_problem.unwrap_or(problem);
         let start = DiveStart { relaxation, values, duals: &vec![0.0; problem.row_count()] };
+        // Chains are quick and rarely fail, but lose several percent, because they change nothing around
+        // the violated rows.
+        self.is_polished = false;
+        let first_objective = dive.is_none().then(|| self.repair_point(values)).flatten();
+        (self.is_polished, self.fewest_violations) = (true, problem.row_count());
         let dive =
             dive.get_or_insert_with(|| RepairedDive::new(self, relaxation, start, START_DIVE));
-        // Chains alone lose several percent, because they change nothing around the violated rows.
+        dive.objective = dive.objective.or(first_objective);
         dive.find_solution(self)
-            .or_else(|| (!self.should_stop()).then(|| self.repair_point(values))?)
     }
 }
 

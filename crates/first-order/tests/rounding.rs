@@ -106,3 +106,29 @@ fn gives_up_on_a_problem_without_an_integral_point() {
     assert!(unsettled_count > 0);
     assert!(values.iter().all(|value| (0.0..=1.0).contains(value)));
 }
+
+#[test]
+fn a_margin_is_kept_only_as_far_as_it_is_feasible() {
+    for (demand, expected) in [(0.0, 40.0), (46.0, 46.0)] {
+        let mut builder = ProblemBuilder::default();
+        let add_column =
+            |index| (builder.add_column(-10.0 - f64::from(index), 0.0, 9.0, true), 1.0);
+        let entries: Vec<_> = (0..10).map(add_column).collect();
+        builder.add_row(f64::NEG_INFINITY, 50.0, entries.iter().copied());
+        builder.add_row(demand, f64::INFINITY, entries[..6].iter().copied());
+        let problem = &builder.build();
+        let mut rounding = Rounding::new(RoundingRequest {
+            model: problem,
+            relaxation: problem,
+            values: &[0.0; 10],
+            duals: &[0.0; 2],
+            schedule: SCHEDULE,
+            margin_share: 0.2,
+            is_urgent: true,
+            cold_epoch_count: 10,
+            seed: 1,
+        });
+        let point = rounding.run_phases(0, &|_| Some(1)).unwrap();
+        assert_eq!(point.values.iter().sum::<f64>(), expected, "demand {demand}");
+    }
+}

@@ -6,6 +6,7 @@ mod descent;
 mod point;
 mod potentials;
 mod repair;
+mod restart;
 mod search;
 mod structure;
 mod team;

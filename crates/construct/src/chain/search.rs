@@ -73,7 +73,7 @@ struct PathEntry {
 
 pub struct ChainSearch<'a> {
     pub problem: &'a Problem,
-    structure: &'a ChainStructure,
+    pub structure: &'a ChainStructure,
     pub point: WeightedPoint,
     pub random: Xoshiro256PlusPlus,
     /// The visits of matrix entries in all searches.
@@ -317,7 +317,7 @@ impl<'a> ChainSearch<'a> {
             self.best_node = index;
         }
         let bucket = (node.level + node.cost + node.length) / options.bucket_width;
-        self.queue.push((Reverse(bucket as i32 - i32::from(bucket < 0.0)), index));
+        self.queue.push((Reverse((bucket as i32).saturating_sub(i32::from(bucket < 0.0))), index));
         self.nodes.push(node);
     }
 

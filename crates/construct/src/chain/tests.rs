@@ -46,3 +46,30 @@ fn a_changing_number_of_threads_repairs_and_improves_a_circulation() {
     assert!(objective < first_objective, "{objective} against {first_objective}");
     assert!(team.searches.iter().all(|search| search.point.values == team.get_point().values));
 }
+
+#[test]
+fn a_stock_is_rounded_at_any_row_scale_and_a_distance_is_not() {
+    for (scale, side, expected) in [(1.0, 1.0, 2.0), (-0.25, 1.0, 2.0), (1.0, 130.0, 1.7)] {
+        let mut builder = ProblemBuilder::default();
+        let [first, second] = [(); 2].map(|()| builder.add_column(0.0, 0.0, 500.0, false));
+        builder.add_row(scale * side, scale * side, [(first, scale), (second, -scale)]);
+        let problem = builder.build();
+        let values = ChainStructure::new(&problem).round_point(&problem, &[1.7, 0.0]);
+        assert_eq!(values[0], expected, "scale {scale}, side {side}");
+    }
+}
+
+#[test]
+fn the_distance_of_a_surplus_falls_toward_the_shortage() {
+    let mut builder = ProblemBuilder::default();
+    let arcs = [(); 3].map(|()| builder.add_column(0.0, 0.0, 1.0, true));
+    for (node, supply) in [1.0, 0.0, -1.0].into_iter().enumerate() {
+        builder.add_row(supply, supply, [(arcs[node], 1.0), (arcs[(node + 2) % 3], -1.0)]);
+    }
+    builder.add_row(0.0, 3.0, arcs.map(|arc| (arc, 1.0)));
+    let problem = builder.build();
+    let structure = ChainStructure::new(&problem);
+    let point = WeightedPoint::new(&problem, &structure, vec![0.0; 3]);
+    let distances = structure.network.compute_distances(&problem, &point);
+    assert_eq!(distances, [2.0, 0.0, 1.0, 1.0, 0.0, 2.0]);
+}

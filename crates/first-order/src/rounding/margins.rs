@@ -20,12 +20,12 @@ const MARGIN_COST: f64 = 100.0;
 pub struct Budget {
     pub row: usize,
     /// 1 if the resource is used up as the activity rises, and otherwise -1.
-    pub sign: f64,
+    sign: f64,
     /// In an equation, the column that holds the total, and its coefficient. Its bound is the limit.
-    pub total_column: Option<(usize, f64)>,
+    total_column: Option<(usize, f64)>,
     /// The use of the resource in the relaxation, and its mean for one unit of a column.
-    pub load: f64,
-    pub unit: f64,
+    load: f64,
+    unit: f64,
 }
 
 pub fn find_budgets(problem: &Problem, values: &[f64]) -> Vec<Budget> {

@@ -167,6 +167,7 @@ impl PhaseState {
         let request_threads = &|| request_threads(useful_count);
         self.executor.set_thread_count(request_threads()?);
         let (mut engine, mut penalties) = self.engine.take().unwrap_or_else(|| self.load_engine());
+        self.add_margins(&mut engine);
         let result = (self.warm_up(&mut engine, &mut penalties, request_threads)).and_then(|()| {
             self.run_epochs(&mut engine, &mut penalties, can_shrink, request_threads)
         });
@@ -231,9 +232,8 @@ impl PhaseState {
             true => f64::INFINITY,
             false => DUAL_RADIUS * self.stiffness * self.cost_scale,
         };
-        let mut engine =
+        let engine =
             Engine::new(&self.executor, problem, variables, self.primal_weight, dual_radius);
-        self.add_margins(&mut engine);
         self.positions.fill(NO_VECTOR);
         for (&column, &position) in columns.iter().zip(&engine.columns.ordering.positions) {
             self.positions[column] = position;
@@ -300,8 +300,11 @@ impl PhaseState {
     }
 
     fn add_margins(&self, engine: &mut Engine) {
+        engine.elastic_rows.clear();
+        // Stiff penalties outbid any constant price, and leave nothing to the repair.
+        let typical_cost = self.cost_scale * if self.is_urgent { self.stiffness } else { 1.0 };
         for budget in &self.budgets {
-            budget.add_margin(engine, &self.restriction, self.margin_share, self.cost_scale);
+            budget.add_margin(engine, &self.restriction, self.margin_share, typical_cost);
         }
     }
 
