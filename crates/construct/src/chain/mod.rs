@@ -6,7 +6,6 @@ mod descent;
 mod point;
 mod potentials;
 mod repair;
-mod restart;
 mod search;
 mod structure;
 mod team;

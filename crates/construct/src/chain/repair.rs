@@ -14,8 +14,7 @@ use shunter_model::Problem;
 use super::{
     ChainStructure, Prices, SearchTeam, WeightedPoint,
     costs::MoveCosts,
-    restart::find_restart_moves,
-    search::{ChainOptions, ChainSearch, MIN_GAIN},
+    search::{ChainOptions, MIN_GAIN},
     structure::RowOrder,
     team::TeamThread,
 };
@@ -43,8 +42,6 @@ const BUCKET_WIDTHS: [f32; 4] = [0.03, 0.1, 0.3, 1.0];
 const SOFT_BUDGET_WEIGHT: f32 = 2.0;
 const ROWS_PER_BUDGET: usize = 2;
 const MIN_STOCK_COUNT: usize = 8;
-/// A local row that is still violated at this weight gets a restart of its surroundings.
-const RESTART_WEIGHT: f32 = 40.0;
 /// One thread computes the potentials, whenever each has searched for this much work for each arc.
 const WORK_PER_ARC: usize = 8;
 
@@ -87,7 +84,6 @@ pub struct RepairState {
 #[derive(Clone)]
 struct Schedule {
     prices: Arc<Prices>,
-    start: Arc<[f64]>,
     style: RepairStyle,
     budget_rows: FxHashSet<u32>,
     /// By state of the network, the part of its weight that stems from its distance.
@@ -111,7 +107,6 @@ impl RepairState {
     ) -> Self {
         let schedule = Schedule {
             prices,
-            start: values.as_slice().into(),
             style,
             budget_rows: find_fleet_rows(problem, &values),
             potentials: vec![0.0; 2 * structure.network.get_node_rows().len()],
@@ -272,15 +267,6 @@ impl Schedule {
         let Some(&row) = search.point.get_violated_rows().choose(&mut search.random) else {
             return false;
         };
-        let state = &search.point.rows[row as usize];
-        if state.weights[state.get_side()] > RESTART_WEIGHT
-            && search.structure.is_local(row)
-            && !self.budget_rows.contains(&row)
-            && self.restart_row(thread, row)
-        {
-            return true;
-        }
-        let search = &mut *thread.search;
         // Each doubling of the work is half as likely, so all sizes get the same time.
         let work_limit = min_work / search.random.random_range(SEARCH_WORK_RANGE.recip()..1.0);
         let random = &mut search.random;
@@ -302,23 +288,6 @@ impl Schedule {
         });
         thread.raise_weights(&increments);
         true
-    }
-
-    /// Returns false if `row` is as it was at the start.
-    fn restart_row(&self, thread: &mut TeamThread, row: u32) -> bool {
-        let mut moves = find_restart_moves(thread.search, row, &self.start);
-        let ChainSearch { problem, structure, .. } = *thread.search;
-        let list_rows = |column: u32| problem.get_column(column as usize).indices.iter().copied();
-        let mut rows: FxHashSet<_> = moves.iter().flat_map(|step| list_rows(step.column)).collect();
-        rows.retain(|&row| structure.is_local(row));
-        let is_applied = thread.commit_chain(&mut moves, f32::INFINITY);
-        let reset_weights = |row: u32| {
-            let weights = thread.search.point.rows[row as usize].weights;
-            [0, 1]
-                .map(|side| (row, side, get_first_weight(structure, row as usize) - weights[side]))
-        };
-        thread.raise_weights(&Vec::from_iter(rows.into_iter().flat_map(reset_weights)));
-        is_applied
     }
 
     fn can_raise_budget(&self, point: &WeightedPoint, row: u32, side: usize) -> bool {

@@ -73,7 +73,7 @@ struct PathEntry {
 
 pub struct ChainSearch<'a> {
     pub problem: &'a Problem,
-    pub structure: &'a ChainStructure,
+    structure: &'a ChainStructure,
     pub point: WeightedPoint,
     pub random: Xoshiro256PlusPlus,
     /// The visits of matrix entries in all searches.

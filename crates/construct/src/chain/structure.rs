@@ -96,11 +96,6 @@ impl ChainStructure {
         Self { ranks, short_positions, is_integral, has_continuous, row_scales, network }
     }
 
-    /// Returns whether `row` is short and no node of a network.
-    pub(super) fn is_local(&self, row: u32) -> bool {
-        self.ranks[row as usize] == RowRank::Local
-    }
-
     #[inline]
     pub(super) fn select_row(
         &self,
