@@ -89,3 +89,12 @@ Single runs of 60 s on 8 threads.
 - Tabu search: better on 10 of 14 models, among them generated ones for clique partitioning (-1,342 to -1,848) and job shops (131,290 to 67,131).
 - Rounding the first-order solution: neos-873061 reached 119.6 in 15 s on 3 threads, against 129.9 in 60 s on 8 (optimum 113.7).
   It first ran only on threads that the policy left to the tree, which was almost never, so it now goes ahead of the other tasks.
+
+## Models that had become slower than in 0.1.0
+
+- eil33-2 (32 rows, 4,516 columns) had three causes. Sparse cuts multiplied its rows by 5.6, which the cut race did not count. Conflict
+  analysis on rows of 1,350 entries took 28% of the time. And one RINS sub-MIP ran for 40 times its estimated work. The first two fixes
+  took 3 threads from 19 s (with the first alone) to 6 s; 0.1.0 takes 4 s.
+- ns1952667 and peg-solitaire-a3 are feasibility problems on which construction had 60 to 70% of the threads. Both were solved in both
+  runs with the tabu search and the larger tree weight.
+- thor50dday lost its network cuts when slow nodes deferred the simplex root: the bound was 88% below the optimum instead of 20%.

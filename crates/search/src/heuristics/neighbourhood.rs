@@ -3,7 +3,11 @@
 //! Each neighbourhood is an order in which to fix the columns. The number left free adapts: it
 //! grows when a sub-MIP is exhausted and shrinks when one reaches its work limit.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
@@ -21,6 +25,10 @@ use crate::{
 
 /// The work limit of a sub-MIP, in simplex iterations on the full problem.
 const ITERATION_BUDGET: f64 = 2000.0;
+/// The work of the dense engine on a wide problem can be underestimated 40-fold, so a pool that need
+/// not be reproducible also limits the time.
+const MAX_TIME_PER_WORK: f64 = 10.0;
+const MIN_TIME_LIMIT: Duration = Duration::from_millis(100);
 const MIN_FREE_COUNT: f64 = 10.0;
 const MAX_FREE_FRACTION: f64 = 0.8;
 
@@ -113,8 +121,11 @@ impl Heuristic for NeighbourhoodSearch {
         let (submit_solution, shared) = (context.create_solution_sink(), context.shared.clone());
         let merger = Mutex::new(Merger { base: reference, columns: root.columns.clone(), shared });
         let is_merged = self.kind != Neighbourhood::Rens;
-        let sub_mip =
+        let mut sub_mip =
             SubMipSearch::new(context, &root.relaxation.problem, (&lower, &upper), work_limit);
+        let time_limit = Duration::from_micros((MAX_TIME_PER_WORK * work_limit) as u64);
+        sub_mip.sub_mip.deadline = (context.shared.thread_count > 1)
+            .then(|| Instant::now() + time_limit.max(MIN_TIME_LIMIT));
         let end = SubMipSearch { pool_columns: Some(&root.columns), ..sub_mip }.solve(
             context,
             move |values| {

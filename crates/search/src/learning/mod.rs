@@ -23,6 +23,9 @@ use crate::{
     root::RootModel,
 };
 
+/// With rows this many times as long as a conflict may be, the analysis is slow and rarely yields one.
+const MAX_ROW_LENGTH_FACTOR: usize = 12;
+
 /// The sizes of the conflicts of one search.
 #[derive(Clone, Copy)]
 pub(crate) struct ConflictLimits {
@@ -58,7 +61,10 @@ impl Learner {
         limits: ConflictLimits,
     ) -> (Self, Relaxation) {
         let mut relaxation = root.relaxation.clone();
-        relaxation.domain.enable_learning(if shared.settings.learns_conflicts {
+        let mean_row_length =
+            relaxation.problem.nonzero_count() / relaxation.problem.row_count().max(1);
+        let are_rows_short = mean_row_length / MAX_ROW_LENGTH_FACTOR <= limits.max_length;
+        relaxation.domain.enable_learning(if shared.settings.learns_conflicts && are_rows_short {
             limits.max_length
         } else {
             0

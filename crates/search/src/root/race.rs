@@ -27,6 +27,8 @@ const HEURISTIC_SHARE_FACTOR: f64 = 2.0;
 const FIRST_STAGE_ROUND_COUNT: usize = 3;
 /// The tree starts again only for this logarithm of the speedup. For less, it goes on with the new LP.
 const RESTART_LOG_SPEEDUP: f64 = 0.7;
+/// Beyond this multiple of the model's rows, the cuts also multiply the pivots of a node.
+const FREE_ROW_FACTOR: f64 = 2.0;
 /// Below this, later rounds are unlikely to repay the size of the LP.
 const MIN_LOG_SPEEDUP: f64 = -0.7;
 /// With this fraction of the integer columns fixed, the loop and the tree go on in a smaller problem.
@@ -153,8 +155,11 @@ impl<'a> CutRace<'a> {
 
     fn estimate_log_speedup(&self, lp: &Simplex) -> f64 {
         let (gain, gap) = self.measure_progress(lp);
-        let [old_size, new_size] =
-            [&self.root.relaxation.lp, lp].map(|lp| 1.0 + lp.get_problem().nonzero_count() as f64);
+        let row_limit = FREE_ROW_FACTOR * (1 + self.root.relaxation.problem.row_count()) as f64;
+        let [old_size, new_size] = [&self.root.relaxation.lp, lp].map(|lp| {
+            let problem = lp.get_problem();
+            (1 + problem.nonzero_count()) as f64 * row_limit.max(problem.row_count() as f64)
+        });
         LOG_TREE_SIZE * gain / gap.max(1e-9) - (new_size / old_size).ln()
     }
 
