@@ -48,3 +48,9 @@ simplex does. I estimate a factor of 1.2.
 
 In the whole solver markshare gained nothing at first. Presolve finds its objective integral, so the gap
 is 1e-6, and every node took the path for ties, which did not enumerate.
+
+## Skipping the states that cannot afford a flip
+
+mknapcb_5x500_01 became 8% slower between two commits with the same nodes and the same machine code in its hottest loop, so probably by
+its alignment. Loading 8 states before storing any gained nothing: the enumeration kept 78.5% of the samples, against 79.2%. Keeping the
+gap lane in an array of its own, and visiting only the states that can afford the flip, gave 77.4%, or about 9% of the run.
