@@ -150,7 +150,9 @@ impl WindowLp {
             let certificate = self.lp.certify(f64::INFINITY);
             certificate.bound == CertifiedBound::INFEASIBLE && !certificate.uses_tolerance
         };
-        let gain = (self.lp.get_objective_value() - self.objective).max(0.0);
+        // A numerical failure leaves an infinite objective.
+        let difference = self.lp.get_objective_value() - self.objective;
+        let gain = if difference.is_finite() { difference.max(0.0) } else { 0.0 };
         WindowChild {
             gain: if is_excluded { f64::INFINITY } else { gain },
             is_excluded,

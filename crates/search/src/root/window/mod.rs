@@ -189,6 +189,10 @@ impl WindowRoot {
             false => self.certify_node(&child, threshold),
         };
         let bound = bound.get_value().min(self.relaxation.objective_limit);
+        if bound <= self.get_bound() {
+            // The duals of a failed window would weaken every descendant.
+            child.changes.pop();
+        }
         (child, bound)
     }
 
