@@ -143,6 +143,8 @@ impl RepairedDive {
                     return self.objective;
                 } else if is_final && attempt.should_stop() {
                     return None;
+                } else if is_repeated && attempt.is_urgent && self.stall_count > 0 {
+                    return self.objective;
                 }
             }
             self.stall_count += usize::from(count > self.unsettled_limit);

@@ -217,7 +217,11 @@ impl<State> Portfolio<State> {
             let delay = if method == status.first_dive { 0.0 } else { 1e-6 };
             (record.seconds + running_seconds + delay) * distance.sqrt() / share
         };
-        let [single_count, count] = self.count_running_attempts();
+        let [single_count, mut count] = self.count_running_attempts();
+        // A repair tends to end soon or never, so a long one does not hold up the next dive.
+        if status.is_second_dive_due {
+            count -= self.records[Method::Continuation as usize].running_count.min(1);
+        }
         let has_free_lane =
             !status.is_early && count + single_count.saturating_sub(1) < status.lane_count;
         let dives = [Method::QuickDive, Method::FeasibilityDive];

@@ -30,7 +30,7 @@ const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
 /// A process with more threads has enough for both, and does not wait.
 const MAX_WAITING_THREAD_COUNT: usize = 15;
 /// The other kind of dive waits this many times as long, in the only process and in one of several.
-const SECOND_DIVE_FACTORS: [u32; 2] = [4, 15];
+const SECOND_DIVE_FACTORS: [u32; 2] = [4, 8];
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
