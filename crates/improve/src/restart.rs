@@ -16,6 +16,8 @@ use crate::{
 
 /// See [`find_dive_point`].
 const BIASES: [f64; 2] = [0.0, 0.01];
+/// Some models gain more from slow dives, and others from many quick ones.
+const EFFORT_FACTORS: [f64; 3] = [1.0, 1.0, 2.5];
 /// The first period of the nested search, as a share of the time of the dive. Each later one doubles.
 const FIRST_PERIOD_SHARE: f64 = 0.5;
 const MAX_PERIOD_COUNT: u32 = 3;
@@ -46,6 +48,7 @@ pub(crate) fn restart_region(
     strategies: &StrategyTable,
 ) -> Option<[Vec<f64>; 2]> {
     let (Subproblem { problem, start_values, .. }, started_at) = (subproblem, Instant::now());
+    let effort = effort * EFFORT_FACTORS.choose(context.get_random())?;
     let bias = *BIASES.choose(context.get_random())?;
     let values = find_dive_point(context, subproblem, &relaxation, bias, effort)?;
     let (point, dive_time) = (WorkingPoint::new(problem, values), started_at.elapsed());
