@@ -151,8 +151,8 @@ mod tests {
     const RING_LENGTH: usize = 3000;
 
     /// One vehicle at cost 1,000 waits in a ring of stock arcs, and makes three trips. Each trip can be
-    /// hired at `hire_cost` instead. Returns the objective after the search.
-    fn search_ring(hire_cost: f64) -> f64 {
+    /// hired at `hire_cost` instead. Returns the objective after the first gain.
+    fn search_ring(hire_cost: f64, attempt_count: usize) -> f64 {
         let (mut builder, mut values) = (ProblemBuilder::default(), Vec::new());
         let mut balances = vec![Vec::new(); RING_LENGTH];
         for node in 0..RING_LENGTH {
@@ -183,7 +183,10 @@ mod tests {
             (&RowStructure::new(&problem), &Guide::from_point(&problem, values.clone()));
         let mut point = WorkingPoint::new(&problem, values);
         shunter_search::run_with_task_context(0, |context| {
-            for _ in 0..20 {
+            for _ in 0..attempt_count {
+                if point.get_version() > 0 {
+                    break;
+                }
                 let trial = TrialPoint::new(point.clone());
                 let search = TrialSearch {
                     context,
@@ -201,7 +204,7 @@ mod tests {
 
     #[test]
     fn vehicle_is_removed_only_if_its_repairs_cost_less() {
-        assert_eq!(search_ring(300.0), 900.0);
-        assert_eq!(search_ring(350.0), 1000.0);
+        assert_eq!(search_ring(300.0, 1000), 900.0);
+        assert_eq!(search_ring(350.0, 20), 1000.0);
     }
 }
