@@ -110,7 +110,7 @@ impl RepairedDive {
                     let gap = (objective - attempt.job.get_bound()).min(objective.abs());
                     attempt.context.record_gain(self.settings.gain_per_epoch * gap);
                 }
-                attempt.request_threads(useful_count)
+                attempt.request_threads(useful_count).filter(|_| !attempt.is_dive_obsolete())
             };
             let started_at = Instant::now();
             let point = self.rounding.run_phases(self.unsettled_limit, &request_threads)?;

@@ -4,9 +4,9 @@ use shunter_first_order::RoundingSchedule;
 use shunter_model::Problem;
 
 use crate::{
-    attempt::Attempt,
+    attempt::{Attempt, compute_gap},
     dive::{DiveStart, RepairedDive},
-    portfolio::{Method, Plan},
+    portfolio::{Method, Plan, QUICK_DIVE_GAP},
 };
 
 /// The variants of each dive take turns with these margins.
@@ -103,6 +103,13 @@ pub fn create_dive(
     let (shares, index) = match method {
         Method::FeasibilityDive => (&FEASIBILITY_MARGIN_SHARES[..], variant),
         Method::QuickDive if !attempt.has_useful_incumbent() => (&QUICK_MARGIN_SHARES[..], variant),
+        // At a large gap, a success counts more than the cost of a margin.
+        _ if compute_gap(attempt.job) > QUICK_DIVE_GAP
+            && (method == Method::QuickDive
+                || attempt.job.get_assignment().process_index % 2 == 1) =>
+        {
+            (&IMPROVING_MARGIN_SHARES[1..], variant)
+        }
         _ => (&IMPROVING_MARGIN_SHARES[..], failed_dive_count),
     };
     settings.margin_share = shares[index % shares.len()];

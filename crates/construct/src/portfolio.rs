@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use crate::attempt::TRIVIAL_GAP;
 
 /// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
-const QUICK_DIVE_GAP: f64 = 0.15;
+pub const QUICK_DIVE_GAP: f64 = 0.15;
 const MAX_QUICK_DIVE_COUNT: usize = 3;
 /// The first rounds of cuts make a dive some percent better.
 const FIRST_CAREFUL_ROUND: usize = 5;
@@ -266,9 +266,10 @@ impl<State> Portfolio<State> {
         }
         let [quick, careful] =
             [Method::QuickDive, Method::CarefulDive].map(|method| self.records[method as usize]);
+        // The first quick dive can have paid dearly for its margins, so its success ends nothing.
         if status.gap > QUICK_DIVE_GAP
             && quick.running_count == 0
-            && quick.fewest_violations != Some(0)
+            && (quick.fewest_violations != Some(0) || quick.finished_count == 1)
             && quick.finished_count < MAX_QUICK_DIVE_COUNT
         {
             return Some(Method::QuickDive);

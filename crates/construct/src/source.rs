@@ -13,7 +13,7 @@ use shunter_model::Problem;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, compute_gap},
+    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, TRIVIAL_GAP, compute_gap},
     chain::{ChainStructure, RepairState},
     dive::RepairedDive,
     dive_variants::create_dive,
@@ -70,6 +70,14 @@ impl ConstructionSource {
 
     fn is_strict(&self) -> bool {
         self.soft_rows.is_some() && !self.needs_slacks.load(Relaxed)
+    }
+
+    fn is_slack_used(&self) -> bool {
+        let root = self.job.get_relaxation().filter(|root| root.round_count > 0);
+        self.soft_rows
+            .as_ref()
+            .zip(root)
+            .is_some_and(|(soft, root)| soft.is_slack_used(&root.values))
     }
 
     fn get_useful_thread_count(&self) -> usize {
@@ -137,11 +145,7 @@ impl TaskSource for ConstructionSource {
         };
         let Plan { method, effort, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
-        if let Some(soft) = &self.soft_rows {
-            let root = job.get_relaxation().filter(|root| root.round_count > 0);
-            let is_used = root.is_some_and(|root| soft.is_slack_used(&root.values));
-            self.needs_slacks.store(is_used || plan.failed_dive_count % 2 == 1, Relaxed);
-        }
+        self.needs_slacks.store(self.is_slack_used() || plan.failed_dive_count % 2 == 1, Relaxed);
         let strict = self.soft_rows.as_ref().filter(|_| self.is_strict());
         let problem = strict.map_or(&self.problem, |soft| &soft.strict_problem);
         let index = usize::from(strict.is_some());
@@ -150,7 +154,9 @@ impl TaskSource for ConstructionSource {
         let mut attempt = Attempt {
             effort,
             ends_at_incumbent,
-            is_urgent: !matches!(method, Method::CarefulDive | Method::Start),
+            is_urgent: !matches!(method, Method::CarefulDive | Method::Start)
+                && status.gap > TRIVIAL_GAP,
+            is_slack_missing: &|| strict.is_some() && self.is_slack_used(),
             get_thread_limit: &|| self.get_thread_limit(method),
             nearest_point: Some(&self.nearest_points[index]),
             capped_problem: self
@@ -163,6 +169,7 @@ impl TaskSource for ConstructionSource {
         let objective = run_method(&mut attempt, &mut plan);
         tracing::debug!(effort, objective, time = ?attempt.started_at.elapsed(), "end");
         let outcome = match objective {
+            None if attempt.is_dive_obsolete() => Outcome::Interrupted(None),
             None if attempt.should_stop() => Outcome::Interrupted(plan.state),
             None => Outcome::Finished(attempt.fewest_violations.max(1)),
             Some(_) => Outcome::Finished(0),
@@ -195,7 +202,8 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
         Method::Start => {
             let start = attempt.job.take_start()?;
             let objective = attempt.repair_start(&start.values, &mut plan.state);
-            if objective.is_none() && attempt.should_stop() && !attempt.job.has_start() {
+            let is_interrupted = attempt.should_stop() || attempt.is_dive_obsolete();
+            if objective.is_none() && is_interrupted && !attempt.job.has_start() {
                 attempt.job.offer_start(start);
             } else {
                 plan.state = None;

@@ -8,7 +8,7 @@ use crate::soft_rows::compute_cost_limit;
 /// In typical costs. Of a higher loss, only the logarithm counts, and the cost weight does not lower it.
 /// So a repair uses a prohibitive slack, but only after the weight of its row has risen.
 const MAX_LINEAR_LOSS: f32 = 30.0;
-const LEVEL_PER_LOGARITHM: f32 = 2.0;
+const LEVEL_PER_LOGARITHM: f32 = 0.5;
 
 /// The objective and an approximate dual solution, over the mean cost of the columns in use.
 pub struct Prices {
