@@ -135,13 +135,16 @@ core, and the limit for 32 over 4 threads is about 4.3.
 |---|---:|---:|---:|
 | Certification beside the iterations; no lock for each task | 677 to 758 | 1,937 to 2,000 | 2,312 to 2,353 |
 | Shares of equal work, long rows spread out, delayed stealing (the host was busier from here on) | 602 to 669 | 1,782 to 1,885 | 1,981 to 2,225 |
-| Threads never yield (not kept) | | | 1,592 to 2,260 |
+| Threads never yield | | | 1,592 to 2,260 |
 | Each task prefetches the cache lines of its source | 681 to 754 | 1,965 to 1,974 | 2,373 to 2,643 |
+| The final code: prefetching, and threads that yield (a later run) | 622 to 749 | 1,758 to 1,824 | 1,758 to 2,133 |
 
 - The first share of the rows had 3.4 times the mean work. Balancing it left the ratio at 3.3, so stealing had already hidden that.
 - Each of 32 threads reads about 1,500 lines that other cores have just written, and owns 300. Prefetching them had not helped
   on 8 cores with one cache; there it now won 6 of 8 noisy pairs.
-- With the last row, the iterations alone are 3.9 times faster on 32 threads than on 4. Evaluation is 3.4 times faster, and
+- The final code did not repeat the gain of prefetching on 32 threads. The host had other load in each run, so we cannot tell
+  whether that or the yielding is the cause. Threads that never yield would take the cores of a shared machine.
+- With the fastest row, the iterations alone are 3.9 times faster on 32 threads than on 4. Evaluation is 3.4 times faster, and
   restarts with their rebuilding 2.4 times. Those two stream the whole problem from memory, and take a fifth of the time.
 - **Wrong guess:** that a better order would halve those lines. Merging rows by their shared columns, level by level, saved
   about 10% of them for 0.6 s of setup, and nothing from groups of 4 or 16 rows. A network in space and time has a large surface.

@@ -73,6 +73,16 @@ The logs of full-size runs showed four limits. None of them was the relay.
 | 160 | Up to 3 s without work after each round | Other kinds took the threads between two tasks | One task runs all rounds |
 | 160 | 35 threads separated, on 47 regions | Late starts kept the measured threads, and so the regions, from growing | Two regions for each measured thread instead of 1.4 |
 
+After these changes, `districts` had a bound of 30,952,383 after 200 s on 32 cores. On 128 cores about 30 threads separated,
+and it had 30,961,532 after 120 s.
+
+## All changes together
+
+Full-size bounds after 600 s on 4 threads, against commit `11ac050`, with the lattice splits and the probing cuts: `consist`
+gains 1.01%, `roster` 0.06%, and `outsourcing`, `hiring`, `rail`, `partition` and `connection` 0.01% or less. So on few
+threads only the big-M formulations gain. On 160 cores, `outsourcing` passed the former 600 s bound after 150 s, but by then a
+round gained under 0.01%. Its gap of 1.6% is not within the reach of these cuts.
+
 The regions of a round are limited to 180, so that they pass the relay in a small part of it. A full-size model therefore uses
 at most about 100 threads until its effort has doubled twice. More would need transfers between workers, or several
 threads in one region.
