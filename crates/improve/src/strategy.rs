@@ -35,6 +35,9 @@ const FAMILY_PRIOR_SHARE: f64 = 0.02;
 const UNTRIED_FACTORS: (f64, f64) = (3.0, 12.0);
 /// With more threads the factor falls, because it applies to all of them until the first attempt ends.
 const UNTRIED_THREAD_COUNT: f64 = 4.0;
+/// Up to these thread-seconds for each matrix entry, small neighbourhoods gain most, and no method gets
+/// extra exploration.
+const DESCENT_SECONDS_PER_ENTRY: f64 = 1.5e-4;
 /// A sub-MIP that takes longer for each entry up to `MAX_EASY_SIZE` gets less of that time.
 const EASY_SECONDS_PER_ENTRY: f64 = 5e-6;
 const MAX_EASY_SIZE: usize = 32_000;
@@ -194,12 +197,15 @@ impl StrategyTable {
             exploration_sums[strategy.method.get_family_index()] += weight;
         }
         let mean_thread_count = self.get_total_seconds() / (age.as_secs_f64() + 1.0);
+        let seconds_per_entry = self.get_total_seconds() / self.entry_count.max(1) as f64;
+        let max_exploration_factor = (seconds_per_entry / DESCENT_SECONDS_PER_ENTRY).max(1.0);
         let family_shares = self.compute_family_shares(total);
         let get_probability = |(strategy, rate, weight): &(Strategy, f64, f64)| {
             let family_index = strategy.method.get_family_index();
-            let exploration =
-                strategy.method.get_exploration_factor() * family_shares[family_index] * weight
-                    / exploration_sums[family_index];
+            let exploration = strategy.method.get_exploration_factor().min(max_exploration_factor)
+                * family_shares[family_index]
+                * weight
+                / exploration_sums[family_index];
             let is_untried = matches!(strategy.method, Method::Dive | Method::Restart)
                 && self.get_usage(strategy.index).attempt_count == 0;
             let affordable_count =
