@@ -78,7 +78,9 @@ of the last two four-worker runs, and no dive that ended after 120 s passed the 
 On `generate rail --variables 20000`, 8 threads reach 487,152 to 488,795 in 40 s with four seeds, against 487,677 to 490,933 for version 0.1.0.
 In 450 s, three seeds reach 485,434, 485,833 and 486,339.
 
-## Open
+## Open at that time
+
+[local-optima.md](local-optima.md) continues from here.
 
 - **64 cores are no better than 32 on `rail`.** Merging is not the cause: after 120 s the workers found gains of 44,500, and the incumbent
   fell by 44,700. The head of the group spent only a tenth of its threads on the improvement, which may delay challengers.
