@@ -2,10 +2,6 @@
 
 use crate::{CliqueTable, Implication, Literal, convert_clique_to_row, working::WorkingProblem};
 
-/// Each removed row extends the work limit by the first value, up to the second in all.
-const WORK_PER_REMOVED_ROW: u64 = 10_000;
-const MAX_EARNED_WORK: u64 = 50_000_000;
-
 impl WorkingProblem<'_> {
     /// Returns the literals if `sign * a x <= side` says exactly that at most one of them is true.
     fn get_clique_literals(&self, row: usize, sign: f64) -> Option<Vec<Literal>> {
@@ -35,8 +31,7 @@ impl WorkingProblem<'_> {
             .then_some(clique)
     }
 
-    pub fn merge_cliques(&mut self, implications: &[Implication], mut work_limit: u64) {
-        let max_work_limit = work_limit + MAX_EARNED_WORK;
+    pub fn merge_cliques(&mut self, implications: &[Implication], work_limit: u64) {
         let (mut cliques, mut removable_rows) = (Vec::new(), Vec::new());
         for row in self.list_active_rows() {
             for sign in [1.0, -1.0] {
@@ -86,7 +81,6 @@ impl WorkingProblem<'_> {
                 {
                     self.remove_row(subsumed);
                     has_subsumed = true;
-                    work_limit = max_work_limit.min(work_limit + WORK_PER_REMOVED_ROW);
                 }
             }
             if has_subsumed {

@@ -10,6 +10,7 @@ use crate::{
     number::Number,
     postsolve::Constraint,
     propagator::{Bound, Propagator},
+    schedule::LARGE_NONZERO_COUNT,
     working::{Conflict, Kind, Outcome, WorkingProblem},
 };
 
@@ -27,9 +28,6 @@ const IMPLICATION_LIMIT: usize = 64;
 /// With longer rows, the budget would last for a negligible share of the columns.
 const MEAN_ROW_LENGTH_LIMIT: u64 = 2000;
 
-/// From this size on, rare successes can keep the probes going for many seconds, while all other threads
-/// wait. So they end at `TOTAL_WORK_LIMIT` (`journal/construction.md`).
-const LARGE_NONZERO_COUNT: u64 = 1_000_000;
 const TOTAL_WORK_LIMIT: u64 = 40_000_000;
 
 /// Longer rows are rarely redundant in a probe.
@@ -196,6 +194,9 @@ impl WorkingProblem<'_> {
     /// Records the inequalities that `literal` relaxes, and that have slack for all values within the
     /// integer bounds that it implies in `propagator`.
     fn find_slacks(&self, literal: Literal, propagator: &mut Propagator, findings: &mut Findings) {
+        if self.nonzero_count >= LARGE_NONZERO_COUNT {
+            return;
+        }
         for (row, value) in self.iterate_column(literal.get_column()) {
             let sign = if literal.get_value() { -value.signum() } else { value.signum() };
             let state = &self.rows[row];

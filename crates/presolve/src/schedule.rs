@@ -12,6 +12,8 @@ const ROUND_LIMIT: usize = 12;
 const REPETITION_THRESHOLDS: [f64; 2] = [0.004, 0.04];
 /// Below this nonzero count a pass is so cheap that any change justifies it.
 const SMALL_NONZERO_COUNT: u64 = 10_000;
+/// From this nonzero count on, the reductions that remove least would delay the first solution by seconds.
+pub const LARGE_NONZERO_COUNT: u64 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reduction {
@@ -133,7 +135,9 @@ impl WorkingProblem<'_> {
         work_limit: u64,
     ) -> Outcome {
         let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
+        let is_large = self.nonzero_count >= LARGE_NONZERO_COUNT;
         match reduction {
+            Reduction::CliqueActivities | Reduction::Sparsification if is_large => {}
             Reduction::Doubletons => {
                 self.substitute_doubletons()?;
                 self.apply_congruences()?;
@@ -166,7 +170,8 @@ impl WorkingProblem<'_> {
                 self.probe_binaries(probing, budget, work_limit)?;
             }
             Reduction::CliqueMerging => {
-                let max_budget = if self.mode == Mode::Full { 30_000_000 } else { 2_000_000 };
+                let max_budget =
+                    if self.mode == Mode::Full && !is_large { 30_000_000 } else { 2_000_000 };
                 let budget = (300 * self.nonzero_count).clamp(2_000_000, max_budget);
                 self.merge_cliques(&probing.implications, self.get_work_limit(5, budget))
             }
