@@ -28,6 +28,8 @@ const IMPLICATION_LIMIT: usize = 64;
 /// With longer rows, the budget would last for a negligible share of the columns.
 const MEAN_ROW_LENGTH_LIMIT: u64 = 2000;
 
+/// From [`LARGE_NONZERO_COUNT`] on, rare successes can keep the probes going for many seconds, while all
+/// other threads wait. So they end at this limit (`journal/construction.md`).
 const TOTAL_WORK_LIMIT: u64 = 40_000_000;
 
 /// Longer rows are rarely redundant in a probe.
