@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the output of progress.py: one panel for each file, objectives solid and bounds dashed."""
+"""Draw the output of progress.py: one panel for each file, bounds solid and objectives dashed."""
 
 import argparse
 import math
@@ -13,7 +13,7 @@ def parse_value(text: str) -> float:
     return math.nan if text == "-" else float(text)
 
 
-def draw_panel(axes: Axes, path: Path, end_seconds: float) -> None:
+def draw_panel(axes: Axes, path: Path, end_seconds: float, shows_objectives: bool) -> None:
     for index, block in enumerate(path.read_text().split("# ")[1:]):
         header, *lines = block.splitlines()
         label, *notes = header.split()
@@ -22,13 +22,14 @@ def draw_panel(axes: Axes, path: Path, end_seconds: float) -> None:
         seconds, objectives, bounds = zip(*rows, last_row, strict=True)
         if all(map(math.isnan, objectives)):
             label += ", no schedule" if max(bounds) > 0 else ", no schedule, no bound above 0"
-        axes.step(seconds, objectives, where="post", color=f"C{index}", label=label)
-        axes.step(seconds, bounds, where="post", color=f"C{index}", linestyle="dashed")
+        if shows_objectives:
+            axes.step(seconds, objectives, where="post", color=f"C{index}", linestyle="dashed")
+        axes.step(seconds, bounds, where="post", color=f"C{index}", label=label)
         for name, _, value in (note.partition("=") for note in notes):
             if name == "killed_at":
                 label = "leader and worker killed"
                 axes.axvline(float(value), color="gray", linestyle="dotted", label=label)
-    axes.set(title=path.stem, xlabel="seconds", xlim=(0, end_seconds), ylim=(0, None))
+    axes.set(title=path.stem, xlabel="seconds", xlim=(0, end_seconds))
     axes.legend(loc="upper center", bbox_to_anchor=(0.5, -0.18), fontsize="small")
 
 
@@ -37,12 +38,13 @@ def main() -> None:
     parser.add_argument("records", nargs="+", type=Path)
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--bounds-only", action="store_true")
     options = parser.parse_args()
     count = len(options.records)
     figure, panels = plt.subplots(1, count, figsize=(4.5 * count, 5), squeeze=False)
     for axes, path in zip(panels[0], options.records, strict=True):
-        draw_panel(axes, path, options.seconds)
-    panels[0][0].set_ylabel("objective (solid) and bound (dashed)")
+        draw_panel(axes, path, options.seconds, not options.bounds_only)
+    panels[0][0].set_ylabel("bound" if options.bounds_only else "bound and objective (dashed)")
     figure.tight_layout()
     figure.savefig(options.output)
 
