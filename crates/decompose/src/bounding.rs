@@ -10,9 +10,9 @@ use crate::{
 const SAMPLE_SIZE: usize = 8;
 /// An evaluation is tractable if this fraction of its blocks is.
 const TRACTABLE_FRACTION: f64 = 0.7;
-/// New multipliers discard the trees, so they have to gain this fraction of the trees' open gap, and
+/// New multipliers discard some trees, so they have to gain this fraction of the trees' open gap, and
 /// this fraction of the job's gap if the cluster has had time for only one pass.
-const OPEN_GAP_FRACTION: f64 = 0.15;
+const OPEN_GAP_FRACTION: f64 = 0.08;
 const JOB_GAP_FRACTION: f64 = 0.5;
 
 #[derive(Clone, Serialize, Deserialize)]
