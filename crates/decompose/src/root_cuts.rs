@@ -3,6 +3,7 @@
 //! With them, the blocks' LP bounds at the root's duals sum to the root bound, and their trees add to it.
 
 use serde::{Deserialize, Serialize};
+use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::{Problem, SparseVector};
 use shunter_task::RootRelaxation;
 
@@ -10,6 +11,24 @@ const MIN_DUAL: f64 = 1e-6;
 /// The objective limit is this fraction above the incumbent. It bounds columns whose rays the rounding
 /// of the multipliers could make improving.
 const LIMIT_MARGIN: f64 = 1e-3;
+const FIRST_ITERATION_LIMIT: u64 = 2000;
+
+/// Returns an approximate solution of the LP of `problem`, without cuts.
+pub(crate) fn solve_first_relaxation(problem: &Problem) -> RootRelaxation {
+    let mut solver = FirstOrderSolver::new(problem);
+    solver.run(
+        &RunOptions { iteration_limit: FIRST_ITERATION_LIMIT, ..RunOptions::default() },
+        |_| {},
+    );
+    RootRelaxation {
+        problem: problem.clone(),
+        bound: solver.certify().get_value(),
+        values: solver.get_primal_values().into(),
+        duals: solver.get_row_duals().into(),
+        round_count: 1,
+        objective_limit: f64::INFINITY,
+    }
+}
 
 /// A row of the problem or a cut.
 #[derive(Clone, Copy)]

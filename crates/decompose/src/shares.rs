@@ -17,6 +17,7 @@ impl Shares {
     /// Hard blocks need the solutions of the other kinds of tasks.
     pub const HARD_PASS: Self = Self { blocks: 0.72, improvement: 0.1 };
     pub const HARD_BLOCKS: Self = Self { blocks: 0.6, improvement: 0.27 };
+    pub const BESIDE_TREE: Self = Self { blocks: 0.33, improvement: 0.0 };
     pub const STAGNATION: Self = Self { blocks: 0.15, improvement: 0.27 };
 
     /// Sets the minimum shares of this process. Returns its threads for the blocks.

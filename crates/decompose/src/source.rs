@@ -23,6 +23,7 @@ use crate::{
     detect_partition,
     neighbourhood::TaskLimits,
     protocol::{ContentHash, Message, Report, Request, Response, Task, TaskResult, send_message},
+    root_cuts::solve_first_relaxation,
     snapshot::{decode_partition, decode_snapshot},
     structure::Structure,
 };
@@ -34,6 +35,8 @@ const SUBMISSION_INTERVAL: Duration = Duration::from_millis(300);
 /// The first multipliers wait this long for the end of the root's first round.
 const RELAXATION_TIMEOUT: Duration = Duration::from_secs(10);
 const RELAXATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A smaller problem does not wait, because beside a fast tree the root may get no thread.
+const MAX_OWN_LP_NONZERO_COUNT: usize = 200_000;
 
 /// See the module documentation.
 pub struct DecomposeSource {
@@ -200,6 +203,10 @@ impl DecomposeSource {
             let age = control.first_relaxation_at.get_or_insert_with(Instant::now).elapsed();
             *has_links && (relaxation.round_count > 0 || age >= RELAXATION_TIMEOUT)
         });
+        let is_small = self.problem.nonzero_count() <= MAX_OWN_LP_NONZERO_COUNT;
+        let relaxation = relaxation.or_else(|| {
+            (*has_links && is_small).then(|| solve_first_relaxation(&self.problem).into())
+        });
         if relaxation.is_some() || !has_links {
             let bundle = Bundle::from_relaxation(
                 &self.problem,
@@ -209,12 +216,15 @@ impl DecomposeSource {
                 None,
                 0,
             );
-            control.combiner = Some(Combiner::new(
-                self.job.clone(),
-                bundle,
-                self.given_partition.is_some(),
-                context.get_random().random(),
-            ));
+            control.combiner = Some(
+                Combiner::new(
+                    self.job.clone(),
+                    bundle,
+                    self.given_partition.is_some(),
+                    context.get_random().random(),
+                )
+                .with_lp_values(relaxation.filter(|_| is_small).map(|root| root.values.clone())),
+            );
         }
     }
 

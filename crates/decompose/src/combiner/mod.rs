@@ -53,7 +53,7 @@ pub(crate) struct Combiner {
     improvement: Improvement,
     dispatcher: Dispatcher<Purpose>,
     cut_state: CutState,
-    /// The solution of the LP of the latest cut pass.
+    /// The solution of the LP that gave the multipliers, where that need not be the root's.
     lp_values: Option<Vec<f64>>,
     estimates: Estimates,
     budget: Budget,
@@ -101,6 +101,10 @@ impl Combiner {
         let budget = Budget::new(rating, get_first_time_limit(typical_size));
         let bounding = Bounding::new(&bundle, job.get_assignment().cluster_thread_count);
         Self::from_parts(job, bundle, PricingState::default(), bounding, budget, seed)
+    }
+
+    pub fn with_lp_values(self, lp_values: Option<Vec<f64>>) -> Self {
+        Self { lp_values, ..self }
     }
 
     pub fn from_snapshot(

@@ -137,8 +137,10 @@ impl Combiner {
             (self.estimates.result_fraction < 1.0, self.are_blocks_hard());
         let is_limited = self.budget.get_task_limit(self.get_thread_count()) < usize::MAX;
         let has_many_blocks = self.bundle.pools.len() as f64 >= MIN_PROMISING_BLOCK_COUNT;
-        if !self.budget.is_promising() || self.is_waiting_for_root || self.is_tree_preferred() {
+        if !self.budget.is_promising() || self.is_waiting_for_root {
             Shares::default()
+        } else if self.is_tree_preferred() {
+            Shares::BESIDE_TREE
         } else if is_limited {
             Shares::STAGNATION
         } else if self.bundle.centre.is_empty() && has_many_blocks && !are_blocks_hard {
