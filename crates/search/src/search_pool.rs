@@ -163,11 +163,6 @@ impl SearchPool {
         self.shared.raise_root_bound(CertifiedBound::from_remote_bound(bound));
     }
 
-    /// Returns whether the root has chosen an engine for the tree.
-    pub fn has_formulation(&self) -> bool {
-        self.shared.lock_state().formulation.is_some()
-    }
-
     /// Returns whether an added leaf would be searched at once, and its subtree be released on demand.
     pub fn is_root_solved(&self) -> bool {
         self.shared.lock_state().is_root_solved()

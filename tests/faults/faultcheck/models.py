@@ -60,9 +60,6 @@ class Model:
     def to_objective(self, profit: float) -> float:
         return self.constant + self.sign * profit
 
-    def to_profit(self, objective: float) -> float:
-        return self.sign * (objective - self.constant)
-
 
 def is_counting(family: str) -> bool:
     return family.startswith("count")

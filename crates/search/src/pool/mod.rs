@@ -1,6 +1,7 @@
 //! The search threads of one process, around one [`Frontier`].
 
 mod context;
+mod incumbent;
 mod pass;
 mod schedule;
 mod shared;

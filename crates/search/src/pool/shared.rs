@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use shunter_engine::{Request, Submission};
+use shunter_engine::Request;
 use shunter_model::Problem;
 use shunter_policy::MemoryController;
 use shunter_relax::CertifiedBound;
@@ -33,7 +33,7 @@ use crate::{
     proof_roots::ProofRoots,
     pseudocosts::Pseudocosts,
     root::SimplexRootState,
-    undercut::{has_strict_inequalities, iterate_rounded_numbers, remove_tolerance_gain},
+    undercut::{has_strict_inequalities, iterate_rounded_numbers},
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -230,7 +230,7 @@ pub(crate) struct Shared {
     pub job: Option<Arc<shunter_task::Job>>,
     /// Has the objective lattice only if the intended points of the problem may need the tolerance.
     pub margin_rule: CutoffRule,
-    polisher: Polisher,
+    pub(super) polisher: Polisher,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
 }
@@ -339,12 +339,6 @@ impl Shared {
         self.settings.witness.as_ref()?.filter_by_threshold(self.signals.threshold.load())
     }
 
-    /// Returns the best known solution, projected on the presolved columns.
-    pub fn get_incumbent_values(&self) -> Option<Vec<f64>> {
-        let solution = self.lock_state().best_solution.clone()?;
-        Some(self.prepared.reduce_solution(&solution.values))
-    }
-
     pub fn emit_event(&self, event: SearchEvent) {
         (self.on_event)(event);
     }
@@ -443,87 +437,9 @@ impl Shared {
         }
     }
 
-    /// Verifies a point in the original columns, and makes it the incumbent if it is better.
-    pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
-        match self.original.verify_solution(&mut values) {
-            Ok(objective) => self.accept_solution(objective, values),
-            Err(_) => Submission::Rejected,
-        }
-    }
-
-    fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
-        let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
-            return Submission::BelowBound;
-        };
-        let values: Arc<[f64]> = values.into();
-        let is_accepted = self.update_state(|state| {
-            // A gain within the optimality tolerance is not worth a commit.
-            let is_better = state
-                .incumbent_objective
-                .is_none_or(|best| !state.cutoff_rule.proves_optimal(best, objective));
-            let is_accepted = is_better && state.cutoff_rule.admits_objective(objective);
-            if is_accepted {
-                self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
-                state.incumbent_objective = Some(objective);
-                state.best_solution = Some(Solution { objective, values: values.clone() });
-            }
-            is_accepted
-        });
-        if is_accepted {
-            self.share_incumbent(objective, &values);
-        }
-        Submission::Feasible { objective }
-    }
-
-    fn share_incumbent(&self, objective: f64, original_values: &[f64]) {
-        if let Some(job) = &self.job
-            && job.get_incumbent().is_none_or(|known| objective < known.objective)
-        {
-            let values = self.prepared.reduce_solution(original_values).into();
-            job.set_incumbent(Solution { objective, values });
-        }
-    }
-
     /// Credits `kind` with `gain`, in objective units.
     pub fn record_gain(&self, kind: TaskKind, gain: f64) {
         self.lock_state().sources.iter_mut().for_each(|sources| sources.record_gain(kind, gain));
-    }
-
-    /// As [`Self::submit_original_solution`], for a point in the presolved columns.
-    pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
-        let mut values = self.prepared.restore_solution(values);
-        let stop = &self.signals.is_finished;
-        let solution = match self.original.verify_solution(&mut values) {
-            Ok(objective) => Some((objective, values)),
-            Err(_) if self.settings.sub_mip_depth > 0 => None,
-            Err(violations) => {
-                self.polisher.repair_solution(&self.original, &values, &violations, stop)
-            }
-        };
-        solution.map_or(Submission::Rejected, |(objective, values)| {
-            self.accept_solution(objective, values)
-        })
-    }
-
-    /// Adopts a committed incumbent.
-    pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
-        let values = values.filter(|values| values.len() == self.original.column_count());
-        values.iter().for_each(|values| self.share_incumbent(objective, values));
-        self.update_state(|state| {
-            let lowest = state.incumbent_objective.map_or(objective, |best| best.min(objective));
-            state.incumbent_objective = Some(lowest);
-            if let Some(job) = &self.job {
-                let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
-                job.lower_committed_threshold(
-                    rule.get_engine_threshold(rule.get_cutoff(Some(objective))),
-                );
-            }
-            if let Some(values) = values
-                && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)
-            {
-                state.best_solution = Some(Solution { objective, values });
-            }
-        });
     }
 
     /// Records that no feasible point lies below both `bound` and the current cutoff.

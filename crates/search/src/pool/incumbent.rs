@@ -1,0 +1,96 @@
+//! The incumbent of a pool: verifies the solutions of its threads, and adopts committed ones.
+
+use std::sync::Arc;
+
+use shunter_engine::Submission;
+use shunter_task::Solution;
+use shunter_tree::CutoffRule;
+
+use super::{SearchEvent, Shared};
+use crate::undercut::remove_tolerance_gain;
+
+impl Shared {
+    /// Returns the best known solution, projected on the presolved columns.
+    pub fn get_incumbent_values(&self) -> Option<Vec<f64>> {
+        let solution = self.lock_state().best_solution.clone()?;
+        Some(self.prepared.reduce_solution(&solution.values))
+    }
+
+    /// Verifies a point in the original columns, and makes it the incumbent if it is better.
+    pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
+        match self.original.verify_solution(&mut values) {
+            Ok(objective) => self.accept_solution(objective, values),
+            Err(_) => Submission::Rejected,
+        }
+    }
+
+    fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
+        let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
+            return Submission::BelowBound;
+        };
+        let values: Arc<[f64]> = values.into();
+        let is_accepted = self.update_state(|state| {
+            // A gain within the optimality tolerance is not worth a commit.
+            let is_better = state
+                .incumbent_objective
+                .is_none_or(|best| !state.cutoff_rule.proves_optimal(best, objective));
+            let is_accepted = is_better && state.cutoff_rule.admits_objective(objective);
+            if is_accepted {
+                self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
+                state.incumbent_objective = Some(objective);
+                state.best_solution = Some(Solution { objective, values: values.clone() });
+            }
+            is_accepted
+        });
+        if is_accepted {
+            self.share_incumbent(objective, &values);
+        }
+        Submission::Feasible { objective }
+    }
+
+    fn share_incumbent(&self, objective: f64, original_values: &[f64]) {
+        if let Some(job) = &self.job
+            && job.get_incumbent().is_none_or(|known| objective < known.objective)
+        {
+            let values = self.prepared.reduce_solution(original_values).into();
+            job.set_incumbent(Solution { objective, values });
+        }
+    }
+
+    /// As [`Self::submit_original_solution`], for a point in the presolved columns.
+    pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
+        let mut values = self.prepared.restore_solution(values);
+        let stop = &self.signals.is_finished;
+        let solution = match self.original.verify_solution(&mut values) {
+            Ok(objective) => Some((objective, values)),
+            Err(_) if self.settings.sub_mip_depth > 0 => None,
+            Err(violations) => {
+                self.polisher.repair_solution(&self.original, &values, &violations, stop)
+            }
+        };
+        solution.map_or(Submission::Rejected, |(objective, values)| {
+            self.accept_solution(objective, values)
+        })
+    }
+
+    /// Adopts a committed incumbent.
+    pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
+        let values = values.filter(|values| values.len() == self.original.column_count());
+        values.iter().for_each(|values| self.share_incumbent(objective, values));
+        self.update_state(|state| {
+            let lowest = state.incumbent_objective.map_or(objective, |best| best.min(objective));
+            state.incumbent_objective = Some(lowest);
+            if let Some(job) = &self.job {
+                let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
+                job.lower_committed_threshold(
+                    rule.get_engine_threshold(rule.get_cutoff(Some(objective))),
+                );
+            }
+            if let Some(values) = values
+                && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)
+            {
+                state.best_solution = Some(Solution { objective, values });
+            }
+        });
+    }
+}
