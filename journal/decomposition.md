@@ -78,7 +78,98 @@ multipliers, they can be recomputed, and the ledger then needs no ids or cutoffs
 - The weekly formulations have no usable blocks. At full size, detection finds none, or parts of up to 79,000 to 229,000 columns. Those start at the 1% share.
   While the limit for that was 100,000 nonzeros, the four parts of a 50,000-variable rail model took 86 of the first 240 thread-seconds.
 
+## Second design: claimed shares, own cuts and an anchored bundle
+
+The sections above describe the first design. *Small* models have 100,000 variables and ran on 8 threads. Other parts of
+the solver changed between these runs, and machines differ in speed.
+
+### Shares
+
+A weight of 1.5 gave a pass 40 to 50% of the threads. The source now claims a minimum share, and its weight is 0.4.
+Together with a crossover of adjacent blocks, the small linked and shared models went from 35 and 32 s to 21 and 19 s.
+
+- A falling claim left the kind in debt, and its combiner had no thread for 40 s. No debt now takes a kind's last thread.
+- Beside a leading tree, the root relaxation of a small model got no thread in 15 s, so linked blocks never started. With
+  an LP of their own and a third of the threads, the audit test's model goes from a gap of 11% at 15 s to 0.04% at 1.7 s.
+
+### The slowest block
+
+One of 50 regions takes 23 s alone, for 758 nodes. Strong branching is 60% of that.
+
+| Small unlinked model | Seconds |
+|---|---|
+| First design | 35 |
+| 97% of the threads | 33 |
+| - and window cuts, which each continuation repeated | over 60 |
+| - - and roots kept between the tasks of a block | 19, 22 |
+
+| 16 rail models of 2,000 and 3,500 variables, one thread, at most 12 s each | Total seconds |
+|---|---|
+| Default settings; reliability 1; five times the heuristics | 95; 98; 88 |
+| 20 further rounds of row, zero-half and elimination cuts | 62 |
+| - and lift-and-project on 24 rows; also on 64 rows | 63; 61 |
+
+Branching on a block's part of a fleet row gained about 120 of 4.31 million in two passes with root cuts, and lost 570 in
+one without. A first trial showed 600, but had bounded the sums wrongly.
+
+### Multipliers
+
+Each heuristic round moved the centre, and the step grew whenever the heuristics failed to refute it. One pass then lost
+5,400, more than the job's gap. Now only a pass of proofs moves the anchor and adapts the step. A step that was taken after
+one round predicted 5,405 and gained 269, so a step needs five rounds.
+
+### Cuts for hard blocks
+
+| Root rounds before one pass (small regions) | 1 | 4 | 12 | 30 |
+|---|---|---|---|---|
+| Thread-seconds of the root | 2 | 17 | 71 | 280 |
+| Root bound, less 3,800,000 | -12,848 | 33,959 | 41,712 | 45,369 |
+| Bound of the pass, less 3,800,000 | 41,179 | 43,419 | 45,633 | 47,327 |
+
+**Wrong guess:** that it suffices to claim threads for the root. Per thread-second it was as good as cut loops in the blocks,
+and one small model went from 0.087% to 0.048% at 200 s. But a harder one went from 0.27% to 0.42%, because the heuristics
+lost their threads. At full size, round 14 came after 116 s.
+
+| Full-size regions | Gap at 120 s | 200 s | 300 s |
+|---|---|---|---|
+| First design | 0.56% | | 0.16% |
+| Threads for the root, and a pass at once | 0.66% | 0.27% | |
+| Two cut passes in the blocks | 0.47% | 0.20% | |
+| Three, and no second sample | 0.38% | 0.18% | 0.128% |
+
+| LP bound of 12 regions, less 1,500,000 | Pass 1 | 2 | 3 | Nonzeros |
+|---|---|---|---|---|
+| Window cuts | 89,970 | 92,011 | 92,665 | 504,000 |
+| - and Gomory cuts | 92,815 | 94,362 | 95,102 | 596,000 |
+| - - of at most 200 entries (kept) | 92,533 | 94,103 | 94,875 | 423,000 |
+| - - of at most 400, with a coefficient ratio up to 1e5 | 91,087 | 93,036 | 93,705 | 484,000 |
+
+New multipliers added 284 to the first of those passes, and 1,000 warm iterations gave 95% of that. Other LPs had not
+converged after 2,000. In one run, two blocks had bounds below -1e9 after their tasks. Detection had split two
+networks, and the cuts had no length limit. Both were changed, and an unfinished root now gets a first-order bound; which
+of them was the cause is not known.
+
+Seeding the improvement in the blocks with a gap showed no gain in its one comparison (0.45% against 0.42%), on a model
+where a third of the blocks was open. Of the searches of adjacent blocks, crossovers and restarts of one block gain most
+per second. Searches of four blocks around the LP solution gained almost nothing, and were removed.
+
+At 0.12%, the gap of 19,800 has 11,300 in about 19 open blocks and 1,200 in known multiplier gains. The rest is the duality
+gap, the schedule and the frozen multipliers, which are not told apart. Merging does not start while the open blocks dominate.
+
+### Models where blocks do not pay
+
+- `districts` has 266 small blocks and one with half of the columns. At 50,000 variables, solving the small ones adds 800
+  to an LP value of 4,277,011, at a gap of several percent. So no pass over a subset of the blocks was built. `refueling` has no blocks.
+- After 20 root rounds, a pass adds nothing on bab5 and bab6, and 172 of 19.6 million on unitcal_7.
+
+### Audit
+
+A block bound can end a job before the next state is saved. So an audited job reports a bound only once the leader has
+announced a state that proves it. The parts of a block became one tree with refinements, which the checker replays with the
+code for the job's tree. The defect `DropBlockLeaf` first dropped a task's own leaves, and was missed, because most tasks close them.
+
 ## Not tried
 
-Branching on links; projections of linking rows into the blocks; block bounds as cuts for later multipliers; averaged or
-repaired root duals. The last is the most promising: two runs differed by 0.02% in the bound of their first pass.
+Branching on links; projections of linking rows into the blocks; block bounds as cuts for later multipliers; a basis from
+the cut loop for the proof; keeping a block's tree through a cut pass. The last is the most promising: each cut pass
+discards trees that had added about 2,500.

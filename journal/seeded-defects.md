@@ -30,6 +30,8 @@ defects, and otherwise `--seed 2` with `--faults`:
 Three more defects drop rounding error or tolerance. The planted-point tests catch `IgnorePresolveRounding` and
 `IgnoreCutTolerance` (`tolerances.md`), and the comparison with rational arithmetic catches `IgnoreCertificateRounding` at its first seed.
 
+The audit checker refutes the export of `RepeatSharedCost`, and a replay of the block trees in the tests of `decompose` catches `DropBlockLeaf`.
+
 ## What did not work at first
 
 - `AcceptUncommittedCutoff` was caught by 0 of 300 seeds. It disabled only the ledger's guard, and the worker has its

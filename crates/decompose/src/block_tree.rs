@@ -113,7 +113,7 @@ impl BlockTree {
                 None => &fallback,
             };
             let replacement = inherit_bound(replacement, bound, cutoff);
-            let is_dropped = is_enabled(Defect::DropBlockLeaf) && ids.contains(&leaf_id);
+            let is_dropped = is_enabled(Defect::DropBlockLeaf) && !ids.contains(&leaf_id);
             for &node in if is_dropped { &[CLOSED] } else { &replacement[..] } {
                 push_node(&mut nodes, node);
             }
