@@ -63,3 +63,9 @@ stayed at 330 MB for 180 s, with the same bounds.
 ## Left
 
 Eight one-thread processes need over 60 s for timtab1, and one process of 8 threads 13 s. The former never run the slow separators.
+
+The stall rule does not rescue bab5 on 8 threads. In three runs the bound was near -106,710 within 23 s, and the tree then closed only a
+quarter of the remaining gap, so the rule never applied. A run whose root reached -106,650 ended in 12 s.
+
+icir97_tension stays slower than in 0.1.0, which takes about 4 times as many nodes per second. Its bound after a fixed time varies widely
+with the seed, and varied little without the conflict score ([node-selection.md](node-selection.md)). The cause is not established.
