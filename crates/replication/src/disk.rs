@@ -84,6 +84,13 @@ impl LockedDirectory {
     }
 }
 
+impl Drop for LockedDirectory {
+    /// Closing is not enough: a child process that is being spawned holds a copy of the handle.
+    fn drop(&mut self) {
+        _ = self.handle.unlock();
+    }
+}
+
 impl FileDisk {
     /// Creates `path` if necessary and locks it. Fails if another process uses it.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
@@ -217,5 +224,15 @@ mod tests {
         assert!(mapped == large);
         assert_eq!(disk.read_file("small").await.unwrap(), large.slice(..9));
         assert_eq!(disk.list_files().await.unwrap(), ["small"]);
+    }
+
+    #[test]
+    fn a_copy_of_the_handle_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        let _inherited_handle = disk.directory.handle.try_clone().unwrap();
+        assert!(FileDisk::open(directory.path()).is_err());
+        drop(disk);
+        assert!(FileDisk::open(directory.path()).is_ok());
     }
 }
