@@ -96,5 +96,13 @@ Single runs of 60 s on 8 threads.
   analysis on rows of 1,350 entries took 28% of the time. And one RINS sub-MIP ran for 40 times its estimated work. The first two fixes
   took 3 threads from 19 s (with the first alone) to 6 s; 0.1.0 takes 4 s.
 - ns1952667 and peg-solitaire-a3 are feasibility problems on which construction had 60 to 70% of the threads. Both were solved in both
-  runs with the tabu search and the larger tree weight.
+  runs with the tabu search and the larger tree weight, but in the final run neither was.
 - thor50dday lost its network cuts when slow nodes deferred the simplex root: the bound was 88% below the optimum instead of 20%.
+
+## Result
+
+With the changes to branching and the simplex, the tuning models went from 32 solved to 41, and the 39 held-out ones from 18 to 21. But
+the five that I had looked at account for two of those three: the other 34 went from 16 to 17. So the gain again carried over only weakly.
+
+Four large tuning models ended with a far worse gap than before, in single runs: rail03 (16 to 71%), neos-4300652-rahue (14 to 49%),
+neos-5188808-nattai (61 to 91%) and triptim3 (0.05 to 7.9%). I did not find the causes.
