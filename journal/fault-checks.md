@@ -110,3 +110,9 @@ replica's directory grew by 40 MB a minute, and stayed at 570 MB from minute 11 
 - A lost subtree without a feasible point under `--count`, or without an improving point otherwise. The claim that
   closes it is then true.
 - A missing `fsync`, on one machine. One real power loss exposed it with 313 violations.
+
+## A submit that passed two stopped followers
+
+`cut_off_leader_refuses_everything_and_wait_continues` failed once under heavy load: a submit succeeded right after SIGSTOP had
+been sent to both followers. The likely cause is that `kill` returns before the stop, which begins only when one particular thread is
+scheduled. The failed run has no record of the threads' states. The tests now wait until every thread is stopped, with the same assertions.

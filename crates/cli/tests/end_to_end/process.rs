@@ -150,6 +150,16 @@ impl Drop for Process {
 
 pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    // The other threads keep running until the one that receives SIGSTOP is scheduled.
+    if signal == Signal::STOP {
+        wait_until("the stop of all threads", || are_all_threads_stopped(pid).then_some(()));
+    }
+}
+
+fn are_all_threads_stopped(pid: u32) -> bool {
+    (std::fs::read_dir(format!("/proc/{pid}/task")).unwrap())
+        .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("status")).ok())
+        .all(|status| status.contains("T (stopped)"))
 }
 
 #[track_caller]
