@@ -106,3 +106,15 @@ the five that I had looked at account for two of those three: the other 34 went 
 
 Four large tuning models ended with a far worse gap than before, in single runs: rail03 (16 to 71%), neos-4300652-rahue (14 to 49%),
 neos-5188808-nattai (61 to 91%) and triptim3 (0.05 to 7.9%). I did not find the causes.
+
+## Large models got worse
+
+Gaps in percent after 60 s on 8 threads, with the seeds 2 to 4, each pair on one machine. The causes are not known. On the first three
+the solution is worse, and on the last the bound.
+
+| Model | `11ac050` | `c6ef0a7` |
+|---|---:|---:|
+| rail03 | 19, 16, 23 | 154, 36, 48 |
+| triptim3 | 0.05, 0.07, 0.07 | 0.08, 0.05, 8.5 |
+| neos-4300652-rahue | 31, 15, 17 | 7.8, 51, 37 |
+| neos-5188808-nattai | 77, 88, 84 | 98, 93, 91 |

@@ -25,7 +25,7 @@ memory belongs to the process, so the figure per thread depends on the size of t
 |---|---|
 | Fewer tasks of each kind from 80% of the limit on | Six kinds keep six tasks, running ones go on, and the tree keeps an engine on every thread |
 | Park threads by index, starting with those that an estimate from the matrix allows | `rail` stays under a limit of 1,400 MB. A model with 5,000 variables reached 890 MB under a limit of 150 MiB: the estimate was 3 MB a thread, so parking seemed useless, but cuts had filled each LU factor to 30 MB |
-| **The same, with 24 MB more in the estimate** | See `docs/benchmarks/full-size.md` |
+| **The same, with 24 MB more in the estimate** | That model peaks at 224 MB, and `rail` at 1,440. A root LP is a job, which parking does not stop |
 | An allocator that refuses | Not built: every allocation in a task would need an error path |
 
 The frontier shrinks at a lower fraction of the limit than the threads, so a large tree costs no thread.
