@@ -150,8 +150,13 @@ impl GainTracker {
         weights
     }
 
+    /// Returns the recent nodes per thread-second of the tree.
+    fn get_node_rate(&self) -> f64 {
+        self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0)
+    }
+
     fn is_tree_leading(&self) -> bool {
-        let rate = self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0);
+        let rate = self.get_node_rate();
         let relaxation_gain = self.gains[TaskKind::Relax] + self.gains[TaskKind::Decompose];
         rate > MIN_LEADING_TREE_RATE
             && relaxation_gain <= self.gains[TaskKind::Tree] + NEGLIGIBLE_GAP_FRACTION
@@ -207,7 +212,7 @@ impl GainTracker {
 
     fn get_fast_tree_weight(&self) -> f64 {
         let (low_rate, high_rate) = FAST_TREE_RATES;
-        let rate = self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0);
+        let rate = self.get_node_rate();
         FAST_TREE_WEIGHT * ((rate / low_rate).ln() / (high_rate / low_rate).ln()).clamp(0.0, 1.0)
     }
 
