@@ -54,7 +54,7 @@ impl SeparationRequest {
         for round in 0.. {
             let cuts = rounds.choose_cuts(&mut separator, &mut lp, &should_stop);
             if round % 2 == 1 {
-                remove_slack_cuts(&mut lp, rows.len());
+                lp.remove_slack_cuts(rows.len());
             }
             lp.add_rows(cuts.iter().map(|cut| (f64::NEG_INFINITY, cut.upper, cut.get_vector())));
             if limits.solve_lp(context, &mut lp) != LpStatus::Optimal
@@ -78,9 +78,4 @@ impl SeparationRequest {
             duals: (0..rows.len()).chain(cut_rows).map(|row| duals[row] as f32).collect(),
         })
     }
-}
-
-fn remove_slack_cuts(lp: &mut Simplex, model_row_count: usize) {
-    let is_slack_cut = |row| row >= model_row_count && lp.is_row_basic(row);
-    lp.remove_rows(&Vec::from_iter((0..lp.get_problem().row_count()).map(is_slack_cut)));
 }

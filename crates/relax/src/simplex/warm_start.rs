@@ -147,6 +147,12 @@ impl Simplex {
         }
     }
 
+    /// Removes the rows from `model_row_count` on whose logicals are basic.
+    pub fn remove_slack_cuts(&mut self, model_row_count: usize) {
+        let is_slack_cut = |row| row >= model_row_count && self.is_row_basic(row);
+        self.remove_rows(&Vec::from_iter((0..self.get_problem().row_count()).map(is_slack_cut)));
+    }
+
     /// Removes the rows with `is_removed[row]`, in time linear in the matrix. The basis stays
     /// optimal if their logicals are basic.
     pub fn remove_rows(&mut self, is_removed: &[bool]) {

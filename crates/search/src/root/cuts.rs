@@ -33,7 +33,8 @@ pub(super) fn separate_cuts(
     relaxation: &mut Relaxation,
     on_round: &mut dyn FnMut(&mut Simplex, &Domain) -> bool,
 ) -> Result<(), Infeasible> {
-    remove_slack_cuts(relaxation);
+    // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
+    relaxation.lp.remove_slack_cuts(relaxation.problem.row_count());
     if relaxation.solve_lp(context) != LpStatus::Optimal {
         return Ok(());
     }
@@ -92,13 +93,6 @@ pub(super) fn separate_local_cuts(
         ..RootLoopOptions::default()
     };
     run_rounds(context, input, relaxation, &options, &mut |_, _, _| true)
-}
-
-/// The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
-pub(super) fn remove_slack_cuts(Relaxation { problem, lp, .. }: &mut Relaxation) {
-    let is_slack_cut = |row| row >= problem.row_count() && lp.is_row_basic(row);
-    let is_removed: Vec<_> = (0..lp.get_problem().row_count()).map(is_slack_cut).collect();
-    lp.remove_rows(&is_removed);
 }
 
 fn run_rounds(

@@ -89,7 +89,7 @@ impl LocalRoot {
         let mut relaxation = input.create_relaxation(&context.shared.settings);
         relaxation.domain.propagate()?;
         solve_and_fix(context, &mut relaxation)?;
-        cuts::remove_slack_cuts(&mut relaxation);
+        relaxation.lp.remove_slack_cuts(relaxation.problem.row_count());
         solve_and_fix(context, &mut relaxation)?;
         cuts::separate_local_cuts(context, &input, &mut relaxation)?;
         solve_and_fix(context, &mut relaxation)?;

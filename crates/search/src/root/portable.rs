@@ -153,8 +153,7 @@ pub(super) fn merge_roots(
         let lp = &mut relaxation.lp;
         let mut rows = list_violated_rows(&pool, lp.get_column_values());
         rows.truncate(if round < MAX_MERGE_ROUND_COUNT { limit } else { 0 });
-        let is_slack_cut = |row| row >= relaxation.problem.row_count() && lp.is_row_basic(row);
-        lp.remove_rows(&Vec::from_iter((0..lp.get_problem().row_count()).map(is_slack_cut)));
+        lp.remove_slack_cuts(relaxation.problem.row_count());
         if rows.is_empty() {
             break;
         }
