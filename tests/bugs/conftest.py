@@ -1,0 +1,48 @@
+"""Options and fixtures of the regression tests. README.md describes them."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+# A test runs up to a dozen processes.
+CORES_PER_TEST = 4
+
+
+def pytest_addoption(parser):
+    parser.addoption("--control", action="store_true", help="leave the trigger of each bug out")
+
+
+def pytest_configure(config):
+    default_binary = Path(__file__).resolve().parents[2] / "target/debug/shunter"
+    binary = os.environ.get("SHUNTER_BINARY", default_binary)
+    os.environ["SHUNTER_BINARY"] = os.path.abspath(binary)
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    os.environ.pop("SHUNTER_CLUSTER", None)
+    if config.getoption("--control"):
+        os.environ["SHUNTER_TEST_CONTROL"] = "1"
+
+
+def pytest_collection_modifyitems(items):
+    if "SHUNTER_TEST_CONTROL" in os.environ:
+        for item in items:
+            item.own_markers = [mark for mark in item.own_markers if mark.name != "xfail"]
+
+
+def pytest_xdist_auto_num_workers():
+    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_TEST)
+
+
+@pytest.fixture
+def is_control():
+    return "SHUNTER_TEST_CONTROL" in os.environ
+
+
+@pytest.fixture
+def directory(tmp_path):
+    """A scratch directory. The ports that the test reserved are released with it."""
+    # `support.base` reads the variables that `pytest_configure` sets.
+    from support.base import release_ports
+
+    yield tmp_path
+    release_ports()

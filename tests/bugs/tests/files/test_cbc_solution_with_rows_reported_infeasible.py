@@ -1,0 +1,26 @@
+"""check reports a feasible CBC solution as not feasible if the file also lists the rows."""
+
+from pathlib import Path
+
+import pytest
+
+from support.base import IS_CONTROL
+from support.readers import assert_results, run_shunter
+
+INPUT_DIRECTORY = Path(__file__).parent / "data/cbc_solution_with_rows_reported_infeasible"
+# noqa: E402
+
+
+@pytest.mark.xfail(
+    reason="check reports a feasible CBC solution as not feasible if the file lists the rows",
+    strict=True,
+    raises=AssertionError,
+)
+def test_cbc_solution_with_rows_reported_infeasible(directory):
+    name = "control.sol" if IS_CONTROL else "with_rows.sol"
+    _, result, _ = run_shunter(
+        directory, "check", INPUT_DIRECTORY / "model.lp", INPUT_DIRECTORY / name
+    )
+    assert_results(
+        [("feasible", [True], result.get("feasible")), ("objective", [10], result.get("objective"))]
+    )

@@ -1,0 +1,28 @@
+"""A line of 400 MiB is accepted although the stated limit is 256 MiB."""
+
+from pathlib import Path
+
+import pytest
+
+from support.base import IS_CONTROL
+from support.readers import assert_results, run_shunter
+
+INPUT_DIRECTORY = Path(__file__).parent / "data/line_limit_not_enforced"
+# noqa: E402
+
+
+@pytest.mark.xfail(
+    reason="A line of up to 512 MiB is accepted, although the limit is 256 MiB",
+    strict=True,
+    raises=AssertionError,
+)
+def test_line_limit_not_enforced(directory):
+    line_mebibytes = 520 if IS_CONTROL else 400
+    model = directory / "long_line.lp"
+    with model.open("wb") as file:
+        file.write(b"Minimize\n cost: x\nSubject To\n demand: x")
+        for _ in range(line_mebibytes):
+            file.write(b" " * (1 << 20))
+        file.write(b">= 1\nEnd\n")
+    exit_code, _, _ = run_shunter(directory, "inspect", model)
+    assert_results([(f"exit code for a line of {line_mebibytes} MiB", [2], exit_code)])

@@ -1,0 +1,31 @@
+"""check, --start and --fix refuse the solution file that solve wrote."""
+
+from pathlib import Path
+
+import pytest
+
+from support.base import IS_CONTROL, SetupError
+from support.readers import assert_results, run_shunter, solve_model
+
+INPUT_DIRECTORY = Path(__file__).parent / "data/own_solution_file_refused"
+# noqa: E402
+
+
+@pytest.mark.xfail(
+    reason="check, --start and --fix refuse the solution file that solve wrote",
+    strict=True,
+    raises=AssertionError,
+)
+def test_own_solution_file_refused(directory):
+    model = INPUT_DIRECTORY / ("control.mps" if IS_CONTROL else "quoted_names.mps")
+    solution = directory / "plan.sol"
+    objective, message = solve_model(directory, model, "--solution", solution)
+    if objective != 7:
+        raise SetupError(f"solve returned {objective}, expected 7: {message}")
+    exit_code, _, _ = run_shunter(directory, "check", model, solution)
+    assert_results(
+        [
+            ("exit code of check", [0], exit_code),
+            ("objective with --fix", [7], solve_model(directory, model, "--fix", solution)[0]),
+        ]
+    )

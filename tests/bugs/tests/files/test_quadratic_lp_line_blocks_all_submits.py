@@ -1,0 +1,26 @@
+"""An LP line with trailing blanks takes quadratic time, and keeps its upload permit after the client left."""
+
+import gzip
+
+import pytest
+
+from support.command_cluster import Cluster, encode_form
+
+TERM_COUNT, BLANK_COUNT, UPLOAD_PERMIT_COUNT = 20_000, 20_000_000, 4
+MODEL = b"Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
+
+
+@pytest.mark.xfail(reason="Four abandoned uploads of a 20 KB LP file block all later submits")
+def test_quadratic_lp_line_blocks_all_submits(directory, is_control):
+    objective = b"Minimize\n obj:" + b" + 2 x" * TERM_COUNT + (b"\n" if is_control else b"")
+    content = gzip.compress(objective + b" " * BLANK_COUNT + b"\nSubject To\n c: x >= 3\nEnd\n")
+    (directory / "model.lp").write_bytes(MODEL)
+    with Cluster(directory) as cluster:
+        leader_id = cluster.bootstrap_cluster()["leader_id"]
+        for _ in range(UPLOAD_PERMIT_COUNT):
+            cluster.send_request(leader_id, "POST", "/v1/jobs", *encode_form({"model": content}), 2)
+        result = cluster.run_command("submit", directory / "model.lp", timeout_seconds=25)
+        assert result["exit_code"] == 0, (
+            f"expected a job for a one-variable model, after 4 abandoned uploads of {len(content)} "
+            f"bytes; actual {result.get('error', 'a job')}"
+        )

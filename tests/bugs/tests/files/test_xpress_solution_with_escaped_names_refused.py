@@ -1,0 +1,30 @@
+"""An Xpress .slx file is refused if a name starts with a digit or has a space."""
+
+from pathlib import Path
+
+import pytest
+
+from support.base import IS_CONTROL
+from support.readers import assert_results, run_shunter
+
+INPUT_DIRECTORY = Path(__file__).parent / "data/xpress_solution_with_escaped_names_refused"
+# noqa: E402
+
+
+@pytest.mark.xfail(
+    reason="An Xpress solution is refused if a name starts with a digit or has a space",
+    strict=True,
+    raises=AssertionError,
+)
+def test_xpress_solution_with_escaped_names_refused(directory):
+    stem = "control" if IS_CONTROL else "escaped"
+    results = []
+    for name in [f"{stem}.mps", f"{stem}.lp"]:
+        _, result, _ = run_shunter(
+            directory, "check", INPUT_DIRECTORY / name, INPUT_DIRECTORY / f"{stem}.slx"
+        )
+        outcome = (
+            result["objective"] if result.get("feasible") else result.get("error", "not feasible")
+        )
+        results.append((name, [34], outcome))
+    assert_results(results)

@@ -1,0 +1,41 @@
+"""Solve a decomposed model whose linking rows have coefficients that are rounded to 7 decimals.
+
+--control changes each side by at most 3e-7, so that the planted point satisfies the linking rows exactly.
+"""
+
+import pytest
+
+from support.models import write_rounded_model
+from support.up_cluster import run_json
+
+SEEDS = [3, 2, 4, 5, 6, 7]
+
+
+@pytest.mark.xfail(
+    reason="The block bound passes a feasible point if linking rows have rounded coefficients",
+    strict=True,
+    raises=AssertionError,
+)
+def test_block_bound_passes_rounded_point(directory, is_control):
+    # The multipliers are approximate, and a poor vector hides the error, so several models are tried.
+    for seed in SEEDS:
+        write_rounded_model(directory, seed, is_control)
+        checked = run_json(["check", directory / "model.lp", directory / "planted.sol"], 30)
+        assert checked["feasible"], checked
+        command = [
+            "solve",
+            directory / "model.lp",
+            "--decomposition",
+            directory / "model.dec",
+            "--threads",
+            3,
+            "--data-dir",
+            directory / f"data{seed}",
+        ]
+        status = run_json([*command, "--time-limit", 6], 60)
+        summary = f"seed={seed} expected a bound of at most {checked['objective']:.2f}, whose point check accepts; actual {status['status']} with bound {status['bound']}"
+        if status["status"] == "infeasible" or status["bound"] > checked["objective"] + 0.01:
+            assert not (True), summary
+            return
+        print(summary, flush=True)
+    assert not (False), summary

@@ -1,0 +1,24 @@
+"""A tiny coefficient on an unbounded integer column makes presolve panic on a NaN bound."""
+
+import pytest
+
+from support.base import IS_CONTROL, describe_result
+from support.exact_models import Model, describe_status, solve_model
+
+
+@pytest.mark.xfail(reason="presolve panics on a NaN bound", strict=True, raises=AssertionError)
+def test_k15_nan_panic_in_presolve(directory):
+    model = Model()
+    model.add_column("own_count", -1, 0, 10, True)
+    model.add_column("remote_count", 1, 0, None, True)
+    # exp(-707) is about 1e-307, a normal double.
+    weight = "1e-7" if IS_CONTROL else "1e-307"
+    model.add_row("coverage", {"remote_count": weight}, ">=", 50)
+    model.add_row("total", {"remote_count": 1, "own_count": 2}, ">=", 3)
+    status = solve_model(model.write_lp(directory / "model.lp"), time_limit=5)
+    panic_count = status["stderr"].count("panicked")
+    is_broken = panic_count > 0 or "NaN" in (status.get("detail") or "")
+    assert not (is_broken), describe_result(
+        "a result or a refusal, without a panic",
+        f"{describe_status(status)}, {panic_count} panics, detail: {status.get('detail')}",
+    )

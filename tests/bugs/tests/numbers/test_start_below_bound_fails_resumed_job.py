@@ -1,0 +1,54 @@
+"""Give a job a start that needs the feasibility tolerance to beat the committed bound, when its worker has just started.
+
+--control gives the same start to the worker that has proven the bound.
+"""
+
+import os
+import signal
+import time
+
+import pytest
+
+from support.models import write_rounded_model
+from support.up_cluster import Cluster, run_json
+
+
+@pytest.mark.xfail(
+    reason="A start that beats the bound by the tolerance fails the job for good, if the worker "
+    "has just started"
+)
+def test_start_below_bound_fails_resumed_job(directory, is_control):
+    write_rounded_model(directory, seed=3, is_exact=False)
+    objective = run_json(["check", directory / "model.lp", directory / "planted.sol"], 30)[
+        "objective"
+    ]
+    with Cluster(directory / "cluster", "--workers", 1, "--threads", 3) as cluster:
+        job_id = cluster.run_command(
+            "submit", directory / "model.lp", "--decomposition", directory / "model.dec"
+        )["job_id"]
+        status = cluster.wait_until(
+            job_id, lambda status: (status["bound"] or 0) > objective + 0.01, 20
+        )
+        if (status["bound"] or 0) <= objective + 0.01:
+            assert not (False), (
+                f"expected a job that does not fail; the bound {status['bound']} does not pass the start's {objective:.2f}, so there is no trigger"
+            )
+            return
+        worker = next(node for node in cluster.nodes if node["role"] == "worker")
+        if not is_control:
+            os.kill(worker["pid"], signal.SIGTERM)
+            cluster.wait_until(job_id, lambda status: status["worker_count"] == 0, 10)
+        cluster.run_command("update", job_id, "--start", directory / "planted.sol")
+        if not is_control:
+            cluster.start_process(worker["argv"], worker["log_file"])
+        statuses = [cluster.wait_until(job_id, lambda status: status["status"] != "running", 8)]
+        if statuses[0]["status"] == "failed":
+            cluster.run_command("resume", job_id)
+            time.sleep(1)
+            statuses.append(
+                cluster.wait_until(job_id, lambda status: status["status"] == "failed", 5)
+            )
+    names = [status["status"] for status in statuses]
+    assert "failed" not in names, (
+        f"expected a job that goes on, actual {' and after resume '.join(names)}; detail: {statuses[-1]['detail']}; start: {statuses[-1]['start']}"
+    )

@@ -1,0 +1,87 @@
+"""Four concurrent uploads occupy the leader's memory with their whole files, although the parsed models are small."""
+
+import concurrent.futures
+import http.client
+import ssl
+import time
+
+import pytest
+
+from support.base import IS_CONTROL, describe_result, require
+from support.process_cluster import Cluster, read_memory_bytes
+
+ROW_COUNT, COLUMN_COUNT, ENTRIES_PER_COLUMN, SUBMIT_COUNT = 1000, 10_000, 100, 4
+# Modelling tools build names from all indices.
+NAME_SUFFIX = "_".join(
+    [
+        "region_north_east",
+        "depot_central_yard",
+        "locomotive_class_E64",
+        "week_12",
+        "scenario_base_case",
+    ]
+)
+
+
+def write_model(path):
+    """Writes a covering model with 1 million nonzeros and long names."""
+    with open(path, "w") as file:
+        rows = [f"cover_{row}_{NAME_SUFFIX}" for row in range(ROW_COUNT)]
+        file.write(
+            "NAME cover\nROWS\n N cost\n" + "".join(f" G {row}\n" for row in rows) + "COLUMNS\n"
+        )
+        for column in range(COLUMN_COUNT):
+            entries = ["cost"] + [
+                rows[(column + 7 * index) % ROW_COUNT] for index in range(ENTRIES_PER_COLUMN)
+            ]
+            file.write("".join(f" duty_{column}_{NAME_SUFFIX} {row} 1\n" for row in entries))
+        file.write("RHS\n" + "".join(f" rhs {row} 1\n" for row in rows) + "ENDATA\n")
+
+
+def upload_model(cluster, path):
+    """Sends what `curl -F model=@FILE` sends. The control sends `options` first, at 50 MiB a second."""
+    credentials = cluster.config_path.parent / "credentials"
+    options = (
+        b'--part\r\nContent-Disposition: form-data; name="options"\r\n\r\n{}\r\n'
+        if IS_CONTROL
+        else b""
+    )
+    head = (
+        options
+        + b'--part\r\nContent-Disposition: form-data; name="model"; filename="model.mps"\r\n\r\n'
+    )
+    tail = b"\r\n--part--\r\n"
+
+    def iterate_chunks():
+        yield head
+        with open(path, "rb") as file:
+            while chunk := file.read(1 << 20):
+                yield chunk
+                time.sleep(0.02 if IS_CONTROL else 0)
+        yield tail
+
+    headers = {
+        "Authorization": "Bearer " + (credentials / "api.token").read_text().strip(),
+        "Content-Type": "multipart/form-data; boundary=part",
+        "Content-Length": str(len(head) + path.stat().st_size + len(tail)),
+    }
+    context = ssl.create_default_context(cafile=credentials / "ca.pem")
+    connection = http.client.HTTPSConnection(cluster.addresses[0], context=context, timeout=100)
+    connection.request("POST", "/v1/jobs", iterate_chunks(), headers)
+    return connection.getresponse().status
+
+
+@pytest.mark.xfail(reason="uploads are held whole in the leader's memory")
+def test_k24_uploads_queue_in_leader_memory(directory):
+    path = directory / "model.mps"
+    write_model(path)
+    total_mib = SUBMIT_COUNT * path.stat().st_size >> 20
+    with Cluster(directory) as cluster:
+        (leader,) = cluster.bootstrap_replicas()
+        with concurrent.futures.ThreadPoolExecutor(SUBMIT_COUNT) as pool:
+            codes = list(pool.map(lambda _: upload_model(cluster, path), range(SUBMIT_COUNT)))
+        require(min(codes) < 300, f"no submit succeeded: {codes}")
+        peak_mib = read_memory_bytes(leader) >> 20
+    assert not (peak_mib > 0.7 * total_mib), describe_result(
+        f"a leader peak well below the {total_mib} MiB of the uploads", f"{peak_mib} MiB"
+    )

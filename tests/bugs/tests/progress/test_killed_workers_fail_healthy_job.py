@@ -1,0 +1,55 @@
+"""SIGKILL to 9 of 12 workers, oldest first and 10 ms apart, during presolve must not fail the job."""
+
+import subprocess
+import time
+
+import pytest
+
+from support.base import SetupError
+from support.request_cluster import Cluster
+
+WORKER_COUNT, KILLED_COUNT = 12, 9
+
+
+@pytest.fixture
+def cluster(directory):
+    with Cluster(directory) as cluster:
+        cluster.start_replicas()
+        yield cluster
+
+
+@pytest.mark.xfail(reason="Killing some workers ends a healthy job as failed")
+def test_killed_workers_fail_healthy_job(cluster, is_control):
+    model = cluster.directory / "rail.mps"
+    subprocess.run(
+        [
+            cluster.binary,
+            "generate",
+            "rail",
+            "--variables",
+            "60000",
+            "--seed",
+            "1",
+            "--output",
+            model,
+        ],
+        check=True,
+        capture_output=True,
+    )
+    workers = cluster.start_workers(WORKER_COUNT)
+    time.sleep(3)
+    job_id = cluster.require_command("submit", model)["job_id"]
+    if (phase := cluster.get_status(job_id)["phase"]) != "presolve":
+        raise SetupError(f"phase is {phase}; expected presolve")
+    # The control kills as many workers at the same rate, but the newest first.
+    for worker in (workers[::-1] if is_control else workers)[:KILLED_COUNT]:
+        worker.kill()
+        worker.wait()
+        time.sleep(0.01)
+    status = cluster.wait_for_status(
+        job_id, lambda job: job["phase"] != "presolve", "the end of presolve", 50
+    )
+    assert status["status"] != "failed", (
+        f"expected: the job continues on the {WORKER_COUNT - KILLED_COUNT} remaining workers; actual: status "
+        f"{status['status']}, detail {status['detail']!r}, worker_count {status['worker_count']}"
+    )

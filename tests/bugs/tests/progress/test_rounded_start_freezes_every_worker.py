@@ -1,0 +1,105 @@
+"""A feasible start with 8 decimals blocks the event loop of each worker in turn.
+
+--control rounds the start up instead of down, so that it violates no row.
+`is_local` runs `shunter solve --time-limit 5` instead of a cluster.
+"""
+
+import random
+import signal
+import subprocess
+import time
+
+import pytest
+
+from support.base import SetupError, describe_result, wait_until
+from support.http_cluster import Cluster
+
+ROW_COUNT, COLUMN_COUNT, DEPOT_COUNT, WORKER_COUNT = 30_000, 60_000, 100, 3
+
+
+def write_inputs(directory, is_control):
+    """Writes a covering model with continuous columns, and a start with the value 1/6 in each."""
+    generator = random.Random(1)
+    flows = [f"flow_{index}" for index in range(COLUMN_COUNT)]
+    depots = [f"depot_{index}" for index in range(DEPOT_COUNT)]
+    lines = ["Minimize", " cost:", *(f" + {generator.randint(10, 99)} {name}" for name in flows)]
+    lines += [*(f" + 500 {name}" for name in depots), "Subject To"]
+    for index in range(ROW_COUNT):
+        lines.append(f" cover_{index}: {' + '.join(generator.sample(flows, 6))} >= 1")
+    for index, name in enumerate(depots):
+        lines.append(f" open_{index}: {' + '.join(flows[index::DEPOT_COUNT])} - 300 {name} <= 0")
+    lines += ["Binary", *(f" {name}" for name in depots), "End", ""]
+    model_path, start_path = directory / "model.lp", directory / "start.sol"
+    model_path.write_text("\n".join(lines))
+    value = "0.16666667" if is_control else "0.16666666"
+    values = [*(f"{name} {value}\n" for name in flows), *(f"{name} 1\n" for name in depots)]
+    start_path.write_text("".join(values))
+    return model_path, start_path
+
+
+def has_exited(process, timeout_seconds):
+    return bool(wait_until(lambda: process.poll() is not None, timeout_seconds))
+
+
+def check_local_solve(cluster, model_path, start_path):
+    command = [cluster.binary, "solve", model_path, "--start", start_path, "--threads", "2"]
+    command += ["--time-limit", "5", "--data-dir", cluster.directory / "solve"]
+    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    cluster.workers["solve"] = process
+    expected = "the solve ends within 25 s"
+    if has_exited(process, 25):
+        return True, expected, "it ended"
+    process.send_signal(signal.SIGTERM)
+    return False, expected, f"it runs on; ended within 10 s of SIGTERM: {has_exited(process, 10)}"
+
+
+@pytest.fixture
+def cluster(directory):
+    with Cluster(directory, 1) as cluster:
+        yield cluster
+
+
+@pytest.mark.xfail(
+    reason="A feasible start with rounded values freezes every worker of the cluster, one after "
+    "another"
+)
+@pytest.mark.parametrize("is_local", [False, True])
+def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
+    model_path, start_path = write_inputs(cluster.directory, is_control)
+    if not cluster.run_command("check", model_path, start_path)["feasible"]:
+        raise SetupError("`shunter check` refuses the start")
+    if is_local:
+        is_kept, expected, actual = check_local_solve(cluster, model_path, start_path)
+        assert is_kept, describe_result(expected, actual)
+        return
+    cluster.bootstrap_cluster()
+    for index in range(WORKER_COUNT):
+        cluster.start_worker(str(index), 2)
+    job_id = cluster.run_command("submit", model_path)["job_id"]
+
+    def is_searching():
+        job = cluster.get_job(1, job_id)
+        return job["worker_count"] == WORKER_COUNT and job["phase"] != "presolve"
+
+    wait_until(is_searching, 60, "the end of presolve")
+    time.sleep(2)
+    cluster.run_command("update", job_id, "--start", start_path)
+    worker_counts = []
+    for _ in range(16):
+        time.sleep(1)
+        worker_counts.append(cluster.get_job(1, job_id)["worker_count"])
+    print(f"worker_count in each second after the update: {worker_counts}")
+    cluster.run_command("cancel", job_id)
+    small_id = cluster.submit_job(1, "small")
+    wait_until(lambda: cluster.get_job(1, small_id)["status"] == "optimal", 10)
+    status = cluster.get_job(1, small_id)["status"]
+    for process in cluster.workers.values():
+        process.send_signal(signal.SIGTERM)
+    wait_until(lambda: all(process.poll() is not None for process in cluster.workers.values()), 8)
+    exit_count = sum(process.poll() is not None for process in cluster.workers.values())
+    description = "{} workers stay connected, the next job is {}, {} workers exit on SIGTERM"
+    expected = (WORKER_COUNT, "optimal", WORKER_COUNT)
+    actual = (min(worker_counts), status, exit_count)
+    assert expected == actual, describe_result(
+        description.format(*expected), description.format(*actual)
+    )

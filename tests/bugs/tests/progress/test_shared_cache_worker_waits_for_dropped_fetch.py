@@ -1,0 +1,72 @@
+"""With a shared --cache-dir, a worker waits for ever behind one that has dropped its fetch of a start."""
+
+import time
+
+import pytest
+
+from support.base import find_free_ports, wait_until
+from support.command_cluster import Cluster, require_success, run_shunter
+from support.delay_proxy import DelayProxy
+
+DELAY_SECONDS, TRIAL_COUNT = 0.5, 4
+
+
+def run_trial(directory, is_control):
+    directory.mkdir()
+    model, start = directory / "model.mps", directory / "start.sol"
+    # A start of up to 64 KiB would be sent inline. An undecided column takes 10 bytes.
+    sizes = ["--rows", 2000, "--columns", 10000, "--density", 0.003]
+    require_success(run_shunter("generate", "set-cover", *sizes, "--output", model))
+    name = model.read_text().split("'INTORG'")[1].split()[0]
+    start.write_text(f"{name} 1\n")
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        proxy_port = find_free_ports(1)[0]
+        proxy = DelayProxy(proxy_port, cluster.ports[1])
+        proxy_config = cluster.config_path.with_name("proxy.toml")
+        proxy_config.write_text(
+            cluster.config_path.read_text().replace(
+                cluster.get_address(1), f"127.0.0.1:{proxy_port}"
+            )
+        )
+        worker = ["worker", "--threads", 1, "--cache-dir"]
+        cluster.start_node("first", *worker, directory / "cache", config_path=proxy_config)
+        job_id = cluster.submit_job(model)
+        wait_until(
+            lambda: cluster.run_command("status", job_id)["bound"] is not None, 20, "a bound"
+        )
+        time.sleep(2)
+        proxy.delay_seconds = DELAY_SECONDS
+        time.sleep(1)
+        # The first worker's request for the start reaches the leader after the cancellation.
+        require_success(cluster.run_command("update", job_id, "--start", start))
+        time.sleep(DELAY_SECONDS / 2)
+        require_success(cluster.run_command("cancel", job_id))
+        cluster.start_node(
+            "second", *worker, directory / ("other-cache" if is_control else "cache")
+        )
+        time.sleep(4 * DELAY_SECONDS)
+        require_success(cluster.run_command("resume", job_id))
+
+        def get_job():
+            return require_success(cluster.run_command("status", job_id))
+
+        wait_until(lambda: get_job()["start"]["outcome"] != "pending", 15, interval_seconds=0.5)
+        job = get_job()
+    outcome = job["start"]["outcome"]
+    return outcome != "pending", (
+        f"expected a repaired or ignored start; actual {outcome} after {job['elapsed_seconds']:.0f} s, "
+        f"with {job['worker_count']} workers"
+    )
+
+
+@pytest.mark.xfail(
+    reason="With a shared --cache-dir, a worker waits for a fetch that another has dropped, and "
+    "a start stays pending"
+)
+def test_shared_cache_worker_waits_for_dropped_fetch(directory, is_control):
+    for index in range(TRIAL_COUNT):
+        is_kept, last_line = run_trial(directory / f"trial-{index}", is_control)
+        if not is_kept:
+            break
+    assert is_kept, f"{last_line}, in trial {index + 1}"

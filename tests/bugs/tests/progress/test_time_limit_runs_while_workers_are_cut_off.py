@@ -1,0 +1,33 @@
+"""A job's time limit expires while its only worker is paused."""
+
+import signal
+import time
+
+import pytest
+
+from support.base import wait_until
+from support.command_cluster import Cluster, require_success
+
+
+@pytest.mark.xfail(
+    reason="The time limit runs for about 3 s after the last worker has become silent"
+)
+def test_time_limit_runs_while_workers_are_cut_off(directory, is_control):
+    model = directory / "model.lp"
+    model.write_text("Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n")
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        cluster.start_worker()
+        wait_until(lambda: cluster.run_command("status")["worker_count"] == 1, 10, "the worker")
+        cluster.send_signal("worker", signal.SIGSTOP)
+        if is_control:
+            wait_until(
+                lambda: cluster.run_command("status")["worker_count"] == 0, 10, "the timeout"
+            )
+        job_id = cluster.submit_job(model, "--time-limit", 2)
+        time.sleep(6)
+        cluster.send_signal("worker", signal.SIGCONT)
+        job = require_success(cluster.run_command("wait", job_id))
+    assert job["status"] == "optimal", (
+        f"expected optimal; actual {job['status']} after {job['elapsed_seconds']:.1f} s without a running worker"
+    )

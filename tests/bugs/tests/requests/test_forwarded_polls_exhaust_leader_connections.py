@@ -1,0 +1,69 @@
+"""400 clients for each of three replicas send one long poll each.
+
+--control uses 250 for each replica, so that their sum is below the limit of one replica.
+"""
+
+import asyncio
+import collections
+import resource
+
+import pytest
+
+from support.base import describe_result
+from support.http_cluster import Cluster, split_address
+
+POLL_TIMEOUT_SECONDS, CONNECT_SECONDS = 15, 4
+
+
+async def send_poll(cluster, replica_id, path, delay_seconds):
+    """Returns the HTTP status, or 0 without a reply."""
+    await asyncio.sleep(delay_seconds)
+    host, port = split_address(cluster.addresses[replica_id])
+    try:
+        reader, writer = await asyncio.open_connection(host, port, ssl=cluster.tls)
+    except OSError:
+        return 0
+    headers = f"Host: {host}\r\nAuthorization: Bearer {cluster.token}"
+    writer.write(f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+    try:
+        return int((await asyncio.wait_for(reader.readline(), 50)).split()[1])
+    except (OSError, IndexError, TimeoutError):
+        return 0
+    finally:
+        writer.close()
+
+
+@pytest.fixture
+def cluster(directory):
+    with Cluster(directory, 3) as cluster:
+        yield cluster
+
+
+@pytest.mark.xfail(
+    reason="With 400 clients for each replica, a healthy cluster answers a third of them with "
+    "no_quorum",
+    strict=True,
+    raises=AssertionError,
+)
+def test_forwarded_polls_exhaust_leader_connections(cluster, is_control):
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 8192), hard_limit))
+    cluster.bootstrap_cluster()
+    job_id = cluster.submit_job(1, "job")
+    revision = cluster.get_job(1, job_id)["revision"]
+    path = f"/v1/jobs/{job_id}?revision={revision}&timeout={POLL_TIMEOUT_SECONDS}"
+    client_count = 3 * (250 if is_control else 400)
+
+    async def send_polls():
+        polls = (
+            send_poll(cluster, index % 3 + 1, path, CONNECT_SECONDS * index / client_count)
+            for index in range(client_count)
+        )
+        return await asyncio.gather(*polls)
+
+    statuses = dict(collections.Counter(asyncio.run(send_polls())))
+    # A refusal that names the limit, such as 429, is a correct outcome. `no_quorum` is 503.
+    is_kept = 503 not in statuses and 0 not in statuses
+    assert is_kept, describe_result(
+        "no poll ends with no_quorum (503)", f"HTTP statuses {statuses}"
+    )

@@ -1,0 +1,47 @@
+"""A resume or update whose reply is lost must not be reported as refused after it took effect."""
+
+import pytest
+
+from support.base import IS_CONTROL, SetupError, describe_result, wait_until
+from support.clients import Proxy, run_cluster, run_shunter
+
+
+@pytest.mark.xfail(
+    reason="A resume or update_job that took effect is reported as refused after a lost reply"
+)
+def test_repeated_resume_or_update_reports_an_error(directory):
+    import shunter
+
+    model, outcomes = directory / "week.mps", {}
+    run_shunter("generate", "rail", "--variables", 5000, "--seed", 1, "--output", model)
+    with run_cluster(directory) as cluster_file:
+        client, proxy = shunter.Client(cluster_file), Proxy(cluster_file, directory)
+
+        def lose_next_reply(job_id):
+            def wait_for_end():
+                wait_until(lambda: client.get_status(job_id).is_finished, 30, "the end of the job")
+
+            if not IS_CONTROL:
+                proxy.arm("close", on_reply=wait_for_end)
+
+        job_id = client.submit_job(model).job_id
+        wait_until(lambda: client.get_status(job_id).gap is not None, 30, "a gap")
+        lose_next_reply(job_id)
+        try:
+            outcomes["update_job"] = (
+                shunter.Client(proxy.cluster_file).update_job(job_id, gap=10).status
+            )
+        except shunter.ShunterError as error:
+            outcomes["update_job"] = f"error {error.code}"
+
+        job_id = client.submit_job(model, time_limit=1).job_id
+        time_limit = client.wait_for_job(job_id).job.elapsed_seconds + 1
+        lose_next_reply(job_id)
+        job = run_shunter(
+            "resume", job_id, "--time-limit", time_limit, "--cluster", proxy.cluster_file
+        )
+        outcomes["resume"] = job.get("status") or f"error {job['error']}"
+        if not IS_CONTROL and not proxy.has_dropped_reply:
+            raise SetupError("no reply was dropped")
+    is_kept = not any(outcome.startswith("error") for outcome in outcomes.values())
+    assert is_kept, describe_result("a job status from both calls", outcomes)

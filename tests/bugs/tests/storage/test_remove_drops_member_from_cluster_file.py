@@ -1,0 +1,38 @@
+"""`replica remove` with an older cluster.toml writes a file that lacks a current member.
+
+With --control, both commands use the same file.
+"""
+
+import shutil
+import tomllib
+
+import pytest
+
+from support.command_cluster import Cluster, require_success, run_shunter
+
+
+@pytest.mark.xfail(
+    reason="replica remove with an older cluster.toml writes a file without a current member, "
+    "and says to distribute it"
+)
+def test_remove_drops_member_from_cluster_file(directory, is_control):
+    with Cluster(directory) as cluster:
+        cluster.bootstrap_cluster()
+        old_path = (
+            shutil.copytree(cluster.config_path.parent, directory / "other-machine")
+            / "cluster.toml"
+        )
+        cluster.start_coordinator(4, "--advertise", cluster.get_address(4))
+        require_success(
+            cluster.run_command("replica", "add", "--id", 4, "--address", cluster.get_address(4))
+        )
+        path = cluster.config_path if is_control else old_path
+        removal = run_shunter("replica", "remove", "--id", 3, "--cluster", path)
+        if removal["exit_code"] != 0:
+            assert True, f"expected a correct file or a refusal, actual {removal['error']}"
+            return
+        expected = sorted(entry["id"] for entry in cluster.run_command("status")["replicas"])
+        actual = sorted(entry["id"] for entry in tomllib.loads(path.read_text())["replicas"])
+        assert actual == expected, (
+            f"expected the replicas {expected} in the rewritten file, actual {actual}"
+        )

@@ -1,0 +1,28 @@
+"""`report --data-dir` on a directory that holds no solve deletes files there, and writes a log.
+
+With --control, `recover --data-dir` reads the same directory.
+"""
+
+import pytest
+
+from support.command_cluster import run_shunter
+
+
+@pytest.mark.xfail(
+    reason="report --data-dir on a wrong directory deletes the user's incomplete-* files and "
+    "creates a replica there",
+    strict=True,
+    raises=AssertionError,
+)
+def test_report_deletes_files_in_wrong_directory(directory, is_control):
+    wrong_directory = directory / "week-12"
+    wrong_directory.mkdir()
+    expected = ["incomplete-duties.csv", "model.mps"]
+    for name in expected:
+        (wrong_directory / name).write_text("user data\n")
+    arguments = ["recover"] if is_control else ["report", 1, "--output", directory / "report.html"]
+    result = run_shunter(*arguments, "--data-dir", wrong_directory)
+    actual = sorted(path.name for path in wrong_directory.iterdir())
+    assert actual == expected, (
+        f"expected the files {expected}, actual {actual} (error {result.get('error')})"
+    )

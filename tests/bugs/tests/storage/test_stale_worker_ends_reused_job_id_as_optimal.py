@@ -1,0 +1,75 @@
+"""`recover --force` loses job 1, and another model gets that id. A worker that was paused with the
+lost job then returns.
+
+--control restarts that worker instead of resuming it.
+"""
+
+import signal
+import time
+
+import pytest
+
+from support.base import describe_result, wait_until
+from support.http_cluster import Cluster
+
+
+@pytest.fixture
+def cluster(directory):
+    with Cluster(directory, replica_count=3) as cluster:
+        yield cluster
+
+
+@pytest.mark.xfail(
+    reason="A worker with a job that recover --force lost ends another model as optimal with a "
+    "false bound"
+)
+def test_stale_worker_ends_reused_job_id_as_optimal(cluster, is_control):
+    lost_model, new_model = cluster.directory / "lost.mps", cluster.directory / "new.mps"
+    cluster.run_command(
+        "generate", "rail", "--variables", 12000, "--seed", 1, "--output", lost_model
+    )
+    cluster.run_command(
+        "generate", "knapsack", "--preset", "cluster", "--seed", 1, "--output", new_model
+    )
+    # A maximization, so every valid bound is at least this objective.
+    known_objective = cluster.run_command(
+        *("solve", new_model, "--threads", 2, "--time-limit", 5),
+        *("--data-dir", cluster.directory / "reference"),
+    )["objective"]
+
+    cluster.bootstrap_cluster()
+    leader_id = cluster.find_leader()
+    forced_id = leader_id % 3 + 1
+    cluster.stop_replica(forced_id)
+    cluster.start_worker("stale", 2)
+    lost_id = cluster.run_command("submit", lost_model)["job_id"]
+    wait_until(lambda: (cluster.get_job(leader_id, lost_id) or {}).get("bound"), 30, "a bound")
+    time.sleep(3)
+
+    cluster.workers["stale"].send_signal(signal.SIGSTOP)
+    for replica_id in list(cluster.replicas):
+        cluster.stop_replica(replica_id)
+        cluster.empty_replica(replica_id)
+    cluster.run_command("recover", "--data-dir", cluster.get_data_directory(forced_id), "--force")
+    for replica_id in (1, 2, 3):
+        cluster.start_replica(replica_id)
+    leader_id = cluster.find_leader()
+    job_id = cluster.run_command("submit", new_model)["job_id"]
+    cluster.start_worker("new")
+    wait_until(
+        lambda: (cluster.get_job(leader_id, job_id) or {}).get("objective"), 30, "a solution"
+    )
+
+    if is_control:
+        cluster.stop_worker("stale")
+        cluster.start_worker("stale", 2)
+    else:
+        cluster.workers["stale"].send_signal(signal.SIGCONT)
+    time.sleep(4)
+    job = wait_until(lambda: cluster.get_job(leader_id, job_id), 10, "a status")
+    # The proof for this model takes hours on 1,000 cores.
+    is_kept = job["status"] == "running" and (job["bound"] or known_objective) >= known_objective
+    assert is_kept, describe_result(
+        f"running, with a bound of at least {known_objective}, which a known solution attains",
+        f"{job['status']} with objective {job['objective']} and bound {job['bound']}",
+    )
