@@ -66,6 +66,13 @@ pub enum Action {
     },
     /// As [`Self::CommitSolution`], unless the solution undercuts the bound.
     CommitInexactSolution(JobId, Incumbent),
+    /// As [`Self::Submit`], which creates a job of rule version 0.
+    CreateJob {
+        spec: JobSpec,
+        starts: Vec<BlobHash>,
+        replaced_job: Option<JobId>,
+        rule_version: u8,
+    },
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -144,7 +151,9 @@ impl Command {
     /// Returns the blobs that a replica has to hold before it acknowledges this command.
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         match &self.action {
-            Action::Submit { spec, starts, .. } => [&[spec.model], &starts[..]].concat(),
+            Action::Submit { spec, starts, .. } | Action::CreateJob { spec, starts, .. } => {
+                [&[spec.model], &starts[..]].concat()
+            }
             Action::Update(_, change) | Action::Resume(_, change) => Vec::from_iter(change.start),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
             Action::CommitSolution(_, incumbent) | Action::CommitInexactSolution(_, incumbent) => {

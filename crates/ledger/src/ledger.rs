@@ -7,7 +7,7 @@ use shunter_tree::is_bound_undercut;
 
 use crate::{
     Action, BlobHash, Command, Job, JobChange, JobId, JobRecord, JobSpec, JobStatus, LedgerError,
-    Reply, RootState, StartOutcome,
+    Reply, StartOutcome,
 };
 
 /// The replicated state.
@@ -21,22 +21,6 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Returns the serde form, followed by the root state of each job.
-    pub fn encode_snapshot(&self) -> Vec<u8> {
-        let roots = Vec::from_iter(self.jobs.values().map(|job| &job.root));
-        postcard::to_stdvec(&(self, roots)).expect("plain data")
-    }
-
-    /// Also reads a snapshot of storage format 2, which ends before the root states.
-    pub fn decode_snapshot(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut ledger, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        if !rest.is_empty() {
-            let roots: Vec<RootState> = postcard::from_bytes(rest)?;
-            ledger.jobs.values_mut().zip(roots).for_each(|(job, root)| job.root = root);
-        }
-        Ok(ledger)
-    }
-
     pub fn get_job(&self, id: JobId) -> Result<&Job, LedgerError> {
         self.jobs.get(&id).ok_or(LedgerError::UnknownJob(id))
     }
@@ -59,6 +43,10 @@ impl Ledger {
         self.jobs.values()
     }
 
+    pub(crate) fn iter_jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
+        self.jobs.values_mut()
+    }
+
     /// Returns the blobs that the state refers to.
     pub fn list_blobs(&self) -> BTreeSet<BlobHash> {
         self.iter_jobs().flat_map(|job| job.list_blobs()).collect()
@@ -78,7 +66,13 @@ impl Ledger {
     fn apply_action(&mut self, action: Action, unix_ms: u64) -> Result<Reply, LedgerError> {
         match action {
             Action::Submit { spec, starts, replaced_job } => {
-                return self.submit_job(spec, starts, replaced_job, unix_ms).map(Reply::Submitted);
+                return self
+                    .submit_job(spec, starts, replaced_job, 0, unix_ms)
+                    .map(Reply::Submitted);
+            }
+            Action::CreateJob { spec, starts, replaced_job, rule_version } => {
+                let result = self.submit_job(spec, starts, replaced_job, rule_version, unix_ms);
+                return result.map(Reply::Submitted);
             }
             Action::Prepare(id, preparation) => {
                 return Ok(self.get_running_job_mut(id)?.apply_preparation(preparation, unix_ms));
@@ -149,6 +143,7 @@ impl Ledger {
         spec: JobSpec,
         starts: Vec<BlobHash>,
         replaced_job: Option<JobId>,
+        rule_version: u8,
         unix_ms: u64,
     ) -> Result<JobId, LedgerError> {
         if let Some(Job { record, .. }) = self.find_job_by_request_id(&spec.request_id) {
@@ -168,7 +163,7 @@ impl Ledger {
         self.submitted_count += 1;
         let id = JobId(self.submitted_count);
         self.jobs_by_request_id.insert(spec.request_id.clone(), id);
-        let mut job = Job::new(JobRecord::new(id, spec, unix_ms));
+        let mut job = Job::new(JobRecord::new(id, spec, rule_version, unix_ms));
         starts.into_iter().for_each(|blob| job.add_start(blob));
         self.jobs.insert(id, job);
         // A replacement does not preempt a third job.

@@ -18,6 +18,7 @@ mod ledger;
 mod open_tree;
 mod record;
 mod root_state;
+mod snapshot;
 
 pub use audit_log::AuditLog;
 pub use command::{
@@ -29,5 +30,7 @@ pub use ids::{BlobHash, JobId, WorkerId};
 pub use job::Job;
 pub use ledger::Ledger;
 pub use open_tree::OpenTree;
-pub use record::{Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, Start, StartOutcome};
+pub use record::{
+    Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, RULE_VERSION, Start, StartOutcome,
+};
 pub use root_state::{RootPart, RootState};

@@ -6,6 +6,9 @@ use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
 
 use crate::{BlobHash, JobId};
 
+/// The [`JobRecord::rule_version`] of a new job.
+pub const RULE_VERSION: u8 = 1;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct JobOptions {
     pub gap: f64,
@@ -106,10 +109,14 @@ pub struct JobRecord {
     pub submitted_unix_ms: u64,
     pub last_improvement_unix_ms: Option<u64>,
     pub finished_unix_ms: Option<u64>,
+    /// Selects the rules for cutoffs, bounds and final statuses, so that a stored log replays to the
+    /// same state. It is 0 for a job that was submitted under storage format 2 or 3.
+    #[serde(skip)]
+    pub rule_version: u8,
 }
 
 impl JobRecord {
-    pub(crate) fn new(id: JobId, spec: JobSpec, unix_ms: u64) -> Self {
+    pub(crate) fn new(id: JobId, spec: JobSpec, rule_version: u8, unix_ms: u64) -> Self {
         Self {
             id,
             spec,
@@ -130,6 +137,7 @@ impl JobRecord {
             submitted_unix_ms: unix_ms,
             last_improvement_unix_ms: None,
             finished_unix_ms: None,
+            rule_version,
         }
     }
 

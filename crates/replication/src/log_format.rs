@@ -12,7 +12,7 @@ use shunter_transport::{ClusterId, ReplicaId, decode_message};
 use crate::log_image::{LogImage, Record};
 
 /// The version of everything in a data directory, the commands and the state included.
-pub const STORAGE_FORMAT_VERSION: u32 = 3;
+pub const STORAGE_FORMAT_VERSION: u32 = 4;
 /// Its records and commands are a subset of the current ones. A replica rewrites its log at each start.
 const OLDEST_STORAGE_FORMAT_VERSION: u32 = 2;
 pub(crate) const LOG_FILE_NAME: &str = "log";

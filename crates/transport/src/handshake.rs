@@ -11,7 +11,7 @@ use crate::frame::create_invalid_data_error;
 use crate::{BoxStream, ClusterId};
 
 /// The version of every message between nodes.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 const MAGIC: [u8; 4] = *b"SHNT";
 
 /// What a node is, and so what it may do.

@@ -86,7 +86,7 @@ async fn other_protocol_version_is_refused_by_name() {
         stream
     };
     let (result, _stream) = tokio::join!(fetch_role(&client, "server:1"), serve);
-    assert!(result.unwrap_err().to_string().contains("protocol version 99, expected 2"));
+    assert!(result.unwrap_err().to_string().contains("protocol version 99, expected 3"));
 }
 
 #[test]

@@ -55,7 +55,8 @@ impl Service {
         metadata.model.hash = model.to_string();
         let start_blob = self.put_start(start.as_ref()).await?;
         let spec = build_spec(model, &metadata)?;
-        let action = Action::Submit { spec, starts: Vec::from_iter(start_blob), replaced_job };
+        let (starts, rule_version) = (Vec::from_iter(start_blob), ledger::RULE_VERSION);
+        let action = Action::CreateJob { spec, starts, replaced_job, rule_version };
         let submit = async {
             let (Reply::Submitted(id), _guard) = self.propose_change(action).await? else {
                 return Err(ApiError::failed("the ledger did not reply to a submit with a job id"));

@@ -1,13 +1,16 @@
-//! Data directories with an unfinished job, which later versions must still be able to finish.
+//! Data directories of earlier versions, whose jobs must keep their results and be able to finish.
 //!
-//! Each holds a snapshot with open leaves, later log entries, the model blobs and an incumbent. Never
-//! regenerate one: a new format version adds a migration and a new fixture.
+//! `unfinished-job` and `root-states` hold a snapshot with open leaves, later log entries, the model blobs
+//! and an incumbent. `jobs-format-*` hold the log of jobs with every option and status, and what
+//! `shunter recover` of the writing version reported for them.
+//! Never regenerate one: a new format version adds a migration and a new fixture.
 
 use std::{path::Path, sync::Arc};
 
 use serde_json::Value;
 use shunter_coordinator::LedgerMachine;
-use shunter_replication::{FileDisk, Health, Replica, ReplicaOptions};
+use shunter_ledger::Ledger;
+use shunter_replication::{FileDisk, Health, Replica, ReplicaOptions, read_offline_state};
 use shunter_transport::{ClusterId, Endpoint, MemoryNetwork, Role};
 
 use crate::{
@@ -97,4 +100,54 @@ fn stored_root_states_resume_to_the_optimum() {
     let job = outcome.expect_json(0);
     assert_contains(&outcome.stderr, "Resuming after");
     assert_eq!((&job["status"], &job["objective"]), (&"optimal".into(), &91_694.5.into()));
+}
+
+/// Asserts that `actual` has each field of `expected`. A later version may add fields.
+#[track_caller]
+fn assert_same_fields(actual: &Value, expected: &Value, path: &str) {
+    match expected.as_object() {
+        Some(fields) => fields.iter().for_each(|(name, value)| {
+            assert_same_fields(&actual[name], value, &format!("{path}.{name}"));
+        }),
+        None => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+fn assert_log_replays_to_stored_results(fixture_name: &str) {
+    let fixture = format!("{}/tests/data/{fixture_name}", env!("CARGO_MANIFEST_DIR"));
+    let sandbox = Sandbox::new();
+    copy_directory(&sandbox, &fixture, ".");
+    let lines = sandbox.read_file("expected.jsonl");
+    let expected_jobs = Vec::from_iter(lines.lines().map(|line| line.parse::<Value>().unwrap()));
+    let recovery = sandbox.run_json("recover --data-dir state");
+    let jobs = recovery["jobs"].as_array().unwrap();
+    assert_eq!(jobs.len(), expected_jobs.len());
+    for (job, expected) in jobs.iter().zip(&expected_jobs) {
+        let job_id = expected["job"]["job_id"].as_str().unwrap();
+        assert_same_fields(job, &expected["job"], &format!("job {job_id}"));
+        if let Some(solution) = expected["solution"].as_str() {
+            sandbox.run_json(&format!("recover --data-dir state --job {job_id} --solution a.sol"));
+            assert_eq!(sandbox.read_file("a.sol"), solution, "job {job_id}");
+        }
+    }
+
+    let disk = Arc::new(FileDisk::open(sandbox.get_path("state")).unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let ledger =
+        runtime.block_on(read_offline_state(disk, LedgerMachine::default())).unwrap().state.0;
+    let decoded = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
+    assert!(
+        decoded.iter_jobs().map(|job| &job.record).eq(ledger.iter_jobs().map(|job| &job.record))
+    );
+    assert!(decoded.iter_jobs().all(|job| job.record.rule_version == 0));
+}
+
+#[test]
+fn log_of_format_2_replays_to_stored_results() {
+    assert_log_replays_to_stored_results("jobs-format-2");
+}
+
+#[test]
+fn log_of_format_3_replays_to_stored_results() {
+    assert_log_replays_to_stored_results("jobs-format-3");
 }

@@ -1,0 +1,68 @@
+//! The stored form of the ledger.
+//!
+//! postcard has no field names or defaults, so the serde form of a stored type never changes. A snapshot is:
+//! 1. The serde form of the ledger. Storage format 2 ends here.
+//! 2. The root state of each job. Storage format 3 ends here.
+//! 3. Sections by name. Each holds one `#[serde(skip)]` field, which keeps its default if the section is absent.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Job, Ledger, RootState};
+
+#[derive(Default)]
+struct Sections(BTreeMap<String, Bytes>);
+
+impl Sections {
+    fn put_job_field<T: Serialize>(
+        &mut self,
+        name: &str,
+        ledger: &Ledger,
+        get_field: impl Fn(&Job) -> &T,
+    ) {
+        let values = Vec::from_iter(ledger.iter_jobs().map(get_field));
+        self.0.insert(name.to_owned(), postcard::to_stdvec(&values).expect("plain data").into());
+    }
+
+    fn take_job_field<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        ledger: &mut Ledger,
+        get_field: impl Fn(&mut Job) -> &mut T,
+    ) -> postcard::Result<()> {
+        let Some(bytes) = self.0.remove(name) else { return Ok(()) };
+        let values: Vec<T> = postcard::from_bytes(&bytes)?;
+        ledger.iter_jobs_mut().zip(values).for_each(|(job, value)| *get_field(job) = value);
+        Ok(())
+    }
+}
+
+impl Ledger {
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let roots = Vec::from_iter(self.iter_jobs().map(|job| &job.root));
+        let mut sections = Sections::default();
+        sections.put_job_field("rule_version", self, |job| &job.record.rule_version);
+        postcard::to_stdvec(&(self, roots, sections.0)).expect("plain data")
+    }
+
+    /// Reads storage formats 2 to 4. An unknown section is an error, since its state would be lost.
+    pub fn decode_snapshot(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut ledger, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        let (roots, rest): (Vec<RootState>, _) = take_optional_part(rest)?;
+        ledger.iter_jobs_mut().zip(roots).for_each(|(job, root)| job.root = root);
+        let mut sections = Sections(take_optional_part(rest)?.0);
+        sections.take_job_field("rule_version", &mut ledger, |job| &mut job.record.rule_version)?;
+        if sections.0.is_empty() {
+            Ok(ledger)
+        } else {
+            Err(postcard::Error::DeserializeBadEncoding)
+        }
+    }
+}
+
+/// Returns the default where a snapshot of an earlier format has ended.
+fn take_optional_part<T: DeserializeOwned + Default>(bytes: &[u8]) -> postcard::Result<(T, &[u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
+}
