@@ -1,16 +1,17 @@
 //! Checks every separated cut against all feasible points of small random problems.
 //! `SHUNTER_SEED_COUNT` lengthens the run.
 
+mod common;
+
 use std::sync::atomic::AtomicBool;
 
+use common::{assert_valid, get_seed_count};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_cuts::{
     ApproximateSolution, Cut, CutKind, CutKinds, RootLoopOptions, SeparationMethod, Separator,
 };
-use shunter_generate::random::{
-    Answer, RandomOptions, generate_random_model, solve_by_enumeration,
-};
+use shunter_generate::random::{RandomOptions, generate_random_model, solve_by_enumeration};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::{CliqueTable, Mode, Options, Presolved, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
@@ -135,8 +136,7 @@ fn generate_periodic_problem(seed: u64) -> Problem {
 }
 
 fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simplex)> {
-    let seed_count = std::env::var("SHUNTER_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
-    let problems = (0..seed_count).flat_map(|seed| {
+    let problems = (0..get_seed_count(300)).flat_map(|seed| {
         [
             (
                 format!("random seed {seed}"),
@@ -163,22 +163,6 @@ fn generate_solved_problems() -> impl Iterator<Item = (String, Presolved, Simple
         (simplex.solve(&Limits::default()) == LpStatus::Optimal)
             .then_some((label, presolved, simplex))
     })
-}
-
-/// Maximizes the left-hand side of `cut` exactly over the feasible points.
-fn assert_valid(problem: &Problem, cut: &Cut, label: &str) {
-    let mut objective = vec![0.0; problem.column_count()];
-    cut.get_vector().iter().for_each(|(column, value)| objective[column] = -value);
-    match solve_by_enumeration(&Problem {
-        objective: objective.into(),
-        objective_offset: cut.upper,
-        ..problem.clone()
-    }) {
-        Answer::Optimal(optimum) => {
-            assert!(optimum.objective >= 0.0, "{label}: {cut:?} cuts off {optimum:?}")
-        }
-        answer => assert_eq!(answer, Answer::Infeasible, "{label}: {cut:?}"),
-    }
 }
 
 #[test]

@@ -14,7 +14,8 @@ const MAX_SWITCH_LENGTH: usize = 8;
 pub(super) struct Arc {
     pub column: u32,
     pub coefficient: f64,
-    /// The node in which the column has the opposite coefficient, and the index of that entry.
+    /// The node in which the column has the opposite coefficient, and the index of that entry. The
+    /// relation is symmetric, so a binary column in three or more nodes is several separate arcs.
     pub opposite: Option<(u32, u32)>,
 }
 
@@ -126,8 +127,10 @@ impl Network {
                 for (column, value) in problem.get_row(row).iter() {
                     let coefficient = sign * value;
                     let position = (self.nodes.len() as u32, self.arcs.len() as u32);
-                    let opposite = (first_arcs[column].replace(position))
-                        .filter(|&(_, arc)| self.arcs[arc as usize].coefficient == -coefficient);
+                    let opposite = (first_arcs[column].replace(position)).filter(|&(_, arc)| {
+                        let previous = &self.arcs[arc as usize];
+                        previous.coefficient == -coefficient && previous.opposite.is_none()
+                    });
                     if let Some((_, arc)) = opposite {
                         self.arcs[arc as usize].opposite = Some(position);
                     }

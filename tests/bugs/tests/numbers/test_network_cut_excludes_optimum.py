@@ -1,7 +1,5 @@
 """A network cut excludes the optimum if a binary column is in three balance rows."""
 
-import pytest
-
 from support.up_cluster import run_json
 
 # The binary `split` takes 5 units from the hub, and gives 5 units to each of two sites.
@@ -30,11 +28,6 @@ End
 OPTIMAL_POINT = "=obj= 151.5\nbuy_e 22.5\nhub_to_f 10\ne_to_hub 15\nopen_e 1\nsplit 1\n"
 
 
-@pytest.mark.xfail(
-    reason="A network cut excludes the optimum if a binary column is in three balance rows",
-    strict=True,
-    raises=AssertionError,
-)
 def test_network_cut_excludes_optimum(directory, is_control):
     (directory / "model.lp").write_text(MODEL.format(output=6 if is_control else 5))
     (directory / "point.sol").write_text(OPTIMAL_POINT)

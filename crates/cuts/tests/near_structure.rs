@@ -1,0 +1,141 @@
+//! Checks the separators that detect a structure on problems that only nearly have it.
+//! `SHUNTER_SEED_COUNT` lengthens the run.
+
+mod common;
+
+use common::{assert_valid, get_seed_count};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_cuts::{ApproximateSolution, CutKind, CutKinds, SeparationMethod, Separator};
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_presolve::CliqueTable;
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+const INFINITY: f64 = f64::INFINITY;
+
+fn choose_value(rng: &mut impl Rng, values: &[f64]) -> f64 {
+    *values.choose(rng).unwrap()
+}
+
+/// Returns a fixed-charge network with columns in three or four balance rows, arcs with gains or a
+/// negative lower bound, and switches that leak or can be negative.
+fn generate_near_network(rng: &mut impl Rng) -> Problem {
+    const NODE_COUNT: usize = 4;
+    let (mut builder, mut nodes) = (ProblemBuilder::default(), vec![Vec::new(); NODE_COUNT]);
+    for _ in 0..3 {
+        let lower = if rng.random_bool(0.05) { -1.0 } else { 0.0 };
+        builder.add_column(f64::from(rng.random_range(20..90)), lower, 1.0, true);
+    }
+    for arc in 0..8 {
+        let lower = if rng.random_bool(0.03) { -2.0 } else { 0.0 };
+        let flow = builder.add_column(f64::from(rng.random_range(0..4)), lower, INFINITY, false);
+        let (head, tail) = (arc % NODE_COUNT, rng.random_range(0..=arc.min(NODE_COUNT - 1)));
+        nodes[head].push((flow, if rng.random_bool(0.1) { 1.5 } else { 1.0 }));
+        nodes[tail].extend((tail != head).then_some((flow, -1.0)));
+        if rng.random_bool(0.6) {
+            let leak = if rng.random_bool(0.1) { 0.5 } else { 0.0 };
+            builder.add_row(-INFINITY, leak, [(rng.random_range(0..3), -50.0), (flow, 1.0)]);
+        }
+    }
+    for _ in 0..2 {
+        let (upper, is_integer) = (choose_value(rng, &[1.0, 1.0, 1.0, 2.0]), rng.random_bool(0.9));
+        let column = builder.add_column(f64::from(rng.random_range(0..6)), 0.0, upper, is_integer);
+        let skipped_node = rng.random_range(0..=NODE_COUNT);
+        for node in (0..NODE_COUNT).filter(|&node| node != skipped_node) {
+            nodes[node].push((column, choose_value(rng, &[5.0, 5.0, -5.0])));
+        }
+    }
+    for entries in nodes {
+        let demand = choose_value(rng, &[-2.5, 0.0, 0.0, 5.0, 5.0, 7.5]);
+        builder.add_row(demand, if rng.random_bool(0.5) { demand } else { INFINITY }, entries);
+    }
+    builder.build()
+}
+
+/// Returns a timetable with several periods, scaled rows, and event times that do not cancel.
+fn generate_near_timetable(rng: &mut impl Rng) -> Problem {
+    let mut builder = ProblemBuilder::default();
+    for _ in 0..4 {
+        let (cost, lower) = (f64::from(rng.random_range(-4..=4)), choose_value(rng, &[0.0, -7.5]));
+        builder.add_column(cost, lower, 59.0, false);
+    }
+    for (tail, head) in [(0, 1), (1, 2), (2, 3), (3, 0), (0, 2)] {
+        let offset = builder.add_column(f64::from(rng.random_range(0..200)), 0.0, 1.0, true);
+        let (lower, width) = (f64::from(rng.random_range(0..25)), rng.random_range(0..34));
+        let scale = choose_value(rng, &[1.0, 1.0, -1.0, 3.0]);
+        let weight = choose_value(rng, &[1.0, 1.0, 1.0, 1.0, 1.0, 1.25]);
+        let period = choose_value(rng, &[60.0, 60.0, 30.0, 47.5]);
+        let entries = [(head, scale), (tail, -scale * weight), (offset, scale * period)];
+        let sides = [scale * lower, scale * (lower + f64::from(width))];
+        builder.add_row(sides[0].min(sides[1]), sides[0].max(sides[1]), entries);
+    }
+    builder.build()
+}
+
+/// Returns arcs under choice rows that nearly exclude each other, with switches that are not binary.
+fn generate_near_choice(rng: &mut impl Rng) -> Problem {
+    let (mut builder, mut switches, mut flows) = (ProblemBuilder::default(), vec![], vec![]);
+    for _ in 0..3 {
+        let (lower, upper) = (choose_value(rng, &[0.0, 0.0, -1.0]), choose_value(rng, &[1.0, 2.0]));
+        let switch = builder.add_column(f64::from(rng.random_range(1..30)), lower, upper, true);
+        let (cost, lower) = (f64::from(rng.random_range(-2..4)), choose_value(rng, &[0.0, -1.0]));
+        let flow = builder.add_column(cost, lower, 3.0, rng.random_bool(0.3));
+        let entries = [(switch, choose_value(rng, &[-12.0, -2.5])), (flow, 1.0)];
+        builder.add_row(-INFINITY, choose_value(rng, &[0.0, 0.0, 0.5]), entries);
+        switches.push((switch, choose_value(rng, &[1.0, 1.0, 1.0, 2.0, -1.0])));
+        flows.push((flow, choose_value(rng, &[1.0, 3.0, 4.5])));
+    }
+    builder.add_row(choose_value(rng, &[0.0, 1.0]), choose_value(rng, &[1.0, 2.0]), switches);
+    builder.add_row(choose_value(rng, &[2.5, 5.0]), INFINITY, flows);
+    builder.build()
+}
+
+/// Checks the cuts of `kind` and of `methods` at the LP optimum, and returns their number.
+fn check_cuts(
+    generate_problem: fn(&mut Xoshiro256PlusPlus) -> Problem,
+    kind: CutKind,
+    methods: &[SeparationMethod],
+) -> usize {
+    let (cliques, mut cut_count) = (CliqueTable::default(), 0);
+    for seed in 0..get_seed_count(400) {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let problem = generate_problem(&mut rng);
+        let mut simplex = Simplex::new(&problem);
+        if simplex.solve(&Limits::default()) != LpStatus::Optimal {
+            continue;
+        }
+        let mut separator = Separator::new(&problem, &cliques, &[], &[]);
+        let values = simplex.get_column_values().to_vec();
+        let solution = ApproximateSolution { problem: &problem, values: &values, tolerance: 1e-3 };
+        let kinds = CutKinds::from_iter([kind]);
+        let mut cuts = separator.separate_cuts(&mut simplex, kinds, &|| false);
+        for &method in methods {
+            cuts.extend(separator.separate_solution(&solution, method, &mut rng, &|| false));
+        }
+        cuts.iter().for_each(|cut| assert_valid(&problem, cut, &format!("seed {seed}")));
+        cut_count += cuts.len();
+    }
+    cut_count
+}
+
+#[test]
+fn network_cuts_are_valid_on_near_networks() {
+    assert!(check_cuts(generate_near_network, CutKind::Network, &[]) > 100);
+}
+
+#[test]
+fn cycle_cuts_are_valid_on_near_timetables() {
+    assert!(check_cuts(generate_near_timetable, CutKind::Cycle, &[]) > 50);
+}
+
+#[test]
+fn probing_and_split_cuts_are_valid_on_near_choices() {
+    let methods = [
+        SeparationMethod::Products,
+        SeparationMethod::ProbingHulls { column_count: 18 },
+        SeparationMethod::LocalHulls { is_choice_only: true, row_count: 20 },
+        SeparationMethod::Splits { row_count: 24 },
+        SeparationMethod::Descent,
+    ];
+    assert!(check_cuts(generate_near_choice, CutKind::FlowCover, &methods) > 100);
+}
