@@ -6,6 +6,8 @@
 mod array;
 mod blob;
 mod conflict;
+mod digits;
+mod integer_parts;
 mod locality;
 mod logic;
 mod matrix;
@@ -24,6 +26,7 @@ pub use blob::{
     BlobReader, BlobWriter, DecodeError, add_attachment, decode_attachment, decode_row_blocks,
 };
 pub use conflict::{describe_conflict, split_conflict};
+pub use digits::{Digits, compute_decimal_residual, is_short_decimal};
 pub use locality::order_by_clusters;
 pub use logic::{
     Condition, Indicator, Logic, LogicViolation, OrderedSet, Semicontinuous, is_nonzero,

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FEASIBILITY_TOLERANCE, Model, Problem, ViolationKind};
+use crate::{
+    FEASIBILITY_TOLERANCE, Model, Problem, ViolationKind, integer_parts::round_integer_bounds,
+};
 
 /// The constraints of a model file that are not linear. The [`Problem`] beside them is their
 /// relaxation: the row of an indicator is free, and the bounds of a semicontinuous column include 0.
@@ -102,7 +104,7 @@ impl Logic {
         let (problem, names) = (&model.problem, &model.column_names);
         let enforced = self.enforce_indicators(problem, |row| row.condition.is_met(values));
         let mut values = values.to_vec();
-        let mut rows = enforced.verify_solution(&mut values).err().unwrap_or_default();
+        let mut rows = enforced.verify_as_normalized(&mut values).err().unwrap_or_default();
         rows.retain(|violation| violation.kind == ViolationKind::Row);
         let mut violations = Vec::new();
         let mut add_violation = |kind, name: &String, value, limit, description| {
@@ -135,8 +137,13 @@ impl Logic {
         }
         for &Semicontinuous { column, lower, upper } in &self.semicontinuous {
             let (name, value) = (&names[column], values[column]);
-            let limit = if value > 0.0 { lower } else { upper };
-            if is_nonzero(value) && (limit - value) * value.signum() > FEASIBILITY_TOLERANCE {
+            let select_end = |(lower, upper)| if value > 0.0 { lower } else { upper };
+            let limit = select_end((lower, upper));
+            let end = match problem.is_integer[column] {
+                true => select_end(round_integer_bounds((lower, upper))),
+                false => limit,
+            };
+            if is_nonzero(value) && (end - value) * value.signum() > FEASIBILITY_TOLERANCE {
                 let description = format!(
                     "column {name}: value {value} is neither 0 nor from {lower} to {upper}"
                 );

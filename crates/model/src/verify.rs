@@ -154,6 +154,13 @@ impl Problem {
             .fold((0.0, 0.0), |(sum, magnitude), term| (sum + term, magnitude + term.abs()))
     }
 
+    /// Returns the activity of `row` to within about one ulp.
+    pub(crate) fn compute_activity(&self, row: usize, values: &[f64]) -> f64 {
+        let mut sum = CompensatedSum::default();
+        self.get_row(row).iter().for_each(|(column, value)| sum.add_product(value, values[column]));
+        sum.get_value()
+    }
+
     /// Returns the objective of `values`, offset included, to within about one ulp.
     pub fn compute_objective(&self, values: &[f64]) -> f64 {
         let mut objective = CompensatedSum { sum: self.objective_offset, error: 0.0 };
@@ -262,7 +269,7 @@ impl Model {
     /// [`Problem::verify_solution`], it reports fractional values instead of only rounding them.
     pub fn check_solution(&self, values: &[f64]) -> Result<f64, Vec<Violation>> {
         let mut rounded = values.to_vec();
-        let result = self.problem.verify_solution(&mut rounded);
+        let result = self.problem.verify_as_normalized(&mut rounded);
         let mut violations: Vec<Violation> = (values.iter().zip(&rounded).enumerate())
             .filter(|(_, (value, rounded))| (*value - *rounded).abs() > FILE_INTEGRALITY_TOLERANCE)
             .map(|(index, (&value, &limit))| Violation {

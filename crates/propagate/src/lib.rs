@@ -11,8 +11,9 @@ mod tolerance;
 
 pub use domain::{BoundChange, Conflict, Domain, Infeasible, LearnedConflicts};
 pub use implied_bounds::ImpliedBounds;
+pub use shunter_model::is_short_decimal;
 pub use slack::{Slack, derive_bound, get_rounding_error_factor};
 pub use tolerance::{
     RowTolerance, find_sensitive_columns, get_representation_error, get_side_error,
-    has_rounded_digits, is_rounded_number, is_short_decimal,
+    has_rounded_digits, is_rounded_number,
 };

@@ -1,16 +1,8 @@
 //! The violation of a row that deductions have to allow (`docs/guarantees.md`).
 
-use shunter_model::{EXACT_INTEGER_LIMIT, FEASIBILITY_TOLERANCE, Problem, is_integer};
-
-/// Returns whether `value` is infinite or has at most 5 decimal places. A sum of such numbers is
-/// either 0 or well above the feasibility tolerance.
-#[inline]
-pub fn is_short_decimal(value: f64) -> bool {
-    // The cast is faster than `round` on baseline x86-64. Above 1e11 the spacing exceeds 1e-5.
-    is_integer(value)
-        || value.abs() > 1e11
-        || (value.abs() * 1e5 + 0.5) as i64 as f64 / 1e5 == value.abs()
-}
+use shunter_model::{
+    EXACT_INTEGER_LIMIT, FEASIBILITY_TOLERANCE, Problem, is_integer, is_short_decimal,
+};
 
 /// Returns whether `value` may be the rounding of a visibly different number. 1.5e-7 has too few digits
 /// for that, and a number with full precision too many.

@@ -68,7 +68,7 @@ pub struct SolveResult {
 
 /// Presolves and searches `problem` on a [`SearchPool`].
 pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
-    let start = Instant::now();
+    let (start, problem) = (Instant::now(), &problem.normalize_integer_parts());
     let SolveOptions { thread_count, is_counting, gap, objective_limit, .. } = *options;
     let prepare_options = PrepareOptions { is_counting };
     let prepared = Arc::new(prepare(problem, &prepare_options, &AtomicBool::new(false)));

@@ -199,7 +199,8 @@ fn prepare_job(
     submission: Submission,
     job_solution: Option<NamedSolution>,
 ) -> Result<PreparedJob, ApiError> {
-    let ParsedModel { mut model, logic, mut warnings } = submission.model;
+    let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
+    model.problem.snap_integer_parts(&mut logic);
     let (fixed_count, fix_warnings) = match &submission.fix {
         Some(fix) => apply_fixings(&mut model, fix)?,
         None => (0, Vec::new()),
@@ -225,7 +226,8 @@ fn prepare_job(
             .map_err(ApiError::bad_file)
     };
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
-    let model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
+    let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
+    model.linear.problem = model.linear.problem.normalize_integer_parts();
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let start = job_solution.or(file_solution);
     let start = start.map(|solution| prepare_start(&model, &solution)).transpose()?;

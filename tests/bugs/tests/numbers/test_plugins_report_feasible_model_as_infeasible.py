@@ -1,7 +1,5 @@
 """PuLP and Pyomo models with a decimal constant in an integer row must keep their feasible points."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 
 # Departures are whole hours. The control uses fractions that are exact in binary.
@@ -38,12 +36,6 @@ def solve_with_pyomo(create_row):
     return solver.result.job.status, model.departure.value
 
 
-@pytest.mark.xfail(
-    reason="The PuLP and Pyomo plugins return infeasible, or a worse optimal, for an integer row"
-    " with a decimal constant",
-    strict=True,
-    raises=AssertionError,
-)
 def test_plugins_report_feasible_model_as_infeasible(directory):
     outcomes = {}
     for name, (create_row, optimum) in ROWS.items():

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, SetupError
 from support.readers import assert_results, run_shunter, solve_cases
 
@@ -13,11 +11,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/range_rounding_cuts_off_integer_
 EXPECTED_OBJECTIVES = {"scip_range.mps": 6, "constant.lp": 3, "equation.lp": 3}
 
 
-@pytest.mark.xfail(
-    reason="A row side computed from RANGES or an LP constant cuts off the integer optimum",
-    strict=True,
-    raises=AssertionError,
-)
 def test_range_rounding_cuts_off_integer_optimum(directory):
     prefix = "control_" if IS_CONTROL else ""
     converted = directory / "converted.mps"

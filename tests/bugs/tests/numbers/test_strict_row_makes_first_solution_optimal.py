@@ -1,7 +1,5 @@
 """A strict inequality on an integer column makes any first solution `optimal`. `--control` uses a margin of 1e-5."""
 
-import pytest
-
 from support.solves import check_witness, solve_model, write_solution
 
 MODEL = """Maximize
@@ -22,12 +20,6 @@ End
 WITNESS = {"units": 4, "a": 0, "b": 1, "c": 0, "d": 1, "e": 1, "f": 0, "extra": 0}
 
 
-@pytest.mark.xfail(
-    reason="With a strict inequality on integer columns, the first solution or any start is "
-    "reported as optimal",
-    strict=True,
-    raises=AssertionError,
-)
 def test_strict_row_makes_first_solution_optimal(directory, is_control):
     model_path = directory / "budget.lp"
     model_path.write_text(MODEL.format(budget="12.49999" if is_control else "12.499999"))

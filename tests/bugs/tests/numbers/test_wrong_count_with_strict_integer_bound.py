@@ -1,7 +1,5 @@
 """An integer column has the bound 4.999999. `--control` uses 4.99999."""
 
-import pytest
-
 from support.solves import check_witness, run_shunter, solve_model, write_solution
 
 MODEL = """Maximize
@@ -17,12 +15,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="A wrong count, a wrong optimum or failed, if an integer column's bound is 1e-6 from "
-    "an integer",
-    strict=True,
-    raises=AssertionError,
-)
 def test_wrong_count_with_strict_integer_bound(directory, is_control):
     model_path = directory / "fleet.lp"
     model_path.write_text(MODEL.format(upper="4.99999" if is_control else "4.999999"))

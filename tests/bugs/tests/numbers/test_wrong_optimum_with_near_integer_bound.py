@@ -1,7 +1,5 @@
 """An integer column has the bound 4.9999999 in a mixed model. `--control` uses 4.99999."""
 
-import pytest
-
 from support.solves import check_witness, solve_model
 
 MODEL = """Maximize
@@ -18,12 +16,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="optimal 15% below an exactly feasible point, if an integer column's bound is just "
-    "short of an integer",
-    strict=True,
-    raises=AssertionError,
-)
 def test_wrong_optimum_with_near_integer_bound(directory, is_control):
     model_path = directory / "fleet.lp"
     model_path.write_text(MODEL.format(upper="4.99999" if is_control else "4.9999999"))
