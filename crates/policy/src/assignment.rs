@@ -40,6 +40,8 @@ pub struct Assignment {
     pub has_tree: bool,
     /// The bound of the whole job, for decisions that prove nothing.
     pub job_bound: f64,
+    /// At least the running time of the job since its root leaf was last open.
+    pub tree_age_seconds: f32,
 }
 
 /// The processes of a group improve one solution of the population together.
@@ -79,6 +81,7 @@ impl Assignment {
             weights: crate::gains::get_initial_weights(),
             has_tree: false,
             job_bound: f64::NEG_INFINITY,
+            tree_age_seconds: 0.0,
         }
     }
 }

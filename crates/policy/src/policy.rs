@@ -52,8 +52,14 @@ impl<Id: Copy + Ord> Policy<Id> {
         }
         self.members[index].record_report(report, now);
         self.gains.record_report(report);
-        self.is_update_urgent |= report.has_tree && !self.has_tree;
-        self.has_tree |= report.has_tree;
+        if report.has_tree {
+            self.record_tree();
+        }
+    }
+
+    /// Sets [`Assignment::has_tree`] for the rest of the run.
+    pub fn record_tree(&mut self) {
+        self.is_update_urgent |= !std::mem::replace(&mut self.has_tree, true);
     }
 
     pub fn remove_process(&mut self, id: Id, now: Duration) {
@@ -104,6 +110,7 @@ impl<Id: Copy + Ord> Policy<Id> {
                 weights,
                 has_tree: self.has_tree,
                 job_bound: bound,
+                tree_age_seconds: 0.0,
             };
             // One process spends the whole cluster's share for the relaxation.
             let cluster_ratio = cluster_thread_count as f32 / member.thread_count.max(1) as f32;

@@ -48,6 +48,8 @@ pub enum ToCoordinator {
     BlobStored(BlobHash),
     /// The worker is leaving on purpose, so its leaves are not suspected of crashing it.
     Goodbye,
+    /// Withdraws [`Self::LocateBlob`], so that another worker of the same cache fetches the blob.
+    FetchDropped(BlobHash),
 }
 
 /// A checkpoint, and the changes in what the worker holds that come with it.

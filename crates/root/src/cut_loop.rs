@@ -145,6 +145,11 @@ impl FirstOrderRoot {
         self.schedule.has_stalled(is_small) || self.bound.reaches(self.objective_limit)
     }
 
+    /// Starts the rounds again under the higher `objective_limit`, for which the cuts do not hold.
+    pub fn raise_objective_limit(&mut self, objective_limit: f64) {
+        *self = Self { bound: self.bound, objective_limit, ..Self::new(&self.lp.model) };
+    }
+
     pub fn export_relaxation(&self) -> RootRelaxation {
         RootRelaxation {
             problem: self.get_problem().clone(),

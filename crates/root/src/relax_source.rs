@@ -32,6 +32,9 @@ const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
 /// The share of its thread time that a process may spend on decoding states.
 const DECODING_SHARE: f64 = 0.02;
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A raised objective limit lies this far above the threshold, relative to its magnitude. The
+/// decomposition takes only cuts that hold beyond the incumbent.
+const LIMIT_MARGIN: f64 = 1.0;
 
 /// See the module documentation.
 pub struct RelaxSource {
@@ -87,7 +90,19 @@ impl RelaxSource {
         // The decomposition builds on these cuts, so its bound does not make them useless.
         let is_overtaken =
             assignment.has_tree && root.schedule.is_overtaken(job_bound, assignment.has_tree);
-        root.is_separation_due() && (root.has_stalled() || is_overtaken)
+        root.is_separation_due()
+            && (root.has_stalled() || is_overtaken)
+            && self.find_higher_limit(root).is_none()
+    }
+
+    /// Returns the objective limit that `root` needs, once its own keeps the job's bound from reaching the
+    /// incumbent. A poor incumbent alone is no reason: it is usually improved long before.
+    fn find_higher_limit(&self, root: &FirstOrderRoot) -> Option<f64> {
+        let threshold = self.job.get_committed_threshold();
+        let job_bound = self.job.get_assignment().job_bound.max(self.job.get_bound());
+        let is_limiting = root.has_stalled() || job_bound >= root.objective_limit;
+        (is_limiting && root.objective_limit < threshold && threshold < f64::MAX)
+            .then(|| threshold + LIMIT_MARGIN * threshold.abs().max(1.0))
     }
 
     /// Continues from the published state, if there is one.
@@ -159,7 +174,9 @@ impl RelaxSource {
         root: &mut FirstOrderRoot,
         state: &mut SourceState,
     ) {
-        if root.is_separation_due() {
+        if let Some(objective_limit) = self.find_higher_limit(root) {
+            root.raise_objective_limit(objective_limit);
+        } else if root.is_separation_due() {
             self.separate_solution(context, root, state);
         }
         let mut started_at = Instant::now();

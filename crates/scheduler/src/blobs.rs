@@ -118,17 +118,13 @@ impl BlobTracker {
     pub fn remove_worker(&mut self, connection: ConnectionId, cache_id: u64) {
         for distribution in self.distributions.values_mut() {
             distribution.update_peer(connection, |peer| peer.failure_count = FAILURE_LIMIT);
-            let Some(request) = distribution.requests.get_mut(&cache_id) else { continue };
-            let was_fetching = request.connections[0] == connection;
-            request.connections.retain(|&other| other != connection);
-            let is_abandoned = request.connections.is_empty();
-            if was_fetching {
-                distribution.finish_transfer(cache_id);
-                distribution.waiting_caches.push_back(cache_id);
-            }
-            if is_abandoned {
-                distribution.requests.remove(&cache_id);
-            }
+            distribution.withdraw_request(connection, cache_id);
+        }
+    }
+
+    pub fn withdraw_request(&mut self, hash: BlobHash, connection: ConnectionId, cache_id: u64) {
+        if let Some(distribution) = self.distributions.get_mut(&hash) {
+            distribution.withdraw_request(connection, cache_id);
         }
     }
 
@@ -164,6 +160,20 @@ impl BlobTracker {
 }
 
 impl Distribution {
+    fn withdraw_request(&mut self, connection: ConnectionId, cache_id: u64) {
+        let Some(request) = self.requests.get_mut(&cache_id) else { return };
+        let was_fetching = request.connections[0] == connection;
+        request.connections.retain(|&other| other != connection);
+        let is_abandoned = request.connections.is_empty();
+        if was_fetching {
+            self.finish_transfer(cache_id);
+            self.waiting_caches.push_back(cache_id);
+        }
+        if is_abandoned {
+            self.requests.remove(&cache_id);
+        }
+    }
+
     fn start_transfer(&mut self) -> Option<(ConnectionId, BlobSource)> {
         let is_waiting = |id| self.requests.get(id).is_some_and(|request| request.source.is_none());
         let stale_count = self.waiting_caches.iter().take_while(|id| !is_waiting(id)).count();

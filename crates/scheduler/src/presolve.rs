@@ -7,7 +7,7 @@ use shunter_protocol::ToWorker;
 
 use crate::{
     ConnectionId, Departure,
-    exposure::Exposure,
+    exposure::{Exposure, find_farthest_connection},
     outbox::Outbox,
     workers::{Worker, Workers},
 };
@@ -25,6 +25,7 @@ pub(crate) struct PresolveTask {
     pub assignee: Option<(ConnectionId, Duration)>,
     /// The processes that were lost during presolve, and have not returned.
     crashed_processes: Vec<u64>,
+    last_crashed_connection: Option<ConnectionId>,
     backups: Vec<ConnectionId>,
     required_uptime: Duration,
     error_count: u32,
@@ -41,7 +42,12 @@ impl PresolveTask {
         now: Duration,
     ) {
         let assignment = self.assignee.take_if(|(assignee, _)| *assignee == connection);
+        let is_backup = self.backups.contains(&connection);
         match assignment {
+            // The worker left while the task waited for its uptime, and the next one may do the same.
+            None if departure != Departure::Crash && self.assignee.is_none() => {
+                self.required_uptime = Duration::ZERO;
+            }
             _ if departure != Departure::Crash => {}
             Some((_, assigned_at)) => {
                 let exposure = Exposure::new(worker.joined_at, assigned_at, now);
@@ -52,14 +58,19 @@ impl PresolveTask {
                 if !is_minimal || exposure.is_conclusive() {
                     self.crashed_processes.push(worker.description.process_id);
                 }
+                self.last_crashed_connection = Some(connection);
             }
-            // A worker crashed while the task waited for its uptime, so the task is not the cause.
-            None if self.assignee.is_none() && !self.required_uptime.is_zero() => {
+            None if is_backup => {}
+            // A worker crashed without the task, so the earlier crashes need no other explanation.
+            None => {
                 self.crashed_processes.clear();
                 self.required_uptime = Duration::ZERO;
             }
-            None => {}
         }
+    }
+
+    pub fn is_waiting_for_uptime(&self) -> bool {
+        self.assignee.is_none() && !self.required_uptime.is_zero()
     }
 
     pub fn withdraw_crash(&mut self, process_id: u64) {
@@ -104,7 +115,16 @@ impl PresolveTask {
                 .propose_action(Action::Fail(job_id, format!("presolve failed: {cause}")));
         }
         let is_eligible = |_, worker: &Worker| now - worker.joined_at >= self.required_uptime;
-        if let Some(connection) = find_largest_worker(workers, is_eligible) {
+        // Every second attempt stays on the largest worker, which is least likely to run out of memory.
+        let connection = match self.last_crashed_connection.filter(|_| crash_count % 2 == 1) {
+            Some(crashed) => {
+                let eligible =
+                    workers.iter_workers().filter(|&(id, worker)| is_eligible(id, worker));
+                find_farthest_connection(eligible.map(|(connection, _)| connection), crashed)
+            }
+            None => find_largest_worker(workers, is_eligible),
+        };
+        if let Some(connection) = connection {
             self.assignee = Some((connection, now));
             let is_minimal = crash_count >= MINIMAL_CRASH_COUNT;
             outbox.send_message(connection, ToWorker::Presolve { is_minimal });

@@ -41,11 +41,14 @@ pub(crate) struct Workers {
     /// The description and the departure time of each lost worker, by process id.
     losses: BTreeMap<u64, (WorkerDescription, Duration)>,
     thread_count: u64,
+    /// When the latest message of any worker arrived.
+    pub last_message_at: Duration,
 }
 
 impl Workers {
     pub fn insert_worker(&mut self, connection: ConnectionId, worker: Worker) {
         self.thread_count += u64::from(worker.description.thread_count);
+        self.last_message_at = worker.last_message_at;
         self.losses.remove(&worker.description.process_id);
         self.by_process_id.insert(worker.description.process_id, connection);
         self.by_connection.insert(connection, worker);

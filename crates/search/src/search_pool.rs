@@ -14,12 +14,9 @@ use shunter_tree::{Frontier, Statistics};
 
 use crate::{
     PoolConfig, SearchEvent,
-    pool::{Shared, ThreadContext, run_thread_reporting_panic},
+    pool::{Shared, THREAD_STACK_BYTES, run_thread_reporting_panic},
     root, sources, start_solution,
 };
-
-/// Nested sub-MIPs and the factorization of large bases need more than the default.
-const THREAD_STACK_BYTES: usize = 16 << 20;
 
 /// Search threads with work stealing. Only [`Self::stop`] waits for a thread.
 ///
@@ -186,13 +183,7 @@ impl SearchPool {
     /// Verifies, completes or repairs a start solution in the background. `values` has one entry
     /// per original column, `None` for undecided. [`SearchEvent::StartSolutionProcessed`] follows.
     pub fn repair_start_solution(&self, values: Vec<Option<f64>>) {
-        let Some(values) = start_solution::offer_to_construction(&self.shared, values) else {
-            return;
-        };
-        let job = move |context: &mut ThreadContext| {
-            start_solution::process_start_solution(context, values);
-        };
-        self.shared.update_state(|state| state.jobs.push_front(Box::new(job)));
+        start_solution::enqueue_start_solution(&self.shared, values);
     }
 
     /// Interrupts the threads and waits until their open nodes are back in the frontier.

@@ -28,12 +28,35 @@ const WORK_LIMIT_GROWTH: f64 = 3.0;
 /// A pool with fewer threads runs all attempts but the first as a heuristic beside its tree.
 const MIN_SPARING_THREAD_COUNT: usize = 3;
 
-/// [`SearchEvent::StartSolutionProcessed`] follows, now or after later attempts.
-pub(crate) fn process_start_solution(context: &mut ThreadContext, values: Vec<Option<f64>>) {
-    let shared = context.shared;
-    if let Some(outcome) = decide_outcome(shared, &values) {
-        return shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
+/// Computes nothing on the calling thread. [`SearchEvent::StartSolutionProcessed`] follows.
+pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f64>>) {
+    if sources::is_large(&shared.original) {
+        // The re-solve of a complete start can take minutes, and a job could wait for the simplex root.
+        return shared.spawn_background(move |shared| {
+            if !try_accept_start(shared, &values)
+                && let Some(values) = offer_to_construction(shared, values)
+            {
+                let job = move |context: &mut ThreadContext| repair_start(context, values);
+                shared.update_state(|state| state.jobs.push_front(Box::new(job)));
+            }
+        });
     }
+    let job = move |context: &mut ThreadContext| {
+        if !try_accept_start(context.shared, &values) {
+            repair_start(context, values);
+        }
+    };
+    shared.update_state(|state| state.jobs.push_front(Box::new(job)));
+}
+
+/// Reports the outcome and returns true, unless the start needs a repair.
+fn try_accept_start(shared: &Arc<Shared>, values: &[Option<f64>]) -> bool {
+    let report = |outcome| shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
+    decide_outcome(shared, values).map(report).is_some()
+}
+
+fn repair_start(context: &mut ThreadContext, values: Vec<Option<f64>>) {
+    let shared = context.shared;
     let repair = StartRepair { values, attempt_count: 0.into(), is_finished: Arc::default() };
     let count = if shared.thread_count < MIN_SPARING_THREAD_COUNT { 1 } else { ATTEMPT_COUNT };
     for _ in 0..count {
@@ -69,8 +92,8 @@ fn decide_outcome(shared: &Arc<Shared>, values: &[Option<f64>]) -> Option<StartO
 }
 
 /// Gives the start of a large problem to the construction, because a job of the tree could wait for the
-/// simplex root. Returns `values` if they need [`process_start_solution`] instead.
-pub(crate) fn offer_to_construction(
+/// simplex root. Returns `values` if they need [`repair_start`] instead.
+fn offer_to_construction(
     shared: &Arc<Shared>,
     values: Vec<Option<f64>>,
 ) -> Option<Vec<Option<f64>>> {
@@ -84,10 +107,6 @@ pub(crate) fn offer_to_construction(
     else {
         return Some(values);
     };
-    if let Some(outcome) = decide_outcome(shared, &values) {
-        shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
-        return None;
-    }
     let get_value = |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
     let values = shared.prepared.reduce_solution(&Vec::from_iter(values.iter().map(get_value)));
     let weak_shared = Arc::downgrade(shared);

@@ -138,6 +138,7 @@ impl<'a> SubMipSearch<'a> {
             }
         };
         let shared = Shared::new(config, Box::new(forward_solution));
+        context.shared.signals.add_sub_mip(&shared.signals);
         if let Some((columns, presolved)) = self.pool_columns.zip(shared.prepared.get_presolved()) {
             for column in 0..presolved.problem.column_count() {
                 if let Some(source) = presolved.postsolve.get_original_column(column) {

@@ -16,6 +16,8 @@ use tempfile::NamedTempFile;
 
 const RETAINED_BLOB_COUNT: usize = 16;
 const BLOB_EXTENSION: &str = "blob";
+/// Only files with this prefix are removed as partial, since the directory may hold files of others.
+const PARTIAL_PREFIX: &str = ".shunter-partial-";
 
 struct MappedBlob(Array<u8>);
 
@@ -36,6 +38,7 @@ impl BlobCache {
     /// Uses `new_id` unless the directory has an id already.
     pub fn open(directory: &Path, new_id: u64) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
+        remove_partial_files(directory)?;
         let id_path = directory.join("cache-id");
         match write_temporary_file(directory, &new_id.to_le_bytes())?.persist_noclobber(&id_path) {
             Err(error) if error.error.kind() != io::ErrorKind::AlreadyExists => Err(error.error),
@@ -69,6 +72,7 @@ impl BlobCache {
 
     /// A mapping stays valid after its file is removed.
     fn evict_blobs(&self, used_hashes: &[BlobHash]) -> io::Result<()> {
+        remove_partial_files(&self.directory)?;
         let used_paths: Vec<_> = used_hashes.iter().map(|&hash| self.get_path(hash)).collect();
         let mut blobs: Vec<_> = fs::read_dir(&self.directory)?
             .filter_map(|entry| Some(entry.ok()?.path()))
@@ -88,10 +92,32 @@ impl BlobCache {
     }
 }
 
+/// The file is locked until it is closed, which a killed process does too.
 fn write_temporary_file(directory: &Path, contents: &[u8]) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(directory)?;
-    file.write_all(contents)?;
-    Ok(file)
+    loop {
+        let mut file = NamedTempFile::with_prefix_in(PARTIAL_PREFIX, directory)?;
+        // Where the file system has no locks, `remove_partial_files` gets none either.
+        _ = file.as_file().lock();
+        // Another worker may have removed the file before it was locked.
+        if file.path().exists() {
+            file.write_all(contents)?;
+            return Ok(file);
+        }
+    }
+}
+
+/// Removes the files whose writer was killed.
+fn remove_partial_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)?.flatten() {
+        if entry.file_name().as_encoded_bytes().starts_with(PARTIAL_PREFIX.as_bytes())
+            && let Ok(file) = fs::OpenOptions::new().write(true).open(entry.path())
+            && file.try_lock().is_ok()
+        {
+            // Another worker may remove the same file first.
+            _ = fs::remove_file(entry.path());
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -107,6 +133,17 @@ mod tests {
         assert_eq!(second.load_blob(hash), None);
         first.store_blob(hash, b"model", &[]).unwrap();
         assert_eq!(second.load_blob(hash).unwrap(), &b"model"[..]);
+    }
+
+    #[test]
+    fn partial_file_is_removed_once_its_writer_is_gone() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, path) = write_temporary_file(directory.path(), b"mod").unwrap().keep().unwrap();
+        let cache = BlobCache::open(directory.path(), 1).unwrap();
+        assert!(path.exists());
+        drop(file);
+        cache.store_blob(BlobHash::hash_bytes(b"model"), b"model", &[]).unwrap();
+        assert!(!path.exists());
     }
 
     #[test]

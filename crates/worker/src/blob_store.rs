@@ -83,7 +83,12 @@ impl BlobStore {
     }
 
     pub fn retain_blobs(&self, is_retained: impl Fn(BlobHash) -> bool) {
-        self.state.lock().entries.retain(|&hash, _| is_retained(hash));
+        let mut state = self.state.lock();
+        for (hash, entry) in state.entries.extract_if(.., |&hash, _| !is_retained(hash)) {
+            if !entry.blob.initialized() {
+                self.send_message(ToCoordinator::FetchDropped(hash));
+            }
+        }
     }
 
     pub fn list_stored_blobs(&self) -> Vec<BlobHash> {
@@ -169,10 +174,11 @@ impl BlobStore {
 
     async fn locate_blob(&self, hash: BlobHash) -> BlobSource {
         let (sender, receiver) = oneshot::channel();
+        // Under the lock, the request cannot follow its withdrawal.
         if let Some(entry) = self.state.lock().entries.get_mut(&hash) {
             entry.source_sender = Some(sender);
+            self.send_message(ToCoordinator::LocateBlob(hash));
         }
-        self.send_message(ToCoordinator::LocateBlob(hash));
         match receiver.await {
             Ok(source) => source,
             // The entry was released, which also aborts this task.

@@ -175,3 +175,26 @@ fn infeasible_relaxation_reports_divergence() {
     assert!(process.context.has_conflict.get());
     assert_eq!((process.context.bound.get(), process.relax.get_demand()), (f64::INFINITY, 0));
 }
+
+/// Each triangle has the LP bound 0 and the optimum 1,000, which is above the first objective limit.
+#[test]
+fn bound_passes_the_first_objective_limit_once_there_is_an_incumbent() {
+    let (mut builder, triangle_count) = (ProblemBuilder::default(), 5);
+    for _ in 0..triangle_count {
+        let nodes = [(); 3].map(|()| builder.add_column(0.0, 0.0, 1.0, true));
+        for (tail, head, side) in [(0, 1, 0.0), (1, 2, 0.0), (0, 2, 1.0)] {
+            let slack = builder.add_column(1000.0, 0.0, 1.0, true);
+            let terms = |sign| [(nodes[tail], 1.0), (nodes[head], 2.0 * side - 1.0), (slack, sign)];
+            builder.add_row(side, f64::INFINITY, terms(1.0));
+            builder.add_row(f64::NEG_INFINITY, side, terms(-1.0));
+        }
+    }
+    let mut process = Process::new(&presolve_problem(&builder.build()).unwrap(), true);
+    process.run_tasks(1000);
+    let limit = process.job.get_relaxation().unwrap().objective_limit;
+    assert_eq!((process.context.bound.get(), process.relax.get_demand()), (limit, 0));
+    let optimum = 1000.0 * f64::from(triangle_count);
+    process.job.lower_committed_threshold(optimum);
+    process.run_tasks(1000);
+    assert!((10.0 * limit..=optimum).contains(&process.context.bound.get()));
+}

@@ -6,7 +6,7 @@ use shunter_protocol::{LeafSet, ToWorker};
 use shunter_tree::{LeafId, SubtreeNode};
 
 use super::{Context, Run, searchers::Demand, suspects::Treatment};
-use crate::ConnectionId;
+use crate::{ConnectionId, exposure::find_farthest_connection};
 
 /// While demand takes the best bundles more often than this, pushing them only adds transfers.
 const STALE_POOL_AGE: Duration = Duration::from_millis(500);
@@ -104,6 +104,33 @@ impl Run {
         }
     }
 
+    /// Gives the root to a further worker if its holders take long to branch. They are racing or have not
+    /// solved their root relaxation, so they get no release request that could become overdue.
+    pub(super) fn assign_root_backup(&mut self, context: &mut Context) {
+        let root_id = context.tree.root_id();
+        let holders = self.holdings.get_holders(root_id);
+        let searchers = holders.iter().filter_map(|&holder| self.searchers.get_searcher(holder));
+        let is_unbranched = searchers.clone().all(|searcher| {
+            !searcher.load.is_root_solved
+                || (searcher.is_racing && searcher.load.open_node_count <= 1)
+        });
+        let times = searchers.map(|searcher| searcher.assigned_at);
+        let Some((first_at, last_at)) = times.clone().min().zip(times.max()) else { return };
+        // The delay doubles, so a root that is slow on every worker gets few backups.
+        if is_unbranched
+            && context.now >= last_at + context.config.backup_delay.max(last_at - first_at)
+            && context.tree.is_open(root_id)
+            && self.suspects.get_treatment(root_id) == Treatment::Normal
+            && let Some(backup) = self.searchers.find_empty_worker()
+        {
+            context.metrics.backup_count += 1;
+            match self.race {
+                Some(_) => self.enter_racer(backup, context),
+                None => self.assign_leaves(backup, vec![root_id], context),
+            }
+        }
+    }
+
     pub(super) fn assign_leaves(
         &mut self,
         connection: ConnectionId,
@@ -183,15 +210,25 @@ impl Run {
         leaves
     }
 
-    fn assign_suspect(&mut self, connection: ConnectionId, context: &mut Context) -> bool {
-        let joined_at = self.searchers.get_searcher(connection).expect("it has a demand").joined_at;
-        while let Some(&id) = (self.isolated_leaves.iter())
-            .find(|&&id| joined_at + self.suspects.get_required_uptime(id) <= context.now)
+    /// Assigns an isolated leaf to `idle_connection` or to another worker without work.
+    fn assign_suspect(&mut self, idle_connection: ConnectionId, context: &mut Context) -> bool {
+        let now = context.now;
+        let is_eligible = |run: &Self, id, connection| {
+            let searcher = run.searchers.get_searcher(connection).expect("it has a demand");
+            searcher.joined_at + run.suspects.get_required_uptime(id) <= now
+        };
+        while let Some(&id) =
+            self.isolated_leaves.iter().find(|&&id| is_eligible(self, id, idle_connection))
         {
             self.isolated_leaves.remove(&id);
             if !self.is_assignable(id, context) {
                 continue;
             }
+            let candidates =
+                self.searchers.iter_empty_workers().filter(|&other| is_eligible(self, id, other));
+            let connection = (self.suspects.get_crashed_connection(id))
+                .and_then(|crashed| find_farthest_connection(candidates, crashed))
+                .unwrap_or(idle_connection);
             if self.suspects.get_treatment(id) == Treatment::Split {
                 tracing::warn!(%id, "splitting a leaf whose holders crashed repeatedly");
                 self.suspects.record_split(id);

@@ -27,7 +27,7 @@ use pool::{Bundle, Pool};
 use racing::Race;
 use reconciliation::Reconciliation;
 use searchers::Searchers;
-use suspects::Suspects;
+use suspects::{Suspects, Treatment};
 
 /// The leaves of a lost worker are spread over many others, which also narrows down a suspect.
 const ORPHAN_BUNDLE_SIZE: usize = 8;
@@ -115,14 +115,27 @@ impl Run {
         let searcher = self.searchers.get_searcher(connection);
         let is_root_solved = searcher.is_some_and(|searcher| searcher.load.is_root_solved);
         let unreported = searcher.filter(|_| departure == Departure::Crash).map(|searcher| {
-            (process_id, Exposure::new(searcher.joined_at, searcher.assigned_at, context.now))
+            let has_concurrent_crash =
+                self.suspects.unrelated_crash_at.is_some_and(|time| time > searcher.assigned_at);
+            let exposure = Exposure::new(searcher.joined_at, searcher.assigned_at, context.now);
+            (process_id, Exposure { has_concurrent_crash, ..exposure })
         });
         self.searchers.remove_searcher(connection);
         self.relay.remove_worker(connection);
-        self.remove_racer(connection);
+        self.remove_racer(connection, departure != Departure::Other && is_root_solved);
         let leaves = self.holdings.remove_worker(connection);
-        if departure == Departure::Crash && leaves.is_empty() {
-            self.clear_waiting_suspects(context);
+        let is_normal = |&id: &LeafId| self.suspects.get_treatment(id) == Treatment::Normal;
+        if departure == Departure::Crash && leaves.iter().all(is_normal) {
+            self.suspects.unrelated_crash_at = Some(context.now);
+        }
+        match departure {
+            _ if !leaves.is_empty() => {}
+            Departure::Crash => self.clear_waiting_suspects(context),
+            // The worker left before it reached the required uptime, and the next one may do the same.
+            Departure::Other => {
+                self.isolated_leaves.iter().for_each(|&id| self.suspects.waive_required_uptime(id));
+            }
+            Departure::Failure => {}
         }
         for &id in &leaves {
             // A worker solves the root relaxation whatever it holds, so no leaf explains a crash in
@@ -133,7 +146,7 @@ impl Run {
                 Departure::Other => false,
             };
             if is_suspicious && let Some(bound) = context.tree.get_leaf_bound(id) {
-                self.suspects.record_crash(id, bound, unreported);
+                self.suspects.record_crash(id, bound, connection, unreported);
             }
         }
         leaves
@@ -186,6 +199,7 @@ impl Run {
     pub fn maintain_run(&mut self, interval: Duration, context: &mut Context) {
         context.metrics.assignments_per_second = self.collector.update_rate(interval);
         self.assign_backups(context);
+        self.assign_root_backup(context);
     }
 
     pub fn poll_timeout(&self) -> Duration {
@@ -209,6 +223,13 @@ impl Run {
 
     pub fn searcher_count(&self) -> usize {
         self.searchers.searcher_count()
+    }
+
+    /// Returns whether no leaf is being searched, because the remaining ones need an older worker.
+    pub fn is_waiting_for_uptime(&self) -> bool {
+        !self.isolated_leaves.is_empty()
+            && self.holdings.claimed_count() == 0
+            && self.searchers.find_empty_worker().is_some()
     }
 
     pub fn pool_size(&self) -> usize {

@@ -106,12 +106,15 @@ impl Run {
         }
     }
 
-    pub(super) fn remove_racer(&mut self, connection: ConnectionId) {
+    /// `has_failed_in_tree` holds for a crash or a failure after the root relaxation.
+    pub(super) fn remove_racer(&mut self, connection: ConnectionId, has_failed_in_tree: bool) {
         if let Some(race) = &mut self.race
             && race.racers.remove(&connection).is_some()
         {
-            // The root may be what crashed the racer, so no further worker is risked.
-            race.entry_count = MAX_RACER_COUNT;
+            // The root may be what crashed the racer, so only backups enter from now on.
+            if has_failed_in_tree {
+                race.entry_count = race.entry_count.max(MAX_RACER_COUNT);
+            }
             race.end_at = race.end_at.filter(|_| race.find_winner().is_some());
         }
     }
@@ -138,7 +141,7 @@ impl Run {
         }
     }
 
-    fn enter_racer(&mut self, connection: ConnectionId, context: &mut Context) {
+    pub(super) fn enter_racer(&mut self, connection: ConnectionId, context: &mut Context) {
         let race = self.race.as_mut().expect("a race is in progress");
         let variant = race.entry_count;
         race.entry_count += 1;

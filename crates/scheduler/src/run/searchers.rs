@@ -188,6 +188,11 @@ impl Searchers {
         (demand == Demand::NoWork).then_some(connection)
     }
 
+    pub fn iter_empty_workers(&self) -> impl Iterator<Item = ConnectionId> {
+        let empty = self.by_demand.iter().take_while(|(demand, ..)| *demand == Demand::NoWork);
+        empty.map(|&(.., connection)| connection)
+    }
+
     /// Returns a worker without work, which need not have solved the root relaxation.
     pub fn find_worker_for_root(&self) -> Option<ConnectionId> {
         let mut unready =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shunter_tree::LeafId;
 
-use crate::exposure::Exposure;
+use crate::{ConnectionId, exposure::Exposure};
 
 /// A machine fault explains one crash, and so does any other leaf of the same worker.
 const ISOLATION_CRASH_COUNT: u32 = 2;
@@ -34,6 +34,8 @@ struct Suspicion {
     is_split_tried: bool,
     /// Of the latest crash. It is zero for a reported failure.
     exposure: Exposure,
+    /// The holder in the latest crash.
+    connection: ConnectionId,
 }
 
 #[derive(Default)]
@@ -41,11 +43,19 @@ pub(super) struct Suspects {
     by_leaf: FxHashMap<LeafId, Suspicion>,
     /// The leaves that were blamed for each process that may turn out to be alive.
     by_process: FxHashMap<u64, Vec<LeafId>>,
+    /// The time of the latest crash of a worker that held no isolated leaf.
+    pub unrelated_crash_at: Option<Duration>,
 }
 
 impl Suspects {
     /// `unreported` is the process and the timing of a crash that the worker did not report.
-    pub fn record_crash(&mut self, id: LeafId, bound: f64, unreported: Option<(u64, Exposure)>) {
+    pub fn record_crash(
+        &mut self,
+        id: LeafId,
+        bound: f64,
+        connection: ConnectionId,
+        unreported: Option<(u64, Exposure)>,
+    ) {
         let exposure = unreported.map(|(_, exposure)| exposure).unwrap_or_default();
         if let Some((process_id, _)) = unreported {
             self.by_process.entry(process_id).or_default().push(id);
@@ -59,7 +69,14 @@ impl Suspects {
         let crash_count = count_limit.min(previous_count + 1).max(previous_count);
         self.by_leaf.insert(
             id,
-            Suspicion { crash_count, bound, has_crashed: true, is_split_tried, exposure },
+            Suspicion {
+                crash_count,
+                bound,
+                has_crashed: true,
+                is_split_tried,
+                exposure,
+                connection,
+            },
         );
     }
 
@@ -97,6 +114,15 @@ impl Suspects {
     pub fn get_required_uptime(&self, id: LeafId) -> Duration {
         (self.by_leaf.get(&id).filter(|suspicion| suspicion.is_split_tried))
             .map_or(Duration::ZERO, |suspicion| suspicion.exposure.get_required_uptime())
+    }
+
+    /// Lets a worker of any uptime make the next attempt on the leaf.
+    pub fn waive_required_uptime(&mut self, id: LeafId) {
+        self.by_leaf.entry(id).and_modify(|suspicion| suspicion.exposure = Exposure::default());
+    }
+
+    pub fn get_crashed_connection(&self, id: LeafId) -> Option<ConnectionId> {
+        self.by_leaf.get(&id).map(|suspicion| suspicion.connection)
     }
 
     pub fn get_treatment(&self, id: LeafId) -> Treatment {

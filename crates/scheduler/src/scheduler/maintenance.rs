@@ -31,6 +31,13 @@ impl Scheduler {
             let waiting_reason = match run.map(Run::searcher_count) {
                 _ if workers.is_empty() => Some("no workers"),
                 Some(0) => Some("workers are loading the model"),
+                _ if run.map_or(
+                    active.presolve.is_waiting_for_uptime(),
+                    Run::is_waiting_for_uptime,
+                ) =>
+                {
+                    Some("workers crashed repeatedly; waiting for one with a longer uptime")
+                }
                 _ => None,
             };
             LiveJob {

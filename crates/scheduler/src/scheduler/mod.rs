@@ -24,6 +24,8 @@ use crate::{
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// The running time stops once no worker has sent a message for this many heartbeat intervals.
+const SILENT_HEARTBEAT_COUNT: u32 = 2;
 
 /// The soft state of the running job.
 struct ActiveJob {
@@ -196,7 +198,7 @@ impl Scheduler {
             run: (record.presolved_blob)
                 .map(|_| Run::new(description.run_id, &self.config, is_inherited, self.now)),
             description,
-            sharing: Sharing::new(is_inherited, self.now),
+            sharing: Sharing::new(job, is_inherited, self.now),
             start_assignees: BTreeMap::new(),
             failure_count: 0,
             sampled_node_count: record.statistics.node_count,
@@ -221,7 +223,10 @@ impl Scheduler {
     fn advance_job(&mut self, job: &Job, time: Time) {
         let (Some(active), record) = (&mut self.job, &job.record) else { return };
         self.solutions.set_objective(record.get_objective());
-        active.clock.advance_clock(record, self.workers.thread_count(), time);
+        let silence_limit = SILENT_HEARTBEAT_COUNT * self.pacing.pacing.heartbeat_interval;
+        let is_responsive = self.now <= self.workers.last_message_at + silence_limit;
+        let thread_count = if is_responsive { self.workers.thread_count() } else { 0 };
+        active.clock.advance_clock(record, thread_count, time);
         if active.clock.take_limit_announcement(self.now) {
             for connection in self.workers.iter_connections() {
                 self.outbox.send_message(connection, ToWorker::RequestCheckpoint);

@@ -56,6 +56,7 @@ impl Scheduler {
         message: ToCoordinator,
         ledger: &Ledger,
     ) {
+        self.workers.last_message_at = self.now;
         let Some(worker) = self.workers.get_worker_mut(connection) else { return };
         self.metrics.message_count += 1;
         worker.last_message_at = self.now;
@@ -125,6 +126,9 @@ impl Scheduler {
             }
             ToCoordinator::BlobStored(hash) => {
                 self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
+            }
+            ToCoordinator::FetchDropped(hash) => {
+                self.blobs.withdraw_request(hash, connection, description.cache_id);
             }
             ToCoordinator::Goodbye => {
                 if let Some(worker) = self.workers.get_worker_mut(connection) {

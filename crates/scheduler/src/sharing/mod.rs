@@ -2,6 +2,7 @@
 
 mod announcement;
 mod messages;
+mod restarts;
 mod team;
 mod vectors;
 
@@ -40,8 +41,8 @@ pub(crate) struct Sharing {
 }
 
 impl Sharing {
-    pub fn new(is_inherited: bool, now: Duration) -> Self {
-        let team = TeamState::new(is_inherited, now);
+    pub fn new(job: &Job, is_inherited: bool, now: Duration) -> Self {
+        let team = TeamState::new(job, is_inherited, now);
         Self { messages: MessageRelay::default(), vectors: VectorFeed::default(), team }
     }
 

@@ -7,7 +7,7 @@ use shunter_ledger::{Action, Job, RootPart};
 use shunter_policy::{ByKind, Policy, TaskKind};
 use shunter_protocol::{MemberStatus, SharingUpdate, Team, ToWorker};
 
-use super::announcement::Announcement;
+use super::{announcement::Announcement, restarts::RestartGuard};
 use crate::{ConnectionId, blobs::BlobTracker, outbox::Outbox};
 
 /// After a failover, the members keep their roles for this long, while the others return.
@@ -22,19 +22,26 @@ pub(super) struct TeamState {
     propose_at: Option<Duration>,
     proposed_at: Duration,
     is_restart_requested: bool,
+    restart_guard: RestartGuard,
     latest_parts: ByKind<Option<RootPart>>,
     pub announcements: ByKind<Announcement>,
 }
 
 impl TeamState {
-    pub fn new(is_inherited: bool, now: Duration) -> Self {
+    pub fn new(job: &Job, is_inherited: bool, now: Duration) -> Self {
+        let mut policy = Policy::new(if is_inherited { now + INHERITANCE_DELAY } else { now });
+        // Only a process with a simplex root publishes this state.
+        if job.root.parts[TaskKind::Tree].is_some() {
+            policy.record_tree();
+        }
         Self {
-            policy: Policy::new(if is_inherited { now + INHERITANCE_DELAY } else { now }),
+            policy,
             busy_thread_counts: BTreeMap::new(),
             root_bound: f64::NEG_INFINITY,
             propose_at: None,
             proposed_at: now,
             is_restart_requested: false,
+            restart_guard: RestartGuard::default(),
             latest_parts: ByKind::default(),
             announcements: ByKind::default(),
         }
@@ -69,14 +76,13 @@ impl TeamState {
 
     pub fn advance(
         &mut self,
-        Job { record, root, .. }: &Job,
+        job @ Job { record, root, .. }: &Job,
         blobs: &BlobTracker,
         now: Duration,
         outbox: &mut Outbox,
     ) {
-        // The time between restarts grows geometrically, so they cannot keep a tree from finishing.
-        if std::mem::take(&mut self.is_restart_requested)
-            && record.running_seconds + 1.0 >= 2_f64.powi(root.tree_epoch as i32)
+        self.restart_guard.follow_job(job, self.policy.get_combiner(TaskKind::Tree));
+        if std::mem::take(&mut self.is_restart_requested) && self.restart_guard.allows_restart(job)
         {
             tracing::info!(job = record.id.0, "restarting the tree");
             outbox.propose_action(Action::RestartTree {
@@ -97,9 +103,10 @@ impl TeamState {
             self.proposed_at = now;
             outbox.propose_action(Action::RaiseBound(record.id, root_bound));
         }
-        for (connection, assignment) in
+        for (connection, mut assignment) in
             self.policy.poll_assignments(record.bound, record.get_objective(), now)
         {
+            assignment.tree_age_seconds = self.restart_guard.get_tree_age_seconds(job) as f32;
             // A combiner can commit only the successor of the latest version.
             let root_parts = root.parts.map(|kind, latest| match assignment.is_combiner[kind] {
                 true => latest,

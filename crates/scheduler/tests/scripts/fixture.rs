@@ -24,6 +24,8 @@ pub struct Fixture {
     /// What each connection has received, and whether it was closed.
     pub inboxes: BTreeMap<u32, Vec<ToWorker>>,
     pub closed: Vec<u32>,
+    /// Without it, each worker has a cache of its own.
+    pub shared_cache_id: Option<u64>,
 }
 
 pub fn apply_action(ledger: &mut Ledger, action: Action) -> Option<Reply> {
@@ -71,7 +73,11 @@ pub fn create_branching() -> Subtree {
 impl Fixture {
     /// Returns a presolved counting job whose root is open.
     pub fn new() -> Self {
-        let mut fixture = Self::create_unprepared();
+        Self::create_presolved(JobOptions { is_counting: true, ..JobOptions::default() })
+    }
+
+    pub fn create_presolved(options: JobOptions) -> Self {
+        let mut fixture = Self::submit_job(options);
         let preparation = Preparation::Presolved { blob: get_model_hash(), lattice: None };
         apply_action(&mut fixture.ledger, Action::Prepare(RUN.job_id, preparation));
         fixture.root = fixture.ledger.get_running_job().unwrap().get_root_id().unwrap();
@@ -81,15 +87,25 @@ impl Fixture {
 
     /// Returns a counting job that waits for presolve. `root` is not its root yet.
     pub fn create_unprepared() -> Self {
+        Self::submit_job(JobOptions { is_counting: true, ..JobOptions::default() })
+    }
+
+    fn submit_job(options: JobOptions) -> Self {
         let (mut ledger, time) = (Ledger::default(), Time::default());
         let scheduler = Scheduler::new(SchedulerConfig::default(), &ledger, time);
-        let options = JobOptions { is_counting: true, ..JobOptions::default() };
         let (request_id, name, model) = (String::new(), String::new(), get_model_hash());
         let spec = JobSpec { request_id, name, model, options, metadata: Default::default() };
         apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
         let root = LeafId::derive_root(&[]);
-        let mut fixture =
-            Self { ledger, scheduler, time, root, inboxes: BTreeMap::new(), closed: Vec::new() };
+        let mut fixture = Self {
+            ledger,
+            scheduler,
+            time,
+            root,
+            inboxes: BTreeMap::new(),
+            closed: Vec::new(),
+            shared_cache_id: None,
+        };
         fixture.run_scheduler();
         fixture
     }
@@ -102,7 +118,10 @@ impl Fixture {
                     self.inboxes.entry(connection.0).or_default().push(message)
                 }
                 Output::Close(connection) => self.closed.push(connection.0),
-                Output::Propose(action) => _ = apply_action(&mut self.ledger, action),
+                Output::Propose(action) => {
+                    let clock = self.scheduler.get_job_clock();
+                    _ = self.ledger.apply(Command { unix_ms: 0, clock, action });
+                }
                 Output::Refine(run_id, batches) => {
                     let reply =
                         apply_action(&mut self.ledger, Action::Refine(run_id.job_id, batches));
@@ -139,7 +158,7 @@ impl Fixture {
             process_id,
             name: String::new(),
             thread_count: 1,
-            cache_id: process_id,
+            cache_id: self.shared_cache_id.unwrap_or(process_id),
             peer_address: Some(format!("worker{process_id}:1")),
         };
         let registration = Registration {

@@ -4,3 +4,4 @@ mod crashes;
 mod fixture;
 mod holdings;
 mod load;
+mod progress;

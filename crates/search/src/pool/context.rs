@@ -169,12 +169,17 @@ impl<'a> ThreadContext<'a> {
     pub fn create_solution_sink(&self) -> impl Fn(&[f64]) -> Submission + Send + Sync + use<> {
         let (shared, columns) = (self.shared.clone(), self.columns.clone());
         let (has_improved, kind) = (self.has_improved.clone(), self.kind);
+        let is_heuristic = self.is_in_heuristic || kind != TaskKind::Tree;
         move |values| {
             let threshold = shared.signals.improvement_threshold.load();
-            let submission = shared.submit_presolved_solution(match &columns {
+            let values = match &columns {
                 Some(columns) => columns.expand_values(values),
                 None => values.to_vec(),
-            });
+            };
+            let submission = match is_heuristic {
+                true => shared.submit_with_timeout(values),
+                false => shared.submit_presolved_solution(values),
+            };
             if let Submission::Feasible { objective } = submission
                 && objective <= threshold
             {

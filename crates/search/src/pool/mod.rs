@@ -1,5 +1,6 @@
 //! The search threads of one process, around one [`Frontier`].
 
+mod background;
 mod context;
 mod incumbent;
 mod pass;
@@ -18,7 +19,7 @@ use shunter_model::Problem;
 use shunter_task::Job;
 use shunter_tree::CutoffRule;
 pub(crate) use sources::{PoolSource, SourceTable};
-pub(crate) use thread::{run_thread, run_thread_reporting_panic};
+pub(crate) use thread::{THREAD_STACK_BYTES, run_thread, run_thread_reporting_panic};
 
 use crate::{Prepared, Settings};
 

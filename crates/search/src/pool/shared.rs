@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
@@ -19,6 +19,7 @@ use shunter_tree::{Cutoff, CutoffRule, Frontier, Statistics, TaskId};
 
 use super::{
     PoolConfig, SearchEvent, SourceTable, ThreadContext,
+    background::SubmissionQueue,
     pass::PassSchedule,
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
@@ -198,13 +199,34 @@ pub(crate) struct Signals {
     pub available_work_count: AtomicUsize,
     pub has_shared_step: AtomicBool,
     pub idle_count: AtomicUsize,
-    /// The pool is stopped, or the root bound leaves nothing to search.
+    /// The pool is stopped, the root bound leaves nothing to search, or the parent of this sub-MIP is finished.
     pub is_finished: AtomicBool,
+    sub_mips: Mutex<Vec<Weak<Signals>>>,
     pub is_suspended: AtomicBool,
     requests: Box<[AtomicU8]>,
 }
 
 impl Signals {
+    /// Makes `sub_mip` finish with this pool. Presolve and the exact solvers poll only that flag.
+    pub fn add_sub_mip(&self, sub_mip: &Arc<Self>) {
+        let mut sub_mips = self.sub_mips.lock();
+        sub_mips.retain(|other| other.strong_count() > 0);
+        sub_mips.push(Arc::downgrade(sub_mip));
+        if self.is_finished.load(Relaxed) {
+            sub_mip.set_finished();
+        }
+    }
+
+    fn set_finished(&self) {
+        if !self.is_finished.swap(true, Relaxed) {
+            self.sub_mips
+                .lock()
+                .iter()
+                .filter_map(Weak::upgrade)
+                .for_each(|other| other.set_finished());
+        }
+    }
+
     #[inline]
     pub fn get_request(&self, thread_index: usize) -> Request {
         const REQUESTS: [Request; 4] =
@@ -231,6 +253,7 @@ pub(crate) struct Shared {
     /// Has the objective lattice only if the intended points of the problem may need the tolerance.
     pub margin_rule: CutoffRule,
     pub(super) polisher: Polisher,
+    pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
 }
@@ -291,6 +314,7 @@ impl Shared {
             has_shared_step: AtomicBool::new(false),
             idle_count: AtomicUsize::new(0),
             is_finished: AtomicBool::new(false),
+            sub_mips: Mutex::default(),
             is_suspended: AtomicBool::new(false),
             requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
         };
@@ -315,6 +339,7 @@ impl Shared {
             reservation_changed: Condvar::new(),
             job: config.job,
             polisher: Polisher::default(),
+            submissions: Mutex::default(),
             state: Mutex::new(state),
             on_event,
         });
@@ -369,7 +394,9 @@ impl Shared {
         } else {
             state.frontier.get_queued_bound()
         });
-        signals.is_finished.store(state.is_stopped || state.is_root_closed(), Relaxed);
+        if state.is_stopped || state.is_root_closed() {
+            signals.set_finished();
+        }
         let was_suspended = signals.is_suspended.swap(state.is_suspended, Relaxed);
         let task_count = if state.formulation.is_some() { queued_count } else { 0 };
         let work_count = task_count + state.jobs.len();
@@ -452,5 +479,27 @@ impl Shared {
             state.root_bound = state.root_bound.max(bound);
             self.job.iter().for_each(|job| job.set_bound(state.root_bound));
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::root::testing::{create_pool, generate_rail};
+
+    #[test]
+    fn stop_reaches_nested_and_later_sub_mips() {
+        let problem = generate_rail(1);
+        let [parent, child, grandchild, late_child] =
+            [(); 4].map(|()| create_pool(&problem, 0, |_| Settings::default(), None));
+        parent.signals.add_sub_mip(&child.signals);
+        child.signals.add_sub_mip(&grandchild.signals);
+        assert!(!grandchild.signals.is_finished.load(Relaxed));
+        parent.update_state(|state| state.is_stopped = true);
+        parent.signals.add_sub_mip(&late_child.signals);
+        for pool in [child, grandchild, late_child] {
+            pool.update_state(|_| {});
+            assert!(pool.signals.is_finished.load(Relaxed));
+        }
     }
 }

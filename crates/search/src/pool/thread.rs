@@ -1,6 +1,7 @@
 //! The loop of one pool thread: jobs first, then sources, nodes and heuristics by their shares.
 
 use std::{
+    any::Any,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -21,6 +22,8 @@ use super::{
 };
 use crate::formulation::{Formulation, TaskEngine};
 
+/// Nested sub-MIPs and the factorization of large bases need more than the default.
+pub(crate) const THREAD_STACK_BYTES: usize = 16 << 20;
 /// A stolen node arrives within microseconds, which is less than the latency of a wakeup.
 const SPIN_DURATION: Duration = Duration::from_micros(100);
 /// A thread that has found no node for this long runs heuristics.
@@ -51,12 +54,16 @@ struct PoolThread<'a> {
 pub(crate) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
     let run = || PoolThread::new(ThreadContext::new(shared, index, None), None).run_loop();
     if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
-        let message = (payload.downcast_ref::<String>().map(String::as_str))
-            .or_else(|| payload.downcast_ref::<&str>().copied())
-            .unwrap_or("a search thread panicked");
-        shared.update_state(|state| state.is_stopped = true);
-        shared.emit_event(SearchEvent::Failed { message: message.to_owned() });
+        report_panic(shared, &*payload);
     }
+}
+
+pub(super) fn report_panic(shared: &Shared, payload: &(dyn Any + Send)) {
+    let message = (payload.downcast_ref::<String>().map(String::as_str))
+        .or_else(|| payload.downcast_ref::<&str>().copied())
+        .unwrap_or("a search thread panicked");
+    shared.update_state(|state| state.is_stopped = true);
+    shared.emit_event(SearchEvent::Failed { message: message.to_owned() });
 }
 
 /// Runs a one-thread pool on the calling thread until its frontier is empty, it has spent

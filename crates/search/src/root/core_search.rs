@@ -26,6 +26,8 @@ use crate::{
 const CORE_STALL_WORK: u64 = 25_000;
 const CORE_STALL_FACTOR: u64 = 3;
 const CORE_WORK_LIMIT: u64 = 800_000;
+/// A step replays its path and solves its first node from the slack basis, however few nodes follow.
+const MIN_STEP_WORK: f64 = 20.0;
 
 /// The factor on the usual share of heuristics, for a knapsack with unfinished passes.
 const KNAPSACK_SHARE_FACTOR: f64 = 12.0;
@@ -89,7 +91,7 @@ impl CoreHeuristic {
         let threshold = context.get_threshold();
         let step = self.search.run_step(context);
         if let CoreStep::Searched { node_count } = step {
-            let work = node_count as f64 * self.node_work;
+            let work = (node_count as f64 * self.node_work).max(MIN_STEP_WORK);
             context.add_work(work);
             let total = self.work.fetch_add(work as u64, Relaxed) + work as u64;
             if context.get_threshold() < threshold {

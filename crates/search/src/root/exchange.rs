@@ -232,6 +232,8 @@ impl ExchangeState {
         let Some(root) = decode_root(&state.payload).filter(|root| is_justified(job, root)) else {
             return false;
         };
+        // Another combiner has judged the tree meanwhile, and may have restarted it.
+        self.restart_policy = None;
         (self.version, self.published) = (state.version, Some(root));
         true
     }
@@ -250,9 +252,11 @@ impl ExchangeState {
             return Ok(None);
         };
         // The race for the first tree is won by the strongest of the roots that end first.
-        self.restart_policy.get_or_insert_with(|| {
-            RestartPolicy::new(strongest, context.get_threshold(), Instant::now())
-        });
+        if self.published.is_none() {
+            self.restart_policy.get_or_insert_with(|| {
+                RestartPolicy::new(strongest, context.get_threshold(), Instant::now())
+            });
+        }
         self.offers.splice(..self.offers.len().saturating_sub(MAX_SEPARATOR_COUNT), offers);
         let model = merge_roots(context, root, &self.offers)?;
         let merged = PortableRoot::from_model(shared, &model);
@@ -290,8 +294,13 @@ impl ExchangeState {
             published.lp_objective.min(tree_root.relaxation.lp.get_objective_value());
         let progress =
             Progress { root_objective, job_bound, threshold: shared.signals.threshold.load() };
+        // An inherited tree may have been built on the published root, which is stronger than the first
+        // roots of the new processes.
+        let policy = self.restart_policy.get_or_insert_with(|| {
+            RestartPolicy::new(published.lp_objective, progress.threshold, Instant::now())
+                .with_inherited_age(Duration::from_secs_f32(job.get_assignment().tree_age_seconds))
+        });
         if self.adopted_at.is_none_or(|time| time.elapsed() >= ADOPTION_DELAY)
-            && let Some(policy) = &mut self.restart_policy
             && policy.poll_restart(progress, Instant::now())
         {
             job.request_restart();

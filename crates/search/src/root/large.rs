@@ -39,6 +39,8 @@ const NODE_CYCLE_FACTOR: f64 = 0.1;
 /// cuts have raised the bound by this fraction.
 const PLAIN_LP_SECONDS: [u64; 2] = [30, 2];
 const MIN_RELATIVE_CUT_GAIN: f64 = 1e-3;
+/// From this age of the search on, the LP without cuts no longer waits for the first-order root.
+const CUT_WAIT_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Returns `input` with a basis and the cuts that it belongs to, or [`RootEnd::Deferred`].
 /// `relaxation` is that of `input`.
@@ -50,22 +52,33 @@ pub(super) fn find_first_basis(
 ) -> Result<RootInput, RootEnd> {
     let get_version = || job.get_state(TaskKind::Tree).map(|state| state.version);
     let first_bound = Cell::new(f64::INFINITY);
+    let has_crossover_failed = Cell::new(false);
+    let get_crossover_root = || get_first_order_root(job).filter(|_| !has_crossover_failed.get());
     let (root, is_optimal) = loop {
         check_stop(context)?;
         let version = get_version();
         if let Some(input) = read_published_basis(job, input) {
             return Ok(input);
-        } else if let Some(root) = get_first_order_root(job) {
+        } else if let Some(root) = get_crossover_root() {
             drop(relaxation);
-            relaxation = cross_over(context, input, &root)?;
-            break finish_basis(context, job, &mut relaxation, root.objective_limit)?;
+            // A job with a simplex tree has no window tree, so its root must not be deferred.
+            let has_tree = job.get_assignment().has_tree;
+            match cross_over(context, input, &root, has_tree) {
+                Some(mut crossed) => {
+                    break finish_basis(context, job, &mut crossed, root.objective_limit)?;
+                }
+                None if has_tree => has_crossover_failed.set(true),
+                None => return Err(RootEnd::Deferred(Deferral::SlowNodes)),
+            }
+            relaxation = input.create_relaxation(&context.shared.settings);
+            relaxation.domain.propagate()?;
         } else if have_cuts_gained(context, job, &first_bound) {
             return Err(RootEnd::Deferred(Deferral::UntilCuts));
         }
         let should_stop = || {
             context.should_stop()
                 || get_version() != version
-                || get_first_order_root(job).is_some()
+                || get_crossover_root().is_some()
                 || have_cuts_gained(context, job, &first_bound)
         };
         if relaxation.solve_root_lp(context.get_threshold(), &should_stop) != LpStatus::Interrupted
@@ -121,9 +134,17 @@ pub(super) fn get_first_order_root(job: &Job) -> Option<Arc<RootRelaxation>> {
 }
 
 /// Returns whether the first-order root has risen so far above `first_bound` that an LP without its cuts
-/// is of no use.
+/// is of no use, and can still become [`get_first_order_root`]. Its rounds end early beside a simplex tree.
 fn have_cuts_gained(context: &ThreadContext, job: &Job, first_bound: &Cell<f64>) -> bool {
-    let root = job.get_relaxation().filter(|root| root.round_count > 0 && root.bound.is_finite());
+    let root = job.get_relaxation().filter(|root| {
+        let is_pending = root.round_count < MIN_ROUND_COUNT
+            || job.get_incumbent().is_none()
+            || job.get_committed_threshold() <= root.objective_limit;
+        root.round_count > 0
+            && root.bound.is_finite()
+            && is_pending
+            && !job.get_assignment().has_tree
+    });
     root.is_some_and(|root| {
         first_bound.update(|bound| bound.min(root.bound));
         let gain = root.bound - first_bound.get();
@@ -136,7 +157,7 @@ fn have_cuts_gained(context: &ThreadContext, job: &Job, first_bound: &Cell<f64>)
 /// deferred only once.
 fn is_plain_lp_optional(has_incumbent: bool, age: Duration) -> bool {
     let delay = Duration::from_secs(PLAIN_LP_SECONDS[usize::from(has_incumbent)]);
-    age >= delay && (has_incumbent || age < RETRY_AGE_FACTOR * delay)
+    (delay..if has_incumbent { CUT_WAIT_TIMEOUT } else { RETRY_AGE_FACTOR * delay }).contains(&age)
 }
 
 fn get_node_cycle_limit(context: &ThreadContext) -> f64 {
@@ -148,16 +169,19 @@ fn read_published_basis(job: &Job, input: &RootInput) -> Option<RootInput> {
     root.filter(|root| is_justified(job, root))?.restore_input(input)
 }
 
+/// Returns `None` if the crossover fails or, unless `accepts_slow_nodes`, if its nodes would be too slow.
 fn cross_over(
     context: &ThreadContext,
     input: &RootInput,
     root: &RootRelaxation,
-) -> Result<Relaxation, RootEnd> {
+    accepts_slow_nodes: bool,
+) -> Option<Relaxation> {
     let fractional_count = list_fractional_columns(root).count();
-    if (fractional_count * root.problem.nonzero_count()) as f64 * NODE_CYCLE_FACTOR
-        > get_node_cycle_limit(context)
+    if !accepts_slow_nodes
+        && (fractional_count * root.problem.nonzero_count()) as f64 * NODE_CYCLE_FACTOR
+            > get_node_cycle_limit(context)
     {
-        return Err(RootEnd::Deferred(Deferral::SlowNodes));
+        return None;
     }
     let cut_rows = input.presolved.problem.row_count()..root.problem.row_count();
     let cuts = Some(input.columns.restrict_rows(&root.problem, cut_rows));
@@ -166,7 +190,7 @@ fn cross_over(
     let has_basis =
         relaxation.lp.cross_over(&root.values, &root.duals, Some(&|| context.should_stop()));
     tracing::debug!(has_basis, root.round_count, root.bound, "crossover");
-    has_basis.then_some(relaxation).ok_or(RootEnd::Deferred(Deferral::SlowNodes))
+    has_basis.then_some(relaxation)
 }
 
 /// Solves a sample of children, within a budget that grows with the age of the search.
@@ -232,6 +256,12 @@ mod tests {
         assert!(
             !deferred.map(|age| RETRY_AGE_FACTOR * age).any(|age| is_plain_lp_optional(false, age))
         );
+    }
+
+    #[test]
+    fn the_wait_for_cuts_ends_with_an_incumbent_too() {
+        assert!(is_plain_lp_optional(true, CUT_WAIT_TIMEOUT / 2));
+        assert!(!is_plain_lp_optional(true, CUT_WAIT_TIMEOUT));
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub(super) struct Progress {
 /// The history of the current tree.
 pub(super) struct RestartPolicy {
     started_at: Instant,
+    /// The age of the tree at `started_at`. The policy has no samples of that time.
+    inherited_age: Duration,
     /// The age at which the previous tree was discarded. Until about then, the job has its bound.
     previous_age: Duration,
     /// The LP objective of the root that the tree began with.
@@ -43,6 +45,7 @@ impl RestartPolicy {
         let size = TreeSizeEstimator::default();
         Self {
             started_at: now,
+            inherited_age: Duration::ZERO,
             previous_age: Duration::ZERO,
             root_objective,
             first_threshold: threshold,
@@ -50,10 +53,15 @@ impl RestartPolicy {
         }
     }
 
+    /// Continues a tree of `inherited_age`, which is kept until it is twice as old.
+    pub fn with_inherited_age(self, inherited_age: Duration) -> Self {
+        Self { inherited_age, ..self }
+    }
+
     /// Returns whether to restart, and then begins the history of the new tree.
     pub fn poll_restart(&mut self, progress: Progress, now: Instant) -> bool {
         let Progress { root_objective, job_bound, threshold } = progress;
-        let age = now - self.started_at;
+        let age = self.inherited_age + (now - self.started_at);
         self.size.record_bound(age.as_secs_f64(), job_bound);
         let remaining_factor = self.size.estimate_remaining_factor(threshold);
         let [root_gain, tree_gain] =
@@ -69,7 +77,8 @@ impl RestartPolicy {
         let is_stalled = remaining_factor.is_some_and(|factor| factor >= STALLED_TREE_FACTOR)
             && age >= 4 * self.previous_age
             && tree_gain >= STALLED_TREE_CLOSED_FRACTION * gap;
-        let is_due = is_root_stronger || is_tree_large || is_stalled;
+        let is_due =
+            age >= 2 * self.inherited_age && (is_root_stronger || is_tree_large || is_stalled);
         if is_due {
             tracing::debug!(
                 ?progress,
@@ -114,6 +123,22 @@ mod tests {
         assert_eq!(count_restarts(8.0, 0.0, 49.0), 0);
         assert_eq!(count_restarts(0.0, 0.0, 49.0), 0);
         assert_eq!(count_restarts(1.0, 0.0, 90.0), 0);
+    }
+
+    /// The tree gains 3.6 with each doubling of its age, so it needs about 60 times its age.
+    #[test]
+    fn inherited_tree_is_judged_by_its_real_age() {
+        let (start, inherited_seconds) = (Instant::now(), 36_000);
+        let has_restart = |inherited_age| {
+            let mut policy = RestartPolicy::new(0.0, 76.0, start).with_inherited_age(inherited_age);
+            (1..10 * inherited_seconds).any(|seconds| {
+                let job_bound = 3.6 * ((inherited_seconds + seconds) as f64).log2();
+                let progress = Progress { root_objective: 0.0, job_bound, threshold: 76.0 };
+                policy.poll_restart(progress, start + Duration::from_secs(seconds))
+            })
+        };
+        assert!(has_restart(Duration::ZERO));
+        assert!(!has_restart(Duration::from_secs(inherited_seconds)));
     }
 
     #[test]

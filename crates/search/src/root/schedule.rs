@@ -89,7 +89,9 @@ impl RootSchedule {
         let is_stronger = |new: &Arc<RootRelaxation>| {
             new.round_count > 0
                 && !tree.attempted.ptr_eq(&Arc::downgrade(new))
-                && tree.root.as_ref().is_none_or(|old| new.bound > old.get_bound())
+                && tree.root.as_ref().is_none_or(|old| {
+                    new.bound > old.get_bound() || new.objective_limit > old.get_objective_limit()
+                })
         };
         let Some(relaxation) = job.get_relaxation().filter(|new| is_due && is_stronger(new)) else {
             return;
@@ -113,13 +115,16 @@ fn request_restart(job: &Job) {
 fn start_simplex_root_if_due(shared: &Shared) {
     let age = sources::get_search_age(shared);
     let has_cuts = shared.job.as_deref().and_then(get_first_order_root).is_some();
+    let has_tree = shared.job.as_ref().is_some_and(|job| job.get_assignment().has_tree);
     if sources::is_simplex_root_due(shared) {
         shared.update_state(|state| {
             let is_due = match state.simplex_root {
                 SimplexRootState::Waiting => true,
                 SimplexRootState::Started => false,
                 SimplexRootState::Deferred { at_age, reason } => {
-                    age > RETRY_AGE_FACTOR * at_age || (reason == Deferral::UntilCuts && has_cuts)
+                    age > RETRY_AGE_FACTOR * at_age
+                        || has_tree
+                        || (reason == Deferral::UntilCuts && has_cuts)
                 }
             };
             if is_due {
@@ -144,7 +149,8 @@ fn replace_window_root(
         RoundedRows::new(&presolved.problem),
         tree.root.as_deref(),
     ));
-    if let Some(old) = &tree.root {
+    let limit = root.get_objective_limit();
+    if let Some(old) = tree.root.as_ref().filter(|old| old.get_objective_limit() >= limit) {
         // The duals within a round of cuts can be far weaker than those at its end.
         if root.get_bound() < old.get_bound().midpoint(best_bound) {
             return;

@@ -5,8 +5,6 @@ With --control, the worker is killed after the write.
 
 import signal
 
-import pytest
-
 from support.base import SetupError, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -19,9 +17,6 @@ def list_partial_files(cache):
         return []
 
 
-@pytest.mark.xfail(
-    reason="A worker that is killed during a cache write leaves a file that is never removed"
-)
 def test_cache_keeps_partial_downloads(directory, is_control):
     model, cache = directory / "model.mps", directory / "cache-worker"
     require_success(run_shunter("generate", "rail", "--variables", 100000, "--output", model))

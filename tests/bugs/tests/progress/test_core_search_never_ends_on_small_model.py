@@ -1,7 +1,5 @@
 """A model of 4 rows and 8 columns never leaves the root. `--control` uses the constant 1,000."""
 
-import pytest
-
 from support.solves import solve_model
 
 MODEL = """Minimize
@@ -26,11 +24,6 @@ OPTIMUM = -15.1
 TIME_LIMIT_SECONDS = 30
 
 
-@pytest.mark.xfail(
-    reason="A model of 4 rows and 8 columns never leaves the root",
-    strict=True,
-    raises=AssertionError,
-)
 def test_core_search_never_ends_on_small_model(directory, is_control):
     big_m = 1000 if is_control else 1000000
     model_path = directory / "big_m.lp"

@@ -5,8 +5,6 @@ import random
 import time
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status
 from support.process_cluster import Cluster
@@ -44,10 +42,6 @@ def read_cpu_seconds(process):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-@pytest.mark.xfail(
-    reason="a sub-MIP ignores the stop request, and its thread computes for minutes after the "
-    "job's end"
-)
 def test_k16_sub_mip_ignores_stop(directory):
     model, plan = build_model()
     (directory / "start.sol").write_text(

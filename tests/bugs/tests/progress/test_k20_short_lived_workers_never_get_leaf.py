@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.models import write_grouped_knapsack
 from support.process_cluster import Cluster
@@ -11,7 +9,6 @@ from support.process_cluster import Cluster
 KILL_AFTER_SECONDS, LIFETIME_SECONDS, WORKER_COUNT = 3, 10, 3
 
 
-@pytest.mark.xfail(reason="after three unrelated kills, short-lived workers never get a leaf")
 def test_k20_short_lived_workers_never_get_leaf(directory):
     path = write_grouped_knapsack(directory / "model.txt", 14, 1200)
     with Cluster(directory) as cluster:

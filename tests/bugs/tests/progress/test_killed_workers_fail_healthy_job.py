@@ -18,7 +18,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(reason="Killing some workers ends a healthy job as failed")
 def test_killed_workers_fail_healthy_job(cluster, is_control):
     model = cluster.directory / "rail.mps"
     subprocess.run(

@@ -3,8 +3,6 @@
 --control solves the same model with the cost 1 instead of 1,000.
 """
 
-import pytest
-
 from support.models import build_triangle_rows, write_lp
 from support.up_cluster import run_json
 
@@ -12,12 +10,6 @@ NODE_COUNT, EDGE_COUNT, TRIANGLE_COUNT = 3000, 12000, 40
 TIME_LIMIT_SECONDS = 50
 
 
-@pytest.mark.xfail(
-    reason="From 20,000 rows on, a job whose optimum is over 100 times its LP bound does not "
-    "finish",
-    strict=True,
-    raises=AssertionError,
-)
 def test_large_model_bound_capped(directory, is_control):
     cost = 1 if is_control else 1000
     rows, columns, slacks = build_triangle_rows(NODE_COUNT, EDGE_COUNT, TRIANGLE_COUNT)

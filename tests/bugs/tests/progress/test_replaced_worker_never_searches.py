@@ -8,8 +8,6 @@ import random
 import signal
 import time
 
-import pytest
-
 from support.models import build_triangle_rows, write_lp
 from support.up_cluster import Cluster
 
@@ -54,7 +52,6 @@ def write_model(directory):
     )
 
 
-@pytest.mark.xfail(reason="After a worker restart, the tree of a large job is never searched again")
 def test_replaced_worker_never_searches(directory, is_control):
     write_model(directory)
     with Cluster(directory / "cluster", "--replicas", 1, "--workers", 1, "--threads", 6) as cluster:

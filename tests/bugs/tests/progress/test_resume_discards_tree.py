@@ -57,7 +57,6 @@ def interrupt_job(cluster, job_id, interruption):
         cluster.run_command("resume", job_id)
 
 
-@pytest.mark.xfail(reason="resume or a worker restart discards the whole tree a few seconds later")
 @pytest.mark.parametrize("interruption", ["resume", "kill"])
 def test_resume_discards_tree(directory, is_control, interruption):
     write_model(directory / "model.lp")

@@ -59,10 +59,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A feasible start with rounded values freezes every worker of the cluster, one after "
-    "another"
-)
 @pytest.mark.parametrize("is_local", [False, True])
 def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
     model_path, start_path = write_inputs(cluster.directory, is_control)

@@ -5,8 +5,6 @@ import random
 import signal
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster, require_success
 
@@ -55,10 +53,6 @@ def run_trial(cluster, model, is_control):
     return job
 
 
-@pytest.mark.xfail(
-    reason="Killing idle workers in the order of their start quarantines healthy leaves, and the"
-    " job ends as failed"
-)
 def test_serial_kills_quarantine_healthy_leaf(directory, is_control):
     model = directory / "model.lp"
     write_market_split(model)

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from support.base import find_free_ports, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 from support.delay_proxy import DelayProxy
@@ -60,10 +58,6 @@ def run_trial(directory, is_control):
     )
 
 
-@pytest.mark.xfail(
-    reason="With a shared --cache-dir, a worker waits for a fetch that another has dropped, and "
-    "a start stays pending"
-)
 def test_shared_cache_worker_waits_for_dropped_fetch(directory, is_control):
     for index in range(TRIAL_COUNT):
         is_kept, last_line = run_trial(directory / f"trial-{index}", is_control)

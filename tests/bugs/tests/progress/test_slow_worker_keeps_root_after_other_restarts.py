@@ -8,8 +8,6 @@ import signal
 import threading
 import time
 
-import pytest
-
 from support.up_cluster import Cluster, run_json
 
 OBSERVATION_SECONDS = 20
@@ -24,10 +22,6 @@ def throttle_process(pid, is_finished):
         time.sleep(0.006)
 
 
-@pytest.mark.xfail(
-    reason="After any worker leaves during the root, a slow worker holds the root leaf while "
-    "healthy workers get no node"
-)
 def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
     run_json(["generate", "rail", "--variables", 3000, "--output", directory / "model.mps"], 30)
     with Cluster(directory / "cluster", "--workers", 2, "--threads", 1) as cluster:

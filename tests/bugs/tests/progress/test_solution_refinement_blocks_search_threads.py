@@ -36,12 +36,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="One slightly inexact solution takes a search thread for minutes: no bound and no "
-    "better solution on one-thread workers",
-    strict=True,
-    raises=AssertionError,
-)
 def test_solution_refinement_blocks_search_threads(cluster, is_control):
     cluster.bootstrap_cluster()
     for index in range(WORKER_COUNT):

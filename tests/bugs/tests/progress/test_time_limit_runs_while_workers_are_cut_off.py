@@ -3,15 +3,10 @@
 import signal
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster, require_success
 
 
-@pytest.mark.xfail(
-    reason="The time limit runs for about 3 s after the last worker has become silent"
-)
 def test_time_limit_runs_while_workers_are_cut_off(directory, is_control):
     model = directory / "model.lp"
     model.write_text("Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n")

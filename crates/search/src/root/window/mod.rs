@@ -101,6 +101,10 @@ impl WindowRoot {
         self.certification.bound.get_value()
     }
 
+    pub fn get_objective_limit(&self) -> f64 {
+        self.relaxation.objective_limit
+    }
+
     fn solve_window(&self, node: &NodeState, column: usize) -> WindowLp {
         let RootRelaxation { problem, values, .. } = &*self.relaxation;
         WindowLp::solve_around(problem, values, node, column, self.row_limit.load(Relaxed))

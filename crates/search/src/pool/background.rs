@@ -1,0 +1,99 @@
+//! Keeps the re-solve of an inexact solution from taking a search thread.
+//!
+//! That LP has the size of the whole model, can take minutes, and polls only the end of the pool. So it
+//! runs on a thread of its own, which the operating system preempts.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use shunter_engine::Submission;
+
+use super::{
+    Shared,
+    thread::{THREAD_STACK_BYTES, report_panic},
+};
+use crate::sources::is_large;
+
+/// A heuristic waits this long for the result of a re-solve.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A point with no larger violation is expected to need no LP.
+const EXACT_VIOLATION: f64 = 1e-9;
+
+struct Candidate {
+    objective: f64,
+    /// In the presolved columns.
+    values: Vec<f64>,
+    reply: mpsc::Sender<Submission>,
+}
+
+/// At most one thread re-solves, and only the best other point waits for it.
+#[derive(Default)]
+pub(super) struct SubmissionQueue {
+    is_running: bool,
+    waiting: Option<Candidate>,
+}
+
+impl Shared {
+    /// Runs `work` beside the search threads. It has to return soon after `signals.is_finished` is set.
+    pub fn spawn_background(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        let shared = self.clone();
+        let run = move || {
+            if let Err(payload) = catch_unwind(AssertUnwindSafe(|| work(&shared))) {
+                report_panic(&shared, &*payload);
+            }
+        };
+        let builder = std::thread::Builder::new().name("re-solve".into());
+        builder.stack_size(THREAD_STACK_BYTES).spawn(run).expect("failed to spawn a thread");
+    }
+
+    /// As [`Self::submit_presolved_solution`], for a caller that closes no region. It returns
+    /// [`Submission::Rejected`] for a point whose re-solve is late, which may still become the incumbent.
+    pub(super) fn submit_with_timeout(self: &Arc<Self>, values: Vec<f64>) -> Submission {
+        let Some(objective) = self.find_slow_objective(&values) else {
+            return self.submit_presolved_solution(values);
+        };
+        let (reply, replies) = mpsc::channel();
+        let mut queue = self.submissions.lock();
+        if queue.waiting.as_ref().is_none_or(|other| objective < other.objective) {
+            queue.waiting = Some(Candidate { objective, values, reply });
+        } else {
+            return Submission::Rejected;
+        }
+        if !std::mem::replace(&mut queue.is_running, true) {
+            self.spawn_background(|shared| shared.submit_waiting_candidates());
+        }
+        drop(queue);
+        replies.recv_timeout(SUBMISSION_TIMEOUT).unwrap_or(Submission::Rejected)
+    }
+
+    /// Returns the objective of `presolved_values` if it is an inexact improvement on a large model.
+    fn find_slow_objective(&self, presolved_values: &[f64]) -> Option<f64> {
+        let problem = &self.original;
+        if self.settings.sub_mip_depth > 0
+            || !is_large(problem)
+            || !problem.is_integer.contains(&false)
+        {
+            return None;
+        }
+        let values = self.prepared.restore_solution(presolved_values.to_vec());
+        let objective = problem.compute_objective(&values);
+        (objective <= self.signals.improvement_threshold.load()
+            && problem.compute_largest_violation(&values) > EXACT_VIOLATION)
+            .then_some(objective)
+    }
+
+    fn submit_waiting_candidates(&self) {
+        let take_candidate = || {
+            let mut queue = self.submissions.lock();
+            queue.is_running = queue.waiting.is_some();
+            queue.waiting.take()
+        };
+        for Candidate { values, reply, .. } in std::iter::from_fn(take_candidate) {
+            // After its timeout, the heuristic no longer receives.
+            _ = reply.send(self.submit_presolved_solution(values));
+        }
+    }
+}
