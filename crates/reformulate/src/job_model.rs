@@ -16,7 +16,7 @@ pub struct JobModel {
     pub(crate) mapping: Option<Mapping>,
 }
 
-/// Part of model blob version 2. A change to it, or to a type in it, needs a new version.
+/// Part of model blob version 2. Any change but an appended enum variant needs a new version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Mapping {
     /// The user's costs, as a minimization.
@@ -52,6 +52,8 @@ pub(crate) enum Definition {
     NonzeroFlag(usize),
     /// One binary for each run of `order` consecutive members. It is 1 if the run may be nonzero.
     Segments(OrderedSet),
+    /// The amount by which `column` is below `reference`.
+    Decrease { column: usize, reference: f64 },
 }
 
 /// A solution in the user's terms.
@@ -106,13 +108,15 @@ impl JobModel {
         let keep_undecided = |input: f64, value: f64| if input.is_nan() { input } else { value };
         for definition in &mapping.definitions {
             match *definition {
-                Definition::Increase { column, reference } => {
-                    let difference = user_values[column] - reference;
-                    values.push(keep_undecided(difference, difference.max(0.0)));
-                }
-                Definition::Slack(index) => {
-                    let side = &mapping.relaxed_sides[index];
-                    values.push(self.measure_violation(side, user_values).amount);
+                Definition::Increase { .. }
+                | Definition::Decrease { .. }
+                | Definition::Slack(_) => {
+                    let amount =
+                        mapping.measure_charge(&self.linear.problem, definition, user_values);
+                    // A start within the tolerance is solved again, which may avoid the charge.
+                    values.extend(
+                        amount.map(|(x, _)| if x <= FEASIBILITY_TOLERANCE { 0.0 } else { x }),
+                    );
                 }
                 Definition::NonzeroFlag(column) => {
                     let value = user_values[column];
@@ -130,25 +134,6 @@ impl JobModel {
         }
     }
 
-    /// The amount is NaN if it depends on an undecided column.
-    fn measure_violation(&self, side: &RelaxedSide, user_values: &[f64]) -> RowViolation {
-        let &RelaxedSide { row, direction, limit, penalty, condition, .. } = side;
-        let entries = self.linear.problem.get_row(row).iter();
-        let own_entry = condition.map(|condition| (condition.column, side.condition_coefficient));
-        let entries =
-            entries.filter(|entry| own_entry.is_none_or(|own| own.0 != entry.0)).chain(own_entry);
-        let activity: f64 =
-            entries.filter_map(|(column, value)| Some(value * user_values.get(column)?)).sum();
-        let excess = direction * (activity - limit);
-        let amount = match condition {
-            Some(condition) if user_values[condition.column].is_nan() => f64::NAN,
-            Some(condition) if !condition.is_met(user_values) => 0.0,
-            _ if excess <= FEASIBILITY_TOLERANCE => 0.0,
-            _ => excess,
-        };
-        RowViolation { row, amount, activity: activity + 0.0, limit, penalty }
-    }
-
     fn compute_true_cost(&self, values: &[f64]) -> f64 {
         let problem = self.linear.problem.clone();
         let problem = match &self.mapping {
@@ -162,14 +147,15 @@ impl JobModel {
         self.linear.sense.convert_objective(problem.compute_objective(values))
     }
 
+    /// `values` is a solution of the linear model. The violations are those that it is charged for.
     pub fn evaluate_solution(&self, values: &[f64]) -> Evaluation {
-        let (values, mapping) = (&values[..self.get_user_column_count()], self.mapping.iter());
-        let distances = (mapping.clone().flat_map(|mapping| &mapping.reference))
-            .map(|&(column, reference)| (values[column] - reference).abs());
-        let mut violations: Vec<_> = (mapping.flat_map(|mapping| &mapping.relaxed_sides))
-            .map(|side| self.measure_violation(side, values))
-            .filter(|violation| violation.amount > 0.0)
+        let mapping = self.mapping.iter();
+        let mut violations: Vec<_> = (mapping.clone())
+            .flat_map(|mapping| mapping.list_violations(&self.linear.problem, values))
             .collect();
+        let values = &values[..self.get_user_column_count()];
+        let distances = (mapping.flat_map(|mapping| &mapping.reference))
+            .map(|&(column, reference)| (values[column] - reference).abs());
         violations.sort_by(|first, second| second.amount.total_cmp(&first.amount));
         Evaluation {
             true_cost: self.compute_true_cost(values),

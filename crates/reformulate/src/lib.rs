@@ -5,7 +5,8 @@
 //!   their names.
 //! - The feasible points of the linear model, without their auxiliary columns, are exactly the points
 //!   that meet the logical constraints and the rows that are not relaxed. No bound is ever guessed.
-//! - [`JobModel::extend_values`] gives such a point its cheapest auxiliary values.
+//! - [`JobModel::extend_values`] gives such a point its cheapest auxiliary values, and
+//!   [`Penalties::remove_excess_charges`] does that for a solution before it is ranked.
 //! - A linear model without options is unchanged, and so is its blob.
 
 mod bounds;
@@ -13,9 +14,11 @@ mod changes;
 mod draft;
 mod job_model;
 mod logic;
+mod penalties;
 mod relaxation;
 
 pub use job_model::{Evaluation, JobModel, RowViolation};
+pub use penalties::Penalties;
 pub use relaxation::RowPattern;
 use shunter_model::{Logic, Model};
 

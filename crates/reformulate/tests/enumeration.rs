@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::random::{enumerate_feasible_points, solve_by_enumeration};
 use shunter_model::{ParsedModel, Problem, parse_model, write_mps_with_logic};
-use shunter_reformulate::{ChangePenalty, JobModel, Options, reformulate_model};
+use shunter_reformulate::{ChangePenalty, JobModel, Options, Penalties, reformulate_model};
 
 /// The first two columns are binary.
 const COLUMN_COUNT: usize = 5;
@@ -187,6 +187,54 @@ fn extended_points_have_the_stated_feasibility_and_objective() {
             assert_eq!(objective, expected.map(f64::from), "seed {seed}, {point:?}");
             let true_cost = job.evaluate_solution(&values).true_cost;
             assert_eq!(true_cost, f64::from(multiply_points(&sample.costs, &point)));
+        }
+    }
+}
+
+#[test]
+fn overcharged_points_get_the_stated_objective() {
+    let mut overcharged_count = 0;
+    for seed in 0..200 {
+        let sample = Sample::generate_sample(seed);
+        let ParsedModel { model, logic, .. } = parse_sample(&sample);
+        let job = reformulate_model(model, &logic, &sample.create_options()).unwrap();
+        let (problem, penalties) =
+            (&job.linear.problem, Penalties::decode_blob(job.encode_blob().into()).unwrap());
+        for point in iterate_points() {
+            let Some(expected) = sample.evaluate_point(&point) else { continue };
+            let mut values = point.map(f64::from).to_vec();
+            job.extend_values(&mut values);
+            for column in (point.len()..values.len()).filter(|&j| problem.objective[j] > 0.0) {
+                values[column] = (values[column] + 1.0).min(problem.column_upper[column]);
+            }
+            let Ok(charged) = problem.verify_solution(&mut values) else { continue };
+            let (objective, values) = penalties.remove_excess_charges(problem, charged, values);
+            assert_eq!(objective, f64::from(sample.sign * expected), "seed {seed}, {point:?}");
+            assert_eq!(problem.compute_objective(&values), objective);
+            overcharged_count += usize::from(charged > objective);
+        }
+    }
+    assert!(overcharged_count > 1000, "{overcharged_count}");
+}
+
+#[test]
+fn large_change_penalty_does_not_round_the_costs() {
+    let text = "min\n 10.06 a + 0.07 b - 3.33 c + 12345.67\nst\n a + b + c >= -9\n\
+                bounds\n a <= 1\n -3 <= b <= 9\n 2 <= c <= 9\ngenerals\n a b c\nend\n";
+    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
+    for penalty in [100.0, 1e9, 1e12, 1e15] {
+        let reference = vec![Some(1.0), Some(4.0), Some(2.0)];
+        let change_penalty = Some(ChangePenalty { penalty, reference });
+        let options = Options { change_penalty, ..Options::default() };
+        let job = reformulate_model(model.clone(), &logic, &options).unwrap();
+        for (point, distance) in
+            [([1.0, 4.0, 2.0], 0.0), ([0.0, 6.0, 3.0], 4.0), ([1.0, 1.0, 2.0], 3.0)]
+        {
+            let expected = model.check_solution(&point).unwrap() + penalty * distance;
+            let mut values = point.to_vec();
+            job.extend_values(&mut values);
+            let error = job.linear.check_solution(&values).unwrap() - expected;
+            assert!(error.abs() <= 1e-7 + 1e-14 * expected, "{penalty}, {point:?}: {error}");
         }
     }
 }

@@ -6,6 +6,7 @@ use shunter_model::{Array, DecodeError, Problem};
 use shunter_presolve::{
     Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved, presolve_with_blocks,
 };
+use shunter_reformulate::Penalties;
 use shunter_tree::ObjectiveLattice;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,7 +17,11 @@ pub struct PrepareOptions {
 
 /// The problem that the tree of a job refers to, and the way back to the original columns.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Prepared(Outcome);
+pub struct Prepared {
+    outcome: Outcome,
+    /// Empty for a problem that is not the model of a job.
+    pub(crate) penalties: Penalties,
+}
 
 /// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
 /// problem is no error: a pool closes its root at once.
@@ -33,7 +38,7 @@ pub fn prepare_with_blocks(
 ) -> Prepared {
     let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
-    Prepared(match presolve_with_blocks(original, row_blocks, &options, stop) {
+    Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
         Ok(presolved) => Outcome::Reduced(Arc::new(declare_slacks_integer(presolved))),
         Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
     })
@@ -53,14 +58,23 @@ pub(crate) fn declare_slacks_integer(mut presolved: Presolved) -> Presolved {
 
 impl From<Presolved> for Prepared {
     fn from(presolved: Presolved) -> Self {
-        Self(Outcome::Reduced(Arc::new(presolved)))
+        Self::from_outcome(Outcome::Reduced(Arc::new(presolved)))
     }
 }
 
 impl Prepared {
+    fn from_outcome(outcome: Outcome) -> Self {
+        Self { outcome, penalties: Penalties::default() }
+    }
+
+    /// Adds the penalty columns that `model_blob`, the blob of the original problem, describes.
+    pub fn with_penalties(self, model_blob: Array<u8>) -> Result<Self, DecodeError> {
+        Ok(Self { penalties: Penalties::decode_blob(model_blob)?, ..self })
+    }
+
     /// Returns the presolved problem, or the original one if presolve proved it infeasible.
     pub fn get_problem(&self) -> &Problem {
-        match &self.0 {
+        match &self.outcome {
             Outcome::Reduced(presolved) => &presolved.problem,
             Outcome::Infeasible { original, .. } => original,
         }
@@ -78,24 +92,24 @@ impl Prepared {
 
     /// Returns original rows that contradict each other, if presolve proved infeasibility.
     pub fn get_conflicting_rows(&self) -> Option<&[usize]> {
-        match &self.0 {
+        match &self.outcome {
             Outcome::Reduced(_) => None,
             Outcome::Infeasible { rows, .. } => Some(rows),
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.0.encode()
+        self.outcome.encode()
     }
 
     /// The arrays of the problem share the memory of `bytes`, which may be a mapped file.
     pub fn decode(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        Outcome::decode(bytes).map(Self)
+        Outcome::decode(bytes).map(Self::from_outcome)
     }
 
     /// Returns `None` for an infeasible problem.
     pub(crate) fn get_presolved(&self) -> Option<&Arc<Presolved>> {
-        match &self.0 {
+        match &self.outcome {
             Outcome::Reduced(presolved) => Some(presolved),
             Outcome::Infeasible { .. } => None,
         }

@@ -72,7 +72,10 @@ impl SearchBackend for SolverBackend {
             let config = PoolConfig {
                 job: Some(Job::new(setup.thread_count, false, on_event).into()),
                 original: Problem::decode_blob(model.clone())?,
-                prepared: Arc::new(Prepared::decode(Array::from_owner(setup.presolved))?),
+                prepared: Arc::new(
+                    Prepared::decode(Array::from_owner(setup.presolved))?
+                        .with_penalties(model.clone())?,
+                ),
                 cutoff_rule: setup.cutoff_rule,
                 thread_count: setup.thread_count,
                 seed: setup.seed,

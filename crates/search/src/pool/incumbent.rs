@@ -25,6 +25,8 @@ impl Shared {
     }
 
     fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
+        let (objective, values) =
+            self.prepared.penalties.remove_excess_charges(&self.original, objective, values);
         let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
             return Submission::BelowBound;
         };

@@ -1,18 +1,11 @@
 """Without a change, the objective under --change-penalty must equal the true cost."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.clients import run_shunter
 
 DUTY_COUNT, COST, CONSTANT = 200, 10.06, 12345
 
 
-@pytest.mark.xfail(
-    reason="A large --change-penalty rounds the costs, so objective and bound are wrong",
-    strict=True,
-    raises=AssertionError,
-)
 def test_large_change_penalty_rounds_objective(directory):
     names = [f"duty_{index}" for index in range(DUTY_COUNT)]
     model, start = directory / "week.lp", directory / "plan.sol"
@@ -27,9 +20,6 @@ def test_large_change_penalty_rounds_objective(directory):
         job = run_shunter(
             "solve", model, "--threads", 1, "--start", start, "--change-penalty", penalty
         )
-        outcomes[penalty] = job.get("error") or job["objective"]
-    is_correct = all(
-        outcome == "bad_input" or abs(outcome - expected) <= 1e-9 * expected
-        for outcome in outcomes.values()
-    )
-    assert is_correct, describe_result(f"objective {expected}, or a refusal", outcomes)
+        outcomes[penalty] = job["objective"]
+    is_correct = all(abs(outcome - expected) <= 1e-9 * expected for outcome in outcomes.values())
+    assert is_correct, describe_result(f"objective {expected}", outcomes)

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support.base import ACTIVE_STATUSES, SetupError
+from support.base import ACTIVE_STATUSES
 from support.request_cluster import Cluster
 
 PENALTY, ROW_PREFIX = 1e7, "power_"
@@ -51,10 +51,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="With --relax-rows, objective charges violations that the plan does not have, and a "
-    "worse plan can replace a better one"
-)
 def test_objective_charges_violations_that_plan_lacks(cluster, is_control):
     (worker,), solution_count = cluster.start_workers(1, thread_count=2), 0
     for seed in (2, 1, 3):
@@ -99,8 +95,5 @@ def test_objective_charges_violations_that_plan_lacks(cluster, is_control):
                 raise AssertionError(
                     f"expected: objective {expected} for the solution file; actual: {actual}"
                 )
-                return
             worker.send_signal(signal.SIGCONT)
-    if solution_count == 0:
-        raise SetupError("no job found a solution")
-    assert True, f"expected: each objective fits its solution file; actual: all {solution_count} do"
+    assert solution_count > 0

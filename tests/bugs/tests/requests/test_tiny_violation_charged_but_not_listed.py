@@ -1,7 +1,5 @@
 """With --relax-rows, a violation of up to 1e-6 is in the objective, but not in `plan` or --violations."""
 
-import pytest
-
 from support.command_cluster import require_success, run_shunter
 
 PENALTY = 1e8
@@ -15,12 +13,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="With --relax-rows, a violation of up to 1e-6 is charged in objective, but plan and "
-    "--violations list none",
-    strict=True,
-    raises=AssertionError,
-)
 def test_tiny_violation_charged_but_not_listed(directory, is_control):
     model, violations = directory / "model.lp", directory / "violations.txt"
     model.write_text(MODEL.format("0.3333" if is_control else "0.3333331"))

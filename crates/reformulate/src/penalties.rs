@@ -1,0 +1,121 @@
+//! What a solution owes for its violations and changes: the one definition behind its objective, its
+//! plan summary and its list of violations.
+
+use std::sync::Arc;
+
+use shunter_model::{Array, DecodeError, FEASIBILITY_TOLERANCE, Problem, decode_attachment};
+use shunter_propagate::get_rounding_error_factor;
+
+use crate::job_model::{Definition, Mapping, RelaxedSide, RowViolation};
+
+/// The penalty columns of a job's model. The default is that of a model without any.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Penalties(Option<Arc<Mapping>>);
+
+impl Penalties {
+    pub fn decode_blob(model_blob: Array<u8>) -> Result<Self, DecodeError> {
+        let mapping: Option<Mapping> = decode_attachment(model_blob)?;
+        let has_penalties =
+            |mapping: &Mapping| !mapping.relaxed_sides.is_empty() || !mapping.reference.is_empty();
+        Ok(Self(mapping.filter(has_penalties).map(Arc::new)))
+    }
+
+    /// Lowers each penalty column of a verified solution of `problem` to what the user's columns
+    /// need, and returns the objective and the values. Heuristics leave those columns higher.
+    pub fn remove_excess_charges(
+        &self,
+        problem: &Problem,
+        objective: f64,
+        values: Vec<f64>,
+    ) -> (f64, Vec<f64>) {
+        let Some(mapping) = &self.0 else { return (objective, values) };
+        let (user_values, mut lowered) = (&values[..mapping.objective.len()], values.clone());
+        for (column, definition) in mapping.iterate_definitions() {
+            // A penalty would magnify a change within the rounding error, past the bound.
+            if let Some((amount, error)) = mapping.measure_charge(problem, definition, user_values)
+                && values[column] > amount + error
+            {
+                lowered[column] = amount;
+            }
+        }
+        match (lowered != values).then(|| problem.verify_solution(&mut lowered)) {
+            Some(Ok(objective)) => (objective, lowered),
+            _ => (objective, values),
+        }
+    }
+}
+
+impl Mapping {
+    /// Yields each definition with its first column.
+    fn iterate_definitions(&self) -> impl Iterator<Item = (usize, &Definition)> {
+        self.definitions.iter().scan(self.objective.len(), |next_column, definition| {
+            let column = *next_column;
+            *next_column += match definition {
+                Definition::Segments(set) => set.columns.len() + 1 - set.order,
+                _ => 1,
+            };
+            Some((column, definition))
+        })
+    }
+
+    /// Returns the least value of a penalty column, which is NaN if it depends on an undecided column,
+    /// and its rounding error. Returns `None` for another auxiliary column.
+    pub(crate) fn measure_charge(
+        &self,
+        problem: &Problem,
+        definition: &Definition,
+        user_values: &[f64],
+    ) -> Option<(f64, f64)> {
+        let (amount, error) = match *definition {
+            Definition::Increase { column, reference } => (user_values[column] - reference, 0.0),
+            Definition::Decrease { column, reference } => (reference - user_values[column], 0.0),
+            Definition::Slack(index) => {
+                let (violation, error) =
+                    self.relaxed_sides[index].measure_violation(problem, user_values);
+                (violation.amount, error)
+            }
+            Definition::NonzeroFlag(_) | Definition::Segments(_) => return None,
+        };
+        Some((if amount <= 0.0 { 0.0 } else { amount }, error))
+    }
+
+    /// Yields the violations that `values`, a solution of `problem`, is charged for.
+    pub(crate) fn list_violations(
+        &self,
+        problem: &Problem,
+        values: &[f64],
+    ) -> impl Iterator<Item = RowViolation> {
+        self.iterate_definitions().filter_map(|(column, definition)| {
+            let &Definition::Slack(index) = definition else { return None };
+            let (violation, _) = self.relaxed_sides[index]
+                .measure_violation(problem, &values[..self.objective.len()]);
+            let amount = violation.amount.min(values[column]);
+            (amount > 0.0).then_some(RowViolation { amount, ..violation })
+        })
+    }
+}
+
+impl RelaxedSide {
+    /// Also returns the rounding error of the amount. The amount is 0 if that error explains it, and
+    /// NaN if it depends on an undecided column.
+    fn measure_violation(&self, problem: &Problem, user_values: &[f64]) -> (RowViolation, f64) {
+        let &Self { row, direction, limit, penalty, condition, .. } = self;
+        let entries = problem.get_row(row).iter();
+        let own_entry = condition.map(|condition| (condition.column, self.condition_coefficient));
+        let entries =
+            entries.filter(|entry| own_entry.is_none_or(|own| own.0 != entry.0)).chain(own_entry);
+        let terms = entries.filter_map(|(column, value)| Some(value * user_values.get(column)?));
+        let (activity, magnitude) =
+            (terms.clone().sum::<f64>(), terms.clone().map(f64::abs).sum::<f64>());
+        let rounding_error =
+            (get_rounding_error_factor(terms.count() + 2) * magnitude).min(FEASIBILITY_TOLERANCE);
+        let excess = direction * (activity - limit);
+        let amount = match condition {
+            Some(condition) if user_values[condition.column].is_nan() => f64::NAN,
+            Some(condition) if !condition.is_met(user_values) => 0.0,
+            _ if excess <= rounding_error => 0.0,
+            _ => excess,
+        };
+        (RowViolation { row, amount, activity: activity + 0.0, limit, penalty }, rounding_error)
+    }
+}
