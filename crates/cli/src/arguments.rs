@@ -89,7 +89,7 @@ pub enum ClusterCommand {
         result: ResultArguments,
     },
     /// Stop a job. It keeps its solution and stays resumable
-    Cancel(JobTarget),
+    Cancel(WriteTarget),
     /// List the jobs
     Jobs(ClusterFile),
     /// Write the best solution so far
@@ -104,7 +104,7 @@ pub enum ClusterCommand {
     /// Continue a stopped job with new limits
     Resume(UpdateArguments),
     /// Remove a job that is not queued or running
-    Delete(JobTarget),
+    Delete(WriteTarget),
 }
 
 #[derive(Subcommand)]
@@ -194,6 +194,17 @@ pub struct JobTarget {
     pub job: String,
     #[command(flatten)]
     pub cluster: ClusterFile,
+}
+
+#[derive(Args)]
+pub struct WriteTarget {
+    /// The job id
+    pub job: String,
+    #[command(flatten)]
+    pub cluster: ClusterFile,
+    /// Commands with one request id take effect once [default: random]
+    #[arg(long, value_name = "ID")]
+    pub request_id: Option<String>,
 }
 
 #[derive(Args)]
@@ -332,7 +343,7 @@ fn parse_absolute_gap(text: &str) -> Result<f64, &'static str> {
 #[derive(Args)]
 pub struct UpdateArguments {
     #[command(flatten)]
-    pub target: JobTarget,
+    pub target: WriteTarget,
     #[command(flatten)]
     pub limits: LimitArguments,
     /// Remove the time limit

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use clap::ValueEnum;
 use serde_json::json;
-use shunter_client::{ApiError, Client, JobOptions, JobStatus, JobUpdate, Upload};
+use shunter_client::{
+    ApiError, Client, JobOptions, JobStatus, JobUpdate, Upload, generate_request_id,
+};
 use shunter_transport::ClusterConfig;
 
 use crate::{
@@ -38,7 +40,8 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             wait_for_job(&client, &target.cluster.path, &target.job, &result, output).await
         }
         ClusterCommand::Cancel(target) => {
-            output.print_job(&create_client(&target.cluster.path)?.cancel_job(&target.job).await?)
+            let client = create_client(&target.cluster.path)?;
+            output.print_job(&client.cancel_job(&target.job, target.request_id.as_deref()).await?)
         }
         ClusterCommand::Jobs(cluster) => {
             let list = create_client(&cluster.path)?.list_jobs().await?;
@@ -51,18 +54,21 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
         }
         ClusterCommand::Update(arguments) => {
             let (target, update) = (&arguments.target, build_update(&arguments)?);
-            let job = create_client(&target.cluster.path)?.update_job(&target.job, &update).await?;
+            let client = create_client(&target.cluster.path)?;
+            let job = client.update_job(&target.job, &update, target.request_id.as_deref()).await?;
             print_warnings(&job.warnings);
             output.print_job(&job)
         }
         ClusterCommand::Resume(arguments) => {
             let (target, update) = (&arguments.target, build_update(&arguments)?);
-            let job = create_client(&target.cluster.path)?.resume_job(&target.job, &update).await?;
+            let client = create_client(&target.cluster.path)?;
+            let job = client.resume_job(&target.job, &update, target.request_id.as_deref()).await?;
             print_warnings(&job.warnings);
             output.print_job(&job)
         }
         ClusterCommand::Delete(target) => {
-            create_client(&target.cluster.path)?.delete_job(&target.job).await?;
+            let client = create_client(&target.cluster.path)?;
+            client.delete_job(&target.job, target.request_id.as_deref()).await?;
             let result = json!({ "job_id": target.job, "deleted": true });
             output.print_result(&result, &format!("Deleted job {}.", target.job))
         }
@@ -126,7 +132,6 @@ pub fn read_optional_files(job: &JobArguments) -> Result<[Option<Upload>; 3], Ap
 }
 
 pub fn build_options(job: &JobArguments) -> JobOptions {
-    let generate_request_id = || format!("{:032x}", rand::random::<u128>());
     let format = job.model.format.and_then(|format| format.to_possible_value());
     JobOptions {
         request_id: Some(job.request_id.clone().unwrap_or_else(generate_request_id)),
@@ -149,19 +154,13 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
 fn build_update(arguments: &UpdateArguments) -> Result<JobUpdate, ApiError> {
     let limits = &arguments.limits;
     let start = limits.start.as_deref().map(read_upload).transpose()?;
-    Ok(JobUpdate {
+    let update = JobUpdate {
         gap: limits.gap,
         time_limit: limits.time_limit,
         deadline: limits.deadline,
         remove_time_limit: arguments.no_time_limit,
         remove_deadline: arguments.no_deadline,
-        start: start.as_ref().map(decode_start).transpose()?,
-    })
-}
-
-pub fn decode_start(start: &Upload) -> Result<String, ApiError> {
-    String::from_utf8(start.content.to_vec()).map_err(|error| {
-        let file_name = &start.file_name;
-        ApiError::bad_file(format!("{file_name}: {error}; an added solution must be plain UTF-8"))
-    })
+        ..JobUpdate::default()
+    };
+    Ok(update.with_start_file(start.as_ref().map(|start| &*start.content)))
 }

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     CommandResult,
     arguments::SolveArguments,
-    client_commands::{build_options, decode_start, read_optional_files},
+    client_commands::{build_options, read_optional_files},
     file_commands::parse_model_file,
     node::{create_worker_config, open_data_directory},
     output::{Output, print_notice, print_warnings, quote_path},
@@ -166,11 +166,11 @@ async fn submit_or_resume(
     output: Output,
 ) -> Result<JobStatus, ApiError> {
     let Some(previous) = service.list_jobs().await?.jobs.pop() else {
-        return service.submit_job(submission).await;
+        return service.submit_job(submission, None).await;
     };
     // The ledger compares a submission with the job that has the same request id.
     submission.options.request_id = previous.options.request_id;
-    let job = service.submit_job(submission.clone()).await.map_err(|error| match error.code {
+    let job = service.submit_job(submission.clone(), None).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
              --decomposition, --cutoff, --count, --relax-rows or --change-penalty; \
@@ -181,32 +181,34 @@ async fn submit_or_resume(
         _ => error,
     })?;
     let options = &submission.options;
-    if job.is_resumable || !job.status.is_finished() {
+    let has_search_left = job.is_resumable || !job.status.is_finished();
+    let is_gap_too_large = job.status == JobState::GapLimit && job.gap > Some(options.gap);
+    let reason = if has_search_left || !(is_gap_too_large || job.status == JobState::Failed) {
         let update = JobUpdate {
             gap: Some(options.gap),
             time_limit: options.time_limit.map(|limit| job.elapsed_seconds + limit),
             deadline: options.deadline,
             remove_time_limit: options.time_limit.is_none(),
             remove_deadline: options.deadline.is_none(),
-            start: submission.start.as_ref().map(decode_start).transpose()?,
+            ..JobUpdate::default()
         };
+        let update = update.with_start_file(submission.start.as_ref().map(|start| &*start.content));
         match service.restart_job(&job.job_id, update).await {
-            Err(error) if error.code == ErrorCode::Conflict => {}
+            Err(error) if error.code == ErrorCode::Conflict => "pruned with a larger gap",
             result => {
-                output.print_progress(&format!("Resuming after {:.1} s", job.elapsed_seconds));
+                if has_search_left {
+                    output.print_progress(&format!("Resuming after {:.1} s", job.elapsed_seconds));
+                }
                 return result;
             }
         }
-    } else if job.status != JobState::GapLimit || job.gap <= Some(options.gap) {
-        return Ok(job);
-    }
-    output
-        .print_progress("The earlier run pruned with a larger gap. Restarting from its solution.");
-    let options = &mut submission.options;
-    (options.request_id, options.start_job, options.replace) = (None, Some(job.job_id), true);
-    // The start of a change penalty stays its reference.
-    submission.start.take_if(|_| options.change_penalty.is_none());
-    service.submit_job(submission).await
+    } else if is_gap_too_large {
+        "pruned with a larger gap"
+    } else {
+        "failed"
+    };
+    output.print_progress(&format!("The earlier run {reason}. Restarting from its solution."));
+    service.replace_job(&job.job_id, submission).await
 }
 
 /// Runs the worker until the job ends. After `stop`, it commits the frontier and cancels the job.
@@ -225,7 +227,7 @@ async fn run_job(
         run_worker(config, endpoint, SolverBackend::default(), stop)
             .await
             .map_err(ApiError::failed)?;
-        service.cancel_job(job_id).await?;
+        service.cancel_job(job_id, None).await?;
         std::future::pending().await
     };
     let mut watcher = JobWatcher::new(job_id, &arguments.result, output);

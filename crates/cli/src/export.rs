@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use serde_json::json;
+use shunter_api::Service;
 use shunter_client::ApiError;
 
 use crate::{
@@ -13,6 +14,9 @@ use crate::{
     file_commands::{check_output_path, write_file},
     output::Output,
 };
+
+/// Denotes the latest run of a local solve.
+const LOCAL_SOLVE_JOB_ID: &str = "1";
 
 #[derive(Clone, Copy)]
 enum Export {
@@ -29,9 +33,18 @@ pub async fn run_command(command: ExportCommand, output: Output) -> CommandResul
         ExportCommand::Audit { target, output: path } => (Export::Audit, target, path),
     };
     check_output_path(&path)?;
-    let ExportTarget { job, cluster, data_dir } = target;
+    let ExportTarget { mut job, cluster, data_dir } = target;
     let content = match data_dir {
-        Some(directory) => create_export(export, &directory, &job).await?,
+        Some(directory) => {
+            let service = open_solve(&directory).await?;
+            // A local solve that restarts its search continues as a new job.
+            if job == LOCAL_SOLVE_JOB_ID
+                && let Some(latest) = service.list_jobs().await?.jobs.pop()
+            {
+                job = latest.job_id;
+            }
+            create_export(export, &service, &job).await?
+        }
         None => {
             download_export(export, &cluster.expect("clap requires one of the two"), &job).await?
         }
@@ -55,12 +68,11 @@ async fn download_export(
 
 async fn create_export(
     export: Export,
-    directory: &Path,
+    service: &Service,
     job_id: &str,
 ) -> Result<Vec<u8>, ApiError> {
-    let service = open_solve(directory).await?;
     match export {
-        Export::Report => shunter_api::render_report(&service, job_id).await.map(Into::into),
+        Export::Report => shunter_api::render_report(service, job_id).await.map(Into::into),
         Export::Audit => service.export_audit(job_id).await,
     }
 }

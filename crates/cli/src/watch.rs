@@ -40,7 +40,7 @@ impl JobSource for Client {
     }
 
     async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.cancel_job(job_id).await
+        self.cancel_job(job_id, None).await
     }
 }
 
@@ -62,7 +62,7 @@ impl JobSource for Service {
     }
 
     async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.cancel_job(job_id).await
+        self.cancel_job(job_id, None).await
     }
 }
 

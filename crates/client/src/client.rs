@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use reqwest::{
     Method, RequestBuilder,
+    header::CONTENT_TYPE,
     multipart::{Form, Part},
 };
 use serde::de::DeserializeOwned;
@@ -13,8 +14,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     ApiError, ClusterStatus, ErrorCode, HttpTransport, JobConflict, JobHistory, JobList,
-    JobOptions, JobSolution, JobStatus, JobUpdate, JobViolations, MAX_UPLOAD_BYTES, NewReplica,
+    JobOptions, JobSolution, JobStatus, JobUpdate, JobViolations, MAX_JSON_BYTES, MAX_UPLOAD_BYTES,
+    NewReplica, REQUEST_ID_HEADER,
     failover::{LeaderRouter, build_base_url, send_request},
+    generate_request_id,
 };
 
 /// Covers the options, the file names and the part headers of a submit.
@@ -87,8 +90,9 @@ impl Client {
             }
             request.multipart(form)
         };
-        let result = self.request_json(Method::POST, "/v1/jobs", attach_form).await;
-        result.map_err(|error| error.with_request_id(request_id))
+        // The attempts have an id of their own, so that `request_id` stays usable after a refusal.
+        let result = self.deliver_write(Method::POST, "/v1/jobs", None, attach_form).await;
+        decode_reply(&result.map_err(|error| error.with_request_id(request_id))?, "/v1/jobs")
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
@@ -138,48 +142,70 @@ impl Client {
         self.get_bytes(&build_job_path(job_id, "/audit")?).await
     }
 
-    pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.request_json(Method::POST, &build_job_path(job_id, "/cancel")?, |request| request)
-            .await
+    pub async fn cancel_job(
+        &self,
+        job_id: &str,
+        request_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        let path = build_job_path(job_id, "/cancel")?;
+        let body = self.deliver_write(Method::POST, &path, request_id, |request| request).await?;
+        decode_reply(&body, &path)
     }
 
     pub async fn update_job(
         &self,
         job_id: &str,
         update: &JobUpdate,
+        request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        let path = build_job_path(job_id, "")?;
-        let attach_body = |request: RequestBuilder| request.json(update);
-        let delivery = self.router.deliver_request(Method::PATCH, &path, attach_body).await;
-        match delivery.result {
-            // The attempt whose reply was lost may have set a limit that ended the job.
-            Err(error) if error.code == ErrorCode::Conflict && delivery.has_unknown_attempt => {
-                let job = self.get_job(job_id).await?;
-                if job.status.is_finished() { Ok(job) } else { Err(error) }
-            }
-            result => decode_reply(&result?, &path),
-        }
+        self.change_job(Method::PATCH, &build_job_path(job_id, "")?, update, request_id).await
     }
 
     pub async fn resume_job(
         &self,
         job_id: &str,
         update: &JobUpdate,
+        request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        let path = build_job_path(job_id, "/resume")?;
-        self.request_json(Method::POST, &path, |request| request.json(update)).await
+        self.change_job(Method::POST, &build_job_path(job_id, "/resume")?, update, request_id).await
     }
 
-    pub async fn delete_job(&self, job_id: &str) -> Result<(), ApiError> {
+    pub async fn delete_job(&self, job_id: &str, request_id: Option<&str>) -> Result<(), ApiError> {
         let path = build_job_path(job_id, "")?;
-        let delivery = self.router.deliver_request(Method::DELETE, &path, |request| request).await;
-        match delivery.result {
-            // The attempt whose reply was lost has deleted the job.
-            Err(error) if error.code == ErrorCode::UnknownJob && delivery.has_unknown_attempt => {
-                Ok(())
-            }
-            result => result.map(drop),
+        self.deliver_write(Method::DELETE, &path, request_id, |request| request).await.map(drop)
+    }
+
+    async fn change_job(
+        &self,
+        method: Method,
+        path: &str,
+        update: &JobUpdate,
+        request_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        let body = Bytes::from(serde_json::to_vec(update).map_err(ApiError::bad_input)?);
+        // The server's refusal would break the connection, which looks like a lost leader.
+        if body.len() > MAX_JSON_BYTES {
+            return Err(ApiError::too_large(MAX_JSON_BYTES));
         }
+        let attach_body = |request: RequestBuilder| {
+            request.header(CONTENT_TYPE, "application/json").body(body.clone())
+        };
+        decode_reply(&self.deliver_write(method, path, request_id, attach_body).await?, path)
+    }
+
+    /// Sends all attempts of a write with one request id, which is random by default.
+    async fn deliver_write(
+        &self,
+        method: Method,
+        path: &str,
+        request_id: Option<&str>,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, ApiError> {
+        let request_id = request_id.map_or_else(generate_request_id, str::to_owned);
+        let attach_id =
+            |request| complete_request(request).header(REQUEST_ID_HEADER, request_id.as_bytes());
+        let result = self.router.deliver_request(method, path, attach_id).await;
+        result.map_err(|error| error.with_request_id(&request_id))
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
@@ -191,16 +217,12 @@ impl Client {
         let member = Member { id: replica.id, address: replica.address.clone() };
         self.wait_for_replica(&member, Instant::now() + STARTUP_TIMEOUT).await?;
         let attach_body = |request: RequestBuilder| request.json(replica);
-        self.router
-            .deliver_request(Method::POST, "/v1/replicas", attach_body)
-            .await
-            .result
-            .map(drop)
+        self.router.deliver_request(Method::POST, "/v1/replicas", attach_body).await.map(drop)
     }
 
     pub async fn remove_replica(&self, id: u64) -> Result<(), ApiError> {
         let path = format!("/v1/replicas/{id}");
-        self.router.deliver_request(Method::DELETE, &path, |request| request).await.result.map(drop)
+        self.router.deliver_request(Method::DELETE, &path, |request| request).await.map(drop)
     }
 
     /// Starts a new cluster of `members`, as soon as all of them respond.
@@ -235,7 +257,7 @@ impl Client {
     }
 
     async fn get_bytes(&self, path: &str) -> Result<Bytes, ApiError> {
-        self.router.deliver_request(Method::GET, path, |request| request).await.result
+        self.router.deliver_request(Method::GET, path, |request| request).await
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
@@ -248,7 +270,7 @@ impl Client {
         path: &str,
         complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, ApiError> {
-        let body = self.router.deliver_request(method, path, complete_request).await.result?;
+        let body = self.router.deliver_request(method, path, complete_request).await?;
         decode_reply(&body, path)
     }
 }

@@ -41,7 +41,7 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// The cause and the remedy.
     pub message: String,
-    /// With `outcome_unknown` from a submit: the id that makes a retry safe.
+    /// With `outcome_unknown` from a write to a job: the id that makes a retry safe.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
     /// With `not_leader`: the base URL of the leader, if it is known.
@@ -68,7 +68,7 @@ impl ApiError {
 
     pub fn too_large(limit_bytes: usize) -> Self {
         let limit_mib = limit_bytes >> 20;
-        let message = format!("the request exceeds {limit_mib} MiB; compress the model with gzip");
+        let message = format!("the request exceeds {limit_mib} MiB; compress its files with gzip");
         Self::new(ErrorCode::TooLarge, message)
     }
 
@@ -82,12 +82,12 @@ impl ApiError {
         matches!(self.code, ErrorCode::NotLeader | ErrorCode::NoQuorum | ErrorCode::OutcomeUnknown)
     }
 
-    /// Names the submit whose outcome is unknown. Other errors are returned unchanged.
+    /// Names the write whose outcome is unknown. Other errors are returned unchanged.
     pub fn with_request_id(mut self, request_id: &str) -> Self {
         if self.code == ErrorCode::OutcomeUnknown {
             self.message = format!(
-                "quorum was lost after the job was proposed, so it may still appear; \
-                 submit again with the request id {request_id} to get exactly one job"
+                "quorum was lost after the request was proposed, so it may still commit; \
+                 repeat it with the request id {request_id}, and it takes effect exactly once"
             );
             self.request_id = Some(request_id.to_owned());
         }

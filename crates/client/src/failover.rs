@@ -118,13 +118,6 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Bytes, ApiEr
     }))
 }
 
-/// The reply to a request, which may have taken several attempts.
-pub(crate) struct Delivery {
-    pub result: Result<Bytes, ApiError>,
-    /// An earlier attempt of this write may have committed.
-    pub has_unknown_attempt: bool,
-}
-
 /// Routes requests to the current leader of a cluster.
 pub(crate) struct LeaderRouter {
     pub transport: HttpTransport,
@@ -144,7 +137,7 @@ impl LeaderRouter {
         method: Method,
         path: &str,
         complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
-    ) -> Delivery {
+    ) -> Result<Bytes, ApiError> {
         let is_write = method != Method::GET;
         let mut deadline = Instant::now() + QUORUM_TIMEOUT;
         let mut has_unknown_attempt = false;
@@ -171,18 +164,16 @@ impl LeaderRouter {
                 }
                 result => {
                     *self.last_leader_url.lock() = Some(leader_url);
-                    return Delivery { result, has_unknown_attempt };
+                    return result;
                 }
             }
         };
-        let error = if has_unknown_attempt {
+        if has_unknown_attempt {
             let message = "quorum was lost after the change was proposed, so it may still commit; \
                            repeat the command when the cluster is available";
-            ApiError::new(ErrorCode::OutcomeUnknown, message)
-        } else {
-            error
-        };
-        Delivery { result: Err(error), has_unknown_attempt }
+            return Err(ApiError::new(ErrorCode::OutcomeUnknown, message));
+        }
+        Err(error)
     }
 
     /// Sends `request`, and abandons it if its server stops being the leader or `deadline` passes.

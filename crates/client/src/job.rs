@@ -1,11 +1,12 @@
 //! The JSON types that describe jobs. Objective values are in the model's own sense.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use shunter_tree::ThreadSeconds;
 use utoipa::ToSchema;
 
-use crate::PlanSummary;
+use crate::{ApiError, PlanSummary};
 
 /// The options of a new job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -55,6 +56,32 @@ pub struct JobUpdate {
     pub remove_deadline: bool,
     /// The text of a solution file to add.
     pub start: Option<String>,
+    /// In place of `start`: a solution file that is compressed or not UTF-8, in Base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start_base64: Option<String>,
+}
+
+impl JobUpdate {
+    /// Adds the solution file with this `content`.
+    pub fn with_start_file(mut self, content: Option<&[u8]>) -> Self {
+        if let Some(content) = content {
+            match str::from_utf8(content) {
+                Ok(text) => self.start = Some(text.to_owned()),
+                Err(_) => self.start_base64 = Some(BASE64_STANDARD.encode(content)),
+            }
+        }
+        self
+    }
+
+    /// Removes and returns the content of the solution file.
+    pub fn take_start_file(&mut self) -> Result<Option<Vec<u8>>, ApiError> {
+        match (self.start.take(), self.start_base64.take()) {
+            (text, None) => Ok(text.map(String::into_bytes)),
+            (None, Some(encoded)) => (BASE64_STANDARD.decode(encoded).map(Some))
+                .map_err(|error| ApiError::bad_input(format!("start_base64 is invalid: {error}"))),
+            (Some(_), Some(_)) => Err(ApiError::bad_input("give start or start_base64, not both")),
+        }
+    }
 }
 
 /// The state of a job. Every state but `queued` and `running` is a result.

@@ -29,6 +29,15 @@ pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, send_with_timeout};
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.
 pub const MAX_UPLOAD_BYTES: usize = 2 << 30;
+/// The limit for a JSON body, which may hold a solution file.
+pub const MAX_JSON_BYTES: usize = 256 << 20;
 
 /// With this request header, a follower answers `not_leader` instead of forwarding the request.
 pub const NO_FORWARD_HEADER: &str = "shunter-no-forward";
+
+/// The attempts of a write with one value of this header take effect at most once, and get one outcome.
+pub const REQUEST_ID_HEADER: &str = "shunter-request-id";
+
+pub fn generate_request_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

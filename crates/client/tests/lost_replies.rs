@@ -1,6 +1,6 @@
 //! The client against a scripted replica, which loses replies at exact points.
 
-use shunter_client::{ApiError, Client, ErrorCode, JobOptions, Upload};
+use shunter_client::{ApiError, Client, ErrorCode, JobOptions, JobUpdate, Upload};
 use shunter_transport::{ApiClient, ClusterConfig, Endpoint, Member, Role};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
@@ -80,9 +80,21 @@ async fn refused_attempts_are_no_quorum() {
 }
 
 #[tokio::test]
-async fn unknown_job_is_a_success_only_after_a_lost_reply_to_the_delete() {
-    let unknown_job = Reply::Error(ErrorCode::UnknownJob);
-    let (client, _directory) = start_replica(&[unknown_job, Reply::Lost, unknown_job]).await;
-    assert_eq!(client.delete_job("1").await.unwrap_err().code, ErrorCode::UnknownJob);
-    assert_eq!(client.delete_job("1").await, Ok(()));
+async fn refusal_after_a_lost_reply_stays_a_refusal() {
+    let [unknown_job, conflict] = [ErrorCode::UnknownJob, ErrorCode::Conflict].map(Reply::Error);
+    let (client, _directory) =
+        start_replica(&[Reply::Lost, unknown_job, Reply::Lost, conflict]).await;
+    assert_eq!(client.delete_job("1", None).await.unwrap_err().code, ErrorCode::UnknownJob);
+    let result = client.update_job("1", &JobUpdate::default(), None).await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[tokio::test]
+async fn unknown_outcome_of_a_change_names_its_request_id() {
+    let (client, _directory) = start_replica(&[Reply::Lost]).await;
+    let error = client.cancel_job("1", Some("stop-1")).await.unwrap_err();
+    assert_eq!(
+        (error.code, error.request_id.as_deref()),
+        (ErrorCode::OutcomeUnknown, Some("stop-1"))
+    );
 }

@@ -34,24 +34,19 @@ impl Coordinator {
     pub async fn commit_solution(
         &self,
         job_id: JobId,
-        mut values: Vec<f64>,
+        values: Vec<f64>,
     ) -> Result<SolutionOutcome, CoordinatorError> {
-        let problem = self.load_problem(job_id).await?;
-        let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
-        let verify = move || {
-            let objective = problem.verify_solution(&mut values)?;
-            Ok((objective, problem.is_exactly_feasible(&values), values))
-        };
-        let verdict = if is_small { verify() } else { run_blocking(verify).await };
-        let (objective, is_exactly_feasible, values) = match verdict {
-            Ok(verified) => verified,
+        let (model, base_blob) = self.read_local(|ledger| {
+            let record = &ledger.get_job(job_id)?.record;
+            let base_blob = record.incumbent.as_ref().and_then(|incumbent| incumbent.base_blob);
+            Ok::<_, CoordinatorError>((record.spec.model, base_blob))
+        })?;
+        let incumbent = match self.build_incumbent(model, base_blob, values).await? {
+            Ok(incumbent) => incumbent,
             Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
         };
-        let (base_blob, difference) = self.encode_difference(job_id, &values).await?;
-        let column_count = values.len();
-        let incumbent =
-            Incumbent { objective, column_count, base_blob, difference, is_exactly_feasible };
-        let commit = if is_exactly_feasible {
+        let objective = incumbent.objective;
+        let commit = if incumbent.is_exactly_feasible {
             Action::CommitSolution
         } else {
             Action::CommitInexactSolution
@@ -64,6 +59,29 @@ impl Coordinator {
             }
             _ => SolutionOutcome::NotBetter,
         })
+    }
+
+    /// Verifies `values` against the blob `model`, and encodes them for a log entry.
+    pub async fn build_incumbent(
+        &self,
+        model: BlobHash,
+        base_blob: Option<BlobHash>,
+        mut values: Vec<f64>,
+    ) -> Result<Result<Incumbent, Vec<Violation>>, CoordinatorError> {
+        let problem = self.load_problem(model).await?;
+        let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
+        let verify = move || {
+            let objective = problem.verify_solution(&mut values)?;
+            Ok((objective, problem.is_exactly_feasible(&values), values))
+        };
+        let verdict = if is_small { verify() } else { run_blocking(verify).await };
+        let (objective, is_exactly_feasible, values) = match verdict {
+            Ok(verified) => verified,
+            Err(violations) => return Ok(Err(violations)),
+        };
+        let (base_blob, difference) = self.encode_difference(base_blob, &values).await?;
+        let column_count = values.len();
+        Ok(Ok(Incumbent { objective, column_count, base_blob, difference, is_exactly_feasible }))
     }
 
     pub async fn get_solution_values(
@@ -83,15 +101,15 @@ impl Coordinator {
         job_id: JobId,
         values: Bytes,
     ) -> Result<bool, CoordinatorError> {
-        let column_count = self.load_problem(job_id).await?.column_count();
+        let model =
+            self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?;
+        let column_count = self.load_problem(model).await?.column_count();
         let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
         let outcome = self.commit_solution(job_id, values).await?;
         Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
     }
 
-    async fn load_problem(&self, job_id: JobId) -> Result<Problem, CoordinatorError> {
-        let hash =
-            self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?;
+    async fn load_problem(&self, hash: BlobHash) -> Result<Problem, CoordinatorError> {
         if let Some((_, problem)) =
             self.shared.problem.lock().as_ref().filter(|(cached, _)| *cached == hash)
         {
@@ -106,11 +124,9 @@ impl Coordinator {
     /// Returns a stored base, and a small difference from it to `values`.
     async fn encode_difference(
         &self,
-        job_id: JobId,
+        base_blob: Option<BlobHash>,
         values: &[f64],
     ) -> Result<(Option<BlobHash>, Bytes), CoordinatorError> {
-        let base_blob = self
-            .read_local(|ledger| ledger.get_job(job_id).ok()?.record.incumbent.as_ref()?.base_blob);
         let difference = match base_blob {
             Some(hash) => {
                 let base = decode_solution(&self.get_blob(hash).await?, values.len())?;

@@ -5,7 +5,8 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, RootPart, StartOutcome, WorkerId,
+    BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, Request, RootPart, StartOutcome,
+    WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +27,9 @@ pub struct JobClock {
 }
 
 /// The log stores the variant's index, so a new action goes last.
+///
+/// Clients' writes are [`Self::Request`]. The first five variants are those of storage formats 2 and 3,
+/// and keep their behavior, so that stored logs replay. Their jobs have rule version 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     /// With `replaced_job`, stops that job and puts this one at the front of the queue.
@@ -66,13 +70,7 @@ pub enum Action {
     },
     /// As [`Self::CommitSolution`], unless the solution undercuts the bound.
     CommitInexactSolution(JobId, Incumbent),
-    /// As [`Self::Submit`], which creates a job of rule version 0.
-    CreateJob {
-        spec: JobSpec,
-        starts: Vec<BlobHash>,
-        replaced_job: Option<JobId>,
-        rule_version: u8,
-    },
+    Request(Box<Request>),
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -129,7 +127,8 @@ pub enum Reply {
     Refined(Vec<RefinementOutcome>),
 }
 
-/// A refused command changes nothing but the clocks.
+/// A refused command changes no job, apart from its clocks. Snapshots store the variant's index, here
+/// and in [`Reply`], so a new one goes last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum LedgerError {
     #[error("job {0} does not exist")]
@@ -145,15 +144,31 @@ pub enum LedgerError {
     GapAlreadyPruned { job: JobId, gap: f64 },
     #[error("request id {request_id:?} belongs to job {job}, which has another model or options")]
     RequestIdConflict { request_id: String, job: JobId },
+    #[error(
+        "the request id belongs to an earlier, different request; use a new id for each request"
+    )]
+    RequestIdReused,
+    #[error(
+        "job {job} has already run for {running_seconds:.1} s, and the time limit of \
+         {limit_seconds} s covers all of its runs; give a larger limit, or none"
+    )]
+    TimeLimitExpired { job: JobId, limit_seconds: f64, running_seconds: f64 },
+    #[error(
+        "a feasible solution has refuted the bound of job {0}, so it cannot be resumed; \
+         submit a new job with --start-job {0}"
+    )]
+    BoundRefuted(JobId),
+    /// The leader's refusal of a request. `code` is opaque to the ledger.
+    #[error("{message}")]
+    Refused { code: String, message: String },
 }
 
 impl Command {
     /// Returns the blobs that a replica has to hold before it acknowledges this command.
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         match &self.action {
-            Action::Submit { spec, starts, .. } | Action::CreateJob { spec, starts, .. } => {
-                [&[spec.model], &starts[..]].concat()
-            }
+            Action::Submit { spec, starts, .. } => [&[spec.model], &starts[..]].concat(),
+            Action::Request(request) => request.operation.list_blobs(),
             Action::Update(_, change) | Action::Resume(_, change) => Vec::from_iter(change.start),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
             Action::CommitSolution(_, incumbent) | Action::CommitInexactSolution(_, incumbent) => {

@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 use shunter_defects::{Defect, is_enabled};
 use shunter_tree::{
     Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode, get_optimality_tolerance,
+    is_bound_undercut,
 };
 
 use crate::{
-    AuditLog, BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobRecord,
-    JobStatus, LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome, Reply,
-    RootState, Start, StartOutcome, WorkerId,
+    AuditLog, BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobId, JobRecord,
+    JobSpec, JobStatus, LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome,
+    Reply, RootState, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -33,6 +34,9 @@ pub struct Job {
     /// [`crate::Ledger::encode_snapshot`] stores it.
     #[serde(skip)]
     pub root: RootState,
+    /// Identifies the submission in place of the model blob, if that depends on another job's solution.
+    #[serde(skip)]
+    pub submission_hash: Option<BlobHash>,
     /// The lowest cutoff that an applied refinement has assumed.
     lowest_cutoff: f64,
     next_sequences: BTreeMap<WorkerId, u64>,
@@ -48,6 +52,7 @@ impl Job {
             audit_log: AuditLog::default(),
             connected_thread_seconds: 0.0,
             root: RootState::default(),
+            submission_hash: None,
             lowest_cutoff: f64::INFINITY,
             next_sequences: BTreeMap::new(),
         }
@@ -79,17 +84,30 @@ impl Job {
         self.next_sequences.get(&worker).copied().unwrap_or(0)
     }
 
+    /// Returns this job for a submission with its request id, unless that defines another job.
+    /// The limits are not compared, because an update may have changed them since.
+    pub fn match_submission(
+        &self,
+        spec: &JobSpec,
+        submission_hash: Option<BlobHash>,
+    ) -> Result<JobId, LedgerError> {
+        let own = &self.record.spec;
+        let is_same_model = match self.submission_hash {
+            Some(hash) => submission_hash == Some(hash),
+            None => own.model == spec.model,
+        };
+        let get_rules = |spec: &JobSpec| (spec.options.objective_limit, spec.options.is_counting);
+        if is_same_model && get_rules(own) == get_rules(spec) {
+            return Ok(self.record.id);
+        }
+        let request_id = spec.request_id.clone();
+        Err(LedgerError::RequestIdConflict { request_id, job: self.record.id })
+    }
+
     pub(crate) fn advance_clock(&mut self, clock: JobClock) {
         self.record.running_seconds = self.record.running_seconds.max(clock.running_seconds);
         self.connected_thread_seconds =
             self.connected_thread_seconds.max(clock.connected_thread_seconds);
-    }
-
-    pub(crate) fn add_start(&mut self, blob: BlobHash) {
-        if self.record.starts.iter().all(|start| start.blob != blob) {
-            let outcome = StartOutcome::Pending;
-            self.record.starts.push(Start { blob, outcome, message: String::new() });
-        }
     }
 
     pub(crate) fn change_options(&mut self, change: JobChange) -> Result<(), LedgerError> {
@@ -109,6 +127,29 @@ impl Job {
         options.deadline_unix_ms = change.deadline_unix_ms.unwrap_or(options.deadline_unix_ms);
         change.start.into_iter().for_each(|blob| self.add_start(blob));
         Ok(())
+    }
+
+    /// Extends `change` to remove each expired limit that it does not replace.
+    pub(crate) fn remove_expired_limits(
+        &self,
+        mut change: JobChange,
+        unix_ms: u64,
+    ) -> Result<JobChange, LedgerError> {
+        let JobRecord { id: job, running_seconds, .. } = self.record;
+        let is_expired = |limit_seconds: f64| limit_seconds <= running_seconds;
+        match change.time_limit_seconds {
+            Some(Some(limit_seconds)) if is_expired(limit_seconds) => {
+                return Err(LedgerError::TimeLimitExpired { job, limit_seconds, running_seconds });
+            }
+            None if self.record.spec.options.time_limit_seconds.is_some_and(is_expired) => {
+                change.time_limit_seconds = Some(None);
+            }
+            _ => {}
+        }
+        if change.deadline_unix_ms.is_none() && self.is_past_deadline(unix_ms) {
+            change.deadline_unix_ms = Some(None);
+        }
+        Ok(change)
     }
 
     pub(crate) fn apply_preparation(&mut self, preparation: Preparation, unix_ms: u64) -> Reply {
@@ -142,10 +183,21 @@ impl Job {
         Reply::Done
     }
 
+    pub(crate) fn admits_objective(&self, objective: f64) -> bool {
+        self.record.has_unbounded_ray || self.record.get_cutoff_rule().admits_objective(objective)
+    }
+
+    /// As [`Self::commit_solution`], unless the solution undercuts the bound.
+    pub(crate) fn commit_inexact_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
+        match is_bound_undercut(self.record.bound, solution.objective) {
+            true => Reply::BelowBound(self.record.bound - solution.objective),
+            false => self.commit_solution(solution, unix_ms),
+        }
+    }
+
     pub(crate) fn commit_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
+        let is_admitted = self.admits_objective(solution.objective);
         let (record, objective) = (&mut self.record, solution.objective);
-        let is_admitted =
-            record.has_unbounded_ray || record.get_cutoff_rule().admits_objective(objective);
         let is_better = objective < record.get_objective().unwrap_or(f64::INFINITY);
         if !(objective.is_finite() && is_admitted && is_better) {
             return Reply::Ignored;

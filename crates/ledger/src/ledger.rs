@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shunter_tree::is_bound_undercut;
 
 use crate::{
-    Action, BlobHash, Command, Job, JobChange, JobId, JobRecord, JobSpec, JobStatus, LedgerError,
-    Reply, StartOutcome,
+    Action, BlobHash, ChangeKind, CheckedStart, Command, Job, JobChange, JobId, JobRecord,
+    JobStatus, LedgerError, NewJob, Operation, Reply, Request, request_log::RequestLog,
 };
 
 /// The replicated state.
@@ -18,6 +17,8 @@ pub struct Ledger {
     queue: VecDeque<JobId>,
     jobs_by_request_id: BTreeMap<String, JobId>,
     submitted_count: u64,
+    #[serde(skip)]
+    pub(crate) requests: RequestLog,
 }
 
 impl Ledger {
@@ -65,14 +66,13 @@ impl Ledger {
 
     fn apply_action(&mut self, action: Action, unix_ms: u64) -> Result<Reply, LedgerError> {
         match action {
+            Action::Request(request) => return self.apply_request(*request, unix_ms),
             Action::Submit { spec, starts, replaced_job } => {
-                return self
-                    .submit_job(spec, starts, replaced_job, 0, unix_ms)
-                    .map(Reply::Submitted);
-            }
-            Action::CreateJob { spec, starts, replaced_job, rule_version } => {
-                let result = self.submit_job(spec, starts, replaced_job, rule_version, unix_ms);
-                return result.map(Reply::Submitted);
+                let create_start = |blob| CheckedStart::create_pending(blob, String::new());
+                let starts = starts.into_iter().map(create_start).collect();
+                let job =
+                    NewJob { rule_version: 0, starts, replaced_job, ..NewJob::from_spec(spec) };
+                return self.submit_job(job, unix_ms).map(Reply::Submitted);
             }
             Action::Prepare(id, preparation) => {
                 return Ok(self.get_running_job_mut(id)?.apply_preparation(preparation, unix_ms));
@@ -84,10 +84,7 @@ impl Ledger {
             }
             Action::CommitInexactSolution(id, solution) => {
                 let job = self.get_job_mut(id, JobStatus::is_active)?;
-                return Ok(match is_bound_undercut(job.record.bound, solution.objective) {
-                    true => Reply::BelowBound(job.record.bound - solution.objective),
-                    false => job.commit_solution(solution, unix_ms),
-                });
+                return Ok(job.commit_inexact_solution(solution, unix_ms));
             }
             Action::Refine(id, batches) => {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));
@@ -105,12 +102,7 @@ impl Ledger {
                 self.get_job_mut(id, JobStatus::is_active)?.change_options(change)?;
             }
             Action::Resume(id, change) => self.resume_job(id, change)?,
-            Action::Delete(id) => {
-                let job = self.get_job_mut(id, |status| !status.is_active())?;
-                let request_id = job.record.spec.request_id.clone();
-                self.jobs_by_request_id.remove(&request_id);
-                self.jobs.remove(&id);
-            }
+            Action::Delete(id) => self.delete_job(id)?,
             Action::Tick => {}
             Action::Quarantine(id, leaves) => {
                 self.get_running_job_mut(id)?.quarantine_leaves(leaves)
@@ -119,16 +111,7 @@ impl Ledger {
                 self.get_running_job_mut(id)?.record.has_unbounded_ray = true;
             }
             Action::ReportStart { job, blob, outcome, message } => {
-                let mut starts = self.get_job_mut(job, |_| true)?.record.starts.iter_mut();
-                if let Some(start) = starts.find(|start| start.blob == blob)
-                    && matches!(start.outcome, StartOutcome::Pending | StartOutcome::Ignored)
-                {
-                    // The message of a pending start says why it was not accepted as given.
-                    if start.outcome == StartOutcome::Ignored || start.message.is_empty() {
-                        start.message = message;
-                    }
-                    start.outcome = outcome;
-                }
+                self.get_job_mut(job, |_| true)?.report_start(blob, outcome, message);
             }
             Action::ReportOutage(id, outage) => {
                 self.get_job_mut(id, |_| true)?.history.record_outage(outage);
@@ -138,24 +121,30 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
-    fn submit_job(
-        &mut self,
-        spec: JobSpec,
-        starts: Vec<BlobHash>,
-        replaced_job: Option<JobId>,
-        rule_version: u8,
-        unix_ms: u64,
-    ) -> Result<JobId, LedgerError> {
-        if let Some(Job { record, .. }) = self.find_job_by_request_id(&spec.request_id) {
-            // The limits are not compared, because an update may have changed them since.
-            let get_identity = |spec: &JobSpec| {
-                (spec.model, spec.options.objective_limit, spec.options.is_counting)
-            };
-            if get_identity(&record.spec) != get_identity(&spec) {
-                let request_id = spec.request_id;
-                return Err(LedgerError::RequestIdConflict { request_id, job: record.id });
+    fn apply_request(&mut self, request: Request, unix_ms: u64) -> Result<Reply, LedgerError> {
+        let Request { key, operation } = request;
+        if let Some(result) = key.and_then(|key| self.requests.find_result(key)) {
+            return result;
+        }
+        let result = match operation {
+            Operation::Submit(job) => self.submit_job(job, unix_ms).map(Reply::Submitted),
+            Operation::Change { job, kind, change, start } => {
+                self.change_job(job, kind, change, start, unix_ms).map(|()| Reply::Done)
             }
-            return Ok(record.id);
+            Operation::Cancel(id) => self.cancel_job(id, unix_ms).map(|()| Reply::Done),
+            Operation::Delete(id) => self.delete_job(id).map(|()| Reply::Done),
+            Operation::RecordResult(result) => result,
+        };
+        if let Some(key) = key {
+            self.requests.record_result(key, result.clone(), unix_ms);
+        }
+        result
+    }
+
+    fn submit_job(&mut self, job: NewJob, unix_ms: u64) -> Result<JobId, LedgerError> {
+        let NewJob { spec, rule_version, submission_hash, starts, replaced_job } = job;
+        if let Some(job) = self.find_job_by_request_id(&spec.request_id) {
+            return job.match_submission(&spec, submission_hash);
         }
         if let Some(replaced_job) = replaced_job {
             self.cancel_job(replaced_job, unix_ms)?;
@@ -164,7 +153,8 @@ impl Ledger {
         let id = JobId(self.submitted_count);
         self.jobs_by_request_id.insert(spec.request_id.clone(), id);
         let mut job = Job::new(JobRecord::new(id, spec, rule_version, unix_ms));
-        starts.into_iter().for_each(|blob| job.add_start(blob));
+        job.submission_hash = submission_hash;
+        starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
         self.jobs.insert(id, job);
         // A replacement does not preempt a third job.
         let running_count =
@@ -172,6 +162,44 @@ impl Ledger {
         let index = if replaced_job.is_some() { running_count } else { self.queue.len() };
         self.queue.insert(index, id);
         Ok(id)
+    }
+
+    /// The start is committed before a new limit or gap can end the job.
+    fn change_job(
+        &mut self,
+        id: JobId,
+        kind: ChangeKind,
+        mut change: JobChange,
+        start: Option<CheckedStart>,
+        unix_ms: u64,
+    ) -> Result<(), LedgerError> {
+        let job =
+            self.get_job_mut(id, |status| kind != ChangeKind::Update || status.is_active())?;
+        if !job.record.status.is_active() && !job.record.is_resumable() {
+            if kind == ChangeKind::Restart {
+                start.into_iter().for_each(|start| job.add_start_after_end(start, unix_ms));
+                return Ok(());
+            }
+            return Err(match job.record.is_bound_refuted() {
+                true => LedgerError::BoundRefuted(id),
+                false => LedgerError::NothingToResume(id),
+            });
+        }
+        if kind == ChangeKind::Resume && job.record.is_resumable() {
+            change = job.remove_expired_limits(change, unix_ms)?;
+        }
+        self.resume_job(id, change)?;
+        let job = self.get_job_mut(id, |_| true)?;
+        start.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
+        Ok(())
+    }
+
+    fn delete_job(&mut self, id: JobId) -> Result<(), LedgerError> {
+        let job = self.get_job_mut(id, |status| !status.is_active())?;
+        let request_id = job.record.spec.request_id.clone();
+        self.jobs_by_request_id.remove(&request_id);
+        self.jobs.remove(&id);
+        Ok(())
     }
 
     /// Cancelling a job that has ended changes nothing, so that a retry succeeds.
@@ -190,7 +218,7 @@ impl Ledger {
         if job.record.status.is_active() {
             return job.change_options(change);
         }
-        if !job.record.is_resumable() {
+        if !job.record.has_search_left() {
             return Err(LedgerError::NothingToResume(id));
         }
         job.change_options(change)?;

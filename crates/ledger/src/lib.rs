@@ -7,6 +7,7 @@
 //! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
 //! - The incumbent never gets worse, and the bound never decreases.
 //! - A root state is replaced only by a successor whose bound is no lower.
+//! - A request with a key takes effect at most once, and all its attempts get one result.
 //! - Only the ledger ends a job, and at most one job is running.
 
 mod audit_log;
@@ -17,8 +18,11 @@ mod job;
 mod ledger;
 mod open_tree;
 mod record;
+mod request;
+mod request_log;
 mod root_state;
 mod snapshot;
+mod starts;
 
 pub use audit_log::AuditLog;
 pub use command::{
@@ -33,4 +37,6 @@ pub use open_tree::OpenTree;
 pub use record::{
     Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, RULE_VERSION, Start, StartOutcome,
 };
+pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
 pub use root_state::{RootPart, RootState};
+pub use starts::CheckedStart;

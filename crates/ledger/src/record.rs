@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
+use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics, is_bound_undercut};
 
 use crate::{BlobHash, JobId};
 
@@ -150,8 +150,19 @@ impl JobRecord {
         CutoffRule { lattice: self.lattice, gap, objective_limit, is_counting }
     }
 
-    /// Returns whether the job is stopped with part of its search left.
+    /// Returns whether an exactly feasible solution has shown the bound, and so the tree, to be invalid.
+    pub fn is_bound_refuted(&self) -> bool {
+        self.incumbent.as_ref().is_some_and(|incumbent| {
+            incumbent.is_exactly_feasible && is_bound_undercut(self.bound, incumbent.objective)
+        })
+    }
+
     pub fn is_resumable(&self) -> bool {
+        self.has_search_left() && !self.is_bound_refuted()
+    }
+
+    /// Returns whether the job is stopped with part of its search left.
+    pub(crate) fn has_search_left(&self) -> bool {
         let is_stopped_before_presolve =
             self.presolved_blob.is_none() && self.status != JobStatus::Infeasible;
         !self.status.is_active()

@@ -16,14 +16,21 @@ use crate::{Job, Ledger, RootState};
 struct Sections(BTreeMap<String, Bytes>);
 
 impl Sections {
+    fn put_value(&mut self, name: &str, value: &impl Serialize) {
+        self.0.insert(name.to_owned(), postcard::to_stdvec(value).expect("plain data").into());
+    }
+
+    fn take_value<T: DeserializeOwned + Default>(&mut self, name: &str) -> postcard::Result<T> {
+        self.0.remove(name).map_or_else(|| Ok(T::default()), |bytes| postcard::from_bytes(&bytes))
+    }
+
     fn put_job_field<T: Serialize>(
         &mut self,
         name: &str,
         ledger: &Ledger,
         get_field: impl Fn(&Job) -> &T,
     ) {
-        let values = Vec::from_iter(ledger.iter_jobs().map(get_field));
-        self.0.insert(name.to_owned(), postcard::to_stdvec(&values).expect("plain data").into());
+        self.put_value(name, &Vec::from_iter(ledger.iter_jobs().map(get_field)));
     }
 
     fn take_job_field<T: DeserializeOwned>(
@@ -32,8 +39,7 @@ impl Sections {
         ledger: &mut Ledger,
         get_field: impl Fn(&mut Job) -> &mut T,
     ) -> postcard::Result<()> {
-        let Some(bytes) = self.0.remove(name) else { return Ok(()) };
-        let values: Vec<T> = postcard::from_bytes(&bytes)?;
+        let values: Vec<T> = self.take_value(name)?;
         ledger.iter_jobs_mut().zip(values).for_each(|(job, value)| *get_field(job) = value);
         Ok(())
     }
@@ -44,6 +50,8 @@ impl Ledger {
         let roots = Vec::from_iter(self.iter_jobs().map(|job| &job.root));
         let mut sections = Sections::default();
         sections.put_job_field("rule_version", self, |job| &job.record.rule_version);
+        sections.put_job_field("submission_hash", self, |job| &job.submission_hash);
+        sections.put_value("requests", &self.requests);
         postcard::to_stdvec(&(self, roots, sections.0)).expect("plain data")
     }
 
@@ -54,6 +62,8 @@ impl Ledger {
         ledger.iter_jobs_mut().zip(roots).for_each(|(job, root)| job.root = root);
         let mut sections = Sections(take_optional_part(rest)?.0);
         sections.take_job_field("rule_version", &mut ledger, |job| &mut job.record.rule_version)?;
+        sections.take_job_field("submission_hash", &mut ledger, |job| &mut job.submission_hash)?;
+        ledger.requests = sections.take_value("requests")?;
         if sections.0.is_empty() {
             Ok(ledger)
         } else {

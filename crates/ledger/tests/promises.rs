@@ -16,7 +16,7 @@ fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId
     let model = BlobHash::hash_bytes(b"model");
     let (request_id, name, metadata) = (request_id.into(), String::new(), Default::default());
     let spec = JobSpec { request_id, name, model, options, metadata };
-    Action::Submit { spec, starts: Vec::new(), replaced_job }
+    Operation::Submit(NewJob { replaced_job, ..NewJob::from_spec(spec) }).into()
 }
 
 impl Fixture {

@@ -1,5 +1,8 @@
 """The client of a cluster."""
 
+import base64
+import contextlib
+import dataclasses
 import json
 import os
 import uuid
@@ -33,6 +36,7 @@ class Client:
     The default is the environment variable `SHUNTER_CLUSTER`. Every method follows failovers.
     `watch_job`, `wait_for_job` and `stream_incumbents` also continue through a loss of quorum;
     the other methods raise `NoQuorumError` or `OutcomeUnknownError` within 10 s.
+    Calls with one `request_id` take effect once.
     """
 
     def __init__(self, cluster: StrPath | None = None) -> None:
@@ -44,7 +48,8 @@ class Client:
     def submit_job(self, model: StrPath, **options: Unpack[JobOptions]) -> JobStatus:
         """Create a job for the model file `model`, and return when the job is durable."""
         validate_option_names(options, JobOptions)
-        request_id = options.setdefault("request_id", uuid.uuid4().hex)
+        if options.get("request_id") is None:
+            options["request_id"] = uuid.uuid4().hex
         fields: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
         parts = {"model": (Path(model).name, read_file(model))}
         for key in ("start", "fix"):
@@ -61,12 +66,12 @@ class Client:
             fields["relax_rows"] = [fields["relax_rows"]]
         # With the options first, the coordinator parses the model while it arrives.
         parts = {"options": ("options.json", json.dumps(fields).encode()), **parts}
-        try:
-            return self._request_status(build_multipart_request("/v1/jobs", parts))
-        except OutcomeUnknownError as error:
-            error.request_id = request_id
-            error.message += f"; submit again with request_id={request_id!r} to get exactly one job"
-            raise
+        # The attempts have an id of their own, so that `request_id` stays usable after a refusal.
+        request = dataclasses.replace(
+            build_multipart_request("/v1/jobs", parts), request_id=uuid.uuid4().hex
+        )
+        with name_request_id(options["request_id"]):
+            return self._request_status(request)
 
     def get_status(self, job_id: str) -> JobStatus:
         return self._request_status(Request("GET", build_job_path(job_id)))
@@ -103,22 +108,26 @@ class Client:
             lines = (f"{row['name']} {row['activity'] - row['limit']:.15g}\n" for row in rows)
             Path(violations).write_text("".join(lines), encoding="utf-8")
 
-    def cancel_job(self, job_id: str) -> JobStatus:
-        return self._request_status(Request("POST", build_job_path(job_id) + "/cancel"))
+    def cancel_job(self, job_id: str, *, request_id: str | None = None) -> JobStatus:
+        request = Request("POST", build_job_path(job_id) + "/cancel")
+        return JobStatus.parse_json(json.loads(self._deliver_write(request, request_id)))
 
-    def update_job(self, job_id: str, **update: Unpack[JobUpdate]) -> JobStatus:
+    def update_job(
+        self, job_id: str, *, request_id: str | None = None, **update: Unpack[JobUpdate]
+    ) -> JobStatus:
         """Change the gap or the limits, or add a solution. A limit of None is removed."""
         request = Request("PATCH", build_job_path(job_id), [encode_update(update)])
-        return self._request_status(request)
+        return JobStatus.parse_json(json.loads(self._deliver_write(request, request_id)))
 
-    def resume_job(self, job_id: str, **update: Unpack[JobUpdate]) -> JobStatus:
+    def resume_job(
+        self, job_id: str, *, request_id: str | None = None, **update: Unpack[JobUpdate]
+    ) -> JobStatus:
         """Continue a stopped job, with the changes of `update_job`."""
         request = Request("POST", build_job_path(job_id) + "/resume", [encode_update(update)])
-        return self._request_status(request)
+        return JobStatus.parse_json(json.loads(self._deliver_write(request, request_id)))
 
-    def delete_job(self, job_id: str) -> None:
-        request = Request("DELETE", build_job_path(job_id))
-        self._router.deliver_request(request, accepted_retry_code="unknown_job")
+    def delete_job(self, job_id: str, *, request_id: str | None = None) -> None:
+        self._deliver_write(Request("DELETE", build_job_path(job_id)), request_id)
 
     def get_cluster(self) -> dict[str, Any]:
         """Return the replicas, the workers by machine and the running job."""
@@ -159,12 +168,31 @@ class Client:
             except NoQuorumError:
                 continue
 
+    def _deliver_write(self, request: Request, request_id: str | None) -> bytes:
+        """Send all attempts of `request` with one request id, which is random by default."""
+        request_id = uuid.uuid4().hex if request_id is None else request_id
+        with name_request_id(request_id):
+            return self._router.deliver_request(dataclasses.replace(request, request_id=request_id))
+
     def _request_json(self, request: Request) -> dict[str, Any]:
         body: dict[str, Any] = json.loads(self._router.deliver_request(request))
         return body
 
     def _request_status(self, request: Request) -> JobStatus:
         return JobStatus.parse_json(self._request_json(request))
+
+
+@contextlib.contextmanager
+def name_request_id(request_id: str) -> Iterator[None]:
+    """Add `request_id` to an `OutcomeUnknownError`."""
+    try:
+        yield
+    except OutcomeUnknownError as error:
+        error.request_id = request_id
+        error.message += (
+            f"; repeat the call with request_id={request_id!r}, and it takes effect exactly once"
+        )
+        raise
 
 
 def build_job_path(job_id: str) -> str:
@@ -174,14 +202,19 @@ def build_job_path(job_id: str) -> str:
 def encode_update(update: JobUpdate) -> bytes:
     validate_option_names(update, JobUpdate)
     deadline = update.get("deadline")
-    body = {
+    body: dict[str, object] = {
         "gap": update.get("gap"),
         "time_limit": update.get("time_limit"),
         "deadline": deadline and format_deadline(deadline),
         "remove_time_limit": "time_limit" in update and update["time_limit"] is None,
         "remove_deadline": "deadline" in update and deadline is None,
-        "start": encode_assignment(update["start"]).decode() if "start" in update else None,
     }
+    if (start := update.get("start")) is not None:
+        content = encode_assignment(start)
+        try:
+            body["start"] = content.decode()
+        except UnicodeDecodeError:
+            body["start_base64"] = base64.b64encode(content).decode()
     return json.dumps(body).encode()
 
 

@@ -21,7 +21,7 @@ class NoQuorumError(ShunterError):
 
 
 class OutcomeUnknownError(ShunterError):
-    """Quorum was lost after a change was proposed. Retry a submit with `request_id`."""
+    """Quorum was lost after a change was proposed. Repeat the call with `request_id`."""
 
     request_id: str | None = None
 

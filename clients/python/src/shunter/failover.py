@@ -29,6 +29,8 @@ LIVENESS_INTERVAL_SECONDS = 0.75
 MAX_EXTENDING_ATTEMPT_COUNT = 5
 CONFIG_FORMAT_VERSION = 1
 MAX_UPLOAD_BYTES = 2 << 30
+MAX_JSON_BYTES = 256 << 20
+JSON_CONTENT_TYPE = "application/json"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,7 +38,8 @@ class Request:
     method: str
     path: str
     body_chunks: Sequence[bytes] = ()
-    content_type: str = "application/json"
+    content_type: str = JSON_CONTENT_TYPE
+    request_id: str | None = None
 
 
 def run_in_background(function: Callable[[], bytes]) -> Future[bytes]:
@@ -69,17 +72,17 @@ class LeaderRouter:
         self._token = read_file(credentials / "api.token").decode().strip()
         self._tls = ssl.create_default_context(cadata=read_file(credentials / "ca.pem").decode())
 
-    def deliver_request(self, request: Request, accepted_retry_code: str | None = None) -> bytes:
-        """Send `request`, which must be safe to repeat, until a leader answers it.
-
-        The error `accepted_retry_code` counts as success if an earlier attempt may have committed.
-        """
+    def deliver_request(self, request: Request) -> bytes:
+        """Send `request`, which must be safe to repeat, until a leader answers it."""
         # The server's refusal would break the connection, which looks like a lost leader.
-        if sum(map(len, request.body_chunks)) > MAX_UPLOAD_BYTES:
-            message = (
-                f"the request exceeds {MAX_UPLOAD_BYTES >> 20} MiB; compress the model with gzip"
-            )
+        is_json = request.content_type == JSON_CONTENT_TYPE
+        limit_bytes = MAX_JSON_BYTES if is_json else MAX_UPLOAD_BYTES
+        if sum(map(len, request.body_chunks)) > limit_bytes:
+            message = f"the request exceeds {limit_bytes >> 20} MiB; compress its files with gzip"
             raise ShunterError("too_large", message)
+        if request.request_id is not None and not request.request_id.isprintable():
+            message = f"request_id {request.request_id!r} has a character that is not printable"
+            raise ShunterError("bad_input", message)
         deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
         has_unknown_attempt = False
         attempt_count = 0
@@ -100,10 +103,6 @@ class LeaderRouter:
                 has_unknown_attempt |= request.method != "GET"
             except NoQuorumError:
                 pass
-            except ShunterError as error:
-                if has_unknown_attempt and error.code == accepted_retry_code:
-                    return b""
-                raise
             time.sleep(PROBE_RETRY_SECONDS)
 
     def _send_while_leader(
@@ -179,12 +178,14 @@ class LeaderRouter:
         self, connection: http.client.HTTPSConnection, request: Request, timeout: float | None
     ) -> bytes:
         """Send `request` once, and return the body of a successful response."""
-        headers = {
+        headers: dict[str, str | bytes] = {
             "Authorization": f"Bearer {self._token}",
             "Shunter-No-Forward": "1",
             "Content-Type": request.content_type,
             "Content-Length": str(sum(map(len, request.body_chunks))),
         }
+        if request.request_id is not None:
+            headers["Shunter-Request-Id"] = request.request_id.encode()
         with contextlib.closing(connection):
             try:
                 connection.connect()

@@ -17,7 +17,7 @@ use utoipa::IntoParams;
 
 use super::{
     ErrorResponse, JsonResult,
-    upload::{JsonBody, QueryString, SubmitForm, receive_submission},
+    upload::{JsonBody, QueryString, RequestId, SubmitForm, receive_submission},
 };
 use crate::Service;
 
@@ -33,11 +33,16 @@ pub struct PollQuery {
 }
 
 /// Create a job. The reply comes when the job is durable.
-#[utoipa::path(post, path = "/v1/jobs",
+#[utoipa::path(post, path = "/v1/jobs", params(RequestId),
     request_body(content = SubmitForm, content_type = "multipart/form-data"),
     responses((status = OK, body = JobStatus)))]
-pub async fn submit_job(State(service): State<Service>, request: Request) -> JsonResult<JobStatus> {
-    Ok(Json(service.submit_job(receive_submission(request).await?).await?))
+pub async fn submit_job(
+    State(service): State<Service>,
+    RequestId(request_id): RequestId,
+    request: Request,
+) -> JsonResult<JobStatus> {
+    let submission = receive_submission(request).await?;
+    Ok(Json(service.submit_job(submission, request_id.as_deref()).await?))
 }
 
 /// List all jobs.
@@ -64,44 +69,50 @@ pub async fn get_job(
 }
 
 /// Change the gap or the limits of a queued or running job, or add a solution.
-#[utoipa::path(patch, path = "/v1/jobs/{job_id}", request_body = JobUpdate,
+#[utoipa::path(patch, path = "/v1/jobs/{job_id}", params(RequestId), request_body = JobUpdate,
     responses((status = OK, body = JobStatus)))]
 pub async fn update_job(
     State(service): State<Service>,
+    RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
     JsonBody(update): JsonBody<JobUpdate>,
 ) -> JsonResult<JobStatus> {
-    Ok(Json(service.update_job(&job_id, update).await?))
+    Ok(Json(service.update_job(&job_id, update, request_id.as_deref()).await?))
 }
 
 /// Remove a job that is not queued or running, with its solution.
-#[utoipa::path(delete, path = "/v1/jobs/{job_id}", responses((status = NO_CONTENT)))]
+#[utoipa::path(delete, path = "/v1/jobs/{job_id}", params(RequestId),
+    responses((status = NO_CONTENT)))]
 pub async fn delete_job(
     State(service): State<Service>,
+    RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
 ) -> Result<StatusCode, ErrorResponse> {
-    service.delete_job(&job_id).await?;
+    service.delete_job(&job_id, request_id.as_deref()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Stop a job. It keeps its solution and stays resumable.
-#[utoipa::path(post, path = "/v1/jobs/{job_id}/cancel", responses((status = OK, body = JobStatus)))]
+#[utoipa::path(post, path = "/v1/jobs/{job_id}/cancel", params(RequestId),
+    responses((status = OK, body = JobStatus)))]
 pub async fn cancel_job(
     State(service): State<Service>,
+    RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
 ) -> JsonResult<JobStatus> {
-    Ok(Json(service.cancel_job(&job_id).await?))
+    Ok(Json(service.cancel_job(&job_id, request_id.as_deref()).await?))
 }
 
 /// Continue a stopped job. A limit that has expired and is not replaced is removed.
-#[utoipa::path(post, path = "/v1/jobs/{job_id}/resume", request_body = JobUpdate,
+#[utoipa::path(post, path = "/v1/jobs/{job_id}/resume", params(RequestId), request_body = JobUpdate,
     responses((status = OK, body = JobStatus)))]
 pub async fn resume_job(
     State(service): State<Service>,
+    RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
     JsonBody(update): JsonBody<JobUpdate>,
 ) -> JsonResult<JobStatus> {
-    Ok(Json(service.resume_job(&job_id, update).await?))
+    Ok(Json(service.resume_job(&job_id, update, request_id.as_deref()).await?))
 }
 
 /// Get the best solution so far, with the status at the same instant.

@@ -11,8 +11,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use shunter_client::{
-    ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, NO_FORWARD_HEADER, build_base_url,
-    send_with_timeout,
+    ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, NO_FORWARD_HEADER, REQUEST_ID_HEADER,
+    build_base_url, send_with_timeout,
 };
 use subtle::ConstantTimeEq;
 use tower_http::timeout::TimeoutBody;
@@ -93,8 +93,10 @@ pub async fn forward_to_leader(
     if !head.method.is_safe() {
         forwarded = forwarded.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }
-    if let Some(content_type) = head.headers.get(header::CONTENT_TYPE) {
-        forwarded = forwarded.header(header::CONTENT_TYPE, content_type);
+    for name in [header::CONTENT_TYPE.as_str(), REQUEST_ID_HEADER] {
+        if let Some(value) = head.headers.get(name) {
+            forwarded = forwarded.header(name, value);
+        }
     }
     let result = tokio::select! {
         result = send_with_timeout(forwarded, body_bytes, FORWARD_TIMEOUT) => result,

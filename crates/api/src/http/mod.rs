@@ -17,7 +17,7 @@ use axum::{
     routing::get,
 };
 pub use server::ApiServer;
-use shunter_client::{ApiError, ErrorCode, HttpTransport, MAX_UPLOAD_BYTES};
+use shunter_client::{ApiError, ErrorCode, HttpTransport, MAX_JSON_BYTES, MAX_UPLOAD_BYTES};
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::{
     OpenApi,
@@ -30,9 +30,6 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::middleware::ErrorResponse;
 use crate::{Service, pages};
-
-/// The limit for a JSON body, which may hold a solution file.
-const MAX_JSON_BYTES: usize = 256 << 20;
 
 type JsonResult<T> = Result<Json<T>, ErrorResponse>;
 

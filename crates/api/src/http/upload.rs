@@ -16,12 +16,14 @@ use bytes::Bytes;
 use clap::ValueEnum;
 use futures::channel::{mpsc, oneshot};
 use serde::de::DeserializeOwned;
-use shunter_client::{ApiError, JobOptions, MAX_UPLOAD_BYTES, Upload, format_error_chain};
+use shunter_client::{
+    ApiError, JobOptions, MAX_UPLOAD_BYTES, REQUEST_ID_HEADER, Upload, format_error_chain,
+};
 use shunter_model::{Format, parse_model};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 use tokio_util::io::{StreamReader, SyncIoBridge};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{
     MAX_JSON_BYTES,
@@ -188,5 +190,22 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for QueryString<T>
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorResponse> {
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(ApiError::bad_input)?.0))
+    }
+}
+
+/// Attempts with one id take effect at most once, and get the same outcome.
+#[derive(IntoParams)]
+#[into_params(names("Shunter-Request-Id"), parameter_in = Header)]
+pub struct RequestId(pub Option<String>);
+
+impl<S: Send + Sync> FromRequestParts<S> for RequestId {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorResponse> {
+        let value = parts.headers.get(REQUEST_ID_HEADER);
+        let text = value.map(|value| String::from_utf8(value.as_bytes().to_vec())).transpose();
+        Ok(Self(
+            text.map_err(|error| ApiError::bad_input(format!("{REQUEST_ID_HEADER}: {error}")))?,
+        ))
     }
 }

@@ -47,6 +47,10 @@ fn convert_ledger_error(error: LedgerError) -> ApiError {
             let message = format!("job {id} has the status {}; {remedy}", convert_state(status));
             ApiError::new(ErrorCode::Conflict, message)
         }
+        LedgerError::TimeLimitExpired { .. } => ApiError::bad_input(error),
+        LedgerError::Refused { code, message } => {
+            ApiError::new(serde_plain::from_str(&code).unwrap_or(ErrorCode::Failed), message)
+        }
         error => ApiError::new(ErrorCode::Conflict, error),
     }
 }

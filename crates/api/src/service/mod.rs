@@ -2,12 +2,14 @@
 
 mod audit;
 mod audit_decomposition;
+mod change;
 mod cluster;
 mod error;
 mod estimate;
 mod events;
 mod metrics;
 mod plan;
+mod request;
 mod solution;
 mod start;
 mod status;
@@ -19,7 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
 use shunter_coordinator::Coordinator;
-use shunter_ledger::{Action, BlobHash, Job, JobId, JobRecord, Ledger, Reply};
+use shunter_ledger::{BlobHash, Job, JobId, JobRecord, Ledger};
 use shunter_reformulate::JobModel;
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
@@ -182,24 +184,6 @@ impl Service {
             job.waiting_reason = Some(reason.to_owned());
         }
         Ok(job)
-    }
-
-    /// Confirms the quorum first, so that a leader that is already cut off proposes nothing.
-    async fn propose_action(&self, action: Action) -> Result<Reply, ApiError> {
-        self.confirm_leader().await?;
-        self.coordinator.propose(action).await.map_err(convert_error)
-    }
-
-    /// Commits a client's change. No other one commits while the guard lives, so a status that is read
-    /// under it is the result of this change.
-    async fn propose_change(
-        &self,
-        action: Action,
-    ) -> Result<(Reply, tokio::sync::MutexGuard<'_, ()>), ApiError> {
-        // Without a quorum this waits for a timeout, which must not add up over the queue.
-        self.confirm_leader().await?;
-        let guard = self.change_lock.lock().await;
-        Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
     }
 
     async fn put_blob(&self, content: Bytes) -> Result<BlobHash, ApiError> {

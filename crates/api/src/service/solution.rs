@@ -9,14 +9,15 @@ use std::{
 };
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
-use shunter_coordinator::SolutionOutcome;
-use shunter_ledger::{Action, BlobHash, JobId, JobRecord, StartOutcome};
-use shunter_model::{Array, FEASIBILITY_TOLERANCE, Problem, decode_solution};
+use shunter_ledger::{BlobHash, CheckedStart, JobId, JobRecord, Start, StartOutcome};
+use shunter_model::{Array, FEASIBILITY_TOLERANCE, decode_solution};
 use shunter_reformulate::JobModel;
 use shunter_search::{StartAccuracy, check_start_accuracy};
 use shunter_transport::run_blocking;
 
-use super::{Service, error::convert_error, parse_job_id, status::convert_state};
+use super::{
+    Service, error::convert_error, parse_job_id, start::PreparedStart, status::convert_state,
+};
 
 /// The report lists this many changed variables.
 const MAX_CHANGE_COUNT: usize = 1000;
@@ -74,15 +75,18 @@ impl Service {
         }))
     }
 
-    /// Commits a feasible start, without what it gains from the feasibility tolerance. One for which
-    /// that takes too long, or that undercuts the bound, is left to a worker.
-    pub(super) async fn accept_start(
+    /// Stores a start for the blob `model`. A feasible one gets its solution, without what it gains
+    /// from the feasibility tolerance. One for which that takes too long is left to a worker.
+    pub(super) async fn check_start(
         &self,
-        job: JobId,
-        blob: BlobHash,
-        values: Vec<f64>,
-        problem: Problem,
-    ) -> Result<(), ApiError> {
+        model: BlobHash,
+        start: PreparedStart,
+    ) -> Result<CheckedStart, ApiError> {
+        let PreparedStart { blob, feasible_values, problem, .. } = start;
+        let blob = self.put_blob(blob).await?;
+        let Some(values) = feasible_values else {
+            return Ok(CheckedStart::create_pending(blob, String::new()));
+        };
         let stop = Arc::new(AtomicBool::new(false));
         let timer = tokio::spawn({
             let stop = stop.clone();
@@ -94,7 +98,7 @@ impl Service {
         let (accuracy, values) =
             run_blocking(move || (check_start_accuracy(&problem, &values, &stop), values)).await;
         timer.abort();
-        let (values, report) = match accuracy {
+        let (values, (outcome, message)) = match accuracy {
             StartAccuracy::Accurate => {
                 (values, (StartOutcome::Accepted, "feasible as given".to_owned()))
             }
@@ -104,23 +108,17 @@ impl Service {
                 (values, (StartOutcome::Repaired, message))
             }
             StartAccuracy::Unconfirmed => {
-                let outcome = StartOutcome::Pending;
                 let message = "as given, it uses the feasibility tolerance".to_owned();
-                let action = Action::ReportStart { job, blob, outcome, message };
-                return self.propose_action(action).await.map(drop);
+                return Ok(CheckedStart::create_pending(blob, message));
             }
         };
-        let outcome = self.coordinator.commit_solution(job, values).await.map_err(convert_error)?;
-        let (outcome, message) = match outcome {
-            SolutionOutcome::BelowBound { undercut } => (
-                StartOutcome::Pending,
-                format!(
-                    "as given, it uses the feasibility tolerance to be {undercut:.1e} better than the proven bound"
-                ),
-            ),
-            _ => report,
-        };
-        self.propose_action(Action::ReportStart { job, blob, outcome, message }).await.map(drop)
+        let verdict = self.coordinator.build_incumbent(model, None, values).await;
+        Ok(match verdict.map_err(convert_error)? {
+            Ok(solution) => {
+                CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) }
+            }
+            Err(_) => CheckedStart::create_pending(blob, String::new()),
+        })
     }
 
     pub(super) async fn load_solution(

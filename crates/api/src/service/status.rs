@@ -21,6 +21,9 @@ pub struct JobMetadata {
     /// The options as submitted. The ledger has the current limits.
     pub options: JobOptions,
     pub start_match: Option<StartMatch>,
+    /// The index among the job's starts of the one that `start_match` describes.
+    #[serde(default)]
+    pub start_index: usize,
     pub warnings: Vec<String>,
 }
 
@@ -100,15 +103,21 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         is_resumable: record.is_resumable(),
         options,
         model: metadata.model,
-        start: describe_start(record, metadata.start_match),
+        start: record.starts.last().map(|start| {
+            let is_submitted_start = record.starts.len() == metadata.start_index + 1;
+            describe_start(record, start, metadata.start_match.filter(|_| is_submitted_start))
+        }),
         plan: None,
         warnings: metadata.warnings,
         revision: get_revision(record),
     })
 }
 
-fn describe_start(record: &JobRecord, submitted_match: Option<StartMatch>) -> Option<StartReport> {
-    let start = record.starts.last()?;
+pub fn describe_start(
+    record: &JobRecord,
+    start: &ledger::Start,
+    name_match: Option<StartMatch>,
+) -> StartReport {
     let (outcome, message) = match start.outcome {
         ledger::StartOutcome::Pending if record.status.is_active() => (StartOutcome::Pending, ""),
         ledger::StartOutcome::Pending if start.message.is_empty() => {
@@ -120,8 +129,7 @@ fn describe_start(record: &JobRecord, submitted_match: Option<StartMatch>) -> Op
             (StartOutcome::Ignored, &*start.message)
         }
     };
-    let name_match = submitted_match.filter(|_| record.starts.len() == 1);
-    Some(StartReport { outcome, message: message.to_owned(), name_match })
+    StartReport { outcome, message: message.to_owned(), name_match }
 }
 
 pub fn convert_state(status: ledger::JobStatus) -> JobState {

@@ -1,20 +1,28 @@
-//! The operations that create and change jobs.
+//! The operations that create jobs.
 
 use bytes::Bytes;
-use jiff::Timestamp;
-use shunter_client::{ApiError, ErrorCode, JobOptions, JobStatus, JobUpdate, ModelSummary, Upload};
-use shunter_ledger::{self as ledger, Action, BlobHash, JobChange, JobId, JobSpec, Reply};
+use shunter_client::{
+    ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
+};
+use shunter_ledger::{
+    self as ledger, BlobHash, Job, JobId, JobSpec, Ledger, NewJob, Operation, Reply,
+};
 use shunter_model::{Model, NamedSolution, ParsedModel};
 use shunter_reformulate::{ChangePenalty, Options, reformulate_model};
 use shunter_transport::run_blocking;
 
 use super::{
-    Service, parse_job_id,
+    Service,
+    change::{convert_deadline, validate_limits},
+    error::convert_error,
+    parse_job_id,
+    request::{
+        MAX_LABEL_BYTES, convert_error_after_commit, create_key, hash_parts, validate_label,
+        validate_request_id,
+    },
     start::{PreparedStart, apply_fixings, parse_upload, prepare_start},
     status::{JobMetadata, get_sense},
 };
-
-const MAX_LABEL_BYTES: usize = 256;
 
 /// Everything that defines a new job.
 #[derive(Clone)]
@@ -30,147 +38,129 @@ pub struct Submission {
 struct PreparedJob {
     model_blob: Bytes,
     metadata: JobMetadata,
-    start: Option<PreparedStart>,
+    starts: Vec<PreparedStart>,
+}
+
+impl Submission {
+    /// Hashes the files that define the job's model, apart from the start.
+    fn hash_model_files(&mut self) -> BlobHash {
+        // The name may come from the file name, which is no part of the model's identity.
+        let name = std::mem::take(&mut self.model.model.name);
+        let (model, logic) = (self.model.model.encode_blob(), format!("{:?}", self.model.logic));
+        self.model.model.name = name;
+        let (fix, decomposition) = (get_content(&self.fix), get_content(&self.decomposition));
+        hash_parts(&[&model, logic.as_bytes(), fix, decomposition])
+    }
+
+    /// Returns whether the reference of the change penalty is the solution of `start_job`.
+    fn has_job_as_reference(&self) -> bool {
+        self.options.change_penalty.is_some()
+            && self.start.is_none()
+            && self.options.start_job.is_some()
+    }
+}
+
+fn get_content(upload: &Option<Upload>) -> &[u8] {
+    upload.as_ref().map_or(&[], |upload| &upload.content)
 }
 
 impl Service {
-    /// Creates a job, or finds the one with the same request id. It is durable on return.
-    pub async fn submit_job(&self, mut submission: Submission) -> Result<JobStatus, ApiError> {
-        let generate_request_id = || format!("{:032x}", rand::random::<u128>());
+    /// Creates a job, or finds the one with the same `options.request_id`. It is durable on return.
+    /// All submits with one `attempt_id` get the same outcome, also if that is a refusal.
+    pub async fn submit_job(
+        &self,
+        submission: Submission,
+        attempt_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        let Submission { options, start, .. } = &submission;
+        if start.is_some() && options.start_job.is_some() && options.change_penalty.is_none() {
+            return Err(ApiError::bad_input("give start or start_job, not both"));
+        }
+        self.create_job(submission, attempt_id).await
+    }
+
+    /// Creates a job in place of `job_id`. It starts from that job's solution and from its own start.
+    pub async fn replace_job(
+        &self,
+        job_id: &str,
+        mut submission: Submission,
+    ) -> Result<JobStatus, ApiError> {
+        let options = &mut submission.options;
+        (options.request_id, options.start_job) = (None, Some(job_id.to_owned()));
+        options.replace = true;
+        self.create_job(submission, None).await
+    }
+
+    async fn create_job(
+        &self,
+        mut submission: Submission,
+        attempt_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        validate_options(&submission.options, &submission.model.model)?;
+        let (files_hash, mut submission) =
+            run_blocking(move || (submission.hash_model_files(), submission)).await;
+        let options = serde_json::to_vec(&submission.options).map_err(ApiError::failed)?;
+        let key =
+            create_key(attempt_id, &[&files_hash.0, &options, get_content(&submission.start)])?;
         let request_id =
             submission.options.request_id.get_or_insert_with(generate_request_id).clone();
-        validate_options(&submission.options, &submission.model.model)?;
-        let start_job = submission.options.start_job.as_deref().map(parse_job_id).transpose()?;
-        let replaced_job = start_job.filter(|_| submission.options.replace);
-        let start_solution = match (start_job, &submission.start) {
-            (Some(_), Some(_)) if submission.options.change_penalty.is_none() => {
-                return Err(ApiError::bad_input("give start or start_job, not both"));
-            }
-            (Some(id), _) => self.load_start_from_job(id, &mut submission).await?,
-            (None, _) => None,
-        };
-        let PreparedJob { model_blob, mut metadata, start } =
-            run_blocking(move || prepare_job(submission, start_solution)).await?;
-        let model = self.put_blob(model_blob).await?;
-        metadata.model.hash = model.to_string();
-        let start_blob = self.put_start(start.as_ref()).await?;
-        let spec = build_spec(model, &metadata)?;
-        let (starts, rule_version) = (Vec::from_iter(start_blob), ledger::RULE_VERSION);
-        let action = Action::CreateJob { spec, starts, replaced_job, rule_version };
         let submit = async {
-            let (Reply::Submitted(id), _guard) = self.propose_change(action).await? else {
+            let operation = self.prepare_submit(submission, files_hash).await;
+            let (Reply::Submitted(id), _guard) = self.commit_request(key, operation).await? else {
                 return Err(ApiError::failed("the ledger did not reply to a submit with a job id"));
             };
-            self.complete_change(id, start.zip(start_blob)).await
+            self.read_status(id).await.map_err(convert_error_after_commit)
         };
         submit.await.map_err(|error| error.with_request_id(&request_id))
     }
 
-    pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        let id = parse_job_id(job_id)?;
-        let (_, _guard) = self.propose_change(Action::Cancel(id)).await?;
-        self.complete_change(id, None).await
-    }
-
-    pub async fn delete_job(&self, job_id: &str) -> Result<(), ApiError> {
-        self.propose_change(Action::Delete(parse_job_id(job_id)?)).await.map(drop)
-    }
-
-    pub async fn update_job(&self, job_id: &str, update: JobUpdate) -> Result<JobStatus, ApiError> {
-        if update == JobUpdate::default() {
-            return Err(ApiError::bad_input("nothing to update; give a gap, a limit or a start"));
-        }
-        self.change_job(parse_job_id(job_id)?, update, Action::Update).await
-    }
-
-    /// Continues a stopped job. An expired limit that `update` does not replace is removed.
-    pub async fn resume_job(
+    async fn prepare_submit(
         &self,
-        job_id: &str,
-        mut update: JobUpdate,
-    ) -> Result<JobStatus, ApiError> {
-        let job = self.get_job(job_id).await?;
-        let elapsed_seconds = job.elapsed_seconds;
-        let is_used_up = |limit: &f64| job.is_resumable && *limit <= elapsed_seconds;
-        if let Some(limit) = update.time_limit.filter(is_used_up) {
-            return Err(ApiError::bad_input(format!(
-                "job {job_id} has already run for {elapsed_seconds:.1} s, and the time limit of \
-                 {limit} s covers all of its runs; give a larger limit, or none"
-            )));
-        }
-        update.remove_time_limit |=
-            update.time_limit.is_none() && job.options.time_limit.as_ref().is_some_and(is_used_up);
-        update.remove_deadline |= update.deadline.is_none()
-            && job.options.deadline.is_some_and(|deadline| deadline <= Timestamp::now());
-        self.change_job(parse_job_id(job_id)?, update, Action::Resume).await
-    }
-
-    /// As [`Self::resume_job`], with `update` applied as given.
-    pub async fn restart_job(
-        &self,
-        job_id: &str,
-        update: JobUpdate,
-    ) -> Result<JobStatus, ApiError> {
-        self.change_job(parse_job_id(job_id)?, update, Action::Resume).await
-    }
-
-    async fn change_job(
-        &self,
-        id: JobId,
-        update: JobUpdate,
-        create_action: fn(JobId, JobChange) -> Action,
-    ) -> Result<JobStatus, ApiError> {
-        validate_limits(update.gap, update.time_limit)?;
-        let mut change = JobChange {
-            gap: update.gap,
-            time_limit_seconds: merge_limit(update.time_limit, update.remove_time_limit)?,
-            deadline_unix_ms: merge_limit(
-                update.deadline.map(convert_deadline),
-                update.remove_deadline,
-            )?,
-            start: None,
+        mut submission: Submission,
+        files_hash: BlobHash,
+    ) -> Result<Operation, ApiError> {
+        let options = submission.options.clone();
+        let start_job = options.start_job.as_deref().map(parse_job_id).transpose()?;
+        let penalties =
+            serde_json::to_vec(&(start_job, options.change_penalty, &options.relax_rows));
+        let penalties = penalties.map_err(ApiError::failed)?;
+        let submission_hash =
+            submission.has_job_as_reference().then(|| hash_parts(&[&files_hash.0, &penalties]));
+        // A retry does not read `start_job`, which may have improved or been deleted since.
+        let request_id = options.request_id.as_deref().unwrap_or_default();
+        let is_comparable = |job: &Job| submission_hash.is_none() || job.submission_hash.is_some();
+        let find_job = |ledger: &Ledger| {
+            ledger
+                .find_job_by_request_id(request_id)
+                .filter(|job| is_comparable(job))
+                .map(|job| job.record.id)
         };
-        let mut start = None;
-        if let Some(text) = update.start {
-            let model = self.load_model(&self.read_record(id).await?).await?;
-            let upload = Upload { file_name: "start".to_owned(), content: text.into() };
-            let prepare =
-                move || parse_upload(&upload).and_then(|named| prepare_start(&model, &named));
-            start = Some(run_blocking(prepare).await?);
+        let earlier_job = self.coordinator.read(find_job).await.map_err(convert_error)?;
+        let job_solution = match (start_job, earlier_job) {
+            (Some(id), None) => self.load_start_from_job(id, &mut submission).await?,
+            _ => None,
+        };
+        if earlier_job.is_some() && submission_hash.is_some() {
+            submission.options.change_penalty = None;
         }
-        change.start = self.put_start(start.as_ref()).await?;
-        let report = start.as_ref().map(|start| (start.name_match.clone(), start.warnings.clone()));
-        let (_, _guard) = self.propose_change(create_action(id, change)).await?;
-        let mut job = self.complete_change(id, start.zip(change.start)).await?;
-        if let (Some((name_match, warnings)), Some(start)) = (report, &mut job.start) {
-            start.name_match = Some(name_match);
-            job.warnings.extend(warnings);
+        let PreparedJob { model_blob, mut metadata, starts } =
+            run_blocking(move || prepare_job(submission, job_solution)).await?;
+        if let Some(id) = earlier_job {
+            let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
+            let spec = build_spec(model, &metadata)?;
+            let result =
+                self.read_job(id, |job| job.match_submission(&spec, submission_hash)).await?;
+            return Ok(Operation::RecordResult(result.map(Reply::Submitted)));
         }
-        Ok(job)
-    }
-
-    /// Returns the status after a committed change. A feasible start is committed first, so that
-    /// the reply already includes it, with or without workers.
-    async fn complete_change(
-        &self,
-        id: JobId,
-        start: Option<(PreparedStart, BlobHash)>,
-    ) -> Result<JobStatus, ApiError> {
-        if let Some((PreparedStart { feasible_values: Some(values), problem, .. }, blob)) = start {
-            // On a failure the start stays pending, and a worker takes it up.
-            if let Err(error) = self.accept_start(id, blob, values, problem).await {
-                tracing::debug!(job_id = %id, %error, "cannot commit a feasible start");
-            }
+        let model = self.put_blob(model_blob).await?;
+        metadata.model.hash = model.to_string();
+        let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
+        (job.submission_hash, job.replaced_job) =
+            (submission_hash, start_job.filter(|_| options.replace));
+        for start in starts {
+            job.starts.push(self.check_start(model, start).await?);
         }
-        self.read_status(id).await.map_err(|error| match error.is_transient() {
-            true => ApiError::new(ErrorCode::OutcomeUnknown, "quorum was lost after the change"),
-            false => error,
-        })
-    }
-
-    async fn put_start(&self, start: Option<&PreparedStart>) -> Result<Option<BlobHash>, ApiError> {
-        let Some(start) = start else { return Ok(None) };
-        Ok(Some(self.put_blob(start.blob.clone()).await?))
+        Ok(Operation::Submit(job))
     }
 
     /// Returns the best solution of job `id`. A replacement must run even if there is none yet.
@@ -229,16 +219,22 @@ fn prepare_job(
     let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
     model.linear.problem = model.linear.problem.normalize_integer_parts();
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
-    let start = job_solution.or(file_solution);
-    let start = start.map(|solution| prepare_start(&model, &solution)).transpose()?;
-    warnings.extend(start.iter().flat_map(|start| start.warnings.clone()));
-    let start_match = start.as_ref().map(|start| start.name_match.clone());
-    let metadata =
-        JobMetadata { model: summary, options: submission.options, start_match, warnings };
+    let solutions = job_solution.iter().chain(&file_solution);
+    let starts = solutions.map(|solution| prepare_start(&model, solution));
+    let mut starts = starts.collect::<Result<Vec<_>, _>>()?;
+    starts.dedup_by(|later, earlier| later.blob == earlier.blob);
+    warnings.extend(starts.iter().flat_map(|start| start.warnings.clone()));
+    let metadata = JobMetadata {
+        model: summary,
+        options: submission.options,
+        start_match: starts.last().map(|start| start.name_match.clone()),
+        start_index: starts.len().saturating_sub(1),
+        warnings,
+    };
     Ok(PreparedJob {
         model_blob: model.encode_blob_with_blocks(&row_blocks.unwrap_or_default()).into(),
         metadata,
-        start,
+        starts,
     })
 }
 
@@ -280,41 +276,10 @@ fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobSpec, ApiErr
     })
 }
 
-fn convert_deadline(deadline: Timestamp) -> u64 {
-    deadline.as_millisecond().max(0) as u64
-}
-
-/// Returns `None` to keep a limit, and `Some(None)` to remove it.
-fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<Option<Option<T>>, ApiError> {
-    match (new_limit, is_removed) {
-        (Some(_), true) => Err(ApiError::bad_input("an update cannot both set and remove a limit")),
-        (None, false) => Ok(None),
-        (new_limit, _) => Ok(Some(new_limit)),
-    }
-}
-
-fn validate_limits(gap: Option<f64>, time_limit: Option<f64>) -> Result<(), ApiError> {
-    for (option, value) in [("gap", gap), ("time_limit", time_limit)] {
-        if let Some(value) = value.filter(|value| !(0.0..=1e15).contains(value)) {
-            return Err(ApiError::bad_input(format!("{option} is {value}; expected 0 to 1e15")));
-        }
-    }
-    Ok(())
-}
-
 fn validate_options(options: &JobOptions, model: &Model) -> Result<(), ApiError> {
     validate_limits(Some(options.gap), options.time_limit)?;
-    for (option, label) in [("name", &options.name), ("request_id", &options.request_id)] {
-        if let Some(length) =
-            label.as_ref().map(String::len).filter(|&length| length > MAX_LABEL_BYTES)
-        {
-            let message = format!("{option} has {length} bytes; the limit is {MAX_LABEL_BYTES}");
-            return Err(ApiError::bad_input(message));
-        }
-    }
-    if options.request_id.as_deref() == Some("") {
-        return Err(ApiError::bad_input("request_id is empty; omit it, or give a unique text"));
-    }
+    options.name.iter().try_for_each(|name| validate_label("name", name))?;
+    options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
     if options.replace && options.start_job.is_none() {
         return Err(ApiError::bad_input("replace needs start_job, the job to stop"));
     }

@@ -15,5 +15,6 @@ mod models;
 mod plans;
 mod process;
 mod replanning;
+mod requests;
 mod stored_job;
 mod workers;

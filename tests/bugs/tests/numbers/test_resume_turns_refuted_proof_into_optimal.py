@@ -48,11 +48,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="resume turns a job whose bound was refuted into optimal",
-    strict=True,
-    raises=AssertionError,
-)
 def test_resume_turns_refuted_proof_into_optimal(cluster, is_control):
     model, start = build_model_and_start("0.7" if is_control else "0.6666666667")
     start_path = cluster.directory / "start.sol"

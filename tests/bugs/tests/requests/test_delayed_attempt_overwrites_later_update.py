@@ -19,9 +19,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A delayed attempt of a successful update undoes a later, acknowledged update"
-)
 def test_delayed_attempt_overwrites_later_update(cluster, is_control):
     model = cluster.write_file("model.lp", create_market_split(7, 60, seed=1)[0])
     # The padded start lets the proxy tell the update from a probe.

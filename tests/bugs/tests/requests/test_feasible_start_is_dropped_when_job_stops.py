@@ -15,12 +15,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="An acknowledged, feasible and better start is dropped when the same command stops "
-    "the job",
-    strict=True,
-    raises=AssertionError,
-)
 def test_feasible_start_is_dropped_when_job_stops(cluster, is_control):
     model_text, start_text = create_market_split(7, 60, seed=1)
     model = cluster.write_file("model.lp", model_text.replace(" cost: ", f" cost: {OPTIMUM} + "))

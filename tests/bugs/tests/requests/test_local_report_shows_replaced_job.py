@@ -2,17 +2,10 @@
 
 import json
 
-import pytest
-
 from support.base import SetupError
 from support.command_cluster import require_success, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="After a local restart for a smaller gap, report 1 and audit 1 export the earlier run",
-    strict=True,
-    raises=AssertionError,
-)
 def test_local_report_shows_replaced_job(directory, is_control):
     model, data_directory = directory / "model.mps", directory / "data"
     require_success(run_shunter("generate", "knapsack", "--seed", 1, "--output", model))

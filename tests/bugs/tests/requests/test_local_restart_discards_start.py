@@ -3,8 +3,6 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from support.base import SetupError
 from support.command_cluster import require_success, run_shunter
 
@@ -13,12 +11,6 @@ def read_objective(path):
     return float(path.read_text().split()[1])
 
 
-@pytest.mark.xfail(
-    reason="A local solve that restarts for a smaller gap ignores --start, reports it as "
-    "accepted, and overwrites the better plan",
-    strict=True,
-    raises=AssertionError,
-)
 def test_local_restart_discards_start(directory, is_control):
     model, plan = directory / "model.mps", directory / "plan.sol"
     require_success(

@@ -2,18 +2,10 @@
 
 import gzip
 
-import pytest
-
 from support.base import IS_CONTROL, SetupError, describe_result
 from support.clients import run_shunter
 
 
-@pytest.mark.xfail(
-    reason="A local solve that began with a compressed start cannot be resumed by repeating the "
-    "command",
-    strict=True,
-    raises=AssertionError,
-)
 def test_local_resume_refuses_compressed_start(directory):
     model, solution = directory / "week.mps", directory / "last.sol"
     run_shunter("generate", "rail", "--variables", 5000, "--seed", 1, "--output", model)

@@ -1,12 +1,9 @@
 """One submit_job call must create one job, also if it is given request_id=None."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, wait_until
 from support.clients import Proxy, run_cluster, run_shunter
 
 
-@pytest.mark.xfail(reason="submit_job(model, request_id=None) creates one job per attempt")
 def test_python_submit_with_request_id_none_duplicates_job(directory):
     import shunter
 

@@ -1,14 +1,9 @@
 """A resume or update whose reply is lost must not be reported as refused after it took effect."""
 
-import pytest
-
 from support.base import IS_CONTROL, SetupError, describe_result, wait_until
 from support.clients import Proxy, run_cluster, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="A resume or update_job that took effect is reported as refused after a lost reply"
-)
 def test_repeated_resume_or_update_reports_an_error(directory):
     import shunter
 

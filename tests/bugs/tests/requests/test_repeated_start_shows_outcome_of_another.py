@@ -13,11 +13,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A start that is given again gets the outcome of another start",
-    strict=True,
-    raises=AssertionError,
-)
 def test_repeated_start_shows_outcome_of_another(cluster, is_control):
     model_text, start_text = create_market_split(7, 60, seed=1)
     feasible, partial = (

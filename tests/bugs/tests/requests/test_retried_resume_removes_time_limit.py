@@ -18,7 +18,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(reason="The client's own retry of resume removes the job's time limit")
 def test_retried_resume_removes_time_limit(cluster, is_control):
     model = cluster.write_file("model.lp", create_market_split(7, 60, seed=1)[0])
     # The padded start lets the proxy tell the resume from a probe.

@@ -1,13 +1,8 @@
 """A start that is worse than --cutoff has the outcome `accepted`, although the job has no solution."""
 
-import pytest
-
 from support.command_cluster import Cluster, require_success
 
 
-@pytest.mark.xfail(
-    reason="A start that is worse than --cutoff is shown as accepted, although it is discarded"
-)
 def test_start_beyond_cutoff_shown_as_accepted(directory, is_control):
     model, start = directory / "model.lp", directory / "start.sol"
     model.write_text("Minimize\n obj: x\nSubject To\n c: x >= 6\nGeneral\n x\nEnd\n")

@@ -1,14 +1,9 @@
 """Repeating a submit with --start-job and --change-penalty must return the same job."""
 
-import pytest
-
 from support.base import IS_CONTROL, SetupError, describe_result, wait_until
 from support.clients import Proxy, run_cluster, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="The retry of a replanning submit is refused as a conflict, although it created the job"
-)
 def test_submit_retry_with_start_job_is_a_conflict(directory):
     model, changed_model = directory / "week.mps", directory / "changed.mps"
     generate = ["generate", "rail", "--variables", 5000, "--seed", 1]

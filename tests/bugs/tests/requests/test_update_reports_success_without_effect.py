@@ -14,9 +14,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="update exits with 0 although nothing was changed", strict=True, raises=AssertionError
-)
 def test_update_reports_success_without_effect(cluster, is_control):
     model_text, start_text = create_market_split(7, 60, seed=1)
     # The padding lets the proxy tell the update from a probe.

@@ -1,0 +1,159 @@
+//! The operations that change and remove jobs.
+
+use jiff::Timestamp;
+use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
+use shunter_ledger::{BlobHash, ChangeKind, CheckedStart, JobChange, JobId, Operation};
+use shunter_transport::run_blocking;
+
+use super::{
+    Service, parse_job_id,
+    request::{convert_error_after_commit, create_key},
+    start::{parse_upload, prepare_start},
+    status::describe_start,
+};
+
+/// What only the reply to a change says about its start.
+struct StartFindings {
+    blob: BlobHash,
+    name_match: StartMatch,
+    warnings: Vec<String>,
+}
+
+impl Service {
+    pub async fn cancel_job(
+        &self,
+        job_id: &str,
+        request_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        let id = parse_job_id(job_id)?;
+        let key = create_key(request_id, &[b"cancel", job_id.as_bytes()])?;
+        let (_, _guard) = self.commit_request(key, Ok(Operation::Cancel(id))).await?;
+        self.read_status(id).await.map_err(convert_error_after_commit)
+    }
+
+    pub async fn delete_job(&self, job_id: &str, request_id: Option<&str>) -> Result<(), ApiError> {
+        let id = parse_job_id(job_id)?;
+        let key = create_key(request_id, &[b"delete", job_id.as_bytes()])?;
+        self.commit_request(key, Ok(Operation::Delete(id))).await.map(drop)
+    }
+
+    pub async fn update_job(
+        &self,
+        job_id: &str,
+        update: JobUpdate,
+        request_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        if update == JobUpdate::default() {
+            return Err(ApiError::bad_input("nothing to update; give a gap, a limit or a start"));
+        }
+        self.change_job(job_id, ChangeKind::Update, update, request_id).await
+    }
+
+    /// Continues a stopped job. An expired limit that `update` does not replace is removed.
+    pub async fn resume_job(
+        &self,
+        job_id: &str,
+        update: JobUpdate,
+        request_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        self.change_job(job_id, ChangeKind::Resume, update, request_id).await
+    }
+
+    /// As [`Self::resume_job`], with `update` applied as given. A job that cannot resume takes the start.
+    pub async fn restart_job(
+        &self,
+        job_id: &str,
+        update: JobUpdate,
+    ) -> Result<JobStatus, ApiError> {
+        self.change_job(job_id, ChangeKind::Restart, update, None).await
+    }
+
+    async fn change_job(
+        &self,
+        job_id: &str,
+        kind: ChangeKind,
+        mut update: JobUpdate,
+        request_id: Option<&str>,
+    ) -> Result<JobStatus, ApiError> {
+        let id = parse_job_id(job_id)?;
+        validate_limits(update.gap, update.time_limit)?;
+        let change = JobChange {
+            gap: update.gap,
+            time_limit_seconds: merge_limit(update.time_limit, update.remove_time_limit)?,
+            deadline_unix_ms: merge_limit(
+                update.deadline.map(convert_deadline),
+                update.remove_deadline,
+            )?,
+            start: None,
+        };
+        let start_file = update.take_start_file()?;
+        let fields = serde_json::to_vec(&(kind, id, &update)).map_err(ApiError::failed)?;
+        let key = create_key(request_id, &[&fields, start_file.as_deref().unwrap_or_default()])?;
+        let mut findings = None;
+        let prepare_operation = async {
+            let mut start = None;
+            if let Some(content) = start_file {
+                let (checked, start_findings) = self.check_start_file(id, content).await?;
+                (start, findings) = (Some(checked), Some(start_findings));
+            }
+            Ok(Operation::Change { job: id, kind, change, start })
+        };
+        let (_, _guard) = self.commit_request(key, prepare_operation.await).await?;
+        self.read_changed_status(id, findings).await.map_err(convert_error_after_commit)
+    }
+
+    async fn check_start_file(
+        &self,
+        id: JobId,
+        content: Vec<u8>,
+    ) -> Result<(CheckedStart, StartFindings), ApiError> {
+        let record = self.read_record(id).await?;
+        let model = self.load_model(&record).await?;
+        let upload = Upload { file_name: "start".to_owned(), content: content.into() };
+        let prepare = move || parse_upload(&upload).and_then(|named| prepare_start(&model, &named));
+        let start = run_blocking(prepare).await?;
+        let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
+        let checked = self.check_start(record.spec.model, start).await?;
+        let blob = checked.start.blob;
+        Ok((checked, StartFindings { blob, name_match, warnings }))
+    }
+
+    /// The status describes the start of the change, which after a retry may not be the latest.
+    async fn read_changed_status(
+        &self,
+        id: JobId,
+        findings: Option<StartFindings>,
+    ) -> Result<JobStatus, ApiError> {
+        let record = self.read_record(id).await?;
+        let mut job = self.build_status(&record).await?;
+        if let Some(StartFindings { blob, name_match, warnings }) = findings
+            && let Some(start) = record.starts.iter().find(|start| start.blob == blob)
+        {
+            job.start = Some(describe_start(&record, start, Some(name_match)));
+            job.warnings.extend(warnings);
+        }
+        Ok(job)
+    }
+}
+
+pub fn convert_deadline(deadline: Timestamp) -> u64 {
+    deadline.as_millisecond().max(0) as u64
+}
+
+/// Returns `None` to keep a limit, and `Some(None)` to remove it.
+fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<Option<Option<T>>, ApiError> {
+    match (new_limit, is_removed) {
+        (Some(_), true) => Err(ApiError::bad_input("an update cannot both set and remove a limit")),
+        (None, false) => Ok(None),
+        (new_limit, _) => Ok(Some(new_limit)),
+    }
+}
+
+pub fn validate_limits(gap: Option<f64>, time_limit: Option<f64>) -> Result<(), ApiError> {
+    for (option, value) in [("gap", gap), ("time_limit", time_limit)] {
+        if let Some(value) = value.filter(|value| !(0.0..=1e15).contains(value)) {
+            return Err(ApiError::bad_input(format!("{option} is {value}; expected 0 to 1e15")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+//! Commits a client's write, at most once for each request id.
+
+use shunter_client::{ApiError, ErrorCode};
+use shunter_ledger::{Action, BlobHash, LedgerError, Operation, Reply, Request, RequestKey};
+use tokio::sync::MutexGuard;
+
+use super::{Service, error::convert_error};
+
+pub const MAX_LABEL_BYTES: usize = 256;
+/// The ledger stores this much of the message of a refusal.
+const MAX_REFUSAL_BYTES: usize = 4096;
+
+pub fn validate_label(option: &str, label: &str) -> Result<(), ApiError> {
+    let length = label.len();
+    if length > MAX_LABEL_BYTES {
+        let message = format!("{option} has {length} bytes; the limit is {MAX_LABEL_BYTES}");
+        return Err(ApiError::bad_input(message));
+    }
+    Ok(())
+}
+
+pub fn validate_request_id(request_id: &str) -> Result<(), ApiError> {
+    if request_id.is_empty() {
+        return Err(ApiError::bad_input("request_id is empty; omit it, or give a unique text"));
+    }
+    validate_label("request_id", request_id)
+}
+
+/// Hashes `parts` so that their boundaries count.
+pub fn hash_parts(parts: &[&[u8]]) -> BlobHash {
+    let hashes = Vec::from_iter(parts.iter().flat_map(|part| BlobHash::hash_bytes(part).0));
+    BlobHash::hash_bytes(&hashes)
+}
+
+/// `content` must be the same for all attempts of a request.
+pub fn create_key(
+    request_id: Option<&str>,
+    content: &[&[u8]],
+) -> Result<Option<RequestKey>, ApiError> {
+    let Some(request_id) = request_id else { return Ok(None) };
+    validate_request_id(request_id)?;
+    let id_hash = BlobHash::hash_bytes(request_id.as_bytes());
+    Ok(Some(RequestKey { id_hash, content_hash: hash_parts(content) }))
+}
+
+/// Reports the loss of the quorum after a commit.
+pub fn convert_error_after_commit(error: ApiError) -> ApiError {
+    match error.is_transient() {
+        true => ApiError::new(ErrorCode::OutcomeUnknown, "quorum was lost after the change"),
+        false => error,
+    }
+}
+
+impl Service {
+    /// Commits `operation`, and returns the result of the first attempt with this `key`. No other
+    /// write commits while the guard lives, so a status that is read under it is the result of this one.
+    ///
+    /// A refusal is committed too. It may depend on the state of a job, so another attempt may have
+    /// passed before it, or could pass after it.
+    pub(super) async fn commit_request(
+        &self,
+        key: Option<RequestKey>,
+        operation: Result<Operation, ApiError>,
+    ) -> Result<(Reply, MutexGuard<'_, ()>), ApiError> {
+        let operation = match operation {
+            Err(error) if key.is_some() && !error.is_transient() => {
+                let ApiError { code, mut message, .. } = error;
+                message.truncate(message.floor_char_boundary(MAX_REFUSAL_BYTES));
+                let code = serde_plain::to_string(&code).map_err(ApiError::failed)?;
+                Operation::RecordResult(Err(LedgerError::Refused { code, message }))
+            }
+            operation => operation?,
+        };
+        // A leader that is already cut off proposes nothing. Without a quorum this waits for a
+        // timeout, which must not add up over the queue of the lock.
+        self.confirm_leader().await?;
+        let guard = self.change_lock.lock().await;
+        let action = Action::Request(Box::new(Request { key, operation }));
+        Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
+    }
+}

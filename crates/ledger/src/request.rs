@@ -1,0 +1,84 @@
+//! The writes of clients. Each is one log entry, together with its starts.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobHash, CheckedStart, JobChange, JobId, JobSpec, LedgerError, Reply};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Of the requests with one key, only the first is applied, and the others get its result.
+    pub key: Option<RequestKey>,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestKey {
+    pub id_hash: BlobHash,
+    /// Tells another attempt of a request from another request with the same id.
+    pub content_hash: BlobHash,
+}
+
+/// The log stores the variant's index, so a new operation goes last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    Submit(NewJob),
+    Change {
+        job: JobId,
+        kind: ChangeKind,
+        change: JobChange,
+        start: Option<CheckedStart>,
+    },
+    Cancel(JobId),
+    Delete(JobId),
+    /// Changes no job. The leader has found this result itself, and later attempts must get it too.
+    RecordResult(Result<Reply, LedgerError>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewJob {
+    pub spec: JobSpec,
+    pub rule_version: u8,
+    /// See [`crate::Job::submission_hash`].
+    pub submission_hash: Option<BlobHash>,
+    pub starts: Vec<CheckedStart>,
+    /// Stops that job, and puts this one at the front of the queue.
+    pub replaced_job: Option<JobId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeKind {
+    /// For an active job.
+    Update,
+    /// Queues a stopped job again. An expired limit that the change does not replace is removed.
+    Resume,
+    /// As `Resume`, with the limits as given. A job that cannot resume only takes the start.
+    Restart,
+}
+
+impl NewJob {
+    /// Returns a job of the current rule version, without starts.
+    pub fn from_spec(spec: JobSpec) -> Self {
+        let rule_version = crate::RULE_VERSION;
+        Self { spec, rule_version, submission_hash: None, starts: Vec::new(), replaced_job: None }
+    }
+}
+
+impl Operation {
+    pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
+        match self {
+            Self::Submit(NewJob { spec, starts, .. }) => {
+                starts.iter().flat_map(CheckedStart::list_blobs).chain([spec.model]).collect()
+            }
+            Self::Change { change, start, .. } => {
+                start.iter().flat_map(CheckedStart::list_blobs).chain(change.start).collect()
+            }
+            Self::Cancel(_) | Self::Delete(_) | Self::RecordResult(_) => Vec::new(),
+        }
+    }
+}
+
+impl From<Operation> for crate::Action {
+    fn from(operation: Operation) -> Self {
+        Self::Request(Box::new(Request { key: None, operation }))
+    }
+}

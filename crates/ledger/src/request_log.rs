@@ -1,0 +1,47 @@
+//! The results of recent requests, refusals included, so that each takes effect at most once.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobHash, LedgerError, Reply, RequestKey};
+
+/// A result is forgotten when it is this old, and this many later ones exist. The count protects
+/// against a clock that jumps.
+const RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
+const MIN_RETAINED_COUNT: usize = 10_000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RequestLog {
+    /// The content hash and the result, by the hash of the id.
+    results: BTreeMap<BlobHash, (BlobHash, Result<Reply, LedgerError>)>,
+    /// The time and the hash of the id, in the order of the log.
+    order: VecDeque<(u64, BlobHash)>,
+}
+
+impl RequestLog {
+    pub fn find_result(&self, key: RequestKey) -> Option<Result<Reply, LedgerError>> {
+        let (content_hash, result) = self.results.get(&key.id_hash)?;
+        Some(match *content_hash == key.content_hash {
+            true => result.clone(),
+            false => Err(LedgerError::RequestIdReused),
+        })
+    }
+
+    pub fn record_result(
+        &mut self,
+        key: RequestKey,
+        result: Result<Reply, LedgerError>,
+        unix_ms: u64,
+    ) {
+        self.results.insert(key.id_hash, (key.content_hash, result));
+        self.order.push_back((unix_ms, key.id_hash));
+        while self.order.len() > MIN_RETAINED_COUNT
+            && let Some((_, id_hash)) = (self.order).pop_front_if(|(recorded_ms, _)| {
+                unix_ms.saturating_sub(*recorded_ms) > RETENTION_MS
+            })
+        {
+            self.results.remove(&id_hash);
+        }
+    }
+}
