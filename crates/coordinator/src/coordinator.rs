@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shunter_ledger::{Action, BlobHash, Command, JobClock, Ledger, LedgerError, Reply};
 use shunter_model::{DecodeError, Problem};
+use shunter_reformulate::Penalties;
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
 use shunter_scheduler::{ClusterSummary, SchedulerConfig};
 use tokio::{sync::watch, time::Instant};
@@ -67,7 +68,7 @@ pub(crate) struct Shared {
     /// The scheduler's latest reading, and its time.
     pub job_clock: Mutex<Option<(JobClock, Instant)>>,
     /// The original problem that solutions were last verified against.
-    pub problem: Mutex<Option<(BlobHash, Problem)>>,
+    pub problem: Mutex<Option<(BlobHash, (Problem, Penalties))>>,
     pub served_blobs: ServedBlobs,
     /// Thousands of workers ask for the same blob at once.
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,

@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Reply};
 use shunter_model::{
-    Array, Problem, Violation, decode_solution, encode_solution, encode_solution_difference,
+    Array, DecodeError, Problem, Violation, decode_solution, encode_solution,
+    encode_solution_difference,
 };
 use shunter_protocol::decode_incumbent;
+use shunter_reformulate::Penalties;
 use shunter_transport::run_blocking;
 
 use crate::{Coordinator, CoordinatorError};
@@ -68,10 +70,11 @@ impl Coordinator {
         base_blob: Option<BlobHash>,
         mut values: Vec<f64>,
     ) -> Result<Result<Incumbent, Vec<Violation>>, CoordinatorError> {
-        let problem = self.load_problem(model).await?;
+        let (problem, penalties) = self.load_problem(model).await?;
         let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
         let verify = move || {
             let objective = problem.verify_solution(&mut values)?;
+            let (objective, values) = penalties.remove_excess_charges(&problem, objective, values);
             Ok((objective, problem.is_exactly_feasible(&values), values))
         };
         let verdict = if is_small { verify() } else { run_blocking(verify).await };
@@ -103,20 +106,26 @@ impl Coordinator {
     ) -> Result<bool, CoordinatorError> {
         let model =
             self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?;
-        let column_count = self.load_problem(model).await?.column_count();
+        let column_count = self.load_problem(model).await?.0.column_count();
         let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
         let outcome = self.commit_solution(job_id, values).await?;
         Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
     }
 
-    async fn load_problem(&self, hash: BlobHash) -> Result<Problem, CoordinatorError> {
+    async fn load_problem(&self, hash: BlobHash) -> Result<(Problem, Penalties), CoordinatorError> {
         if let Some((_, problem)) =
             self.shared.problem.lock().as_ref().filter(|(cached, _)| *cached == hash)
         {
             return Ok(problem.clone());
         }
-        let blob = self.get_blob(hash).await?;
-        let problem = run_blocking(move || Problem::decode_blob(Array::from_owner(blob))).await?;
+        let blob = Array::from_owner(self.get_blob(hash).await?);
+        let decode = move || {
+            Ok::<_, DecodeError>((
+                Problem::decode_blob(blob.clone())?,
+                Penalties::decode_blob(blob)?,
+            ))
+        };
+        let problem = run_blocking(decode).await?;
         *self.shared.problem.lock() = Some((hash, problem.clone()));
         Ok(problem)
     }
