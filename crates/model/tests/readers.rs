@@ -268,7 +268,7 @@ fn summary_counts_column_and_row_types() {
 
 #[test]
 fn default_threshold_of_a_semicontinuous_column_depends_on_the_writer() {
-    for (header, expected) in [("* FICO Xpress v9.9.1", (1.0, 0)), ("", (0.0, 1))] {
+    for (header, expected) in [("* FICO Xpress v9.9.1", (1.0, 1)), ("", (0.0, 1))] {
         let parsed =
             parse_text(format!("{header}\nROWS\n N c\nCOLUMNS\n x c 1\nBOUNDS\n SC B x 8\nENDATA"));
         assert_eq!((parsed.logic.semicontinuous[0].lower, parsed.warnings.len()), expected);

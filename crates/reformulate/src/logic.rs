@@ -182,7 +182,8 @@ impl Linearizer<'_> {
         if columns.len() <= *order {
             return Ok(());
         }
-        let subject = format!("{name} (SOS{order} {number})");
+        // Every added column and row repeats this text, so a long name is cut.
+        let subject = format!("{name:.100} (SOS{order} {number})");
         let is_binary = |&column: &usize| {
             self.draft.columns.is_integer[column]
                 && self.bounds.get_extent(column, -1.0) <= 0.0

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use super::{
     ParsedModel,
-    error::{ParseResult, bail},
+    encoding::{ComposedNames, FileEncoding},
+    error::{ParseResult, bail, try_push},
     lines::check_expansion,
     logic_draft::LogicDraft,
     names::NameTable,
@@ -16,7 +17,9 @@ const MAX_NONZERO_COUNT: usize = 2_000_000_000;
 /// Pairs of an unrestricted count and a further count per stored byte. Compressed real models have
 /// less than one row or nonzero per byte.
 const ROW_DENSITY_LIMIT: (u64, u64) = (250_000, 1);
+const COLUMN_DENSITY_LIMIT: (u64, u64) = (2_000_000, 1);
 const NONZERO_DENSITY_LIMIT: (u64, u64) = (2_000_000, 30);
+const MAX_WARNING_SUBJECT_COUNT: usize = 10;
 
 pub(super) const UNUSED_COLUMN_WARNING: &str =
     "this column is in no row and not in the objective; check its spelling and letter case";
@@ -33,8 +36,8 @@ pub(super) enum Layout {
 struct Warning {
     convention: &'static str,
     line_number: u64,
-    subject: String,
-    count: u64,
+    subjects: Vec<String>,
+    unlisted_count: u64,
 }
 
 #[derive(Default)]
@@ -53,39 +56,50 @@ pub(super) struct ModelDraft {
     pub row_names: NameTable,
     pub logic: LogicDraft,
     pub layout: Layout,
+    pub encoding: FileEncoding,
+    composed_column_names: ComposedNames,
+    composed_row_names: ComposedNames,
     starts: Vec<u32>,
     indices: Vec<u32>,
     values: Vec<f64>,
     warnings: Vec<Warning>,
 }
 
-fn insert_name(names: &mut NameTable, kind: &str, name: &[u8]) -> ParseResult<usize> {
+fn insert_name(
+    names: &mut NameTable,
+    composed_names: &mut ComposedNames,
+    kind: &str,
+    name: &[u8],
+) -> ParseResult<usize> {
+    let Some(index) = names.insert_name(name)? else {
+        bail!("{kind} {} is defined twice", quote_text(name));
+    };
     check_visible(name)?;
-    match names.insert_name(name)? {
-        Some(index) => Ok(index),
-        None => bail!("{kind} {} is defined twice", quote_text(name)),
-    }
+    composed_names.check_name(name, names)?;
+    Ok(index)
 }
 
 impl ModelDraft {
     /// Appends a continuous, nonnegative column without a cost.
     pub fn add_column(&mut self, name: &[u8]) -> ParseResult<usize> {
-        self.objective.push(0.0);
-        self.column_lower.push(0.0);
-        self.column_upper.push(f64::INFINITY);
-        self.is_integer.push(false);
-        insert_name(&mut self.column_names, "column", name)
+        try_push(&mut self.objective, 0.0)?;
+        try_push(&mut self.column_lower, 0.0)?;
+        try_push(&mut self.column_upper, f64::INFINITY)?;
+        try_push(&mut self.is_integer, false)?;
+        self.encoding.check_text(name)?;
+        insert_name(&mut self.column_names, &mut self.composed_column_names, "column", name)
     }
 
     pub fn add_row(&mut self, name: &[u8], lower: f64, upper: f64) -> ParseResult<usize> {
-        self.row_lower.push(lower);
-        self.row_upper.push(upper);
-        insert_name(&mut self.row_names, "row", name)
+        try_push(&mut self.row_lower, lower)?;
+        try_push(&mut self.row_upper, upper)?;
+        self.encoding.check_text(name)?;
+        insert_name(&mut self.row_names, &mut self.composed_row_names, "row", name)
     }
 
     /// Starts the next column or row, according to `layout`.
-    pub fn start_vector(&mut self) {
-        self.starts.push(self.indices.len() as u32);
+    pub fn start_vector(&mut self) -> ParseResult {
+        try_push(&mut self.starts, self.indices.len() as u32)
     }
 
     /// Appends an entry to the current vector, which must not have one at `index` yet.
@@ -95,10 +109,14 @@ impl ModelDraft {
             bail!("the nonzero count exceeds the limit of {MAX_NONZERO_COUNT}");
         }
         if value != 0.0 {
-            self.indices.push(index as u32);
-            self.values.push(value);
+            try_push(&mut self.indices, index as u32)?;
+            try_push(&mut self.values, value)?;
         }
         Ok(())
+    }
+
+    pub fn count_nonzeros(&self) -> usize {
+        self.indices.len()
     }
 
     /// Refuses a small compressed file that expands to a model that needs much memory.
@@ -106,6 +124,8 @@ impl ModelDraft {
         // The linear form has a row for each member of a set.
         let row_count = self.row_lower.len() + self.logic.sets.len() + self.logic.member_count;
         check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT, stored_byte_count)?;
+        let column_count = self.objective.len() as u64;
+        check_expansion("columns", column_count, COLUMN_DENSITY_LIMIT, stored_byte_count)?;
         check_expansion(
             "nonzeros",
             self.indices.len() as u64,
@@ -114,19 +134,33 @@ impl ModelDraft {
         )
     }
 
-    /// Records that `convention` was applied to `subject`. Repeats are only counted.
+    /// Records that `convention` was applied to `subject`. The first subjects are listed, and the
+    /// others counted.
     pub fn add_warning(&mut self, convention: &'static str, line_number: u64, subject: &[u8]) {
         match self.warnings.iter_mut().find(|warning| warning.convention == convention) {
-            Some(warning) => warning.count += 1,
-            None => {
+            Some(warning) if warning.subjects.len() == MAX_WARNING_SUBJECT_COUNT => {
+                warning.unlisted_count += 1;
+            }
+            Some(warning) => {
                 let subject = quote_text(subject);
-                self.warnings.push(Warning { convention, line_number, subject, count: 1 });
+                if !warning.subjects.contains(&subject) {
+                    warning.subjects.push(subject);
+                }
+            }
+            None => {
+                let subjects = vec![quote_text(subject)];
+                self.warnings.push(Warning {
+                    convention,
+                    line_number,
+                    subjects,
+                    unlisted_count: 0,
+                });
             }
         }
     }
 
     pub fn build(mut self, file_name: &str, logic: Logic) -> ParsedModel {
-        self.start_vector();
+        self.starts.push(self.indices.len() as u32);
         let (column_count, row_count) = (self.objective.len(), self.row_lower.len());
         let (dimension, vector_count) = match self.layout {
             Layout::ByColumn => (row_count, column_count),
@@ -171,8 +205,9 @@ impl ModelDraft {
 
 impl Warning {
     fn describe(&self, file_name: &str) -> String {
-        let Self { convention, line_number, subject, count } = self;
-        let others = if *count > 1 { format!(" and {} more", count - 1) } else { String::new() };
-        format!("{file_name}:{line_number}: {subject}{others}: {convention}")
+        let Self { convention, line_number, subjects, unlisted_count } = self;
+        let others =
+            if *unlisted_count > 0 { format!(" and {unlisted_count} more") } else { String::new() };
+        format!("{file_name}:{line_number}: {}{others}: {convention}", subjects.join(", "))
     }
 }

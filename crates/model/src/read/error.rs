@@ -39,6 +39,7 @@ pub(crate) const SOS_MARKERS: &str = "SOS markers in COLUMNS, unlike an SOS sect
 pub(crate) const EQUIVALENCE: &str = "reverse and two-way indicator constraints";
 pub(crate) const PARTIAL_INTEGERS: &str = "partial integer variables";
 pub(crate) const MULTIPLE_OBJECTIVES: &str = "prioritized multiple objectives";
+pub(crate) const SCENARIOS: &str = "multiple scenarios";
 pub(crate) const NONLINEAR: &str = "general, conic and piecewise-linear constraints";
 
 impl ParseError {
@@ -77,6 +78,16 @@ impl From<io::Error> for ParseError {
             _ => Self::new(format!("cannot read the file: {error}")),
         }
     }
+}
+
+pub(crate) const OUT_OF_MEMORY: &str = "the model does not fit in the memory of this process";
+
+/// Appends `value`. Unlike `push`, this does not abort the process if the allocation fails.
+#[inline]
+pub(crate) fn try_push<T>(vector: &mut Vec<T>, value: T) -> ParseResult {
+    vector.try_reserve(1).map_err(|_| ParseError::new(OUT_OF_MEMORY))?;
+    vector.push(value);
+    Ok(())
 }
 
 /// Returns a [`ParseError`] with a formatted message.

@@ -9,7 +9,7 @@ use std::{
 
 use flate2::read::MultiGzDecoder;
 
-use super::error::{ParseError, ParseResult, ReadError, bail};
+use super::error::{OUT_OF_MEMORY, ParseError, ParseResult, ReadError, bail};
 
 /// 130 times the full-size weekly model. It also keeps every count below 2^32 in MPS.
 const MAX_INPUT_BYTES: u64 = 16 << 30;
@@ -68,6 +68,14 @@ pub(super) fn check_expansion(
             "{stored_byte_count} compressed bytes expand to {count} {kind}, which exceeds the limit \
              of {base} plus {per_byte} per byte; remove repeated {kind}, or decompress the file"
         );
+    }
+    Ok(())
+}
+
+#[inline]
+fn check_line_length(length: usize) -> ParseResult {
+    if length > MAX_LINE_BYTES {
+        bail!("the next line exceeds the limit of {} MiB", MAX_LINE_BYTES >> 20);
     }
     Ok(())
 }
@@ -143,6 +151,7 @@ impl<'a> LineReader<'a> {
                 _ => self.fill_buffer()?,
             }
         };
+        check_line_length(length)?;
         (self.line_start, self.line_end) = (self.position, self.position + length);
         self.position = self.line_end + terminator_length;
         self.line_number += 1;
@@ -178,12 +187,12 @@ impl<'a> LineReader<'a> {
     fn fill_buffer(&mut self) -> ParseResult {
         self.buffer.drain(..self.position);
         (self.line_start, self.line_end, self.position) = (0, 0, 0);
-        if self.buffer.len() >= MAX_LINE_BYTES {
-            bail!("the next line exceeds the limit of {} MiB", MAX_LINE_BYTES >> 20);
-        }
+        // The buffer holds a part of one line, and possibly the first byte of its terminator.
+        check_line_length(self.buffer.len().saturating_sub(1))?;
         // Doubling keeps the repeated search for the end of a long line linear.
-        let request = self.buffer.len().max(INITIAL_BUFFER_BYTES);
-        self.buffer.reserve(request);
+        let request = self.buffer.len().min(MAX_LINE_BYTES.saturating_sub(self.buffer.len()));
+        let request = request.max(INITIAL_BUFFER_BYTES);
+        self.buffer.try_reserve_exact(request).map_err(|_| ParseError::new(OUT_OF_MEMORY))?;
         let count = self.input.by_ref().take(request as u64).read_to_end(&mut self.buffer)?;
         self.is_at_end = count < request;
         self.byte_count += count as u64;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     draft::ModelDraft,
-    error::{ParseError, ParseResult, bail},
-    text::{decode_text, quote_text},
+    error::{ParseError, ParseResult, bail, try_push},
+    text::{check_name_length, decode_text, quote_text},
 };
 use crate::{Condition, Indicator, Logic, OrderedSet, Semicontinuous};
 
@@ -19,7 +19,7 @@ pub(super) struct LogicDraft {
 }
 
 pub(super) struct SetDraft {
-    name: String,
+    pub name: Vec<u8>,
     order: usize,
     line_number: u64,
     /// `(column, weight)`.
@@ -36,16 +36,22 @@ pub(super) fn parse_set_order(word: &[u8]) -> Option<usize> {
 
 impl LogicDraft {
     /// Appends an empty set and returns its index.
-    pub fn add_set(&mut self, name: Option<&[u8]>, order: usize, line_number: u64) -> usize {
+    pub fn add_set(
+        &mut self,
+        name: Option<&[u8]>,
+        order: usize,
+        line_number: u64,
+    ) -> ParseResult<usize> {
+        name.map_or(Ok(()), check_name_length)?;
         let index = self.sets.len();
-        let name = name.map_or_else(|| format!("unnamed set {}", index + 1), decode_text);
-        self.sets.push(SetDraft { name, order, line_number, members: Vec::new() });
-        index
+        let name = name.map_or_else(|| format!("unnamed set {}", index + 1).into(), Vec::from);
+        try_push(&mut self.sets, SetDraft { name, order, line_number, members: Vec::new() })?;
+        Ok(index)
     }
 
-    pub fn add_member(&mut self, set: usize, member: (usize, f64)) {
-        self.sets[set].members.push(member);
+    pub fn add_member(&mut self, set: usize, member: (usize, f64)) -> ParseResult {
         self.member_count += 1;
+        try_push(&mut self.sets[set].members, member)
     }
 
     pub fn add_indicator(
@@ -99,6 +105,7 @@ impl ModelDraft {
 
     fn sort_set(&self, set: SetDraft) -> ParseResult<OrderedSet> {
         let SetDraft { name, order, mut members, .. } = set;
+        let name = decode_text(name);
         members.sort_by_key(|member| member.0);
         if let Some(pair) = members.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             let column = quote_text(self.column_names.get_name(pair[0].0));

@@ -1,8 +1,11 @@
 //! Model readers. They stream their input, and every error names the file, the line and the value.
 
+pub(crate) mod decimal_sum;
 pub(crate) mod decomposition;
 mod draft;
+pub(crate) mod encoding;
 mod error;
+mod escapes;
 mod lines;
 mod logic_draft;
 mod lp;

@@ -8,8 +8,8 @@ use std::{hash::BuildHasher, ops::Range};
 use hashbrown::{HashTable, hash_table::Entry};
 
 use super::{
-    error::{ParseResult, bail},
-    text::decode_text,
+    error::{OUT_OF_MEMORY, ParseResult, bail},
+    text::{check_name_length, decode_text},
 };
 
 /// The limit on rows and on columns; 250 times the full-size weekly model.
@@ -70,14 +70,26 @@ impl NameTable {
         &self.bytes[start as usize..self.ends[index] as usize]
     }
 
+    pub fn count_names(&self) -> usize {
+        self.ends.len()
+    }
+
     /// Appends `name` and returns its index, or `None` if it is already present.
     pub fn insert_name(&mut self, name: &[u8]) -> ParseResult<Option<usize>> {
+        check_name_length(name)?;
         let (start, index) = (self.bytes.len() as u32, self.ends.len());
         let Ok(end) = u32::try_from(self.bytes.len() + name.len()) else {
             bail!("the row or column names exceed the limit of 4 GiB");
         };
         if index == MAX_DIMENSION {
             bail!("the row or column count exceeds the limit of {MAX_DIMENSION}");
+        }
+        let hash_slot = |slot: &Slot| self.hasher.hash_one(&self.bytes[slot.get_range()]);
+        if self.slots.try_reserve(1, hash_slot).is_err()
+            || self.bytes.try_reserve(name.len()).is_err()
+            || self.ends.try_reserve(1).is_err()
+        {
+            bail!("{OUT_OF_MEMORY}");
         }
         let Entry::Vacant(entry) = self.slots.entry(
             self.hasher.hash_one(name),

@@ -4,7 +4,7 @@
 use super::{
     Format,
     draft::{Layout, ModelDraft},
-    error::{ParseResult, bail},
+    error::{ParseResult, bail, try_push},
     lines::LineReader,
     names::MAX_DIMENSION,
     text::{check_coefficient, parse_number, quote_text, split_words},
@@ -14,13 +14,13 @@ const INFINITY: f64 = f64::INFINITY;
 
 struct NumberParser<'a, 'b> {
     lines: &'a mut LineReader<'b>,
-    /// The unread numbers of the current line, last first.
-    numbers: Vec<f64>,
+    /// The start of the unread part of the current line.
+    position: usize,
     draft: ModelDraft,
 }
 
 pub(super) fn parse_or_library(lines: &mut LineReader, format: Format) -> ParseResult<ModelDraft> {
-    let mut parser = NumberParser { lines, numbers: Vec::new(), draft: ModelDraft::default() };
+    let mut parser = NumberParser { lines, position: usize::MAX, draft: ModelDraft::default() };
     parser.draft.layout = Layout::ByRow;
     match format {
         Format::Scp => parser.parse_scp()?,
@@ -39,25 +39,32 @@ pub(super) fn parse_or_library(lines: &mut LineReader, format: Format) -> ParseR
 }
 
 impl NumberParser<'_, '_> {
+    /// Moves `position` to the next word, if there is one.
     fn has_number(&mut self) -> ParseResult<bool> {
-        while self.numbers.is_empty() {
-            let Some(line) = self.lines.read_line()? else { return Ok(false) };
-            for word in split_words(line) {
-                match parse_number(word) {
-                    Ok(number) => self.numbers.push(check_coefficient(number)?),
-                    Err(_) => bail!("{} is not a number; check --format", quote_text(word)),
-                }
+        loop {
+            let rest = self.lines.get_line().get(self.position..).unwrap_or_default();
+            if let Some(offset) = rest.iter().position(|&byte| byte > b' ') {
+                self.position += offset;
+                return Ok(true);
             }
-            self.numbers.reverse();
+            if self.lines.read_line()?.is_none() {
+                self.position = usize::MAX;
+                return Ok(false);
+            }
+            self.position = 0;
         }
-        Ok(true)
     }
 
     fn read_number(&mut self, field: &str) -> ParseResult<f64> {
-        self.has_number()?;
-        match self.numbers.pop() {
-            Some(number) => Ok(number),
-            None => bail!("the file ends before a {field}: it is truncated or has another format"),
+        if !self.has_number()? {
+            bail!("the file ends before a {field}: it is truncated or has another format");
+        }
+        self.draft.check_density(self.lines.get_stored_byte_count())?;
+        let word = split_words(&self.lines.get_line()[self.position..]).next().unwrap_or_default();
+        self.position += word.len();
+        match parse_number(word) {
+            Ok(number) => check_coefficient(number),
+            Err(_) => bail!("{} is not a number; check --format", quote_text(word)),
         }
     }
 
@@ -100,17 +107,20 @@ impl NumberParser<'_, '_> {
 
     /// Reads a vector of `count` 1-based indices with coefficient 1. A repeated index counts once.
     fn read_index_set(&mut self, count: usize, field: &str, dimension: usize) -> ParseResult {
-        let mut indices: Vec<usize> =
-            (0..count).map(|_| self.read_integer(field, 1, dimension)).collect::<Result<_, _>>()?;
+        let mut indices = Vec::new();
+        for _ in 0..count {
+            try_push(&mut indices, self.read_integer(field, 1, dimension)? as u32)?;
+        }
         indices.sort_unstable();
         indices.dedup();
-        self.draft.start_vector();
-        indices.into_iter().try_for_each(|index| self.draft.add_entry(index - 1, 1.0))
+        self.draft.start_vector()?;
+        indices.into_iter().try_for_each(|index| self.draft.add_entry(index as usize - 1, 1.0))
     }
 
     /// Refuses a header whose `count` would allocate far more memory than the file has data.
-    fn check_declared_count(&self, field: &str, count: usize, entry_count: usize) -> ParseResult {
+    fn check_declared_count(&self, field: &str, count: usize) -> ParseResult {
         const MAX_UNUSED_COUNT: usize = 1_000_000;
+        let entry_count = self.draft.count_nonzeros();
         if count > entry_count + MAX_UNUSED_COUNT {
             bail!("{field} is {count}, but the file has only {entry_count} entries");
         }
@@ -134,14 +144,12 @@ impl NumberParser<'_, '_> {
     fn parse_by_column(&mut self, row_upper: f64) -> ParseResult {
         self.draft.layout = Layout::ByColumn;
         let row_count = self.read_count("row count")?;
-        let mut total_entry_count = 0;
         for _ in 0..self.read_count("column count")? {
             self.read_column("cost")?;
             let entry_count = self.read_count("column entry count")?;
             self.read_index_set(entry_count, "row index", row_count)?;
-            total_entry_count += entry_count;
         }
-        self.check_declared_count("row count", row_count, total_entry_count)?;
+        self.check_declared_count("row count", row_count)?;
         (0..row_count).try_for_each(|_| self.add_row(1.0, row_upper))
     }
 
@@ -152,7 +160,7 @@ impl NumberParser<'_, '_> {
             self.read_index_set(3, "column index", column_count)?;
             self.add_row(1.0, INFINITY)?;
         }
-        self.check_declared_count("column count", column_count, 3 * row_count)?;
+        self.check_declared_count("column count", column_count)?;
         (0..column_count).try_for_each(|_| self.add_column(1.0).map(drop))
     }
 
@@ -168,7 +176,7 @@ impl NumberParser<'_, '_> {
             self.read_column("profit")?;
         }
         for _ in 0..row_count {
-            self.draft.start_vector();
+            self.draft.start_vector()?;
             (0..column_count).try_for_each(|column| self.read_weight(column))?;
         }
         (0..row_count).try_for_each(|_| self.read_capacity())
@@ -180,7 +188,7 @@ impl NumberParser<'_, '_> {
     }
 
     fn parse_jooken(&mut self) -> ParseResult {
-        self.draft.start_vector();
+        self.draft.start_vector()?;
         for _ in 0..self.read_count("item count")? {
             self.read_number("item identifier")?;
             let column = self.read_column("profit")?;
@@ -192,7 +200,7 @@ impl NumberParser<'_, '_> {
     fn parse_pisinger(&mut self) -> ParseResult {
         let item_count = self.read_count("item count")?;
         self.read_capacity()?;
-        self.draft.start_vector();
+        self.draft.start_vector()?;
         for _ in 0..item_count {
             let column = self.read_column("profit")?;
             self.read_weight(column)?;

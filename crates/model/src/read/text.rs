@@ -5,6 +5,10 @@ use super::error::{ParseResult, bail};
 /// A bound or right-hand side of this magnitude is infinite, as in HiGHS, SCIP and CPLEX.
 const INFINITY_THRESHOLD: f64 = 1e20;
 
+/// 16 times the limit of the LP format and of Gurobi.
+pub(crate) const MAX_NAME_BYTES: usize = 4096;
+pub(crate) const MAX_QUOTED_BYTES: usize = 100;
+
 /// Splits at spaces and control characters.
 #[inline]
 pub(crate) fn split_words(mut line: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -79,8 +83,14 @@ pub(crate) fn decode_text(bytes: impl Into<Vec<u8>>) -> String {
 
 /// Quotes input for a message: shortened, and with control characters escaped.
 pub(crate) fn quote_text(bytes: &[u8]) -> String {
-    const MAX_QUOTED_BYTES: usize = 100;
-    let text = String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_QUOTED_BYTES)]);
+    let prefix = &bytes[..bytes.len().min(MAX_QUOTED_BYTES)];
+    // The cut may split a character of UTF-8.
+    let text = match str::from_utf8(prefix) {
+        Err(error) if error.error_len().is_none() && prefix.len() < bytes.len() => {
+            decode_text(&prefix[..error.valid_up_to()])
+        }
+        _ => decode_text(prefix),
+    };
     format!("{text:?}{}", if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" })
 }
 
@@ -105,6 +115,15 @@ pub(crate) fn reject_character<T>(text: &[u8], character: char) -> ParseResult<T
     )
 }
 
+#[inline]
+pub(crate) fn check_name_length(name: &[u8]) -> ParseResult {
+    if name.len() > MAX_NAME_BYTES {
+        let (name, length) = (quote_text(name), name.len());
+        bail!("the name {name} has {length} bytes, which exceeds the limit of {MAX_NAME_BYTES}");
+    }
+    Ok(())
+}
+
 /// Refuses a name that looks like another name. A space between its visible characters is allowed.
 #[inline]
 pub(crate) fn check_visible(name: &[u8]) -> ParseResult {
@@ -119,6 +138,9 @@ pub(crate) fn check_visible(name: &[u8]) -> ParseResult {
 
 /// Fails if `line` has an invisible character outside ASCII, which explains a syntax error in it.
 pub(crate) fn check_line_spacing(line: &[u8]) -> ParseResult {
+    if line.is_ascii() {
+        return Ok(());
+    }
     let character = decode_text(line).chars().find(|&c| !c.is_ascii() && is_invisible(c));
     character.map_or(Ok(()), |character| reject_character(line.trim_ascii(), character))
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod file;
 pub(crate) mod mps;
+mod names;
 pub(crate) mod solution;
 
 use std::fmt;

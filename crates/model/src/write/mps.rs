@@ -9,49 +9,35 @@ use std::{
     path::Path,
 };
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
-use super::{Number, file::write_file_atomically};
-use crate::{Indicator, Logic, Model, Semicontinuous, Sense};
+use super::{
+    Number,
+    file::write_file_atomically,
+    names::{convert_set_name, find_unused_name, list_column_names, list_row_names},
+};
+use crate::{
+    Indicator, Logic, Model, Semicontinuous, Sense,
+    read::decimal_sum::{add_decimals, count_digits},
+};
 
 const INFINITY: f64 = f64::INFINITY;
 
-/// Writes `model`. Whitespace in a name becomes `_`, because free MPS cannot express it.
+/// Writes `model`. A name that free MPS cannot express is changed (`docs/formats.md`, MPS).
 pub fn write_mps(model: &Model, output: impl Write) -> io::Result<()> {
     write_mps_with_logic(model, &Logic::default(), output)
 }
 
 /// As [`write_mps`], with `logic` in the sections that Gurobi and CPLEX use.
 pub fn write_mps_with_logic(model: &Model, logic: &Logic, output: impl Write) -> io::Result<()> {
-    let row_names = replace_whitespace(&model.row_names);
-    let mut objective_name = "obj".to_owned();
-    while row_names.iter().any(|name| *name == objective_name) {
-        objective_name.push('_');
-    }
-    let column_names = replace_whitespace(&model.column_names);
+    let (row_names, column_names) = (list_row_names(model), list_column_names(model, logic));
+    let objective_name = find_unused_name("obj", &row_names);
     MpsWriter { model, logic, output, objective_name, row_names, column_names }.write_sections()
 }
 
 /// As [`write_mps`], replacing `path` atomically; compressed if `path` ends in `.gz`.
 pub fn write_mps_file(model: &Model, path: &Path) -> io::Result<()> {
     write_file_atomically(path, |output| write_mps(model, output))
-}
-
-fn replace_whitespace(names: &[String]) -> Vec<Cow<'_, str>> {
-    let is_valid = |name: &str| !name.is_empty() && name.bytes().all(|byte| byte > b' ');
-    let mut result: Vec<Cow<str>> = names.iter().map(Cow::from).collect();
-    if names.iter().all(|name| is_valid(name)) {
-        return result;
-    }
-    let mut used_names: HashSet<String> = names.iter().cloned().collect();
-    for name in result.iter_mut().filter(|name| !is_valid(name)) {
-        let mut replacement = name.replace(|character: char| character <= ' ', "_");
-        while !used_names.insert(replacement.clone()) {
-            replacement.push('_');
-        }
-        *name = replacement.into();
-    }
-    result
 }
 
 /// A row as MPS states it.
@@ -63,15 +49,34 @@ struct RowForm {
 
 impl RowForm {
     fn from_bounds(lower: f64, upper: f64) -> Self {
-        let (kind, right_hand_side, range) = match (lower, upper) {
-            _ if lower == upper => ('E', lower, None),
-            _ if lower == -INFINITY => ('L', upper, None),
-            (_, INFINITY) => ('G', lower, None),
-            // The reader derives one bound from the other; the larger one loses no digits that way.
-            _ if lower.abs() <= upper.abs() => ('G', lower, Some(upper - lower)),
-            _ => ('L', upper, Some(upper - lower)),
+        let (kind, right_hand_side) = match (lower, upper) {
+            _ if lower == upper => ('E', lower),
+            _ if lower == -INFINITY => ('L', upper),
+            (_, INFINITY) => ('G', lower),
+            _ => return Self::from_range(lower, upper),
         };
-        Self { kind, right_hand_side, range }
+        Self { kind, right_hand_side, range: None }
+    }
+
+    /// Chooses the stated side and the width from which the reader derives the other side exactly.
+    /// If there are none, it derives the side with more digits.
+    fn from_range(lower: f64, upper: f64) -> Self {
+        let mut forms = [('G', lower, 1.0, upper), ('L', upper, -1.0, lower)];
+        // Solvers that add in binary lose no digits if they derive the larger side.
+        if lower.abs() > upper.abs() {
+            forms.reverse();
+        }
+        let width = add_decimals(upper, -lower);
+        for range in [width, width.next_up(), width.next_down()] {
+            for (kind, right_hand_side, direction, other_side) in forms {
+                if add_decimals(right_hand_side, direction * range) == other_side {
+                    return Self { kind, right_hand_side, range: Some(range) };
+                }
+            }
+        }
+        let (kind, right_hand_side, ..) =
+            forms[usize::from(count_digits(forms[1].1) < count_digits(forms[0].1))];
+        Self { kind, right_hand_side, range: Some(width) }
     }
 }
 
@@ -111,8 +116,9 @@ impl<W: Write> MpsWriter<'_, W> {
         writeln!(self.output, "BOUNDS")?;
         let domains: HashMap<_, _> =
             self.logic.semicontinuous.iter().map(|domain| (domain.column, *domain)).collect();
+        let set_name = find_unused_name("BND", &self.column_names);
         for column in 0..problem.column_count() {
-            self.write_bounds(column, domains.get(&column))?;
+            self.write_bounds(&set_name, column, domains.get(&column))?;
         }
         self.write_logic()?;
         writeln!(self.output, "ENDATA")
@@ -144,22 +150,24 @@ impl<W: Write> MpsWriter<'_, W> {
 
     fn write_row_values(&mut self, rows: &[RowForm]) -> io::Result<()> {
         let output = &mut self.output;
+        let set_name = find_unused_name("RHS", &self.row_names);
         writeln!(output, "RHS")?;
         let constant = self.model.sense.convert_objective(self.model.problem.objective_offset);
         if constant != 0.0 {
-            write_entry(output, "RHS", &self.objective_name, -constant)?;
+            write_entry(output, &set_name, &self.objective_name, -constant)?;
         }
         for (row, name) in rows.iter().zip(&self.row_names) {
             if row.right_hand_side != 0.0 {
-                write_entry(output, "RHS", name, row.right_hand_side)?;
+                write_entry(output, &set_name, name, row.right_hand_side)?;
             }
         }
         if rows.iter().any(|row| row.range.is_some()) {
             writeln!(output, "RANGES")?;
         }
+        let set_name = find_unused_name("RNG", &self.row_names);
         for (row, name) in rows.iter().zip(&self.row_names) {
             if let Some(range) = row.range {
-                write_entry(output, "RNG", name, range)?;
+                write_entry(output, &set_name, name, range)?;
             }
         }
         Ok(())
@@ -171,7 +179,7 @@ impl<W: Write> MpsWriter<'_, W> {
             writeln!(output, "SOS")?;
         }
         for set in sets {
-            writeln!(output, " S{} {}", set.order, set.name.replace(' ', "_"))?;
+            writeln!(output, " S{} {}", set.order, convert_set_name(&set.name))?;
             for (weight, &column) in (1..).zip(&set.columns) {
                 writeln!(output, "    {:<8}  {weight}", self.column_names[column])?;
             }
@@ -186,16 +194,25 @@ impl<W: Write> MpsWriter<'_, W> {
         Ok(())
     }
 
-    fn write_bounds(&mut self, column: usize, domain: Option<&Semicontinuous>) -> io::Result<()> {
+    fn write_bounds(
+        &mut self,
+        set_name: &str,
+        column: usize,
+        domain: Option<&Semicontinuous>,
+    ) -> io::Result<()> {
         let (problem, name) = (&self.model.problem, &self.column_names[column]);
         let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
         let mut write_bound = |kind: &str, value: Option<f64>| match value {
-            Some(value) => writeln!(self.output, " {kind} BND       {name:<8}  {}", Number(value)),
-            None => writeln!(self.output, " {kind} BND       {name}"),
+            Some(value) => {
+                writeln!(self.output, " {kind} {set_name:<8}  {name:<8}  {}", Number(value))
+            }
+            None => writeln!(self.output, " {kind} {set_name:<8}  {name}"),
         };
         if let Some(domain) = domain {
             write_bound("LO", Some(domain.lower.max(-1e30)))?;
-            return write_bound("SC", Some(domain.upper.min(1e30)));
+            // HiGHS drops the integrality of a column with an SC bound.
+            let kind = if problem.is_integer[column] { "SI" } else { "SC" };
+            return write_bound(kind, Some(domain.upper.min(1e30)));
         }
         if lower == upper {
             return write_bound("FX", Some(lower));

@@ -1,7 +1,5 @@
 """HiGHS reads a semi-integer variable that `convert` wrote as semicontinuous. Needs `highspy`."""
 
-import pytest
-
 from support.command_cluster import require_success, run_shunter
 
 MODEL = "Maximize\n obj: x\nSubject To\n c: 2 x <= 9\nBounds\n 2 <= x <= 10\nGeneral\n x\n{}End\n"
@@ -17,11 +15,6 @@ def solve_with_highs(path):
     return solver.getObjectiveValue()
 
 
-@pytest.mark.xfail(
-    reason="HiGHS reads a semi-integer variable that convert wrote as semicontinuous",
-    strict=True,
-    raises=AssertionError,
-)
 def test_converted_semi_integer_is_continuous_in_highs(directory, is_control):
     source, target = directory / "model.lp", directory / "model.mps"
     source.write_text(MODEL.format("" if is_control else "Semi-continuous\n x\n"))

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import assert_results, solve_cases
 
@@ -19,11 +17,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="Fixed MPS with a blank column name on continuation lines is refused",
-    strict=True,
-    raises=AssertionError,
-)
 def test_fixed_mps_blank_column_name_refused(directory):
     assert_results(
         solve_cases(

@@ -1,7 +1,5 @@
 """One comment line changes the optimum of an LP file, without a warning."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import describe_status, solve_model
 
@@ -18,11 +16,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="one comment line changes the optimum of an LP file from -16 to 2",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k10_header_comment_changes_optimum(directory):
     body = BODY.format(balance_bounds="-inf <= balance <= 4" if IS_CONTROL else "balance <= 4")
     statuses = []

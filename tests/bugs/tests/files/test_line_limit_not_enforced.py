@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import assert_results, run_shunter
 
@@ -11,11 +9,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/line_limit_not_enforced"
 # noqa: E402
 
 
-@pytest.mark.xfail(
-    reason="A line of up to 512 MiB is accepted, although the limit is 256 MiB",
-    strict=True,
-    raises=AssertionError,
-)
 def test_line_limit_not_enforced(directory):
     line_mebibytes = 520 if IS_CONTROL else 400
     model = directory / "long_line.lp"

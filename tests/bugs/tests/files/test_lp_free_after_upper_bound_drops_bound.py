@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -19,11 +17,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="An upper bound is lost in LP files that python-mip and CBC write",
-    strict=True,
-    raises=AssertionError,
-)
 def test_lp_free_after_upper_bound_drops_bound(directory):
     assert_results(
         solve_cases(

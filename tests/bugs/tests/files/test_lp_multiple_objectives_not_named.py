@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import assert_results, run_shunter
 
@@ -11,11 +9,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/lp_multiple_objectives_not_named
 # noqa: E402
 
 
-@pytest.mark.xfail(
-    reason="Prioritized objectives in LP files of Gurobi and Xpress are not refused by name",
-    strict=True,
-    raises=AssertionError,
-)
 def test_lp_multiple_objectives_not_named(directory):
     results = []
     for name in ["control.mps"] if IS_CONTROL else ["gurobi.lp", "xpress.lp"]:

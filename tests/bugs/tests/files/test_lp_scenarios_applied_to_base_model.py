@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -19,11 +17,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="A scenario of a Gurobi LP file replaces the bounds of the base model",
-    strict=True,
-    raises=AssertionError,
-)
 def test_lp_scenarios_applied_to_base_model(directory):
     assert_results(
         solve_cases(

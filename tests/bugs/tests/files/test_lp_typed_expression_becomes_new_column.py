@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_model
 
@@ -14,11 +12,6 @@ WARNED = "warned"
 INTENDED_OBJECTIVES = {"not_equal.lp": 3, "absolute_value.lp": -4, "misspelled_bound.lp": 10}
 
 
-@pytest.mark.xfail(
-    reason="Typed LP expressions and misspelled bounds become new columns without a message",
-    strict=True,
-    raises=AssertionError,
-)
 def test_lp_typed_expression_becomes_new_column(directory):
     results = []
     for name, objective in INTENDED_OBJECTIVES.items():

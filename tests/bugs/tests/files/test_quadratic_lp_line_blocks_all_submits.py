@@ -2,15 +2,12 @@
 
 import gzip
 
-import pytest
-
 from support.command_cluster import Cluster, encode_form
 
 TERM_COUNT, BLANK_COUNT, UPLOAD_PERMIT_COUNT = 20_000, 20_000_000, 4
 MODEL = b"Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
 
 
-@pytest.mark.xfail(reason="Four abandoned uploads of a 20 KB LP file block all later submits")
 def test_quadratic_lp_line_blocks_all_submits(directory, is_control):
     objective = b"Minimize\n obj:" + b" + 2 x" * TERM_COUNT + (b"\n" if is_control else b"")
     content = gzip.compress(objective + b" " * BLANK_COUNT + b"\nSubject To\n c: x >= 3\nEnd\n")

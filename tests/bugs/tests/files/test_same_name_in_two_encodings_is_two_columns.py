@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -19,11 +17,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="One name in ISO-8859-1 and in UTF-8 becomes two columns with equal names",
-    strict=True,
-    raises=AssertionError,
-)
 def test_same_name_in_two_encodings_is_two_columns(directory):
     assert_results(
         solve_cases(

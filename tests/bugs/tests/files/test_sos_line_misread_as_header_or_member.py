@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -22,11 +20,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="Lines of the MPS section SOS are misread silently as a set header or as a member",
-    strict=True,
-    raises=AssertionError,
-)
 def test_sos_line_misread_as_header_or_member(directory):
     assert_results(
         solve_cases(

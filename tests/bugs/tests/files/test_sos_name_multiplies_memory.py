@@ -3,14 +3,11 @@
 import os
 import subprocess
 
-import pytest
-
 from support.base import get_binary
 
 MEMBER_COUNT, MAX_PEAK_MIB = 5000, 200
 
 
-@pytest.mark.xfail(reason="An uncompressed LP file of 250 KB takes 1 GB")
 def test_sos_name_multiplies_memory(directory, is_control):
     names = [f"x{index}" for index in range(MEMBER_COUNT)]
     members = " ".join(f"{name}:{weight}" for weight, name in enumerate(names, start=1))

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -21,12 +19,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="Repeated LP terms that cancel leave a coefficient of about 1e-16, which changes the "
-    "answer",
-    strict=True,
-    raises=AssertionError,
-)
 def test_repeated_terms_leave_rounding_residue(directory):
     assert_results(
         solve_cases(

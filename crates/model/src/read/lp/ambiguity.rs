@@ -6,7 +6,9 @@
 use crate::read::{
     error::{ParseResult, bail},
     names::NameTable,
-    text::{decode_text, is_invisible, parse_number, quote_text, reject_character},
+    text::{
+        check_name_length, decode_text, is_invisible, parse_number, quote_text, reject_character,
+    },
 };
 
 const TYPOGRAPHIC_OPERATORS: &str = "−≤≥≦≧≠×·⋅∙∗÷⁄²³½¼¾＋－＝＜＞，；：（）";
@@ -52,6 +54,7 @@ fn is_number(text: &str) -> bool {
 
 /// Checks a name at its first occurrence. `is_generated` says that a solver wrote the file.
 pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
+    check_name_length(name)?;
     let text = decode_text(name);
     if let Some(character) = text.chars().find(|&character| is_invisible(character)) {
         return reject_character(name, character);
@@ -81,6 +84,8 @@ pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
         "the LP format has no parentheses in expressions, so multiply them out"
     } else if text.starts_with('/') || text.ends_with('/') || !is_generated && is_division() {
         "the LP format has no division, so write a decimal coefficient before the column"
+    } else if !is_generated && text.starts_with('|') && text.ends_with('|') {
+        "the LP format has no absolute value, so write one row for each sign"
     } else if text.bytes().all(|byte| byte.is_ascii_punctuation() && byte != b'_') {
         "it has no letter or digit"
     } else {
@@ -90,11 +95,19 @@ pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
 }
 
 /// Refuses a name that is also an expression or a list of other `columns`.
-pub(super) fn check_compound_name(name: &[u8], columns: &NameTable) -> ParseResult {
+pub(super) fn check_compound_name(
+    name: &[u8],
+    columns: &NameTable,
+    is_generated: bool,
+) -> ParseResult {
     let text = decode_text(name);
     let is_column = |piece: &str| piece != text && columns.find_index(piece.as_bytes()).is_some();
     let is_term = |piece: &str| {
-        is_column(piece.trim_start_matches(|c: char| c.is_ascii_digit() || ".%".contains(c)))
+        let is_symbol = |c: char| "!~|".contains(c) || !is_generated && "$€£.#?&%".contains(c);
+        let strip_number =
+            |text| str::trim_start_matches(text, |c: char| c.is_ascii_digit() || ".%".contains(c));
+        let symbolless = strip_number(piece.trim_start_matches(is_symbol)).trim_matches(is_symbol);
+        is_column(strip_number(piece)) || is_column(symbolless)
     };
     let is_operator = |c: char| "+-*/^<>=".contains(c) || !c.is_ascii() && DASHES.contains(c);
     let is_expression = |pieces: &[&str]| {
@@ -121,6 +134,13 @@ pub(super) fn check_compound_name(name: &[u8], columns: &NameTable) -> ParseResu
              SIGN COEFFICIENT COLUMN with spaces, rename the column, or use MPS",
             quote_text(name)
         );
+    }
+    // Zimpl and CPLEX append `#` and a number to a name.
+    if let Some((head, remark)) = text.split_once('#').filter(|_| !is_generated)
+        && is_column(head)
+        && remark.starts_with(char::is_alphabetic)
+    {
+        bail!("{} is not a column name; a comment starts with a backslash", quote_text(name));
     }
     if split_outside_brackets(&text, |c| c == ',' || c == ';').into_iter().all(is_column) {
         bail!("{} is a list of columns; separate them by spaces", quote_text(name));

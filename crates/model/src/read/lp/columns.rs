@@ -1,19 +1,23 @@
 //! The columns of an LP file: their first occurrence, their type, and the checks at the end.
 
+use foldhash::HashMap;
+
 use super::{
     LpParser,
     ambiguity::{check_compound_name, check_new_name, describe_hyphenated, is_plain_name},
-    lexer::{Section, Token},
+    keywords::{Section, resembles_keyword},
+    lexer::Token,
 };
 use crate::read::{
     draft::UNUSED_COLUMN_WARNING,
-    error::{ParseError, ParseResult, bail},
-    names::NameTable,
-    text::quote_text,
+    error::{ParseError, ParseResult, try_push},
+    text::{MAX_QUOTED_BYTES, decode_text, quote_text},
 };
 
 const NEGATIVE_UPPER_WARNING: &str = "a negative upper bound keeps the default lower bound 0, which \
     is infeasible; some solvers remove the lower bound, so state it";
+const OMITTED_LOWER_WARNING: &str = "an upper bound alone has the lower bound -inf, because a \
+    comment says that OR-Tools wrote the file; other solvers take 0, so state the lower bound";
 
 #[derive(Default)]
 pub(super) struct ColumnState {
@@ -21,6 +25,9 @@ pub(super) struct ColumnState {
     pub term_index: usize,
     pub upper_bound_line_number: u64,
     pub has_lower_bound: bool,
+    pub is_in_bounds: bool,
+    /// Whether the objective, a row or a set has the column.
+    pub is_used: bool,
     is_binary: bool,
     first_line_number: u64,
     /// The first occurrence, while every occurrence is part of a word such as `ICE-1`.
@@ -52,15 +59,36 @@ impl LpParser<'_, '_> {
         if !is_plain_name(name) {
             check_new_name(name, self.lexer.is_generated)?;
         }
-        self.columns.push(ColumnState {
+        let shorten_word = |word: &[u8]| word[..word.len().min(MAX_QUOTED_BYTES + 1)].into();
+        let state = ColumnState {
             first_line_number: self.lexer.get_line_number(),
-            hyphenated_word: self.lexer.find_hyphenated_word().map(Box::from),
+            hyphenated_word: self.lexer.find_hyphenated_word().map(shorten_word),
             ..ColumnState::default()
-        });
+        };
+        try_push(&mut self.columns, state)?;
+        self.draft.check_density(self.lexer.get_stored_byte_count())?;
         self.draft.add_column(name)
     }
 
-    fn is_at_known_column(&self) -> bool {
+    /// Records the column that the current number would name if its exponent were a name: `e` in
+    /// `9e+5f`, and `e1` in the constant `3e1`.
+    #[inline]
+    pub(super) fn record_exponent_name(&mut self) {
+        let (text, rest) = (self.lexer.get_text(), self.lexer.get_rest());
+        let Some(start) = memchr::memchr2(b'e', b'E', text) else { return };
+        let is_in_name = |byte: &&u8| byte.is_ascii_alphanumeric() || **byte == b'_';
+        let suffix = &rest[..rest.iter().take_while(is_in_name).count()];
+        let name = match (&text[start..], rest.trim_ascii_start()) {
+            ([_, b'+' | b'-', ..], _) if suffix.is_empty() => return,
+            ([letter, b'+' | b'-', ..], _) => vec![*letter],
+            (name, [] | [b'+' | b'-' | b'<' | b'>' | b'=' | b'\\', ..]) => name.to_vec(),
+            (_, _) if suffix.is_empty() => return,
+            (name, _) => [name, suffix].concat(),
+        };
+        self.exponent_names.entry(name.into()).or_insert(self.lexer.get_line_number());
+    }
+
+    pub(super) fn is_at_known_column(&self) -> bool {
         self.draft.column_names.find_index(self.lexer.get_text()).is_some()
     }
 
@@ -68,11 +96,13 @@ impl LpParser<'_, '_> {
     pub(super) fn parse_listed_column(&mut self) -> ParseResult<usize> {
         let is_unindented = self.lexer.is_alone_and_unindented();
         if self.is_at_column() && !self.is_at_known_column() {
-            if is_unindented {
-                return self.lexer.reject_token("a section keyword or a column of the model");
+            let lexer = &self.lexer;
+            if is_unindented
+                || lexer.indents_data && lexer.is_unindented()
+                || lexer.starts_line && resembles_keyword(lexer.get_text())
+            {
+                return lexer.reject_token("a section keyword or a column of the model");
             }
-            let (line_number, name) = (self.lexer.get_line_number(), self.lexer.get_text());
-            self.draft.add_warning(UNUSED_COLUMN_WARNING, line_number, name);
         }
         let column = self.parse_column()?;
         if is_unindented {
@@ -113,14 +143,42 @@ impl LpParser<'_, '_> {
                 && draft.column_upper[column].is_finite()
             {
                 draft.column_lower[column] = f64::NEG_INFINITY;
+                let name = draft.column_names.get_name(column).to_vec();
+                draft.add_warning(OMITTED_LOWER_WARNING, state.upper_bound_line_number, &name);
             } else if draft.column_upper[column] < 0.0 && !state.has_lower_bound {
                 let name = draft.column_names.get_name(column).to_vec();
                 draft.add_warning(NEGATIVE_UPPER_WARNING, state.upper_bound_line_number, &name);
             }
         }
-        if let Some(escape_byte) = self.lexer.escape_byte {
-            unescape_names(&mut draft.column_names, self.columns.len(), escape_byte)?;
-            unescape_names(&mut draft.row_names, draft.row_lower.len(), escape_byte)?;
+        self.check_unused_columns()?;
+        self.lexer.escape_byte.map_or(Ok(()), |escape_byte| self.draft.unescape_names(escape_byte))
+    }
+
+    /// Warns about each unused column, and refuses a typed bound with the wrong letter case.
+    fn check_unused_columns(&mut self) -> ParseResult {
+        let fold_name = |name: &[u8]| decode_text(name).to_lowercase();
+        let mut bounded_columns = HashMap::default();
+        for (column, state) in self.columns.iter().enumerate().filter(|(_, state)| !state.is_used) {
+            let name = self.draft.column_names.get_name(column).to_vec();
+            self.draft.add_warning(UNUSED_COLUMN_WARNING, state.first_line_number, &name);
+            if state.is_in_bounds && !self.lexer.has_writer_comment {
+                bounded_columns.insert(fold_name(&name), column);
+            }
+        }
+        if bounded_columns.is_empty() {
+            return Ok(());
+        }
+        let names = &self.draft.column_names;
+        for column in (0..self.columns.len()).filter(|&column| self.columns[column].is_used) {
+            if let Some(&unused) = bounded_columns.get(&fold_name(names.get_name(column))) {
+                let message = format!(
+                    "{} is in no row and not in the objective, unlike {}; names are case-sensitive",
+                    quote_text(names.get_name(unused)),
+                    quote_text(names.get_name(column))
+                );
+                let line_number = self.columns[unused].first_line_number;
+                return Err(ParseError::new(message).with_line_number(line_number));
+            }
         }
         Ok(())
     }
@@ -134,35 +192,20 @@ impl LpParser<'_, '_> {
                 return Err(locate_error(ParseError::new(describe_hyphenated(word))));
             }
             if !is_plain_name(names.get_name(column)) {
-                check_compound_name(names.get_name(column), names).map_err(locate_error)?;
+                check_compound_name(names.get_name(column), names, self.lexer.is_generated)
+                    .map_err(locate_error)?;
             }
         }
-        match self.indented_keywords.iter().find(|(word, _)| names.find_index(word).is_some()) {
-            Some((word, line_number)) => {
-                let word = quote_text(word);
-                let message = format!("{word} is both a column and a section keyword; rename it");
-                Err(ParseError::new(message).with_line_number(*line_number))
+        for (words, cause) in [
+            (&self.indented_keywords, "a section keyword; rename it"),
+            (&self.exponent_names, "the exponent of a number; put a space after the coefficient"),
+        ] {
+            let columns = words.iter().filter(|(word, _)| names.find_index(word).is_some());
+            if let Some((line_number, word)) = columns.map(|(word, line)| (*line, word)).min() {
+                let message = format!("{} is both a column and {cause}", quote_text(word));
+                return Err(ParseError::new(message).with_line_number(line_number));
             }
-            None => Ok(()),
         }
+        Ok(())
     }
-}
-
-/// Replaces `escape_byte` and two hexadecimal digits by the byte with that code.
-fn unescape_names(names: &mut NameTable, count: usize, escape_byte: u8) -> ParseResult {
-    let escaped_names = std::mem::take(names);
-    for index in 0..count {
-        let mut pieces = escaped_names.get_name(index).split(|&byte| byte == escape_byte);
-        let mut name = pieces.next().unwrap_or_default().to_vec();
-        for piece in pieces {
-            let digits = piece.get(..2).and_then(|digits| str::from_utf8(digits).ok());
-            let byte = digits.and_then(|digits| u8::from_str_radix(digits, 16).ok());
-            name.push(byte.unwrap_or(escape_byte));
-            name.extend(&piece[if byte.is_some() { 2 } else { 0 }..]);
-        }
-        if names.insert_name(&name)?.is_none() {
-            bail!("{} occurs both with and without escapes", quote_text(&name));
-        }
-    }
-    Ok(())
 }

@@ -1,11 +1,20 @@
 //! Tokens of the CPLEX LP format.
 
-use super::ambiguity::{check_new_name, describe_hyphenated, is_hyphenated};
+use std::cell::Cell;
+
+use super::{
+    ambiguity::{check_new_name, describe_hyphenated, is_hyphenated},
+    keywords::{
+        KEYWORD_WITH_COLON, Keyword, Section, find_keyword, find_keyword_with_colon, strip_comment,
+        strip_words,
+    },
+};
 use crate::read::{
-    error::{EQUIVALENCE, NONLINEAR, PARTIAL_INTEGERS, ParseError, ParseResult, QUADRATIC, bail},
+    error::{EQUIVALENCE, ParseError, ParseResult, QUADRATIC, bail},
+    escapes::parse_escape_comment,
     lines::LineReader,
     logic_draft::parse_set_order,
-    text::{check_line_spacing, is_keyword, quote_text},
+    text::{check_line_spacing, quote_text},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,100 +40,14 @@ pub(super) enum Token {
     EndOfFile,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Section {
-    Minimize,
-    Maximize,
-    Constraints,
-    Bounds,
-    Integers,
-    Binaries,
-    Semicontinuous,
-    SemiIntegers,
-    Sets,
-    Unsupported(&'static str),
-    End,
-}
-
-/// Longer keywords precede their prefixes.
-const KEYWORDS: [(&[&str], Section); 14] = [
-    (&["minimize", "minimise", "minimum", "min"], Section::Minimize),
-    (&["maximize", "maximise", "maximum", "max"], Section::Maximize),
-    (&["subject to", "such that", "s.t.", "st.", "st"], Section::Constraints),
-    (&["lazy constraints 1", "lazy constraints 2", "lazy constraints 3"], Section::Constraints),
-    (&["lazy constraints", "user cuts", "delayed rows", "model cuts"], Section::Constraints),
-    (&["bounds", "bound"], Section::Bounds),
-    (&["general constraints", "genconstrs", "pwlobj", "pwl"], Section::Unsupported(NONLINEAR)),
-    (&["generals", "general", "gen", "integers", "integer", "int"], Section::Integers),
-    (&["binaries", "binary", "bin"], Section::Binaries),
-    (&["semi integers", "semi integer", "semi-integers", "semi-integer"], Section::SemiIntegers),
-    (
-        &["semi-continuous", "semi continuous", "semicontinuous", "semis", "semi"],
-        Section::Semicontinuous,
-    ),
-    (&["partial integers", "partial integer"], Section::Unsupported(PARTIAL_INTEGERS)),
-    (&["sos"], Section::Sets),
-    (&["end"], Section::End),
-];
-
 /// Comments by which Gurobi, SCIP and Xpress mark their files. They put spaces around every name,
 /// and operators in names, such as `ICE-1` or `km/h`.
-const WRITER_COMMENTS: [&str; 3] =
-    ["LP format - for model browsing.", "SCIP STATISTICS", "FICO Xpress"];
-
-pub(super) const KEYWORD_WITH_COLON: &str =
-    "a section keyword takes no colon; remove the colon or, if this is a row, rename it";
-
-/// A section keyword at the start of a line. It may still be a column with that name.
-#[derive(Clone, Copy)]
-pub(super) struct Keyword {
-    pub section: Section,
-    pub is_alone_and_unindented: bool,
-    end: usize,
-}
-
-/// Returns the keyword that `line` starts with, unless what follows shows that it is a name.
-pub(super) fn find_keyword(line: &[u8]) -> Option<Keyword> {
-    let text = line.trim_ascii_start();
-    let (section, rest) = KEYWORDS.iter().find_map(|&(keywords, section)| {
-        Some((section, keywords.iter().find_map(|keyword| strip_words(text, keyword))?))
-    })?;
-    let precedes_expression =
-        matches!(section, Section::Minimize | Section::Maximize | Section::Constraints);
-    let next_byte = rest.first().filter(|&&byte| byte != b'\\');
-    match next_byte {
-        Some(b':' | b'<' | b'>' | b'=') => None,
-        Some(b'+' | b'-') if !precedes_expression => None,
-        _ => Some(Keyword {
-            section,
-            is_alone_and_unindented: next_byte.is_none() && text.len() == line.len(),
-            end: line.len() - rest.len(),
-        }),
-    }
-}
-
-/// Returns the section whose keyword, followed by a colon, starts `line`, and the text after the colon.
-pub(super) fn find_keyword_with_colon(line: &[u8]) -> Option<(Section, &[u8])> {
-    let colon = memchr::memchr(b':', line)?;
-    let keyword = find_keyword(&line[..colon]).filter(|keyword| keyword.end == colon)?;
-    Some((keyword.section, strip_comment(&line[colon + 1..]).trim_ascii()))
-}
-
-fn strip_comment(line: &[u8]) -> &[u8] {
-    &line[..memchr::memchr(b'\\', line).unwrap_or(line.len())]
-}
-
-fn strip_words<'a>(text: &'a [u8], keyword: &str) -> Option<&'a [u8]> {
-    if !text.first()?.eq_ignore_ascii_case(&keyword.as_bytes()[0]) {
-        return None;
-    }
-    keyword.split(' ').try_fold(text, |text, word| {
-        let (prefix, rest) = text.split_at_checked(word.len())?;
-        let ends_word =
-            rest.first().is_none_or(|&byte| byte.is_ascii_whitespace() || byte == b'\\');
-        (ends_word && is_keyword(prefix, &[word])).then(|| rest.trim_ascii_start())
-    })
-}
+const WRITER_COMMENTS: [&str; 3] = [GUROBI_COMMENT, "SCIP STATISTICS", "FICO Xpress"];
+const GUROBI_COMMENT: &str = "LP format - for model browsing.";
+/// Comments by which CPLEX, CBC and HiGHS mark their files.
+const OTHER_WRITER_COMMENTS: [&str; 2] = ["Problem name:", "File written by HiGHS"];
+/// A generated name starts within this many tokens of a word. Each attempt scans the whole word.
+const MAX_WORD_SCAN_COUNT: usize = 8;
 
 /// A cursor with one token of lookahead. `text_start..text_end` of the current line is the token.
 pub(super) struct Lexer<'a, 'b> {
@@ -137,6 +60,10 @@ pub(super) struct Lexer<'a, 'b> {
     pub previous_line_number: u64,
     /// Whether a comment in `WRITER_COMMENTS` was read. Then only whitespace ends a name.
     pub is_generated: bool,
+    /// Whether any solver's comment was read. Solvers list unused columns in `Bounds`.
+    pub has_writer_comment: bool,
+    /// Gurobi indents every line that is not a section header.
+    pub indents_data: bool,
     /// The byte that Xpress puts before the hexadecimal code of a character in a name.
     pub escape_byte: Option<u8>,
     /// OR-Tools states each finite lower bound, 0 included, and omits an infinite one.
@@ -146,6 +73,10 @@ pub(super) struct Lexer<'a, 'b> {
     text_start: usize,
     text_end: usize,
     position: usize,
+    /// The number of tokens before the current one since the last whitespace.
+    word_token_index: usize,
+    /// The start and the end of the current word, once known, and whether it is hyphenated.
+    word_span: Cell<Option<(usize, usize, bool)>>,
 }
 
 impl<'a, 'b> Lexer<'a, 'b> {
@@ -157,12 +88,16 @@ impl<'a, 'b> Lexer<'a, 'b> {
             keyword: None,
             previous_line_number: 0,
             is_generated: false,
+            has_writer_comment: false,
+            indents_data: false,
             escape_byte: None,
             omits_infinite_lower_bounds: false,
             has_compact_sum: false,
             text_start: 0,
             text_end: 0,
             position: usize::MAX,
+            word_token_index: 0,
+            word_span: Cell::new(None),
         };
         lexer.advance_token()?;
         Ok(lexer)
@@ -180,24 +115,34 @@ impl<'a, 'b> Lexer<'a, 'b> {
         self.lines.get_stored_byte_count()
     }
 
+    /// Returns the rest of the line after the text of the token.
+    pub fn get_rest(&self) -> &[u8] {
+        self.get_line().get(self.text_end..).unwrap_or_default()
+    }
+
+    pub fn is_unindented(&self) -> bool {
+        self.text_start == 0
+    }
+
     pub fn is_alone_and_unindented(&self) -> bool {
-        self.text_start == 0 && strip_comment(self.get_line()).trim_ascii() == self.get_text()
+        self.is_unindented() && strip_comment(self.get_line()).trim_ascii() == self.get_text()
     }
 
     /// Returns the word around the token if the token touches a hyphen and the word may be a name.
     pub fn find_hyphenated_word(&self) -> Option<&[u8]> {
-        /// The longest name of the LP format. It keeps the search linear on a line without spaces.
-        const MAX_NAME_BYTES: usize = 255;
         let (before, after) = self.get_line().split_at_checked(self.text_start)?;
         let length = self.text_end - self.text_start;
         if ![before.last(), after.first(), after.get(length)].contains(&Some(&b'-')) {
             return None;
         }
-        let is_in_word = |byte: &&u8| !byte.is_ascii_whitespace();
-        let head = before.iter().rev().take(MAX_NAME_BYTES).take_while(is_in_word).count();
-        let tail = after.iter().take(MAX_NAME_BYTES).take_while(is_in_word).count();
-        Some(&self.get_line()[self.text_start - head..self.text_start + tail])
-            .filter(|word| is_hyphenated(word))
+        let (start, end, is_name) = self.word_span.get().unwrap_or_else(|| {
+            let is_in_word = |byte: &&u8| !byte.is_ascii_whitespace();
+            let start = self.text_start - before.iter().rev().take_while(is_in_word).count();
+            let end = self.text_start + after.iter().take_while(is_in_word).count();
+            (start, end, is_hyphenated(&self.get_line()[start..end]))
+        });
+        self.word_span.set(Some((start, end, is_name)));
+        is_name.then(|| &self.get_line()[start..end])
     }
 
     pub fn get_line_number(&self) -> u64 {
@@ -254,11 +199,18 @@ impl<'a, 'b> Lexer<'a, 'b> {
             let line = self.lines.get_line();
             let rest = line.get(self.position..).unwrap_or_default().trim_ascii_start();
             if rest.first().is_some_and(|&byte| byte != b'\\') {
+                let start = line.len() - rest.len();
+                if start == 0 || line[start - 1].is_ascii_whitespace() {
+                    (self.word_token_index, self.word_span) = (0, Cell::new(None));
+                } else {
+                    self.word_token_index += 1;
+                }
+                let is_generated = self.is_generated && self.word_token_index < MAX_WORD_SCAN_COUNT;
                 let (token, text_length, length) =
-                    scan_token(rest, self.starts_line, self.is_generated)?;
+                    scan_token(rest, self.starts_line, is_generated)?;
                 self.has_compact_sum |= token == Token::Name && rest.get(length) == Some(&b'+');
                 self.token = token;
-                self.text_start = line.len() - rest.len();
+                self.text_start = start;
                 self.text_end = self.text_start + text_length;
                 self.position = self.text_start + length;
                 self.keyword = if self.starts_line { find_keyword(line) } else { None };
@@ -266,13 +218,14 @@ impl<'a, 'b> Lexer<'a, 'b> {
             }
             if let (0, [_, comment @ ..]) = (self.text_end, rest) {
                 let comment = comment.trim_ascii();
-                self.is_generated |=
-                    WRITER_COMMENTS.iter().any(|words| strip_words(comment, words).is_some());
-                self.omits_infinite_lower_bounds |=
-                    strip_words(comment, "Generated by MPModelProtoExporter").is_some();
-                if let Some(&[byte]) = strip_words(comment, "Names escaped using:") {
-                    self.escape_byte = Some(byte);
-                }
+                let has_prefix = |words: &str| strip_words(comment, words).is_some();
+                self.is_generated |= WRITER_COMMENTS.into_iter().any(has_prefix);
+                self.indents_data |= has_prefix(GUROBI_COMMENT);
+                self.omits_infinite_lower_bounds |= has_prefix("Generated by MPModelProtoExporter");
+                self.has_writer_comment |= self.is_generated
+                    || self.omits_infinite_lower_bounds
+                    || OTHER_WRITER_COMMENTS.into_iter().any(has_prefix);
+                self.escape_byte = parse_escape_comment(comment).or(self.escape_byte);
             }
             (self.position, self.starts_line) = (0, true);
             if self.lines.read_line()?.is_none() {
@@ -316,7 +269,8 @@ fn scan_token(
         [b'=', ..] => (Token::Relation(Relation::Equal), 1),
         [b':', ..] => bail!("a colon must follow a row name"),
         [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => match fast_float2::parse_partial(text) {
-            Ok((_, length)) if text[length..].trim_ascii() == b";" => {
+            Ok((_, length)) if matches!(text[length..].trim_ascii_start(), [b';', rest @ ..] if rest.trim_ascii_start().is_empty()) =>
+            {
                 bail!("a statement ends without a semicolon (CPLEX LP, not lp_solve LP)")
             }
             // `1,5 x` and `1.2.3 x` are typing errors, not a number and a name.
@@ -333,6 +287,9 @@ fn scan_token(
                     None => bail!("set type {} is neither S1 nor S2", quote_text(&text[..length])),
                 },
                 [b':', rest @ ..] => Ok((Token::Label, length, text.len() - rest.len())),
+                [b'=', ..] if text[length - 1] == b'!' && text[length] == b'=' => {
+                    bail!("the LP format has no relation \"!=\"; use a binary column and two rows")
+                }
                 _ => Ok((Token::Name, length, length)),
             };
         }

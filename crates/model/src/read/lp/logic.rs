@@ -18,7 +18,7 @@ impl LpParser<'_, '_> {
         }
         self.draft.check_density(self.lexer.get_stored_byte_count())?;
         if let Token::SetOrder(order) = self.lexer.token {
-            self.draft.logic.add_set(label.as_deref(), order, self.lexer.get_line_number());
+            self.draft.logic.add_set(label.as_deref(), order, self.lexer.get_line_number())?;
             return self.lexer.advance_token();
         }
         let Some((name, set)) = label.zip(self.draft.logic.sets.len().checked_sub(1)) else {
@@ -28,8 +28,8 @@ impl LpParser<'_, '_> {
             bail!("set member {} is in no earlier section", quote_text(&name));
         };
         let weight = self.parse_limit()?;
-        self.draft.logic.add_member(set, (column, weight));
-        Ok(())
+        self.columns[column].is_used = true;
+        self.draft.logic.add_member(set, (column, weight))
     }
 
     /// Parses `COLUMN`, or Xpress's `COLUMN >= THRESHOLD`.

@@ -1,19 +1,23 @@
 //! The CPLEX LP reader.
 
 mod ambiguity;
+mod bounds;
 mod columns;
+mod keywords;
 mod lexer;
 mod logic;
 
+use foldhash::HashMap;
+
 use self::{
     columns::ColumnState,
-    lexer::{
-        KEYWORD_WITH_COLON, Keyword, Lexer, Relation, Section, Token, find_keyword_with_colon,
-    },
+    keywords::{KEYWORD_WITH_COLON, Keyword, Section, find_keyword_with_colon},
+    lexer::{Lexer, Relation, Token},
 };
 use super::{
+    decimal_sum::DecimalSum,
     draft::{Layout, ModelDraft},
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, QUADRATIC, bail},
+    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, QUADRATIC, SCENARIOS, bail, try_push},
     lines::LineReader,
     logic_draft::parse_set_order,
     text::{check_bounds, check_coefficient, is_keyword, normalize_bound},
@@ -26,9 +30,12 @@ struct LpParser<'a, 'b> {
     draft: ModelDraft,
     columns: Vec<ColumnState>,
     /// The current expression, with one term per column.
-    terms: Vec<(usize, f64)>,
-    /// The text and line of each keyword that would have been a column, had that column been known.
-    indented_keywords: Vec<(Box<[u8]>, u64)>,
+    terms: Vec<(usize, DecimalSum)>,
+    /// The first line of each keyword that would have been a column, had that column been known.
+    indented_keywords: HashMap<Box<[u8]>, u64>,
+    /// The first line of each text, such as `e1` in `3e1`, that was read as the exponent of a
+    /// number where it may also be a column.
+    exponent_names: HashMap<Box<[u8]>, u64>,
 }
 
 /// A lower and an upper bound, where stated.
@@ -51,11 +58,10 @@ impl Interval {
 }
 
 /// What a constraint says about the parser's `terms`.
-#[derive(Clone, Copy)]
 enum Statement {
     Row {
         interval: Interval,
-        constant: f64,
+        constant: DecimalSum,
     },
     /// Xpress's `a + 2 b = S1`, whose coefficients are the weights.
     Set {
@@ -72,7 +78,7 @@ fn reverse_relation(relation: Relation) -> Relation {
 }
 
 pub(super) fn starts_with_keyword(line: &[u8]) -> bool {
-    lexer::find_keyword(line).is_some()
+    keywords::find_keyword(line).is_some()
 }
 
 pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
@@ -82,7 +88,8 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
         draft,
         columns: Vec::new(),
         terms: Vec::new(),
-        indented_keywords: Vec::new(),
+        indented_keywords: HashMap::default(),
+        exponent_names: HashMap::default(),
     };
     parser.draft.layout = Layout::ByRow;
     // The lookahead may already be on a later line when a statement turns out to be invalid.
@@ -101,7 +108,7 @@ impl LpParser<'_, '_> {
             };
             if !keyword.is_alone_and_unindented {
                 let line_number = self.lexer.get_line_number();
-                self.indented_keywords.push((self.lexer.get_text().into(), line_number));
+                self.indented_keywords.entry(self.lexer.get_text().into()).or_insert(line_number);
             }
             let opens_pulp_list = matches!(self.lexer.get_text(), b"Generals" | b"Binaries");
             self.lexer.skip_keyword(keyword)?;
@@ -115,6 +122,9 @@ impl LpParser<'_, '_> {
                 return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
             }
             while self.get_keyword().is_none() && self.lexer.token != Token::EndOfFile {
+                if self.is_at_scenario() {
+                    return Err(self.lexer.locate_error(ParseError::refuse_feature(SCENARIOS)));
+                }
                 match keyword.section {
                     Section::Constraints => self.parse_constraint()?,
                     Section::Bounds => self.parse_bound()?,
@@ -136,6 +146,19 @@ impl LpParser<'_, '_> {
             keyword.is_alone_and_unindented
                 || self.draft.column_names.find_index(self.lexer.get_text()).is_none()
         })
+    }
+
+    /// Whether the line is Gurobi's `Scenario NAME`.
+    fn is_at_scenario(&self) -> bool {
+        let lexer = &self.lexer;
+        let starts_with_name = lexer.starts_line && lexer.token == Token::Name;
+        if !starts_with_name || !is_keyword(lexer.get_text(), &["scenario"]) {
+            return false;
+        }
+        let precedes_operator =
+            lexer.get_rest().trim_ascii_start().first().is_some_and(|byte| b"+-<>=".contains(byte));
+        lexer.indents_data && lexer.is_unindented()
+            || !precedes_operator && !self.is_at_known_column()
     }
 
     fn is_at_infinity(&self) -> bool {
@@ -177,29 +200,33 @@ impl LpParser<'_, '_> {
 
     /// Parses a possibly empty sum into `terms`, and returns its constant. With `may_be_limit`, a
     /// first number that ends its line is the whole sum.
-    fn parse_expression(&mut self, may_be_limit: bool) -> ParseResult<f64> {
+    fn parse_expression(&mut self, may_be_limit: bool) -> ParseResult<DecimalSum> {
         self.terms.clear();
-        let mut constant = 0.0;
+        let mut constant = DecimalSum::default();
         let mut has_term = matches!(self.lexer.token, Token::Sign(_) | Token::Number(_))
             || self.is_at_column()
             || self.is_at_infinity();
         while has_term {
             let sign = self.parse_signs()?;
             let has_number = matches!(self.lexer.token, Token::Number(_)) || self.is_at_infinity();
+            if has_number {
+                self.record_exponent_name();
+            }
             let coefficient = if has_number { sign * self.parse_limit()? } else { sign };
             if has_number && may_be_limit && self.terms.is_empty() && self.lexer.starts_line {
-                return Ok(constant + coefficient);
+                constant.add_term(coefficient);
+                return Ok(constant);
             }
             let is_product = has_number && self.lexer.token == Token::Times;
             if is_product {
                 self.lexer.advance_token()?;
             }
             if has_number && !is_product && !self.is_at_column() {
-                constant += coefficient;
+                constant.add_term(coefficient);
             } else {
                 let coefficient = check_coefficient(coefficient)?;
                 let column = self.parse_column()?;
-                self.add_term(column, coefficient);
+                self.add_term(column, coefficient)?;
             }
             if self.lexer.token == Token::Times {
                 self.lexer.advance_token()?;
@@ -213,14 +240,17 @@ impl LpParser<'_, '_> {
         Ok(constant)
     }
 
-    fn add_term(&mut self, column: usize, coefficient: f64) {
-        match self.terms.get_mut(self.columns[column].term_index) {
-            Some((term_column, sum)) if *term_column == column => *sum += coefficient,
+    #[inline]
+    fn add_term(&mut self, column: usize, coefficient: f64) -> ParseResult {
+        let state = &mut self.columns[column];
+        match self.terms.get_mut(state.term_index) {
+            Some((term_column, sum)) if *term_column == column => sum.add_term(coefficient),
             _ => {
-                self.columns[column].term_index = self.terms.len();
-                self.terms.push((column, coefficient));
+                (state.term_index, state.is_used) = (self.terms.len(), true);
+                try_push(&mut self.terms, (column, DecimalSum::from_term(coefficient)))?;
             }
         }
+        Ok(())
     }
 
     fn parse_objective(&mut self) -> ParseResult {
@@ -231,15 +261,21 @@ impl LpParser<'_, '_> {
         };
         self.draft.is_maximization = keyword.section == Section::Maximize;
         self.lexer.skip_keyword(keyword)?;
-        if !self.lexer.starts_line && is_keyword(self.lexer.get_text(), &["multi"]) {
+        if !self.lexer.starts_line
+            && is_keyword(self.lexer.get_text(), &["multi", "multi-objectives"])
+        {
             return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
         }
         if self.lexer.token == Token::Label {
             self.lexer.advance_token()?;
         }
-        self.draft.objective_offset = check_coefficient(self.parse_expression(false)?)?;
-        for &(column, cost) in &self.terms {
-            self.draft.objective[column] = check_coefficient(cost)?;
+        let (text, rest) = (self.lexer.get_text(), self.lexer.get_rest());
+        if text.starts_with(b"Priority=") || text == b"Priority" && rest.starts_with(b"=") {
+            return Err(self.lexer.locate_error(ParseError::refuse_feature(MULTIPLE_OBJECTIVES)));
+        }
+        self.draft.objective_offset = check_coefficient(self.parse_expression(false)?.to_f64())?;
+        for (column, cost) in &self.terms {
+            self.draft.objective[*column] = check_coefficient(cost.to_f64())?;
         }
         Ok(())
     }
@@ -248,21 +284,22 @@ impl LpParser<'_, '_> {
     fn parse_statement(&mut self) -> ParseResult<Statement> {
         let mut interval = Interval::default();
         let mut constant = self.parse_expression(false)?;
-        if self.lexer.is_generated && constant != 0.0 && !self.terms.is_empty() {
+        let left = constant.to_f64();
+        if self.lexer.is_generated && left != 0.0 && !self.terms.is_empty() {
             bail!(
-                "{constant} is either a constant or a column whose name is a number; move the \
+                "{left} is either a constant or a column whose name is a number; move the \
                  constant to the right-hand side, or use MPS"
             );
         }
         let relation = self.parse_relation()?;
         if self.terms.is_empty() {
-            let left = constant;
-            constant = self.parse_expression(true)?;
+            let left_constant = std::mem::replace(&mut constant, self.parse_expression(true)?);
             if matches!(self.lexer.token, Token::Relation(_)) {
                 interval.add_bound(reverse_relation(relation), left)?;
                 interval.add_bound(self.parse_relation()?, self.parse_limit()?)?;
             } else if self.terms.is_empty() {
-                interval.add_bound(relation, std::mem::replace(&mut constant, left))?;
+                let right = std::mem::replace(&mut constant, left_constant).to_f64();
+                interval.add_bound(relation, right)?;
             } else {
                 interval.add_bound(reverse_relation(relation), left)?;
             }
@@ -299,8 +336,10 @@ impl LpParser<'_, '_> {
         let mut statement = self.parse_statement()?;
         if self.lexer.token == Token::Implies {
             let condition = match (&self.terms[..], statement) {
-                (&[(column, 1.0)], Statement::Row { interval, constant: 0.0 }) => {
-                    Some(column).zip(interval.lower.filter(|_| interval.lower == interval.upper))
+                ([(column, coefficient)], Statement::Row { interval, constant })
+                    if coefficient.to_f64() == 1.0 && constant.to_f64() == 0.0 =>
+                {
+                    Some(*column).zip(interval.lower.filter(|_| interval.lower == interval.upper))
                 }
                 _ => None,
             };
@@ -317,8 +356,10 @@ impl LpParser<'_, '_> {
         let (interval, constant) = match statement {
             Statement::Row { interval, constant } => (interval, constant),
             Statement::Set { order } => {
-                let set = self.draft.logic.add_set(label.as_deref(), order, line_number);
-                self.terms.iter().for_each(|&member| self.draft.logic.add_member(set, member));
+                let set = self.draft.logic.add_set(label.as_deref(), order, line_number)?;
+                for (column, weight) in &self.terms {
+                    self.draft.logic.add_member(set, (*column, weight.to_f64()))?;
+                }
                 return self.draft.check_density(self.lexer.get_stored_byte_count());
             }
         };
@@ -329,9 +370,14 @@ impl LpParser<'_, '_> {
         if !self.lexer.starts_line && self.lexer.token != Token::Label {
             return self.lexer.reject_token("the end of the line after the right-hand side");
         }
-        let constant = check_coefficient(constant)?;
-        let lower = interval.lower.unwrap_or(-INFINITY) - constant;
-        let upper = interval.upper.unwrap_or(INFINITY) - constant;
+        check_coefficient(constant.to_f64())?;
+        let subtract_constant = |side: f64| {
+            let mut difference = constant.clone();
+            difference.add_term(-side);
+            0.0 - difference.to_f64()
+        };
+        let lower = subtract_constant(interval.lower.unwrap_or(-INFINITY));
+        let upper = subtract_constant(interval.upper.unwrap_or(INFINITY));
         check_bounds(lower, upper, self.draft.row_names.get_name(row))?;
         (self.draft.row_lower[row], self.draft.row_upper[row]) = (lower, upper);
         let precedes_unnamed_row = self.lexer.token != Token::Label && self.get_keyword().is_none();
@@ -340,39 +386,9 @@ impl LpParser<'_, '_> {
             return reject_colon();
         }
         self.draft.check_density(self.lexer.get_stored_byte_count())?;
-        self.draft.start_vector();
-        self.terms.iter().try_for_each(|&(column, value)| self.draft.add_entry(column, value))
-    }
-
-    /// Parses `[LIMIT RELATION] COLUMN [RELATION LIMIT]` or `COLUMN free`.
-    fn parse_bound(&mut self) -> ParseResult {
-        let line_number = self.lexer.get_line_number();
-        let mut interval = Interval::default();
-        let has_left_limit = !self.is_at_column();
-        if has_left_limit {
-            let limit = self.parse_limit()?;
-            interval.add_bound(reverse_relation(self.parse_relation()?), limit)?;
-        }
-        let column = self.parse_column()?;
-        if !has_left_limit && is_keyword(self.lexer.get_text(), &["free"]) {
-            self.lexer.advance_token()?;
-            interval = Interval { lower: Some(-INFINITY), upper: Some(INFINITY) };
-        } else if !has_left_limit || matches!(self.lexer.token, Token::Relation(_)) {
-            interval.add_bound(self.parse_relation()?, self.parse_limit()?)?;
-        }
-        if let Some(lower) = interval.lower {
-            self.draft.column_lower[column] = lower;
-            self.columns[column].has_lower_bound = true;
-        }
-        if let Some(upper) = interval.upper {
-            self.draft.column_upper[column] = upper;
-            self.columns[column].upper_bound_line_number = line_number;
-        }
-        let draft = &self.draft;
-        check_bounds(
-            draft.column_lower[column],
-            draft.column_upper[column],
-            draft.column_names.get_name(column),
-        )
+        self.draft.start_vector()?;
+        self.terms.iter().try_for_each(|(column, coefficient)| {
+            self.draft.add_entry(*column, check_coefficient(coefficient.to_f64())?)
+        })
     }
 }

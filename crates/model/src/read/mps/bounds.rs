@@ -20,7 +20,7 @@ impl MpsParser {
             && self.draft.column_names.find_index(name).is_none()
         {
             self.draft.add_column(name)?;
-            self.draft.start_vector();
+            self.draft.start_vector()?;
             self.draft.add_warning(UNUSED_COLUMN_WARNING, self.line_number, name);
             self.columns.push(Default::default());
         }
@@ -60,6 +60,13 @@ impl MpsParser {
             bail!(
                 "semicontinuous column {name} has the upper bounds {previous} and {upper}; give \
                  the threshold as LO and the upper bound as SC"
+            );
+        }
+        if &kind == b"FR" && previous < INFINITY {
+            let name = quote_text(draft.column_names.get_name(column));
+            bail!(
+                "column {name} has the upper bound {previous} and then FR, which solvers read \
+                 differently; write MI to keep the upper bound, or remove that bound"
             );
         }
         state.line_number = self.line_number;

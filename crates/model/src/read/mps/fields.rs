@@ -3,14 +3,29 @@
 use std::ops::Range;
 
 use crate::read::{
-    error::{NONLINEAR, QUADRATIC},
-    text::split_words,
+    error::{NONLINEAR, QUADRATIC, SCENARIOS},
+    text::{parse_number, split_words},
 };
 
 /// One more than the longest data line has, so that an excess is detected.
 const MAX_FIELD_COUNT: usize = 7;
 /// The byte ranges of the six fields of fixed MPS. Numbers may overflow into the gap after them.
 const FIXED_FIELDS: [Range<usize>; 6] = [1..3, 4..12, 14..22, 24..38, 39..47, 49..72];
+/// Fixed MPS may have a sequence number here.
+const SEQUENCE_FIELD: Range<usize> = 72..80;
+
+/// Removes a last word that lies within `SEQUENCE_FIELD`.
+#[inline]
+pub(super) fn strip_sequence_number(line: &[u8]) -> &[u8] {
+    match line.trim_ascii_end().split_at_checked(SEQUENCE_FIELD.start) {
+        Some((fields @ [.., b' '], number))
+            if number.len() <= SEQUENCE_FIELD.len() && split_words(number).count() == 1 =>
+        {
+            fields.trim_ascii_end()
+        }
+        _ => line,
+    }
+}
 
 /// The nonempty fields of a line.
 #[derive(Default)]
@@ -25,8 +40,19 @@ impl<'a> Fields<'a> {
         Self::collect_fields(split_words(line))
     }
 
-    /// Returns `None` if the line has text between the fields of the fixed format.
-    pub fn split_fixed(line: &'a [u8]) -> Option<Self> {
+    /// Returns `None` if the line has text outside the fields of the fixed format. With
+    /// `default_name`, that replaces a blank second field.
+    pub fn split_fixed(line: &'a [u8], default_name: Option<&'a [u8]>) -> Option<Self> {
+        let mut line = strip_sequence_number(line.trim_ascii_end());
+        // The fifth field may start a comment, and a comment may also follow the last field.
+        if line.get(FIXED_FIELDS[4].start) == Some(&b'$') && line.len() > FIXED_FIELDS[4].end {
+            let value = split_words(&line[FIXED_FIELDS[4].end..]).next().unwrap_or_default();
+            line = if parse_number(value).is_ok() { line } else { &line[..FIXED_FIELDS[4].start] };
+        }
+        if let Some((fields, excess)) = line.split_at_checked(SEQUENCE_FIELD.start) {
+            let is_comment = matches!(excess.trim_ascii_start(), [] | [b'$' | b'*', ..]);
+            line = is_comment.then_some(fields)?;
+        }
         let get_text = |range: Range<usize>| {
             line[range.start.min(line.len())..range.end.min(line.len())].trim_ascii()
         };
@@ -34,8 +60,12 @@ impl<'a> Fields<'a> {
         let has_blank_gaps = gap_starts
             .zip(FIXED_FIELDS)
             .all(|(start, field)| get_text(start..field.start).is_empty());
-        let fields = FIXED_FIELDS.into_iter().map(get_text).filter(|field| !field.is_empty());
-        (has_blank_gaps && !line.contains(&b'\t')).then(|| Self::collect_fields(fields))
+        let mut fields = FIXED_FIELDS.map(get_text);
+        if let (Some(name), [[], [], [_, ..], ..]) = (default_name, fields) {
+            fields[1] = name;
+        }
+        (has_blank_gaps && !line.iter().any(u8::is_ascii_control))
+            .then(|| Self::collect_fields(fields.into_iter().filter(|field| !field.is_empty())))
     }
 
     #[inline]
@@ -101,6 +131,7 @@ impl Section {
             b"SOS" | b"SETS" => Self::Sets,
             b"INDICATORS" => Self::Indicators,
             b"GENCONS" | b"PWLOBJ" | b"PWLNAM" | b"PWLCON" | b"PWL" => Self::Unsupported(NONLINEAR),
+            b"SCENARIOS" => Self::Unsupported(SCENARIOS),
             b"ENDATA" => Self::End,
             _ => return None,
         };

@@ -7,6 +7,26 @@ use crate::read::{
     text::{is_keyword, parse_number, quote_text},
 };
 
+/// The indentation of the last header and of the last member in a section of sets.
+#[derive(Default)]
+pub(super) struct SetIndentation {
+    header: Option<usize>,
+    member: Option<usize>,
+}
+
+impl SetIndentation {
+    /// Returns whether a line with `indentation` is a header, if the earlier lines show it.
+    fn is_header(&self, indentation: usize) -> Option<bool> {
+        match (self.header, self.member) {
+            (None, _) => Some(true),
+            (Some(header), None) => (indentation > header).then_some(false),
+            (Some(header), Some(member)) if header >= member => None,
+            (Some(header), _) if indentation <= header => Some(true),
+            (_, Some(member)) => (indentation >= member).then_some(false),
+        }
+    }
+}
+
 impl MpsParser {
     pub(super) fn resolve_column(&self, name: &[u8]) -> ParseResult<usize> {
         match self.draft.column_names.find_index(name) {
@@ -44,17 +64,53 @@ impl MpsParser {
     pub(super) fn handle_set_line(&mut self, fields: &[&[u8]]) -> ParseResult {
         let fields = self.strip_comment(fields);
         let order = fields.first().and_then(|field| parse_set_order(field));
-        match (self.resolve_member(fields), order) {
-            (Ok((set, member)), _) => self.draft.logic.add_member(set, member),
-            (Err(_), Some(order)) => {
-                let has_keyword = fields.len() > 2 && is_keyword(fields[1], &["SOS"]);
-                let name = fields.get(1 + usize::from(has_keyword)).copied();
-                let set = self.draft.logic.add_set(name, order, self.line_number);
+        match order {
+            Some(order) if self.is_set_header(fields)? => {
+                let (name, priority) = match fields[1..] {
+                    [keyword, name, ref rest @ ..] if is_keyword(keyword, &["SOS"]) => {
+                        (Some(name), rest)
+                    }
+                    [name, ref rest @ ..] => (Some(name), rest),
+                    [] => (None, &[][..]),
+                };
+                if priority.len() > 1 || priority.iter().any(|field| parse_number(field).is_err()) {
+                    let found = quote_text(&fields.join(&b' '));
+                    bail!("expected S{order} [SOS] SET [PRIORITY], found {found}");
+                }
+                let set = self.draft.logic.add_set(name, order, self.line_number)?;
                 self.set_indices.extend(name.map(|name| (name.into(), set)));
+                self.set_indentation.header = Some(self.indentation);
             }
-            (Err(error), None) => return Err(error),
+            _ => {
+                let (set, member) = self.resolve_member(fields)?;
+                self.draft.logic.add_member(set, member)?;
+                self.set_indentation.member = Some(self.indentation);
+            }
         }
         Ok(())
+    }
+
+    /// Decides about a line that starts with `S1` or `S2`, which may also name a column or a set.
+    fn is_set_header(&self, fields: &[&[u8]]) -> ParseResult<bool> {
+        let is_numeric = |field: &[u8]| field[0].is_ascii_digit() || parse_number(field).is_ok();
+        let may_be_member = match *fields {
+            [_, keyword, _, ..] if is_keyword(keyword, &["SOS"]) => {
+                return Ok(self.resolve_member(fields).is_err());
+            }
+            // The fixed format joins the column and the weight of an unaligned member.
+            [set, text] if text.contains(&b' ') => self.set_indices.contains_key(set),
+            [column, weight] => self.resolve_column(column).is_ok() && is_numeric(weight),
+            [set, _, _] => self.set_indices.contains_key(set),
+            _ => false,
+        };
+        match self.set_indentation.is_header(self.indentation) {
+            Some(is_header) => Ok(is_header),
+            None if may_be_member && fields.len() == 2 => bail!(
+                "{} is either a set header or a member; indent members further than headers",
+                quote_text(&fields.join(&b' '))
+            ),
+            None => Ok(!may_be_member),
+        }
     }
 
     /// Returns the set, the column and its weight.

@@ -1,17 +1,23 @@
 //! The MPS reader.
 //!
 //! Lines are split at whitespace. The first line that is valid only by the column positions of the
-//! fixed format, because a name has a space, switches the rest of the file to that format. So a line
+//! fixed format, because a name has a space or is blank, switches the rest of the file to that format. So a line
 //! handler changes no state before it has resolved all of its fields.
 
 mod bounds;
+mod columns;
 mod fields;
 mod logic;
 
-use self::fields::{Fields, Section};
+use self::{
+    fields::{Fields, Section, strip_sequence_number},
+    logic::SetIndentation,
+};
 use super::{
+    decimal_sum::add_decimals,
     draft::ModelDraft,
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, SOS_MARKERS, bail},
+    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, bail, try_push},
+    escapes::parse_escape_comment,
     lines::LineReader,
     names::{NameTable, PREFETCH_BATCH_SIZE},
     text::{
@@ -33,6 +39,8 @@ const NEGATIVE_UPPER_WARNING: &str = "a negative upper bound keeps the default l
     is infeasible; some solvers remove the lower bound, so add an MI or LO bound";
 const NO_THRESHOLD_WARNING: &str =
     "an SC bound without an LO bound has the threshold 0; Xpress takes 1, so add an LO bound";
+const UNIT_THRESHOLD_WARNING: &str = "an SC bound without an LO bound has the threshold 1, because \
+    a comment says that Xpress wrote the file; other solvers take 0, so add an LO bound";
 
 #[derive(Clone, Copy)]
 enum RowTarget {
@@ -64,6 +72,10 @@ struct MpsParser {
     draft: ModelDraft,
     section: Section,
     line_number: u64,
+    /// The number of blanks before the first field of the current line.
+    indentation: usize,
+    set_indentation: SetIndentation,
+    escape_byte: Option<u8>,
     is_fixed: bool,
     is_in_integer_block: bool,
     has_objective_sense: bool,
@@ -122,6 +134,7 @@ impl MpsParser {
             }
             self.omits_unit_threshold |= split_words(line).nth(2) == Some(b"Xpress");
             self.omits_unused_columns |= line.trim_ascii_end().ends_with(b"MPModelProtoExporter");
+            self.escape_byte = parse_escape_comment(&line[1..]).or(self.escape_byte);
             return Ok(());
         }
         let fields = Fields::split_free(line);
@@ -132,22 +145,36 @@ impl MpsParser {
         if self.section == Section::End {
             return check_trailing_line(line, fields);
         }
-        if let Some(section) = Section::parse_header(line, fields, self.section) {
+        if !line[0].is_ascii_whitespace() && fields.len() > 1 {
+            let header = strip_sequence_number(line);
+            let fields = &fields[..split_words(header).take(fields.len()).count()];
+            if let Some(section) = Section::parse_header(header, fields, self.section) {
+                return self.start_section(section, header, fields);
+            }
+        } else if let Some(section) = Section::parse_header(line, fields, self.section) {
             return self.start_section(section, line, fields);
         }
+        self.indentation = line.len() - line.trim_ascii_start().len();
         if self.is_fixed
-            && let Some(fixed_fields) = Fields::split_fixed(line)
+            && let Some(result) = self.handle_fixed_line(line, fields)
         {
-            return self.handle_data(fixed_fields.as_slice());
+            return result;
         }
         self.handle_data(fields).or_else(|error| {
-            let fixed_fields = Fields::split_fixed(line).filter(|fixed| {
-                fixed.as_slice().len() < fields.len() && self.handle_data(fixed.as_slice()).is_ok()
-            });
-            self.is_fixed |= fixed_fields.is_some();
-            let is_comment_line = fields[0] == b"*";
-            if fixed_fields.is_some() || is_comment_line { Ok(()) } else { Err(error) }
+            let is_fixed =
+                self.handle_fixed_line(line, fields).is_some_and(|result| result.is_ok());
+            self.is_fixed |= is_fixed;
+            if is_fixed || fields[0] == b"*" { Ok(()) } else { Err(error) }
         })
+    }
+
+    /// Returns `None` unless `line` is in the fixed format, and that gives other than `free_fields`.
+    fn handle_fixed_line(&mut self, line: &[u8], free_fields: &[&[u8]]) -> Option<ParseResult> {
+        let previous_name = (self.columns.len().checked_sub(1))
+            .filter(|_| self.section == Section::Columns)
+            .map(|column| self.draft.column_names.get_name(column).to_vec());
+        let fields = Fields::split_fixed(line, previous_name.as_deref())?;
+        (fields.as_slice() != free_fields).then(|| self.handle_data(fields.as_slice()))
     }
 
     fn start_section(&mut self, section: Section, line: &[u8], fields: &[&[u8]]) -> ParseResult {
@@ -217,6 +244,7 @@ impl MpsParser {
         }
         if kind == b'N' {
             self.free_rows.insert_name(name)?;
+            self.draft.encoding.check_text(name)?;
             if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
                 self.draft.add_warning(FREE_ROW_WARNING, self.line_number, name);
             }
@@ -225,9 +253,8 @@ impl MpsParser {
         let state = RowState { kind, right_hand_side: None, range: None };
         let (lower, upper) = state.compute_bounds();
         self.draft.add_row(name, lower, upper)?;
-        self.rows.push(state);
-        self.last_column_counts.push(0);
-        Ok(())
+        try_push(&mut self.rows, state)?;
+        try_push(&mut self.last_column_counts, 0)
     }
 
     #[inline]
@@ -259,54 +286,6 @@ impl MpsParser {
             Some(field) if !is_comment(field) => bail!("unexpected field {}", quote_text(field)),
             _ => Ok(row_values),
         }
-    }
-
-    #[inline]
-    fn handle_column(&mut self, name: &[u8], fields: &[&[u8]]) -> ParseResult {
-        if fields[0].eq_ignore_ascii_case(b"'MARKER'") {
-            return self.handle_marker(fields[1]);
-        }
-        if fields[1].eq_ignore_ascii_case(b"'MARKER'") {
-            return self.handle_marker(fields[fields.len() - 1]);
-        }
-        let row_values = self.resolve_row_values(fields)?;
-        let last_column = self.columns.len().checked_sub(1);
-        if last_column.is_none_or(|column| self.draft.column_names.get_name(column) != name) {
-            let column = self.draft.add_column(name)?;
-            self.draft.start_vector();
-            self.draft.is_integer[column] = self.is_in_integer_block;
-            self.columns.push(ColumnState { line_number: self.line_number, ..Default::default() });
-        }
-        let column = self.columns.len() - 1;
-        for (index, (row, value)) in row_values.into_iter().flatten().enumerate() {
-            let is_duplicate = match row {
-                RowTarget::Objective => {
-                    self.draft.objective[column] = check_coefficient(value)?;
-                    std::mem::replace(&mut self.columns[column].has_cost, true)
-                }
-                RowTarget::Constraint(row) => {
-                    self.draft.add_entry(row, check_coefficient(value)?)?;
-                    let count = column as u32 + 1;
-                    std::mem::replace(&mut self.last_column_counts[row], count) == count
-                }
-                RowTarget::Dropped => false,
-            };
-            if is_duplicate {
-                let (column, row) = (quote_text(name), quote_text(fields[2 * index]));
-                bail!("column {column} has two entries in row {row}");
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_marker(&mut self, marker: &[u8]) -> ParseResult {
-        match marker.to_ascii_uppercase().as_slice() {
-            b"'INTORG'" => self.is_in_integer_block = true,
-            b"'INTEND'" => self.is_in_integer_block = false,
-            b"'SOSORG'" => return Err(ParseError::refuse_feature(SOS_MARKERS)),
-            _ => bail!("marker {} is neither 'INTORG' nor 'INTEND'", quote_text(marker)),
-        }
-        Ok(())
     }
 
     /// Handles a line of RHS or RANGES, whose set name is optional.
@@ -387,14 +366,18 @@ impl MpsParser {
             {
                 if self.omits_unit_threshold {
                     self.draft.column_lower[column] = 1.0;
-                    continue;
+                    UNIT_THRESHOLD_WARNING
+                } else {
+                    NO_THRESHOLD_WARNING
                 }
-                NO_THRESHOLD_WARNING
             } else {
                 continue;
             };
             let name = self.draft.column_names.get_name(column).to_vec();
             self.draft.add_warning(convention, state.line_number, &name);
+        }
+        if let Some(escape_byte) = self.escape_byte {
+            self.draft.unescape_names(escape_byte)?;
         }
         Ok(self.draft)
     }
@@ -416,9 +399,9 @@ impl RowState {
         let extends_down = self.kind == b'L' || self.kind == b'E' && self.range < Some(0.0);
         match (extends_down, width == INFINITY) {
             (true, true) => (-INFINITY, value),
-            (true, false) => (value - width, value),
+            (true, false) => (add_decimals(value, -width), value),
             (false, true) => (value, INFINITY),
-            (false, false) => (value, value + width),
+            (false, false) => (value, add_decimals(value, width)),
         }
     }
 }
