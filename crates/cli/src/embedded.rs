@@ -13,7 +13,7 @@ use std::{
 use shunter_api::{Service, Submission};
 use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
-use shunter_replication::{Disk, FileDisk, ReplicaOptions};
+use shunter_replication::{Disk, FileDisk, ReplicaOptions, list_replica_files};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
 use shunter_worker::{SolverBackend, run_worker};
 use tokio_util::sync::CancellationToken;
@@ -62,10 +62,16 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     directory.is_removable = false;
     let resume_hint =
         format!("To resume, repeat the command with --data-dir {}", quote_path(&directory.path));
-    if directory.is_temporary {
-        output.print_progress(&resume_hint);
-    }
+    // The hint claims that the job is saved, so it waits for the first sync.
+    let announce_directory = async {
+        tokio::time::sleep(SYNC_DELAY).await;
+        if end_sync_deferral(&disk).await.is_ok() {
+            output.print_progress(&resume_hint);
+        }
+        std::future::pending().await
+    };
     let job = tokio::select! {
+        job = announce_directory, if directory.is_temporary => job,
         job = run_job(&service, &job.job_id, network, &arguments, stop, output) => job?,
         error = coordinator.get_replica().wait_for_failure() => {
             return Err(ApiError::failed(format!("{error}. {resume_hint}")));
@@ -73,9 +79,7 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     };
     directory.is_removable = directory.is_temporary && !job.is_resumable;
     if directory.is_temporary && job.is_resumable {
-        // The first operation after a deferral syncs all files.
-        disk.defer_syncs(Duration::ZERO);
-        disk.list_files().await.map_err(ApiError::failed)?;
+        end_sync_deferral(&disk).await?;
     }
     // The only copy of a temporary directory's name must not depend on `--quiet`.
     if job.is_resumable && (directory.is_temporary || !output.is_quiet) {
@@ -86,6 +90,12 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     exit_code
 }
 
+async fn end_sync_deferral(disk: &FileDisk) -> Result<(), ApiError> {
+    // The first operation after a deferral syncs all files.
+    disk.defer_syncs(Duration::ZERO);
+    disk.list_files().await.map(drop).map_err(ApiError::failed)
+}
+
 /// Opens the data directory of an earlier solve, without a worker.
 pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
     if !path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
@@ -93,7 +103,11 @@ pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
             format!("{} is missing or empty; give the --data-dir of a solve", path.display());
         return Err(ApiError::bad_input(message));
     }
-    Ok(start_coordinator(path, open_data_directory(path)?, Arc::default()).await?.1)
+    let disk = open_data_directory(path)?;
+    list_replica_files(&*disk).await.map_err(|error| {
+        ApiError::bad_input(format!("{}: {error}; give the --data-dir of a solve", path.display()))
+    })?;
+    Ok(start_coordinator(path, disk, Arc::default()).await?.1)
 }
 
 /// The state of a solve. Dropping it removes the directory if `is_removable`.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde_json::json;
-use shunter_client::{ApiError, Client, NewReplica};
+use shunter_client::{ApiError, Client, ErrorCode, NewReplica};
 use shunter_transport::{ClusterConfig, Member};
 
 use crate::{
@@ -54,16 +54,14 @@ pub async fn change_membership(command: ReplicaCommand, output: Output) -> Comma
     let (id, mut config) = (*id, ClusterConfig::load(&cluster.path)?);
     let client = Client::new(&config)?;
     let listed_address = config.find_member(id).map(|member| member.address.clone());
-    config.replicas.retain(|member| member.id != id);
+    let is_listed_ahead = matches!(command, ReplicaCommand::Add { address: None, .. });
     let text = if let ReplicaCommand::Add { address, .. } = command {
         let address = address.or(listed_address).ok_or_else(|| {
             ApiError::bad_input(format!(
                 "cluster.toml has no replica {id}; pass --address HOST:PORT"
             ))
         })?;
-        client.add_replica(&NewReplica { id, address: address.clone() }).await?;
-        config.replicas.push(Member { id, address });
-        config.replicas.sort_by_key(|member| member.id);
+        client.add_replica(&NewReplica { id, address }).await?;
         format!("Replica {id} is a voter.")
     } else {
         let is_member = client.get_cluster().await?.replicas.iter().any(|replica| replica.id == id);
@@ -73,6 +71,26 @@ pub async fn change_membership(command: ReplicaCommand, output: Output) -> Comma
             false => format!("Replica {id} was not a member. `shunter status` lists the members."),
         }
     };
+    // The file may be older than other changes, so the cluster's own list replaces it.
+    let cluster = client.get_cluster().await.map_err(|error| {
+        let message = format!(
+            "{text} But the new list of members is unavailable, so cluster.toml is unchanged; \
+             repeat the command. {}",
+            error.message
+        );
+        ApiError::new(ErrorCode::OutcomeUnknown, message)
+    })?;
+    let voters = cluster.replicas.into_iter().filter(|replica| replica.role != "learner");
+    let mut members: Vec<_> =
+        voters.map(|replica| Member { id: replica.id, address: replica.address }).collect();
+    // A file that named this replica before it was added may name the next one too.
+    config.replicas.retain(|listed| {
+        let is_member =
+            |member: &Member| member.id == listed.id || member.address == listed.address;
+        is_listed_ahead && listed.id > id && !members.iter().any(is_member)
+    });
+    config.replicas.append(&mut members);
+    config.replicas.sort_by_key(|member| member.id);
     match config.save() {
         Ok(()) => output.print_progress("Updated cluster.toml. Copy it to the other machines."),
         Err(error) => print_notice(&format!("warning: update the list of replicas in {error}")),

@@ -4,8 +4,9 @@ use std::{
     io,
     net::IpAddr,
     num::NonZeroUsize,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::ExitCode,
+    process::{Command, ExitCode},
     sync::Arc,
     time::Duration,
 };
@@ -37,6 +38,8 @@ pub fn count_cores() -> usize {
 pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) -> CommandResult {
     let stop = crate::watch_stop_signals()?;
     let CoordinatorArguments { id, data_dir, cluster, listen, advertise } = arguments;
+    // Read now: the path is no longer available once an upgrade has replaced the file.
+    let program = std::env::current_exe();
     let config = ClusterConfig::load(&cluster.path)?;
     let listed_address = config.find_member(id).map(|member| member.address.clone());
     let address = advertise.or(listed_address).or(listen.clone()).ok_or_else(|| {
@@ -53,7 +56,8 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     let mut endpoint = Endpoint::new(&config, Role::Coordinator)?;
     let server = ApiServer::attach(&mut endpoint, host_name, &config.get_credentials())?;
     let disk = open_data_directory(&data_dir)?;
-    let replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
+    let mut replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
+    replica.configured_members = config.replicas.clone();
     let coordinator = Coordinator::start(CoordinatorConfig::new(replica));
     let coordinator = coordinator.await.map_err(explain_startup_error)?;
     let mut members = config.replicas;
@@ -75,6 +79,13 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     if let Some(error) =
         stop.run_until_cancelled(coordinator.get_replica().wait_for_failure()).await
     {
+        if coordinator.get_replica().is_restart_required() {
+            tracing::warn!("{error}; restarting to pass the recovery barrier");
+            let cause = restart_process(program);
+            return Err(ApiError::failed(format!(
+                "{error}, and cannot restart: {cause}; start the replica again"
+            )));
+        }
         let data_dir = data_dir.display();
         return Err(ApiError::failed(format!(
             "{error}; repair or empty {data_dir}, then start the replica again"
@@ -85,6 +96,15 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     }
     coordinator.shutdown().await;
     report_stop("coordinator", output)
+}
+
+/// Replaces this process with `program` and the same arguments, which discards every cache and
+/// connection and keeps the process id. Returns only an error.
+fn restart_process(program: io::Result<PathBuf>) -> io::Error {
+    match program {
+        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
 
 pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandResult {

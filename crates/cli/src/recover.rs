@@ -24,8 +24,8 @@ const STALENESS_WARNING: &str = "this is one replica's disk, read without a quor
 const DAMAGE_WARNING: &str = "part of the data directory is damaged; the state stops before it";
 const FORCE_WARNING: &str = "at its next start this replica overrides the recovery barrier, and \
     continues from the most recent log of any majority that answers. Whatever only the unreachable \
-    replicas hold is lost for good, acknowledged jobs and solutions included. Empty their data \
-    directories before you start them again";
+    replicas hold is lost for good, acknowledged jobs and solutions included. To withdraw the \
+    override before that start, delete the file `force-recovery` in the data directory";
 
 #[derive(Serialize)]
 struct Recovery {
@@ -34,7 +34,9 @@ struct Recovery {
     job: Option<JobStatus>,
     jobs: Vec<JobStatus>,
     possibly_not_latest: bool,
+    /// An override is pending, from this command or an earlier one.
     forced: bool,
+    history_id: String,
     notices: Vec<String>,
 }
 
@@ -60,18 +62,20 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
             let (job, text) = extract_solution(&offline, arguments.job.as_deref(), path).await?;
             (Some(job), text)
         }
-        None => (None, describe_jobs(&jobs)),
+        None => (None, format!("History {}\n{}", offline.history_id, describe_jobs(&jobs))),
     };
     if arguments.force {
         force_recovery(disk).await.map_err(ApiError::failed)?;
-        warnings.push(FORCE_WARNING.to_owned());
     }
+    let forced = arguments.force || offline.is_forced;
+    warnings.extend(forced.then(|| FORCE_WARNING.to_owned()));
     print_warnings(&warnings);
     let result = Recovery {
         job,
         jobs,
         possibly_not_latest: true,
-        forced: arguments.force,
+        forced,
+        history_id: offline.history_id.to_string(),
         notices: warnings,
     };
     output.print_result(&result, &text)

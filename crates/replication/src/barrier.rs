@@ -2,49 +2,83 @@
 //!
 //! A booting replica cannot tell an old disk from a current one. It may have forgotten entries
 //! that it acknowledged and votes that it granted, so before it runs Raft it obtains a [`Plan`]
-//! that restores both, in one of two ways:
+//! that restores both, in one of three ways:
 //!
 //! 1. The leader commits a new entry without this replica. No earlier candidate can win any more,
 //!    and the leader's log up to that entry holds everything this replica acknowledged.
 //! 2. Every member reports its vote and log ([`decide_from_polls`]). A candidate that still counts
 //!    on a forgotten vote reports that vote itself, and likewise a leader a forgotten entry. What
 //!    was committed is on a majority, of which at least one disk is intact.
+//! 3. A replica with the operator's override fences a majority, and begins a new [`History`] from
+//!    its most recent log. The fenced boots have no vote or entry of that history to forget.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shunter_transport::{Member, ReplicaId};
 
+use crate::history::{History, HistoryId};
+use crate::history_selection::select_newest_log;
 use crate::types::{LogId, Vote};
+
+/// An override raises the term this far. Formats 2 and 3 have no other record of an override.
+pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
 /// What a replica, recovering or not, knows at the moment of a poll.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Differs between boots.
     pub boot_id: u64,
+    /// The history of `vote` and the log.
+    pub history: History,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub committed: Option<LogId>,
     /// The replica found part of its storage unreadable and has not recovered yet.
     pub is_damaged: bool,
-    /// The operator overrode the barrier on this replica, and no leader has appeared since.
+    /// The operator overrode the barrier for this boot, which has not passed it yet.
     pub is_forced: bool,
+    pub is_bootstrapping: bool,
+    pub has_passed_barrier: bool,
+    /// It leads, and recently heard from a quorum.
+    pub is_leader: bool,
+    /// This report answers a fence: the replica does not run Raft, and has discarded every plan.
+    pub is_fenced: bool,
+    /// The replicas that this boot's override has told to restart.
+    pub restarted_ids: BTreeSet<ReplicaId>,
+    /// The boots that this boot fenced before it began `history`.
+    pub fenced_boot_ids: BTreeSet<u64>,
     /// The voter sets of the newest membership: two during a change.
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     /// Everyone who may campaign or lead, according to this log.
     pub members: BTreeMap<ReplicaId, Member>,
+    /// The present and former members, as far as this log has recorded them.
+    pub known_member_ids: BTreeSet<ReplicaId>,
+    /// The members in this replica's `cluster.toml`. Empty once it has passed the barrier.
+    pub configured_members: BTreeMap<ReplicaId, Member>,
+}
+
+impl Report {
+    /// Returns whether this replica may replace its log with one of `history`.
+    pub fn can_adopt(&self, history: &History) -> bool {
+        self.last_log_id.is_none() || history.is_continuation_of(&self.history)
+    }
 }
 
 pub(crate) type PollRound = BTreeMap<ReplicaId, Report>;
 
 /// The state that a replica must store before it runs Raft.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Plan {
     /// The replica to copy the log from.
     pub source: ReplicaId,
+    /// The history of that log.
+    pub history: History,
     /// The copy must be at least this recent.
     pub min_log_id: Option<LogId>,
     pub min_vote: Option<Vote>,
+    /// Set for an override: the copy begins a child of `history`, which these boots may join.
+    pub fenced_boot_ids: Option<BTreeSet<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,10 +90,37 @@ pub(crate) enum Obstacle {
     #[error("waiting for a leader with a quorum, or for replicas {0:?} to answer")]
     Unreachable(Vec<ReplicaId>),
     #[error(
+        "waiting for a leader with a quorum, or for replicas {ids:?} to answer: the cluster.toml \
+         of replica {owner_id} lists them, and the disks may be from before they were added. If \
+         they are not members, correct that file and restart replica {owner_id}"
+    )]
+    ConfiguredUnreachable { owner_id: ReplicaId, ids: Vec<ReplicaId> },
+    #[error(
         "replicas {0:?} have an empty or damaged disk and form a majority, so acknowledged data \
          may be lost; `recover --force` continues with what is left"
     )]
     MajorityLost(Vec<ReplicaId>),
+    #[error(
+        "replicas {:?} hold history {}, and replicas {:?} hold history {}. A bootstrap, an \
+         override or a restore separated them, and each may have jobs that the other lacks. \
+         Compare them with `recover`; then stop the replicas of the history to discard, and empty \
+         their data directories",
+        .0[0].1, .0[0].0, .0[1].1, .0[1].0
+    )]
+    HistoryConflict([(HistoryId, Vec<ReplicaId>); 2]),
+    #[error(
+        "the log of replica {source_id} lacks entry {index}, which this replica holds as \
+         committed, so a majority of the disks was rolled back. Compare both with `recover`; then \
+         stop the replicas of the log to discard, and empty their data directories"
+    )]
+    LogConflict { source_id: ReplicaId, index: u64 },
+    #[error("waiting for the override of replica {0}")]
+    OverridePending(ReplicaId),
+    #[error("replica {0} leads with a quorum, so no override is needed; waiting for its answer")]
+    LeaderPresent(ReplicaId),
+    /// The next round must send these replicas a fence for the history, instead of a poll.
+    #[error("the override is stopping replicas {1:?}")]
+    Fencing(History, Vec<ReplicaId>),
 }
 
 pub(crate) fn select_higher_vote(left: Option<Vote>, right: Option<Vote>) -> Option<Vote> {
@@ -76,34 +137,115 @@ pub(crate) fn decide_from_polls(
     previous_round: &PollRound,
     round: &PollRound,
 ) -> Result<Plan, Obstacle> {
-    let (source, newest) = round
-        .iter()
-        .filter(|(_, report)| report.last_log_id.is_some())
-        .max_by_key(|(id, report)| (report.last_log_id, report.committed, **id == own_id))
-        .ok_or(Obstacle::NotBootstrapped)?;
+    if let Some(plan) = join_override(&round[&own_id], round) {
+        return Ok(plan);
+    }
+    let (source, newest) = select_newest_log(own_id, round)?;
     if !newest.members.contains_key(&own_id) {
         return Err(Obstacle::NotMember);
     }
-    let has_answered = |id: &ReplicaId| match (previous_round.get(id), round.get(id)) {
-        (Some(first), Some(second)) => first.boot_id == second.boot_id,
-        _ => false,
-    };
-    let (answered, silent): (Vec<_>, Vec<_>) =
-        newest.members.keys().copied().partition(has_answered);
-    if round.values().any(|report| report.is_forced) {
-        if !newest.voter_sets.iter().all(|voters| is_majority(&answered, voters)) {
-            return Err(Obstacle::Unreachable(silent));
+    let votes = round.values().filter(|report| report.history == newest.history);
+    let min_vote = votes.map(|report| report.vote).fold(None, select_higher_vote);
+    let plan = Plan { min_vote, ..create_plan(source, newest) };
+    let can_join = |id: &ReplicaId| round.get(id).is_some_and(|r| r.can_adopt(&newest.history));
+    let participants: Vec<_> = newest.members.keys().copied().filter(can_join).collect();
+    let rounds = Rounds { previous_round, round };
+    match participants.iter().find(|id| round[id].is_forced) {
+        Some(id) if *id == own_id => decide_override(own_id, rounds, &participants, plan),
+        Some(id) => Err(Obstacle::OverridePending(*id)),
+        None => {
+            let silent = rounds.list_silent(newest.members.keys());
+            if !silent.is_empty() {
+                return Err(Obstacle::Unreachable(silent));
+            }
+            check_known_losses(newest, round)?;
+            check_configured_members(newest, rounds)?;
+            Ok(plan)
         }
-    } else if !silent.is_empty() {
-        return Err(Obstacle::Unreachable(silent));
-    } else {
-        check_known_losses(newest, round)?;
     }
-    let min_vote = round.values().map(|report| report.vote).fold(None, select_higher_vote);
-    Ok(Plan { source: *source, min_log_id: newest.last_log_id, min_vote })
 }
 
-/// Refuses if the losses that are visible already exceed what the promises assume.
+#[derive(Clone, Copy)]
+struct Rounds<'a> {
+    previous_round: &'a PollRound,
+    round: &'a PollRound,
+}
+
+impl Rounds<'_> {
+    /// Returns both reports of replica `id`, if they come from one boot.
+    fn get_reports(&self, id: ReplicaId) -> Option<[&Report; 2]> {
+        let (first, second) = (self.previous_round.get(&id)?, self.round.get(&id)?);
+        (first.boot_id == second.boot_id).then_some([first, second])
+    }
+
+    fn list_silent<'a>(&self, ids: impl Iterator<Item = &'a ReplicaId>) -> Vec<ReplicaId> {
+        ids.copied().filter(|id| self.get_reports(*id).is_none()).collect()
+    }
+}
+
+fn create_plan(source: ReplicaId, report: &Report) -> Plan {
+    Plan {
+        source,
+        history: report.history.clone(),
+        min_log_id: report.last_log_id,
+        min_vote: report.vote,
+        fenced_boot_ids: None,
+    }
+}
+
+/// Returns the plan of a boot that an override has fenced, once that override has begun its history.
+fn join_override(own: &Report, round: &PollRound) -> Option<Plan> {
+    let is_latest = |report: &Report| {
+        !round.values().any(|other| other.history.is_descendant_of(&report.history))
+    };
+    let (source, report) = round
+        .iter()
+        .find(|(_, report)| report.fenced_boot_ids.contains(&own.boot_id) && is_latest(report))?;
+    Some(create_plan(*source, report))
+}
+
+/// Extends `plan` to an override, once all `participants` were fenced in both rounds.
+///
+/// Between the rounds none of that majority ran Raft, and the second fence discarded every plan
+/// from before. So the parent history commits nothing after the log that the override keeps.
+fn decide_override(
+    own_id: ReplicaId,
+    rounds: Rounds,
+    participants: &[ReplicaId],
+    plan: Plan,
+) -> Result<Plan, Obstacle> {
+    let (round, newest) = (rounds.round, &rounds.round[&plan.source]);
+    let is_leading = |id: &&ReplicaId| round[id].is_leader && round[id].history == plan.history;
+    if let Some(id) = participants.iter().find(is_leading) {
+        return Err(Obstacle::LeaderPresent(*id));
+    }
+    // A replica that is silent because of the fence may hold the most recent log.
+    let restarted_ids = round[&own_id].restarted_ids.iter().copied();
+    let restarting: Vec<_> = restarted_ids.filter(|id| !round.contains_key(id)).collect();
+    if !restarting.is_empty() {
+        return Err(Obstacle::Unreachable(restarting));
+    }
+    if !newest.voter_sets.iter().all(|voters| is_majority(participants, voters)) {
+        let absent = newest.members.keys().copied().filter(|id| !participants.contains(id));
+        return Err(Obstacle::Unreachable(absent.collect()));
+    }
+    let others: Vec<_> = participants.iter().copied().filter(|id| *id != own_id).collect();
+    let is_fenced = |id: &ReplicaId| {
+        rounds.get_reports(*id).is_some_and(|reports| reports.iter().all(|r| r.is_fenced))
+    };
+    if !others.iter().all(is_fenced) {
+        return Err(Obstacle::Fencing(plan.history, others));
+    }
+    let term = plan.min_vote.map_or(0, |vote| vote.leader_id().term);
+    Ok(Plan {
+        min_vote: Some(Vote::new(term + FORCED_TERM_INCREMENT, own_id)),
+        fenced_boot_ids: Some(others.iter().map(|id| round[id].boot_id).collect()),
+        ..plan
+    })
+}
+
+/// Refuses if the losses that are visible already exceed what the promises assume. Either voter set
+/// of a joint membership may have committed entries alone.
 fn check_known_losses(newest: &Report, round: &PollRound) -> Result<(), Obstacle> {
     // Right after the bootstrap, all logs but one are rightly empty.
     let has_history = newest.last_log_id.is_some_and(|log_id| log_id.index > 0);
@@ -111,8 +253,36 @@ fn check_known_losses(newest: &Report, round: &PollRound) -> Result<(), Obstacle
         |report: &Report| report.is_damaged || (has_history && report.last_log_id.is_none());
     let lost: Vec<_> =
         round.iter().filter(|(_, report)| has_lost_data(report)).map(|(id, _)| *id).collect();
-    if newest.voter_sets.iter().all(|voters| is_majority(&lost, voters)) {
+    if newest.voter_sets.iter().any(|voters| is_majority(&lost, voters)) {
         return Err(Obstacle::MajorityLost(lost));
+    }
+    Ok(())
+}
+
+/// Requires an answer from the replicas in each member's `cluster.toml`. The disks alone cannot name
+/// all witnesses: a minority of a grown cluster can be a majority of an earlier membership.
+///
+/// A replica that the log shows as removed is exempt, unless the file describes a cluster that
+/// includes its owner and tolerates more lost disks than the log's. Then it may have been added again.
+fn check_configured_members(newest: &Report, rounds: Rounds) -> Result<(), Obstacle> {
+    let count_tolerated_losses = |size: usize| size.saturating_sub(1) / 2;
+    let voter_count = newest.voter_sets.iter().map(BTreeSet::len).min().unwrap_or(0);
+    let was_member = |id: &ReplicaId| {
+        let mut reports = rounds.round.values().filter(|report| report.history == newest.history);
+        reports.any(|report| report.known_member_ids.contains(id))
+    };
+    for (owner_id, report) in rounds.round.iter().filter(|(id, _)| newest.members.contains_key(id))
+    {
+        let mut ids = rounds.list_silent(report.configured_members.keys());
+        let configured = &report.configured_members;
+        let is_larger =
+            count_tolerated_losses(configured.len()) > count_tolerated_losses(voter_count);
+        if !is_larger || !configured.contains_key(owner_id) {
+            ids.retain(|id| !was_member(id));
+        }
+        if !ids.is_empty() {
+            return Err(Obstacle::ConfiguredUnreachable { owner_id: *owner_id, ids });
+        }
     }
     Ok(())
 }

@@ -66,6 +66,11 @@ fn get_file_name(id: &BlobId) -> String {
     format!("{BLOB_PREFIX}{}", format_blob_id(id))
 }
 
+/// Returns whether `name`, after [`TEMPORARY_PREFIX`], names the file of a [`BlobWriter`].
+pub(crate) fn is_partial_blob(name: &str) -> bool {
+    name.strip_prefix(BLOB_PREFIX).is_some_and(|number| number.parse::<u64>().is_ok())
+}
+
 fn parse_file_name(name: &str) -> Option<BlobId> {
     Some(blake3::Hash::from_hex(name.strip_prefix(BLOB_PREFIX)?).ok()?.into())
 }

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shunter_transport::run_blocking;
 
-/// Files with this prefix are incomplete, and a boot removes them.
+/// A replica's files with this prefix are incomplete, and a boot removes them.
 pub(crate) const TEMPORARY_PREFIX: &str = "incomplete-";
 /// Below this size, a copy is cheaper than a mapping.
 const MIN_MAPPED_BYTES: u64 = 1 << 20;

@@ -6,6 +6,8 @@
 //! - Raft runs only after the recovery barrier (`barrier.rs`). Until then a replica cannot vote,
 //!   campaign, acknowledge or answer, because it has no Raft instance.
 //! - Only [`Replica::bootstrap`] creates a cluster; an empty directory never does.
+//! - A replica runs Raft in one history (`history.rs`) for a whole boot, and only with its peers
+//!   in that history. To adopt a later one, it stops and must be started again.
 //! - Safety depends on no clock. Time comes from `tokio::time`, and randomness from one seed.
 
 mod barrier;
@@ -16,7 +18,10 @@ mod blob_transfer;
 mod disk;
 mod error;
 mod health;
+mod history;
+mod history_selection;
 mod identity;
+mod log_copy;
 mod log_format;
 mod log_image;
 mod log_store;
@@ -40,7 +45,8 @@ pub use blob_store::BlobId;
 pub use disk::{AppendMode, Disk, FileDisk};
 pub use error::ReplicaError;
 pub use health::{Health, Leadership, PeerHealth, Phase};
+pub use history::HistoryId;
 pub use log_format::STORAGE_FORMAT_VERSION;
-pub use offline::{OfflineState, force_recovery, read_offline_state};
+pub use offline::{OfflineState, force_recovery, list_replica_files, read_offline_state};
 pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};
 pub use state_machine::{ApplyObserver, StateMachine};

@@ -85,9 +85,14 @@ pub(crate) fn encode_log(identity: Identity, image: &LogImage) -> Vec<u8> {
     [encode_header(STORAGE_FORMAT_VERSION, identity), encode_frame(image)].concat()
 }
 
-/// Fails only for an intact file of another format.
+/// Fails only for an intact file of another format, or a text file.
 pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     let Some((version, identity)) = decode_header(file) else {
+        // The magic and every length contain a zero byte, so a damaged log has some left.
+        if !file.contains(&0) && !MAGIC.starts_with(file) && str::from_utf8(file).is_ok() {
+            let message = format!("the file `{LOG_FILE_NAME}` is text, not the log of a replica");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         return Ok(DecodedLog { is_damaged: true, ..DecodedLog::default() });
     };
     if !(OLDEST_STORAGE_FORMAT_VERSION..=STORAGE_FORMAT_VERSION).contains(&version) {
@@ -101,7 +106,10 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     let Some((payload, mut rest)) = split_frame(&file[FILE_HEADER_BYTES..]) else {
         return Ok(DecodedLog { identity, image: LogImage::default(), is_damaged: true });
     };
-    let mut image: LogImage = decode_message(payload)?;
+    let mut image = match version {
+        2 | 3 => LogImage::decode_without_history(payload)?,
+        _ => decode_message(payload)?,
+    };
     while let Some((payload, next)) = split_frame(rest) {
         let records: Vec<Record> = decode_message(payload)?;
         records.into_iter().for_each(|record| image.apply_record(record));

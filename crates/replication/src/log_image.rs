@@ -1,12 +1,14 @@
 //! Everything that a replica must remember, as a value: vote, snapshot and log.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use shunter_transport::{Member, ReplicaId};
+use shunter_transport::{Member, ReplicaId, decode_message};
 
 use crate::blob_store::{BlobReference, BlobStore};
+use crate::history::History;
 use crate::types::{Entry, LogId, Membership, Snapshot, Vote, list_entry_blobs_mut};
 
 /// A change to a [`LogImage`], as the log file stores it.
@@ -26,13 +28,39 @@ pub(crate) struct LogImage {
     pub snapshot: Option<Snapshot>,
     /// Consecutive entries. Those that the snapshot covers are kept in memory only, until purged.
     pub entries: VecDeque<Entry>,
+    pub history: History,
+    /// The present and former members. Those that only a received snapshot covers are missing.
+    pub known_member_ids: BTreeSet<ReplicaId>,
 }
 
 impl LogImage {
+    /// Decodes the image of formats 2 and 3, which ends after `entries`.
+    pub fn decode_without_history(payload: &[u8]) -> io::Result<Self> {
+        let (vote, committed, snapshot, entries): (_, _, Option<Snapshot>, Vec<Entry>) =
+            decode_message(payload)?;
+        let mut image = Self { vote, committed, ..Self::default() };
+        snapshot.into_iter().for_each(|snapshot| image.set_snapshot(snapshot));
+        entries.into_iter().for_each(|entry| image.append_entry(entry));
+        Ok(image)
+    }
+
+    pub fn append_entry(&mut self, entry: Entry) {
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.known_member_ids.extend(membership.nodes().map(|(id, _)| *id));
+        }
+        self.entries.push_back(entry);
+    }
+
+    pub fn set_snapshot(&mut self, snapshot: Snapshot) {
+        let members = snapshot.meta.last_membership.membership().nodes();
+        self.known_member_ids.extend(members.map(|(id, _)| *id));
+        self.snapshot = Some(snapshot);
+    }
+
     pub fn apply_record(&mut self, record: Record) {
         match record {
             Record::SetVote(vote) => self.vote = Some(vote),
-            Record::Append(entry) => self.entries.push_back(entry),
+            Record::Append(entry) => self.append_entry(entry),
             Record::SetCommitted(committed) => self.committed = committed,
             Record::TruncateAfter(last) => self.entries.truncate(self.count_entries_through(last)),
         }
@@ -63,7 +91,33 @@ impl LogImage {
     /// Returns a copy without the entries that the snapshot covers.
     pub fn copy_compacted(&self) -> Self {
         let entries = self.entries.range(self.count_entries_through(self.get_snapshot_log_id())..);
-        Self { snapshot: self.snapshot.clone(), entries: entries.cloned().collect(), ..*self }
+        Self { entries: entries.cloned().collect(), ..self.copy_without_entries() }
+    }
+
+    pub fn copy_without_entries(&self) -> Self {
+        Self {
+            snapshot: self.snapshot.clone(),
+            entries: VecDeque::new(),
+            history: self.history.clone(),
+            known_member_ids: self.known_member_ids.clone(),
+            ..*self
+        }
+    }
+
+    /// Returns the history of the log, unless the log is empty.
+    pub fn get_history(&self) -> Option<History> {
+        self.get_last_log_id().map(|_| self.history.clone())
+    }
+
+    /// Returns the last entry that is known to be committed.
+    pub fn get_committed_log_id(&self) -> Option<LogId> {
+        self.committed.min(self.get_last_log_id()).max(self.get_snapshot_log_id())
+    }
+
+    /// Returns whether the log has the entry `log_id`, or a snapshot that can include it.
+    pub fn covers_log_id(&self, log_id: LogId) -> bool {
+        let is_later = |last: LogId| last > log_id && last.index > log_id.index;
+        self.contains_log_id(log_id) || self.get_snapshot_log_id().is_some_and(is_later)
     }
 
     pub fn list_blobs_mut(&mut self) -> impl Iterator<Item = &mut BlobReference> {
@@ -78,7 +132,7 @@ impl LogImage {
             snapshot.list_blobs_mut().all(|reference| store.pin_blob(reference))
         };
         if !self.snapshot.as_mut().is_none_or(is_complete) {
-            *self = Self { vote: self.vote, ..Self::default() };
+            (self.committed, self.snapshot, self.entries) = Default::default();
             return false;
         }
         let first_incomplete = self.entries.iter_mut().position(|entry| {

@@ -64,7 +64,7 @@ impl LogMemory {
             self.image.entries.clear();
             self.last_purged_log_id = last_log_id;
         }
-        self.image.snapshot = Some(snapshot);
+        self.image.set_snapshot(snapshot);
         self.bytes_since_snapshot = 0;
         self.pending.is_rewrite = true;
     }
@@ -233,7 +233,14 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.memory.lock().add_record(Record::TruncateAfter(last_log_id));
+        let mut memory = self.memory.lock();
+        let committed = memory.image.committed.min(memory.image.get_last_log_id());
+        if let Some(LogId { index, .. }) = committed
+            && last_log_id.is_none_or(|last| last.index < index)
+        {
+            return Err(io::Error::other(format!("the leader lacks the committed entry {index}")));
+        }
+        memory.add_record(Record::TruncateAfter(last_log_id));
         Ok(())
     }
 

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{ChangeMembers, EntryPayload};
+use openraft::{ChangeMembers, EntryPayload, Precondition};
 use shunter_transport::{Member, ReplicaId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::{Report, is_majority};
 use crate::error::ReplicaError::{self, Rejected};
 use crate::health::{PeerHealth, list_peers};
+use crate::history::{History, HistoryId};
 use crate::log_image::LogImage;
+use crate::messages::Request;
 use crate::node::Node;
 use crate::peer_client::PeerClient;
 use crate::types::{Entry, Membership, Raft, Types, create_log_id};
@@ -23,6 +25,11 @@ const ELECTION_WAIT: Duration = Duration::from_secs(8);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LEARNER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A learner that answers no poll for this long is removed: the barrier would wait for it.
+const LEARNER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Times the position of the replica among the members, so that the first one wins a collision.
+const BOOTSTRAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A joint membership that lasts this long was left behind by an interrupted change.
 const JOINT_MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -33,34 +40,52 @@ pub(crate) async fn bootstrap_cluster(
 ) -> Result<(), ReplicaError> {
     let members: BTreeMap<_, _> = members.into_iter().map(|member| (member.id, member)).collect();
     check_empty(node.id, &node.create_report())?;
-    if !members.contains_key(&node.id) {
+    let Some(position) = members.keys().position(|id| *id == node.id) else {
         return Err(Rejected(format!("replica {} is not among the initial members", node.id)));
-    }
-    let others = members.values().filter(|member| member.id != node.id);
-    let checks =
-        others.map(async |member| check_empty(member.id, &poll_member(node, member).await?));
-    let errors = join_all(checks).await.into_iter().filter_map(Result::err);
-    if let Some(error) = errors.max_by_key(|error| *error == ReplicaError::AlreadyBootstrapped) {
-        return Err(error);
-    }
-
-    let membership = Membership::new(vec![members.keys().copied().collect()], members)
-        .map_err(|error| Rejected(error.to_string()))?;
-    // The id does not depend on the replica, so concurrent bootstraps write the same entry.
-    let entry =
-        Entry { log_id: create_log_id(0, 0, 0), payload: EntryPayload::Membership(membership) };
-    {
-        let _exclusive = node.image_lock.lock().await;
-        check_empty(node.id, &node.create_report())?;
-        node.storage.log.replace_image(LogImage { entries: [entry].into(), ..Default::default() });
+    };
+    while !write_first_entry(node, &members).await? {
+        sleep(BOOTSTRAP_RETRY_DELAY * position as u32).await;
     }
     // The entry now spreads through the ordinary recovery barrier.
     node.contacts.send_modify(|_| {});
     wait_for_leader(node, |_| true).await.map(drop).ok_or(ReplicaError::OutcomeUnknown)
 }
 
+/// Returns false, and writes nothing, if another member is bootstrapping. Each holds its lock before
+/// it polls, so of two concurrent bootstraps at least one sees the other.
+async fn write_first_entry(
+    node: &Arc<Node>,
+    members: &BTreeMap<ReplicaId, Member>,
+) -> Result<bool, ReplicaError> {
+    let _bootstrapping = node.bootstrap_lock.lock().await;
+    // A member that is empty may still be copying the entry of an interrupted bootstrap.
+    let request = Request::Fence { overridden_history: None };
+    let checks = members.values().filter(|member| member.id != node.id).map(async |member| {
+        let report = poll_member(node, member, &request).await?;
+        check_empty(member.id, &report).map(|()| report.is_bootstrapping)
+    });
+    let results = join_all(checks).await;
+    let errors = results.iter().filter_map(|result| result.clone().err());
+    if let Some(error) = errors.max_by_key(|error| *error == ReplicaError::AlreadyBootstrapped) {
+        return Err(error);
+    }
+    if results.contains(&Ok(true)) {
+        return Ok(false);
+    }
+
+    let membership = Membership::new(vec![members.keys().copied().collect()], members.clone())
+        .map_err(|error| Rejected(error.to_string()))?;
+    let mut image = LogImage { history: History::new(HistoryId(node.seed)), ..Default::default() };
+    let payload = EntryPayload::Membership(membership);
+    image.append_entry(Entry { log_id: create_log_id(0, 0, 0), payload });
+    let _exclusive = node.image_lock.lock().await;
+    check_empty(node.id, &node.create_report())?;
+    node.storage.log.replace_image(image);
+    Ok(true)
+}
+
 fn check_empty(id: ReplicaId, report: &Report) -> Result<(), ReplicaError> {
-    if report.last_log_id.is_some() {
+    if report.last_log_id.is_some() || report.has_passed_barrier {
         return Err(ReplicaError::AlreadyBootstrapped);
     }
     if report.is_damaged && !report.is_forced {
@@ -71,9 +96,13 @@ fn check_empty(id: ReplicaId, report: &Report) -> Result<(), ReplicaError> {
     Ok(())
 }
 
-async fn poll_member(node: &Arc<Node>, member: &Member) -> Result<Report, ReplicaError> {
+async fn poll_member(
+    node: &Arc<Node>,
+    member: &Member,
+    request: &Request,
+) -> Result<Report, ReplicaError> {
     let Member { id, address, .. } = member;
-    let report = PeerClient::new(node.clone(), *id, address.clone()).fetch_report().await;
+    let report = PeerClient::new(node.clone(), *id, address.clone()).request_report(request).await;
     report.map_err(|error| Rejected(format!("cannot reach replica {id} at {address}: {error}")))
 }
 
@@ -83,7 +112,7 @@ async fn wait_for_leader(node: &Node, is_expected: impl Fn(&Member) -> bool) -> 
     timeout(ELECTION_WAIT, wait).await.ok()?.ok()?.leader.clone()
 }
 
-/// Adds `member` as a learner, waits until it has the log, and makes it a voter. Idempotent.
+/// Adds `member` as a learner, and waits until [`resolve_learners`] has made it a voter. Idempotent.
 pub(crate) async fn add_member(
     node: &Arc<Node>,
     raft: &Raft,
@@ -100,28 +129,86 @@ pub(crate) async fn add_member(
         }
     }
     if !peers.iter().any(|peer| peer.member.id == id && peer.is_voter) {
-        poll_member(node, &member).await?;
-        let index = await_change(raft.add_learner(id, member, false)).await?.log_id.index;
-        let has_caught_up =
-            |peer: &PeerHealth| peer.member.id == id && peer.matched_index >= Some(index);
-        let catch_up = async {
-            while !get_peers(node).iter().any(has_caught_up) {
-                sleep(CATCH_UP_POLL_INTERVAL).await;
-            }
-        };
-        timeout(CATCH_UP_TIMEOUT, catch_up).await.map_err(|_| {
+        let (report, history) =
+            (poll_member(node, &member, &Request::Poll).await?, node.get_history());
+        if !report.can_adopt(&history) {
+            return Err(Rejected(format!(
+                "the data directory of replica {id} holds history {}, and the cluster has history \
+                 {}; stop the replica, and start it with an empty directory",
+                report.history.get_id(),
+                history.get_id()
+            )));
+        }
+        await_change(raft.add_learner(id, member, false)).await?;
+        timeout(CATCH_UP_TIMEOUT, wait_for_promotion(node, id)).await.map_err(|_| {
             Rejected(format!(
-                "replica {id} is a learner but has not caught up within {CATCH_UP_TIMEOUT:?}; add \
-                 it again to continue, or remove it"
+                "replica {id} is a learner but has not caught up within {CATCH_UP_TIMEOUT:?}; it \
+                 becomes a voter when it has, unless you remove it"
             ))
-        })?;
+        })??;
+        return Ok(());
     }
     change_members(raft, ChangeMembers::AddVoterIds([id].into())).await
 }
 
+/// Returns when a committed membership, which is not joint, has the learner `id` as a voter.
+async fn wait_for_promotion(node: &Node, id: ReplicaId) -> Result<(), ReplicaError> {
+    loop {
+        let is_voter = node.storage.log.with_image(|image| match image.list_memberships()[..] {
+            [committed] if committed.get_node(&id).is_none() => Err(Rejected(format!(
+                "replica {id} stopped answering before it had the log, and is not a member; see \
+                 its log, and add it again"
+            ))),
+            [committed] => {
+                Ok(matches!(&committed.get_joint_config()[..], [ids] if ids.contains(&id)))
+            }
+            _ => Ok(false),
+        })?;
+        if is_voter {
+            return Ok(());
+        }
+        sleep(CATCH_UP_POLL_INTERVAL).await;
+    }
+}
+
+/// While this replica leads, promotes each learner that has the log and removes each that is
+/// silent, whichever leader added it and whether or not its client still waits. Never returns.
+pub(crate) async fn resolve_learners(node: &Arc<Node>, raft: &Raft) {
+    let mut silent_since = BTreeMap::new();
+    loop {
+        sleep(LEARNER_CHECK_INTERVAL).await;
+        let Some(metrics) = node.get_metrics() else { continue };
+        let is_leader = node.leadership.borrow().is_leader;
+        let mut learners = list_peers(&metrics);
+        learners.retain(|peer| is_leader && !peer.is_voter);
+        silent_since.retain(|id, _| learners.iter().any(|peer| peer.member.id == *id));
+        let membership_index = metrics.membership_config.log_id().map(|log_id| log_id.index);
+        for PeerHealth { member, matched_index, .. } in learners {
+            let (id, start) = (member.id, Instant::now());
+            let change = match poll_member(node, &member, &Request::Poll).await {
+                Ok(report) => {
+                    silent_since.remove(&id);
+                    let has_log = report.has_passed_barrier && matched_index >= membership_index;
+                    has_log.then(|| ChangeMembers::AddVoterIds([id].into()))
+                }
+                Err(_) => {
+                    let silence = silent_since.entry(id).or_insert(start).elapsed();
+                    (silence >= LEARNER_SILENCE_TIMEOUT).then(|| {
+                        tracing::warn!(id, "removing a learner that does not answer");
+                        ChangeMembers::RemoveNodes([id].into())
+                    })
+                }
+            };
+            if let Some(change) = change {
+                timeout(ELECTION_WAIT, change_members(raft, change)).await.ok();
+            }
+        }
+    }
+}
+
 /// Removes replica `id`. Idempotent. A leader first hands over, and the caller retries there.
 pub(crate) async fn remove_member(
-    node: &Node,
+    node: &Arc<Node>,
     raft: &Raft,
     id: ReplicaId,
 ) -> Result<(), ReplicaError> {
@@ -130,11 +217,16 @@ pub(crate) async fn remove_member(
     if !removed.iter().any(|peer| peer.is_voter) {
         return change_members(raft, ChangeMembers::RemoveNodes([id].into())).await;
     }
-    let select_ids = |is_selected: fn(&&PeerHealth) -> bool| {
-        remaining.iter().filter(is_selected).map(|peer| peer.member.id)
-    };
-    let voters: BTreeSet<_> = select_ids(|peer| peer.is_voter).collect();
-    let reachable: Vec<_> = select_ids(|peer| peer.is_reachable).collect();
+    let remaining = remaining.iter().filter(|peer| peer.is_voter);
+    let voters: BTreeSet<_> = remaining.clone().map(|peer| peer.member.id).collect();
+    // The last heartbeat says nothing about a replica that has exited since.
+    let polls =
+        remaining.filter(|peer| peer.is_reachable).map(async |PeerHealth { member, .. }| {
+            let is_running = member.id == node.id
+                || poll_member(node, member, &Request::Poll).await.ok()?.has_passed_barrier;
+            is_running.then_some(member.id)
+        });
+    let reachable: Vec<_> = join_all(polls).await.into_iter().flatten().collect();
     if !is_majority(&reachable, &voters) {
         return Err(Rejected(format!(
             "removing replica {id} would leave no quorum: of the remaining voters {voters:?}, \
@@ -144,7 +236,28 @@ pub(crate) async fn remove_member(
     if id == node.id {
         return Err(ReplicaError::NotLeader { leader: hand_over(node, raft, &voters).await });
     }
+    if voters.len() % 2 == 1 {
+        enter_joint_membership(node, raft, voters).await?;
+    }
     change_members(raft, ChangeMembers::RemoveVoters([id].into())).await
+}
+
+/// Commits the joint membership of the present voters and `new_voters`, unless it is joint already.
+///
+/// openraft would remove one of an even number of voters in one step, which half of them can commit.
+/// If that half lost its disks, the barrier would find no trace of the change, and not pause.
+async fn enter_joint_membership(
+    node: &Node,
+    raft: &Raft,
+    new_voters: BTreeSet<ReplicaId>,
+) -> Result<(), ReplicaError> {
+    let stored = node.get_metrics().ok_or(ReplicaError::NoQuorum)?.membership_config;
+    let [old_voters] = &stored.membership().get_joint_config()[..] else { return Ok(()) };
+    let nodes = stored.membership().nodes().map(|(id, member)| (*id, member.clone()));
+    let joint = Membership::new(vec![old_voters.clone(), new_voters], BTreeMap::from_iter(nodes))
+        .map_err(|error| Rejected(error.to_string()))?;
+    let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+    await_change(raft.append_membership(joint, EntryPayload::Blank, [unchanged])).await.map(drop)
 }
 
 /// Finishes a change whose leader failed between its two steps. Never returns.

@@ -9,6 +9,7 @@ use shunter_transport::ReplicaId;
 
 use crate::barrier::Report;
 use crate::blob_store::BlobId;
+use crate::history::History;
 use crate::log_image::LogImage;
 use crate::types::{LogId, Snapshot, Types, Vote};
 
@@ -18,6 +19,8 @@ pub(crate) struct Hello {
     pub sender_boot_id: u64,
     /// Tells a replica with an empty disk where the cluster is.
     pub sender_address: Option<String>,
+    /// `None` if the sender's log is empty. It does not change while the sender runs Raft.
+    pub sender_history: Option<History>,
     pub receiver_id: ReplicaId,
 }
 
@@ -25,9 +28,15 @@ pub(crate) struct Hello {
 pub(crate) enum Request {
     Raft(RaftRequest),
     Poll,
+    /// A poll that also makes a recovering replica discard its plan. A replica that runs Raft in
+    /// `overridden_history`, or in an ancestor of it, restarts instead of answering.
+    Fence {
+        overridden_history: Option<History>,
+    },
     /// Asks the leader to commit a new entry.
     CommitBarrier,
-    /// Asks for the log after the first of `known_log_ids` that the receiver has too.
+    /// Asks for the log after the first of `known_log_ids` that the receiver has too. The ids belong
+    /// to the sender's history, and another history ignores them.
     CopyLog {
         known_log_ids: Vec<LogId>,
     },
@@ -55,12 +64,12 @@ pub(crate) enum Reply {
     InstallSnapshot(SnapshotResponse<Types>),
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
-    Poll(Report),
-    BarrierCommitted(LogId),
+    Poll(Box<Report>),
+    BarrierCommitted(History, LogId),
     /// `image` has no entries: `entry_count` frames follow, with the entries after `common_log_id`
     /// or, without that, after the snapshot.
     CopyLog {
-        image: LogImage,
+        image: Box<LogImage>,
         common_log_id: Option<LogId>,
         entry_count: u64,
     },

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
-use crate::membership::complete_membership_change;
+use crate::membership::{complete_membership_change, resolve_learners};
 use crate::node::Node;
 use crate::peer_client::PeerClientFactory;
 use crate::recovery::pass_barrier;
@@ -95,6 +95,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         error = publish_leadership(node, &raft) => Err(error),
         result = compact_storage(node, &raft, compaction_bytes) => result,
         () = complete_membership_change(node, &raft) => Ok(()),
+        () = resolve_learners(node, &raft) => Ok(()),
     }
 }
 
@@ -117,7 +118,7 @@ async fn publish_leadership(node: &Node, raft: &Raft) -> io::Error {
             metrics => derive_leadership(metrics),
         };
         if leadership.leader.is_some() {
-            node.is_forced.store(false, Ordering::SeqCst);
+            *node.obstacle.lock() = None;
         }
         if *node.leadership.borrow() != leadership {
             let leader_id = leadership.leader.as_ref().map(|leader| leader.id);

@@ -1,6 +1,6 @@
 //! The state that the tasks of one replica share, and how it is loaded from the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use shunter_transport::{Endpoint, ReplicaId, run_blocking};
+use shunter_transport::{Endpoint, Member, ReplicaId, run_blocking};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
 use crate::barrier::{Obstacle, Report};
-use crate::blob_store::BlobStore;
+use crate::blob_store::{BlobStore, is_partial_blob};
 use crate::disk::{Disk, TEMPORARY_PREFIX};
 use crate::error::StopSignal;
 use crate::health::Leadership;
+use crate::history::History;
 use crate::log_format::{DecodedLog, Identity, LOG_FILE_NAME, decode_log};
 use crate::log_store::LogStore;
 use crate::replica::ReplicaOptions;
@@ -24,8 +25,16 @@ use crate::rpc_timeout::ResponseTime;
 use crate::state_machine::{ErasedState, Storage};
 use crate::types::{Metrics, Raft};
 
-/// The operator's override of the recovery barrier, valid for one recovery.
+/// The operator's override of the recovery barrier, valid for one boot.
 pub(crate) const FORCE_FILE_NAME: &str = "force-recovery";
+
+/// The progress of one boot through the recovery barrier.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BarrierState {
+    /// A plan is valid only while this keeps the value from before its first request.
+    pub fence_count: u64,
+    pub is_passed: bool,
+}
 
 pub(crate) struct Node {
     pub id: ReplicaId,
@@ -35,6 +44,9 @@ pub(crate) struct Node {
     pub disk: Arc<dyn Disk>,
     pub storage: Storage,
     pub blob_retention: Duration,
+    /// The members in `cluster.toml`.
+    configured_members: BTreeMap<ReplicaId, Member>,
+    pub barrier: watch::Sender<BarrierState>,
     /// Set once the replica is past the recovery barrier.
     pub raft: SetOnce<Raft>,
     pub leadership: watch::Sender<Leadership>,
@@ -43,12 +55,17 @@ pub(crate) struct Node {
     /// The boot that last answered a poll at the address of each replica.
     pub peer_boot_ids: Mutex<BTreeMap<ReplicaId, u64>>,
     pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
-    /// Why the recovery barrier has not been passed.
+    /// Why the recovery barrier has not been passed, or why the leader is refused.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
     pub image_lock: tokio::sync::Mutex<()>,
+    /// Held from a bootstrap's first check until it has written the log.
+    pub bootstrap_lock: tokio::sync::Mutex<()>,
     pub is_damaged: AtomicBool,
     pub is_forced: AtomicBool,
+    /// The boots that may join the history that this boot's override began.
+    pub fenced_boot_ids: Mutex<BTreeSet<u64>>,
+    pub is_restart_required: AtomicBool,
     pub stop_signal: StopSignal,
     pub tasks: TaskTracker,
 }
@@ -76,7 +93,7 @@ impl Node {
         let (log, blobs) = load_directory(&disk, &file_names, stop_signal.clone()).await?;
         let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
         check_log(&log, options, is_forced)?;
-        for name in file_names.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX)) {
+        for name in file_names.iter().filter(|name| is_temporary_file(name)) {
             disk.remove_file(name).await?;
         }
         let storage = Storage {
@@ -88,6 +105,8 @@ impl Node {
             snapshot_bytes: Default::default(),
         };
         storage.log.replace_image(log.image);
+        let configured_members: BTreeMap<_, _> =
+            options.configured_members.iter().map(|member| (member.id, member.clone())).collect();
         Ok(Self {
             id: options.id,
             seed: options.seed,
@@ -95,6 +114,8 @@ impl Node {
             disk,
             storage,
             blob_retention: options.blob_retention,
+            configured_members,
+            barrier: Default::default(),
             raft: SetOnce::new(),
             leadership: Default::default(),
             contacts: Default::default(),
@@ -102,11 +123,50 @@ impl Node {
             peer_response_times: Default::default(),
             obstacle: Default::default(),
             image_lock: Default::default(),
+            bootstrap_lock: Default::default(),
             is_damaged: log.is_damaged.into(),
             is_forced: is_forced.into(),
+            fenced_boot_ids: Default::default(),
+            is_restart_required: Default::default(),
             stop_signal,
             tasks: TaskTracker::new(),
         })
+    }
+
+    /// Removes the file of the override durably, so that it applies to this boot only.
+    pub async fn consume_override(&self) -> io::Result<()> {
+        if self.is_forced.load(Ordering::SeqCst) {
+            // Only a rename syncs the directory.
+            let temporary_name = format!("{TEMPORARY_PREFIX}{FORCE_FILE_NAME}");
+            self.disk.rename_file(FORCE_FILE_NAME, &temporary_name).await?;
+            self.disk.remove_file(&temporary_name).await?;
+        }
+        Ok(())
+    }
+
+    pub fn get_history(&self) -> History {
+        self.storage.log.with_image(|image| image.history.clone())
+    }
+
+    /// Makes the recovery barrier start over. Returns false if it is passed already.
+    pub fn discard_plan(&self) -> bool {
+        self.barrier.send_if_modified(|state| {
+            state.fence_count += 1;
+            !state.is_passed
+        })
+    }
+
+    /// Stops the replica, so that its next boot adopts another history.
+    pub fn request_restart(&self, cause: String) {
+        self.is_restart_required.store(true, Ordering::SeqCst);
+        self.stop_signal.stop(cause);
+    }
+
+    /// Publishes `obstacle`, and logs it unless it is the current one.
+    pub fn report_obstacle(&self, obstacle: Obstacle) {
+        if self.obstacle.lock().replace(obstacle.clone()).as_ref() != Some(&obstacle) {
+            tracing::warn!("{obstacle}");
+        }
     }
 
     pub fn get_identity(&self) -> Identity {
@@ -149,20 +209,44 @@ impl Node {
     }
 
     pub fn create_report(&self) -> Report {
-        // The flag is cleared after the log is replaced, so it is read first.
+        // These change after the log is replaced, so they are read first, in the reverse order.
+        let is_bootstrapping = self.bootstrap_lock.try_lock().is_err();
         let is_damaged = self.is_damaged.load(Ordering::SeqCst);
+        let is_forced = self.is_forced.load(Ordering::SeqCst);
+        let fenced_boot_ids = self.fenced_boot_ids.lock().clone();
+        let has_passed_barrier = self.barrier.borrow().is_passed;
+        let is_leader = self.leadership.borrow().is_leader;
         self.storage.log.with_image(|image| Report {
             boot_id: self.seed,
+            history: image.history.clone(),
             vote: image.vote,
             last_log_id: image.get_last_log_id(),
             committed: image.committed,
             is_damaged,
-            is_forced: self.is_forced.load(Ordering::SeqCst),
+            is_forced,
+            is_bootstrapping,
+            has_passed_barrier,
+            is_leader,
+            is_fenced: false,
+            restarted_ids: BTreeSet::new(),
+            fenced_boot_ids,
             voter_sets: (image.list_memberships().first())
                 .map_or(Vec::new(), |newest| newest.get_joint_config().clone()),
             members: image.list_members(),
+            known_member_ids: image.known_member_ids.clone(),
+            configured_members: match has_passed_barrier {
+                true => BTreeMap::new(),
+                false => self.configured_members.clone(),
+            },
         })
     }
+}
+
+/// Returns whether `name` is an incomplete file of a replica. The directory may hold others.
+fn is_temporary_file(name: &str) -> bool {
+    name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|name| {
+        [LOG_FILE_NAME, FORCE_FILE_NAME].contains(&name) || is_partial_blob(name)
+    })
 }
 
 fn check_log(log: &DecodedLog, options: &ReplicaOptions, is_forced: bool) -> io::Result<()> {

@@ -10,6 +10,7 @@ use shunter_transport::decode_message;
 use crate::blob_store::{BlobId, BlobStore};
 use crate::disk::{AppendMode, Disk};
 use crate::error::StopSignal;
+use crate::history::HistoryId;
 use crate::log_format::LOG_FILE_NAME;
 use crate::node::{FORCE_FILE_NAME, load_directory};
 use crate::state_machine::StateMachine;
@@ -20,6 +21,9 @@ pub struct OfflineState<M> {
     pub state: M,
     /// Part of the directory is unreadable, and `state` stops before it.
     pub is_damaged: bool,
+    /// The next boot overrides the recovery barrier.
+    pub is_forced: bool,
+    pub history_id: HistoryId,
     blobs: BlobStore,
 }
 
@@ -29,7 +33,8 @@ impl<M> OfflineState<M> {
     }
 }
 
-async fn list_replica_files(disk: &dyn Disk) -> io::Result<Vec<String>> {
+/// Returns the names of the files on `disk`. Fails if it is not the directory of a replica.
+pub async fn list_replica_files(disk: &dyn Disk) -> io::Result<Vec<String>> {
     let file_names = disk.list_files().await?;
     if !file_names.iter().any(|name| name == LOG_FILE_NAME) {
         return Err(io::Error::new(io::ErrorKind::NotFound, "the data directory holds no log"));
@@ -53,11 +58,13 @@ pub async fn read_offline_state<M: StateMachine>(
             state.apply(decode_message(&proposal.command)?);
         }
     }
-    Ok(OfflineState { state, is_damaged: log.is_damaged, blobs })
+    let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
+    let history_id = log.image.history.get_id();
+    Ok(OfflineState { state, is_damaged: log.is_damaged, is_forced, history_id, blobs })
 }
 
 /// Overrides the recovery barrier for the next boot on `disk`: as soon as a majority of the voters
-/// answers, empty ones included, they all continue from the most recent log among them.
+/// answers, empty ones included, they all begin a new history from the most recent log among them.
 ///
 /// This is safe only if none of them has lost data. Otherwise, whatever only the unreachable
 /// replicas hold is lost for good, acknowledged jobs and solutions included.

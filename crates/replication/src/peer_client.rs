@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::barrier::Report;
 use crate::blob_transfer::send_blob;
+use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::rpc_timeout::ResponseTime;
@@ -67,6 +68,7 @@ impl PeerClient {
             sender_id: self.node.id,
             sender_boot_id: self.node.seed,
             sender_address: self.node.find_own_address(),
+            sender_history: self.node.storage.log.with_image(LogImage::get_history),
             receiver_id: self.peer_id,
         })?;
         Ok(connection)
@@ -101,10 +103,15 @@ impl PeerClient {
     }
 
     pub async fn fetch_report(&mut self) -> io::Result<Report> {
-        match self.call_peer(&Request::Poll, CONTROL_TIMEOUT).await? {
+        self.request_report(&Request::Poll).await
+    }
+
+    /// `request` is a poll or a fence.
+    pub async fn request_report(&mut self, request: &Request) -> io::Result<Report> {
+        match self.call_peer(request, CONTROL_TIMEOUT).await? {
             Reply::Poll(report) => {
                 self.node.peer_boot_ids.lock().insert(self.peer_id, report.boot_id);
-                Ok(report)
+                Ok(*report)
             }
             _ => Err(create_unexpected_reply_error()),
         }

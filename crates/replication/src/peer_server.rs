@@ -9,8 +9,10 @@ use shunter_transport::{Acceptor, Connection, Role};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::barrier::{Obstacle, Report};
 use crate::blob_store::BlobReference;
 use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, receive_blob, send_blob};
+use crate::history::History;
 use crate::identity::verify_sender;
 use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
@@ -75,18 +77,25 @@ impl PeerSession {
                     let node = self.node.clone();
                     verify_sender(&node, &hello).await?;
                     let reply = match timeout(RECOVERY_WAIT, node.raft.wait()).await {
-                        Ok(raft) => self.handle_raft_request(raft, request).await?,
-                        Err(_) => Reply::Unavailable,
+                        Ok(raft) if check_sender_history(&node, &hello, &request) => {
+                            self.handle_raft_request(raft, request).await?
+                        }
+                        _ => Reply::Unavailable,
                     };
                     self.send_reply(&reply).await?;
                 }
-                Request::Poll => self.send_reply(&Reply::Poll(self.node.create_report())).await?,
-                Request::CommitBarrier => {
-                    let log_id = commit_barrier(&self.node).await;
-                    let reply = log_id.map_or(Reply::Unavailable, Reply::BarrierCommitted);
-                    self.send_reply(&reply).await?;
+                Request::Poll => {
+                    self.send_reply(&Reply::Poll(self.node.create_report().into())).await?;
                 }
-                Request::CopyLog { known_log_ids } => self.send_log(known_log_ids).await?,
+                Request::Fence { overridden_history } => {
+                    let report = handle_fence(&self.node, &hello, overridden_history)?;
+                    self.send_reply(&Reply::Poll(report.into())).await?;
+                }
+                Request::CommitBarrier => {
+                    let reply = commit_barrier(&self.node, &hello).await;
+                    self.send_reply(&reply.unwrap_or(Reply::Unavailable)).await?;
+                }
+                Request::CopyLog { known_log_ids } => self.send_log(&hello, known_log_ids).await?,
                 Request::CopyBlob(id) => {
                     send_blob(&mut self.connection, &self.node.storage.blobs, id).await?;
                 }
@@ -140,11 +149,13 @@ impl PeerSession {
         Ok(())
     }
 
-    async fn send_log(&mut self, known_log_ids: Vec<LogId>) -> io::Result<()> {
+    async fn send_log(&mut self, hello: &Hello, known_log_ids: Vec<LogId>) -> io::Result<()> {
         let log = self.node.storage.log.with_image(LogImage::clone);
-        let common_log_id = known_log_ids.into_iter().find(|log_id| log.contains_log_id(*log_id));
+        let is_same_history = hello.sender_history == log.get_history();
+        let common_log_id = (known_log_ids.into_iter())
+            .find(|log_id| is_same_history && log.contains_log_id(*log_id));
         let start = log.count_entries_through(common_log_id.or(log.get_snapshot_log_id()));
-        let image = LogImage { snapshot: log.snapshot.clone(), entries: Default::default(), ..log };
+        let image = Box::new(log.copy_without_entries());
         let entry_count = (log.entries.len() - start) as u64;
         self.send_reply(&Reply::CopyLog { image, common_log_id, entry_count }).await?;
         for entry in log.entries.range(start..) {
@@ -155,8 +166,44 @@ impl PeerSession {
     }
 }
 
+/// Returns whether the sender of `request` runs Raft in this replica's history. The leader of a
+/// later history makes this replica restart, because only the barrier replaces a log.
+fn check_sender_history(node: &Node, hello: &Hello, request: &RaftRequest) -> bool {
+    let (own, Some(history)) = (node.get_history(), &hello.sender_history) else { return false };
+    if *history == own {
+        return true;
+    }
+    if !matches!(request, RaftRequest::Append(_) | RaftRequest::InstallSnapshot(..)) {
+        return false;
+    }
+    let (sender_id, history_id) = (hello.sender_id, history.get_id());
+    if history.is_descendant_of(&own) {
+        node.request_restart(format!("replica {sender_id} leads the later history {history_id}"));
+    } else if !own.is_descendant_of(history) && node.leadership.borrow().leader.is_none() {
+        let holders = [(own.get_id(), vec![node.id]), (history_id, vec![sender_id])];
+        node.report_obstacle(Obstacle::HistoryConflict(holders));
+    }
+    false
+}
+
+fn handle_fence(node: &Node, hello: &Hello, overridden: Option<History>) -> io::Result<Report> {
+    let is_fenced = node.discard_plan();
+    if !is_fenced && overridden.is_some_and(|h| h.is_continuation_of(&node.get_history())) {
+        let cause = format!("replica {} overrides the recovery barrier", hello.sender_id);
+        node.request_restart(cause.clone());
+        return Err(io::Error::other(cause));
+    }
+    Ok(Report { is_fenced, ..node.create_report() })
+}
+
 /// Commits an entry that is newer than the request. The requester cannot have acknowledged it.
-async fn commit_barrier(node: &Node) -> Option<LogId> {
-    let response = timeout(CONTROL_TIMEOUT, node.raft.get()?.write_blank()).await;
-    Some(response.ok()?.ok()?.log_id)
+/// Only a member whose log is empty, or of this history or an ancestor, gets an answer.
+async fn commit_barrier(node: &Node, hello: &Hello) -> Option<Reply> {
+    let (raft, history) = (node.raft.get()?, node.get_history());
+    node.get_metrics()?.membership_config.membership().get_node(&hello.sender_id)?;
+    if hello.sender_history.as_ref().is_some_and(|other| !history.is_continuation_of(other)) {
+        return None;
+    }
+    let response = timeout(CONTROL_TIMEOUT, raft.write_blank()).await;
+    Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id))
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use crate::blob_store::{BlobId, BlobReference, format_blob_id};
 use crate::disk::Disk;
 use crate::error::ReplicaError;
 use crate::health::{Health, Leadership, derive_health};
+use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::state_machine::{ApplyObserver, StateMachine};
@@ -35,6 +37,9 @@ pub struct ReplicaOptions {
     pub listen_address: String,
     pub endpoint: Endpoint,
     pub disk: Arc<dyn Disk>,
+    /// The members according to `cluster.toml`, which the recovery barrier polls besides those in
+    /// the logs. Default: none.
+    pub configured_members: Vec<Member>,
     /// Must differ between boots. Default: random.
     pub seed: u64,
     /// The growth of the log and the blobs after which a snapshot is taken. Default: 64 MiB.
@@ -59,6 +64,7 @@ impl ReplicaOptions {
             listen_address: listen_address.into(),
             endpoint,
             disk,
+            configured_members: Vec::new(),
             seed: rand::random(),
             compaction_bytes: 64 << 20,
             blob_retention: Duration::from_secs(600),
@@ -68,7 +74,8 @@ impl ReplicaOptions {
     }
 }
 
-/// One replica of the state machine `M`. It runs until [`Self::shutdown`] or a disk error.
+/// One replica of the state machine `M`. It runs until [`Self::shutdown`], a disk error, or an
+/// override ([`Self::is_restart_required`]).
 #[derive(Clone)]
 pub struct Replica<M> {
     node: Arc<Node>,
@@ -84,6 +91,7 @@ impl<M: StateMachine> Replica<M> {
         let state = Arc::new(RwLock::new(initial_state));
         let node = Arc::new(Node::load(&options, state.clone()).await?);
         let acceptor = options.endpoint.listen(&options.listen_address).await?;
+        node.consume_override().await?;
         let local_address = acceptor.get_local_address().into();
         let (worker_sender, workers) = mpsc::channel(MAX_QUEUED_WORKERS);
         let (proposals, proposal_receiver) = mpsc::channel(MAX_QUEUED_PROPOSALS);
@@ -95,6 +103,18 @@ impl<M: StateMachine> Replica<M> {
 
     pub fn get_id(&self) -> ReplicaId {
         self.node.id
+    }
+
+    /// Returns the id of the history that this replica runs in, or `None` while it recovers. Once
+    /// set, it does not change: a replica adopts another history only at a start.
+    pub fn get_history_id(&self) -> Option<HistoryId> {
+        self.node.raft.get().map(|_| self.node.get_history().get_id())
+    }
+
+    /// Returns whether the replica has stopped in order to adopt a later history. The caller must
+    /// discard everything that it derived from the state, and start the replica again.
+    pub fn is_restart_required(&self) -> bool {
+        self.node.is_restart_required.load(Ordering::SeqCst)
     }
 
     pub fn get_local_address(&self) -> &str {

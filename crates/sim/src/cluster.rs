@@ -69,7 +69,10 @@ impl Cluster {
     pub fn create_options(&self, boot: &Boot, on_commit: CommitObserver) -> ReplicaOptions {
         let (cluster, host) = (self.clone(), boot.host);
         let (endpoint, disk) = (boot.endpoint.clone(), Arc::new(boot.disk.clone()));
+        let configured_members =
+            self.state.lock().members.iter().copied().map(create_member).collect();
         ReplicaOptions {
+            configured_members,
             seed: boot.seed,
             compaction_bytes: self.compaction_bytes,
             blob_retention: Duration::from_secs(2),

@@ -79,7 +79,7 @@ pub struct ClusterConfig {
 
 impl ClusterConfig {
     /// Generates a cluster id and credentials, then writes `output_directory/cluster.toml`.
-    /// Refuses to overwrite an existing `cluster.toml`.
+    /// Refuses to overwrite an existing `cluster.toml` or credential.
     pub fn create(output_directory: &Path, replicas: Vec<Member>) -> Result<Self, ConfigError> {
         let path = output_directory.join("cluster.toml");
         if path.exists() {

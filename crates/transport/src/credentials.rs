@@ -6,6 +6,8 @@
 //! | worker | `ca.pem`, `worker.pem` |
 //! | coordinator | `ca.pem`, `ca.key`, `api.token`, `coordinator.pem` |
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -121,6 +123,16 @@ impl Credentials {
                 files.push((get_identity_file_name(role), pem, PRIVATE_MODE));
             }
             Ok(files)
+        })?;
+        let mut paths = files.iter().map(|(name, ..)| self.directory.join(name));
+        if let Some(path) = paths.find(|path| path.symlink_metadata().is_ok()) {
+            let cause =
+                "already exists, and may belong to another cluster; choose another directory";
+            return Err(ConfigError::new(&path, cause));
+        }
+        self.attribute_error("", || {
+            std::fs::create_dir_all(self.directory.parent().unwrap_or(&self.directory))?;
+            Ok(DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?)
         })?;
         files
             .iter()

@@ -1,7 +1,8 @@
 //! The child processes of `shunter up`.
 
 use std::{
-    fs::File,
+    fs::{DirBuilder, File},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -51,7 +52,7 @@ pub fn spawn_node(
     let mut argv = vec![format_path(&std::env::current_exe().map_err(describe)?)];
     argv.extend(options.iter().map(ToString::to_string));
     argv.extend([format_path(&data_dir), "--cluster".to_owned(), format_path(config.get_path())]);
-    std::fs::create_dir_all(&data_dir).map_err(describe)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&data_dir).map_err(describe)?;
     let log = File::options().create(true).append(true).open(&log_file).map_err(describe)?;
     let child = Command::new(&argv[0])
         .args(&argv[1..])

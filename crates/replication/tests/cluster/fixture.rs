@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shunter_replication::{BlobId, Disk, FileDisk, Replica, ReplicaOptions, StateMachine};
+use shunter_replication::{
+    BlobId, Disk, FileDisk, Replica, ReplicaOptions, StateMachine, force_recovery,
+};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role};
 use tempfile::TempDir;
 
@@ -42,6 +44,8 @@ pub struct Cluster {
     root: TempDir,
     endpoint: Endpoint,
     pub replicas: BTreeMap<u64, Replica<History>>,
+    /// The contents of `cluster.toml` for the next starts.
+    pub configured_ids: Vec<u64>,
     pub compaction_bytes: u64,
     pub blob_retention: Duration,
 }
@@ -78,6 +82,7 @@ impl Cluster {
             root: TempDir::new().unwrap(),
             endpoint: Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator),
             replicas: BTreeMap::new(),
+            configured_ids: Vec::new(),
             compaction_bytes: u64::MAX,
             blob_retention: TEST_TIMEOUT,
         }
@@ -85,6 +90,7 @@ impl Cluster {
 
     /// Starts and bootstraps replicas 1 to `replica_count`.
     pub async fn bootstrap_replicas(mut self, replica_count: u64) -> Self {
+        self.configured_ids = (1..=replica_count).collect();
         for id in 1..=replica_count {
             self.start_replica(id).await;
         }
@@ -105,6 +111,7 @@ impl Cluster {
 
     pub fn create_options(&self, id: u64, disk: Arc<dyn Disk>) -> ReplicaOptions {
         ReplicaOptions {
+            configured_members: self.configured_ids.iter().copied().map(create_member).collect(),
             compaction_bytes: self.compaction_bytes,
             blob_retention: self.blob_retention,
             ..ReplicaOptions::new(id, create_member(id).address, self.endpoint.clone(), disk)
@@ -123,6 +130,63 @@ impl Cluster {
     pub async fn stop_replica(&mut self, id: u64) {
         self.replicas.remove(&id).unwrap().shutdown().await;
         self.open_disk(id).await;
+    }
+
+    pub async fn start_replicas(&mut self, ids: impl IntoIterator<Item = u64>) {
+        for id in ids {
+            self.start_replica(id).await;
+        }
+    }
+
+    pub async fn stop_replicas(&mut self) {
+        for id in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.stop_replica(id).await;
+        }
+    }
+
+    /// Waits until replica `id` stops to adopt another history, and starts it again.
+    pub async fn restart_on_request(&mut self, id: u64) {
+        let is_requested = async || self.replicas[&id].is_restart_required().then_some(());
+        wait_until("the replica asks for a restart", is_requested).await;
+        self.stop_replica(id).await;
+        self.start_replica(id).await;
+    }
+
+    pub async fn start_with_override(&mut self, id: u64) {
+        force_recovery(self.open_disk(id).await).await.unwrap();
+        self.start_replica(id).await;
+    }
+
+    pub fn empty_disks(&self, ids: impl IntoIterator<Item = u64>) {
+        ids.into_iter().for_each(|id| std::fs::remove_dir_all(self.get_directory(id)).unwrap());
+    }
+
+    /// Copies the directory of the stopped replica `id`, and returns the copy.
+    pub fn back_up_disk(&self, id: u64) -> PathBuf {
+        let backup = TempDir::new_in(self.root.path()).unwrap().keep();
+        copy_directory(&self.get_directory(id), &backup);
+        backup
+    }
+
+    pub fn restore_disk(&self, id: u64, backup: &Path) {
+        copy_directory(backup, &self.get_directory(id));
+    }
+
+    pub async fn add_replica(&mut self, id: u64) {
+        self.start_replica(id).await;
+        self.wait_for_leader().await.add_member(create_member(id)).await.unwrap();
+        self.configured_ids.push(id);
+    }
+
+    pub async fn remove_replica(&self, id: u64) {
+        let remove = async || self.wait_for_leader().await.remove_member(id).await.ok();
+        wait_until("the member is removed", remove).await;
+    }
+
+    pub async fn wait_for_reason(&self, id: u64, text: &str) -> String {
+        let get_reason =
+            async || self.replicas[&id].get_health().reason.filter(|reason| reason.contains(text));
+        wait_until(text, get_reason).await
     }
 
     pub async fn wait_for_leader(&self) -> Replica<History> {

@@ -1,6 +1,8 @@
 //! Scenarios on real directories. Random faults are the job of `shunter-sim`.
 
 mod fixture;
+mod histories;
+mod membership;
 mod recovery;
 
 use std::time::Duration;
@@ -148,6 +150,22 @@ async fn directory_is_bound_to_one_process_and_one_replica() {
     let options = cluster.create_options(2, cluster.open_disk(1).await);
     let error = Replica::start(options, History::default()).await.err().unwrap();
     assert!(error.to_string().contains("belongs to replica 1"), "{error}");
+}
+
+#[tokio::test]
+async fn files_of_the_user_are_neither_removed_nor_replaced() {
+    let cluster = Cluster::new();
+    let (disk, directory) = (cluster.open_disk(1).await, cluster.get_directory(1));
+    let names = ["incomplete-blob-7", "incomplete-blob-notes", "incomplete-duties.csv", "log"];
+    names.iter().for_each(|name| std::fs::write(directory.join(name), "week 12\n").unwrap());
+    let start =
+        async || Replica::start(cluster.create_options(1, disk.clone()), History::default()).await;
+    let error = start().await.err().unwrap();
+    assert!(error.to_string().contains("not the log of a replica"), "{error}");
+    assert_eq!(disk.list_files().await.unwrap(), names);
+    disk.remove_file("log").await.unwrap();
+    start().await.unwrap();
+    assert_eq!(disk.list_files().await.unwrap(), names[1..3]);
 }
 
 #[tokio::test]

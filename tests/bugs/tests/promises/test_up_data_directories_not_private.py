@@ -6,13 +6,10 @@ With --control, `coordinator` creates the directory.
 import os
 import subprocess
 
-import pytest
-
 from support.base import get_binary, wait_until
 from support.command_cluster import Cluster
 
 
-@pytest.mark.xfail(reason="up creates the replicas' data directories with mode 0755")
 def test_up_data_directories_not_private(directory, is_control):
     os.umask(0o022)
     if is_control:

@@ -3,15 +3,10 @@
 import signal
 import time
 
-import pytest
-
 from support.base import SetupError, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="After a failed replica add, a restart of three intact voters pauses the cluster"
-)
 def test_abandoned_learner_blocks_restart(directory, is_control):
     model = directory / "model.mps"
     require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", model))

@@ -18,10 +18,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="With two of three disks empty, the barrier passes on a joint membership and loses "
-    "jobs without an override"
-)
 def test_barrier_misses_lost_majority_after_removal(cluster, is_control):
     cluster.bootstrap_cluster()
     cluster.submit_job(1, "before_removal")

@@ -1,13 +1,8 @@
 """`init` replaces the credentials of another cluster whose file is not named cluster.toml."""
 
-import pytest
-
 from support.command_cluster import require_success, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="init replaces the credentials of another cluster", strict=True, raises=AssertionError
-)
 def test_init_overwrites_credentials(directory, is_control):
     output = directory / "config"
     require_success(run_shunter("init", "--coordinators", "127.0.0.1:7400", "--output", output))

@@ -26,11 +26,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="One disk from before a second bootstrap erases all acknowledged jobs",
-    strict=True,
-    raises=AssertionError,
-)
 def test_old_disk_from_before_bootstrap_erases_jobs(cluster, is_control):
     copy_directory = cluster.directory / "copy"
     cluster.bootstrap_cluster()

@@ -32,9 +32,6 @@ def cluster(directory, restored_ids, lagging_ids):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="One replica with an old disk becomes a second cluster, and loses acknowledged jobs"
-)
 @pytest.mark.parametrize(
     "restored_ids, lagging_ids, added_ids", [([1], [], [2, 3]), ([1, 2], [3], [4, 5])]
 )

@@ -22,10 +22,6 @@ def copy_disk(cluster, target):
     wait_until(lambda: cluster.fetch_path(1, "/readyz")[0] == 200, 20, "/readyz")
 
 
-@pytest.mark.xfail(
-    reason="After the cluster has grown, a minority of old disks revives the old membership and "
-    "erases acknowledged jobs on every disk"
-)
 @pytest.mark.parametrize("is_from_three", [False, True])
 def test_old_disk_of_grown_cluster_leads_alone(directory, is_control, is_from_three):
     old_ids, new_ids = ([1, 2, 3], [4, 5]) if is_from_three else ([1], [2, 3])

@@ -7,8 +7,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster
 
@@ -21,10 +19,6 @@ def restart_leader(cluster):
     wait_until(lambda: cluster.fetch_path(leader_id, "/readyz")[0] == 200, 20, "/readyz")
 
 
-@pytest.mark.xfail(
-    reason="With 5 replicas an override does not raise the term, and an old disk later replaces "
-    "everything acknowledged since"
-)
 def test_old_disk_overwrites_restored_cluster(directory, is_control):
     with Cluster(directory, replica_count=5) as cluster:
         leader_id = cluster.bootstrap_cluster()["leader_id"]

@@ -6,16 +6,10 @@ With --control, `recover --force` is not run.
 import signal
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster
 
 
-@pytest.mark.xfail(
-    reason="An abandoned recover --force takes effect at a later, ordinary start, and drops "
-    "acknowledged jobs"
-)
 def test_override_outlives_its_start(directory, is_control):
     with Cluster(directory) as cluster:
         lost_id = cluster.bootstrap_cluster()["leader_id"]

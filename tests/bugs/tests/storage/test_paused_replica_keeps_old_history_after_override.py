@@ -18,10 +18,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A replica that returns after recover --force without a restart keeps a mix of both "
-    "histories"
-)
 def test_paused_replica_keeps_old_history_after_override(cluster, is_control):
     cluster.bootstrap_cluster()
     cluster.submit_job(1, "common")

@@ -6,15 +6,9 @@ With --control, both commands use the same file.
 import shutil
 import tomllib
 
-import pytest
-
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="replica remove with an older cluster.toml writes a file without a current member, "
-    "and says to distribute it"
-)
 def test_remove_drops_member_from_cluster_file(directory, is_control):
     with Cluster(directory) as cluster:
         cluster.bootstrap_cluster()

@@ -5,15 +5,9 @@ With --control, the command runs 3 s after the exit instead of 0.5 s.
 
 import time
 
-import pytest
-
 from support.command_cluster import Cluster
 
 
-@pytest.mark.xfail(
-    reason="replica remove takes a replica that exited up to 1.5 s ago for reachable, and stops "
-    "the cluster"
-)
 def test_remove_leaves_no_quorum(directory, is_control):
     with Cluster(directory) as cluster:
         leader_id = cluster.bootstrap_cluster()["leader_id"]

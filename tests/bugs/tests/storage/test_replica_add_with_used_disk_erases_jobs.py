@@ -4,8 +4,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster
 
@@ -31,9 +29,6 @@ def list_names(cluster):
     return result.get("error") or [job["name"] for job in result["jobs"]]
 
 
-@pytest.mark.xfail(
-    reason="replica add accepts a replica that is not empty, and acknowledged jobs are lost"
-)
 def test_replica_add_with_used_disk_erases_jobs(directory, is_control):
     model = directory / "model.lp"
     model.write_text("Minimize\n obj: x\nSubject To\n c: x >= 3\nEnd\n")

@@ -3,17 +3,9 @@
 With --control, `recover --data-dir` reads the same directory.
 """
 
-import pytest
-
 from support.command_cluster import run_shunter
 
 
-@pytest.mark.xfail(
-    reason="report --data-dir on a wrong directory deletes the user's incomplete-* files and "
-    "creates a replica there",
-    strict=True,
-    raises=AssertionError,
-)
 def test_report_deletes_files_in_wrong_directory(directory, is_control):
     wrong_directory = directory / "week-12"
     wrong_directory.mkdir()

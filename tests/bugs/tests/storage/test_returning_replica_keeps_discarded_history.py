@@ -6,8 +6,6 @@ With --control, that replica is stopped instead of paused, and is started again 
 import signal
 import time
 
-import pytest
-
 from support.base import SetupError, wait_until
 from support.command_cluster import Cluster
 
@@ -25,10 +23,6 @@ def restart_leaders(cluster, replica_id):
     raise SetupError(f"replica {replica_id} won none of 20 elections")
 
 
-@pytest.mark.xfail(
-    reason="A replica that was unreachable during recover --force keeps the discarded ledger, "
-    "and later serves it"
-)
 def test_returning_replica_keeps_discarded_history(directory, is_control):
     with Cluster(directory) as cluster:
         lost_id = cluster.bootstrap_cluster()["leader_id"]

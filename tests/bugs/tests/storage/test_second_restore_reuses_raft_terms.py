@@ -6,8 +6,6 @@ With --control, there is no first restore, so the returning replica has the orig
 import shutil
 import signal
 
-import pytest
-
 from support.command_cluster import Cluster
 
 
@@ -24,10 +22,6 @@ def restore_backup(cluster, backup, forced_id, replica_ids):
     cluster.start_worker()
 
 
-@pytest.mark.xfail(
-    reason="Two restores from one backup get the same Raft term, and a returning replica splices"
-    " the two histories"
-)
 def test_second_restore_reuses_raft_terms(directory, is_control):
     with Cluster(directory) as cluster:
         leader_id, backup = cluster.bootstrap_cluster()["leader_id"], directory / "backup"

@@ -1,0 +1,204 @@
+//! Bootstraps, overrides and restores, with replicas and disks of another history.
+
+use futures::future::join_all;
+use shunter_replication::{HistoryId, ReplicaError};
+
+use crate::fixture::{Cluster, create_member};
+
+/// Returns a stopped cluster of three replicas with the value 1.
+async fn create_stopped_cluster() -> Cluster {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    cluster.stop_replicas().await;
+    cluster
+}
+
+/// Appends `values`, stops every replica once it has them all, and returns the history.
+async fn append_and_stop(cluster: &mut Cluster, values: &[u64]) -> HistoryId {
+    let leader = cluster.wait_for_leader().await;
+    let mut expected = leader.read(|state| state.values.clone()).await.unwrap();
+    let history_id = leader.get_history_id().unwrap();
+    drop(leader);
+    for value in values {
+        cluster.append_value(*value, None).await;
+        expected.push(*value);
+    }
+    cluster.assert_converges(&expected, None).await;
+    cluster.stop_replicas().await;
+    history_id
+}
+
+/// Checks that replica 3 refuses to join and names both histories, and that the others continue.
+async fn assert_third_refuses(cluster: &mut Cluster, ids: [HistoryId; 2], expected: &[u64]) {
+    cluster.start_replicas(1..=3).await;
+    let reason = cluster.wait_for_reason(3, &ids[0].to_string()).await;
+    assert!(reason.contains(&ids[1].to_string()), "{reason}");
+    let leader = cluster.wait_for_leader().await;
+    assert_eq!(leader.read(|state| state.values.clone()).await.unwrap(), expected);
+    assert_eq!(cluster.replicas[&3].get_history_id(), None);
+    drop(leader);
+    cluster.stop_replica(3).await;
+    cluster.empty_disks([3]);
+    cluster.start_replica(3).await;
+    cluster.assert_converges(expected, None).await;
+}
+
+#[tokio::test]
+async fn disk_from_before_a_bootstrap_refuses_to_join() {
+    let mut cluster = create_stopped_cluster().await;
+    cluster.start_replicas(1..=3).await;
+    let trial_id = append_and_stop(&mut cluster, &[2, 3, 4]).await;
+    let trial_disk = cluster.back_up_disk(3);
+    cluster.empty_disks(1..=3);
+    let mut cluster = cluster.bootstrap_replicas(3).await;
+    let history_id = append_and_stop(&mut cluster, &[5]).await;
+    cluster.restore_disk(3, &trial_disk);
+    assert_third_refuses(&mut cluster, [trial_id, history_id], &[5]).await;
+}
+
+#[tokio::test]
+async fn disk_of_another_restore_refuses_to_join() {
+    let mut cluster = create_stopped_cluster().await;
+    let backup = cluster.back_up_disk(1);
+    cluster.empty_disks(2..=3);
+    cluster.start_replicas(2..=3).await;
+    cluster.start_with_override(1).await;
+    let first_id = append_and_stop(&mut cluster, &[2, 3, 4]).await;
+    cluster.empty_disks([2]);
+    cluster.restore_disk(1, &backup);
+    cluster.start_replica(2).await;
+    cluster.start_with_override(1).await;
+    let second_id = append_and_stop(&mut cluster, &[5]).await;
+    assert_third_refuses(&mut cluster, [first_id, second_id], &[1, 5]).await;
+}
+
+#[tokio::test]
+async fn disk_of_an_abandoned_restore_pauses_the_cluster() {
+    let mut cluster = create_stopped_cluster().await;
+    let originals = [1, 2, 3].map(|id| cluster.back_up_disk(id));
+    cluster.start_with_override(3).await;
+    cluster.start_replica(2).await;
+    append_and_stop(&mut cluster, &[2]).await;
+    let abandoned = cluster.back_up_disk(3);
+    (1..).zip(&originals).for_each(|(id, original)| cluster.restore_disk(id, original));
+    cluster.start_replicas(1..=3).await;
+    append_and_stop(&mut cluster, &[3]).await;
+
+    cluster.restore_disk(3, &abandoned);
+    cluster.start_replicas(1..=3).await;
+    cluster.assert_blocked(1, "replicas [1, 2] hold history").await;
+    cluster.stop_replica(3).await;
+    cluster.empty_disks([3]);
+    cluster.start_replica(3).await;
+    cluster.assert_converges(&[1, 3], None).await;
+}
+
+#[tokio::test]
+async fn discarded_entries_give_way_to_the_override_after_a_full_restart() {
+    let mut cluster = create_stopped_cluster().await;
+    let backup = cluster.back_up_disk(1);
+    cluster.start_replicas(1..=3).await;
+    let old_id = append_and_stop(&mut cluster, &[2, 3, 4]).await;
+    cluster.restore_disk(1, &backup);
+    cluster.empty_disks([2]);
+    cluster.start_with_override(1).await;
+    cluster.start_replica(2).await;
+    assert_ne!(append_and_stop(&mut cluster, &[5]).await, old_id);
+    cluster.start_replicas(1..=3).await;
+    cluster.assert_converges(&[1, 5], None).await;
+}
+
+#[tokio::test]
+async fn override_applies_to_one_start() {
+    let mut cluster = create_stopped_cluster().await;
+    cluster.start_with_override(1).await;
+    cluster.stop_replica(1).await;
+    cluster.start_replicas(1..=2).await;
+    cluster.assert_blocked(1, "replicas [3] to answer").await;
+}
+
+#[tokio::test]
+async fn override_waits_for_the_log_of_a_replica_that_it_restarts() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    cluster.stop_replica(1).await;
+    cluster.append_value(2, None).await;
+    cluster.assert_converges(&[1, 2], None).await;
+    cluster.stop_replica(2).await;
+    cluster.empty_disks([2]);
+    cluster.start_with_override(1).await;
+    cluster.replicas[&3].wait_for_failure().await;
+    cluster.start_replica(2).await;
+    cluster.assert_blocked(1, "replicas [3] to answer").await;
+    cluster.restart_on_request(3).await;
+    cluster.append_value(3, None).await;
+    cluster.assert_converges(&[1, 2, 3], None).await;
+}
+
+#[tokio::test]
+async fn overrides_on_all_replicas_begin_one_history() {
+    let mut cluster = create_stopped_cluster().await;
+    for id in 1..=3 {
+        shunter_replication::force_recovery(cluster.open_disk(id).await).await.unwrap();
+    }
+    cluster.start_replicas(1..=3).await;
+    cluster.append_value(2, None).await;
+    cluster.assert_converges(&[1, 2], None).await;
+}
+
+#[tokio::test]
+async fn concurrent_bootstraps_begin_one_history() {
+    let mut cluster = Cluster::new();
+    cluster.start_replicas(1..=3).await;
+    let members: Vec<_> = (1..=3).map(create_member).collect();
+    let bootstraps = cluster.replicas.values().map(|replica| replica.bootstrap(members.clone()));
+    let mut results = join_all(bootstraps).await;
+    results.retain(|result| *result != Err(ReplicaError::AlreadyBootstrapped));
+    assert_eq!(results, [Ok(())]);
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+}
+
+#[tokio::test]
+async fn replica_of_another_history_is_not_added() {
+    let cluster = create_stopped_cluster().await;
+    cluster.empty_disks(1..=2);
+    let mut cluster = cluster.bootstrap_replicas(2).await;
+    cluster.start_replica(3).await;
+    let error = cluster.wait_for_leader().await.add_member(create_member(3)).await.unwrap_err();
+    assert!(error.to_string().contains("replica 3 holds history"), "{error}");
+    assert_eq!(cluster.wait_for_leader().await.get_health().peers.len(), 2);
+}
+
+#[tokio::test]
+async fn committed_entries_are_not_replaced_after_all_disks_were_rolled_back() {
+    let mut cluster = create_stopped_cluster().await;
+    let old_disks = [1, 2, 3].map(|id| cluster.back_up_disk(id));
+    cluster.start_replicas(1..=3).await;
+    let mut leader = cluster.wait_for_leader().await;
+    for value in 2..30 {
+        leader.propose((value, None)).await.unwrap();
+    }
+    drop(leader);
+    append_and_stop(&mut cluster, &[30]).await;
+    let current = cluster.back_up_disk(3);
+    (1..).zip(&old_disks).for_each(|(id, disk)| cluster.restore_disk(id, disk));
+    cluster.start_replicas(1..=3).await;
+    cluster.assert_converges(&[1], None).await;
+    // Failovers raise the term above that of the lost entries.
+    for _ in 0..3 {
+        leader = cluster.wait_for_leader().await;
+        let leader_id = leader.get_id();
+        drop(leader);
+        cluster.stop_replica(leader_id).await;
+        cluster.wait_for_leader().await;
+        cluster.start_replica(leader_id).await;
+        cluster.assert_converges(&[1], None).await;
+    }
+    cluster.stop_replica(3).await;
+    cluster.restore_disk(3, &current);
+    cluster.start_replica(3).await;
+    cluster.wait_for_reason(3, "holds as committed").await;
+}

@@ -1,0 +1,35 @@
+# The barrier after membership changes
+
+Covers `old_disk_of_grown_cluster_leads_alone`, `remove_leaves_no_quorum` and `remove_drops_member_from_cluster_file` (the operator tester),
+`old_disk_from_before_growth_forms_second_cluster` and `barrier_misses_lost_majority_after_removal` (the replication tester), and
+`abandoned_learner_blocks_restart` (the guards tester). Each has a test of its name in `tests/bugs`, and the kinds are in
+`crates/replication/tests/cluster/membership.rs`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a growth, a minority of old disks formed the earlier cluster, and overwrote the new members. | The barrier took its witnesses from the disks that it had to validate. A leader answered any replica, and any log was copied. | Polling also needs an answer from the replicas in every member's `cluster.toml`. A leader answers only its members. A copy must contain the replica's last committed entry. |
+| With two of three disks empty after a removal, the cluster went on without a job. | openraft removes one of four voters in a single step, which two replicas can commit. With those two empty, no disk knew of the removal. | A removal from an even number of voters goes through a joint membership. A lost majority of either set pauses. |
+| After a failed `replica add`, three intact voters waited for the learner at their next restart. | Only the request promoted a learner, and nothing removed one. | Every leader promotes a learner that has the log, and removes one that answers no poll for 3 s. |
+| `replica remove` stopped the cluster 0.5 s after another follower had exited. | It trusted the age of the last heartbeat. | It polls the remaining voters. A crash just after that poll cannot be excluded. |
+| `replica remove` wrote a `cluster.toml` without a member. | It edited the local list. | Both commands write the cluster's list. |
+
+## Wrong guesses
+
+The lost majority was first blamed on `all` for `any` in `check_known_losses`. That change alone left the test failing: the removed replica had
+no joint entry, because there was none.
+
+Waiting for every listed replica would pause each full restart after a replacement whose file was not distributed. Exempting every replica that
+the log shows as removed is unsound for 3 to 1 to 3 with the same ids. So a removed replica is exempt only if the file's cluster tolerates
+no more lost disks than the log's: then no tolerated loss can hide a change from the log's membership.
+
+The barrier cannot simply skip learners. One that alone received its promotion can campaign with a vote that its giver has forgotten.
+
+## What cannot be fixed
+
+If every member of an earlier membership has both a disk and a `cluster.toml` from before the growth, and no newer member reaches them, their
+inputs equal those of an ordinary restart at that time. The simplest case is a machine image of replica 1 after growing from 1 to 3.
+
+## Cost
+
+A full restart pauses if a file lists an unreachable replica that is not exempt. The message names the file's owner. A learner that is cut off
+for 3 s has to be added again. Half of the removals commit one more entry.
