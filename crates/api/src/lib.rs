@@ -14,3 +14,4 @@ mod service;
 pub use http::ApiServer;
 pub use pages::render_report;
 pub use service::{Service, Submission, describe_job, format_solution};
+pub use shunter_search::find_strict_violations;

@@ -102,7 +102,7 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
     let ParsedModel { model, logic, .. } = load_model(file)?;
     let matched = model.match_solution(&solution).map_err(ApiError::bad_file)?;
     let values = matched.to_dense();
-    let (objective, violations) = match model.check_solution(&values) {
+    let (objective, mut violations) = match model.check_solution(&values) {
         Ok(objective) => (objective, Vec::new()),
         Err(violations) => {
             (model.sense.convert_objective(model.problem.compute_objective(&values)), violations)
@@ -122,6 +122,17 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
     print_warnings(&warnings);
     let unknown_names = &matched.unknown_names;
     let logic_violations = logic.find_violations(&model, &values);
+    if violations.is_empty() && logic_violations.is_empty() {
+        let mut problem =
+            logic.enforce_indicators(&model.problem, |row| row.condition.is_met(&values));
+        problem = problem.normalize_integer_parts();
+        let round_value = |(&value, &is_integer): (&f64, &bool)| match is_integer {
+            true => value.round(),
+            false => value,
+        };
+        let rounded = Vec::from_iter(values.iter().zip(&*problem.is_integer).map(round_value));
+        violations = shunter_api::find_strict_violations(&problem, &rounded);
+    }
     let violation_count = violations.len() + logic_violations.len();
     let problem_count = violation_count + unknown_names.len();
     let describe_violation = |violation: &Violation| {

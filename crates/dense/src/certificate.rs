@@ -112,6 +112,17 @@ impl Certificate {
         CertifiedBound::from_value_and_error(value, error + tolerance).into_infeasibility_bound()
     }
 
+    /// Returns what the last bound may have lost to the rounding of reduced costs, in local units.
+    #[inline(always)]
+    pub fn estimate_rounding_loss(&self, model: &LocalModel, bounds: &LocalBounds) -> f64 {
+        let duals = &self.duals[..self.dual_count];
+        let dual_norm = 1.0 + duals.iter().map(|dual| dual.value.abs()).sum::<f64>();
+        let uppers = (0..model.column_count()).map(|column| bounds.upper[column]);
+        get_rounding_error_factor(duals.len() + 2)
+            * dual_norm
+            * uppers.filter(|upper| upper.is_finite()).sum::<f64>()
+    }
+
     /// Returns how far a point that uses the tolerance of rounded rows can lie below the last bound.
     #[inline(always)]
     pub fn compute_objective_gain(&self, model: &LocalModel) -> f64 {

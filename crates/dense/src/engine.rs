@@ -129,7 +129,7 @@ impl DenseEngine {
         model.build(
             &self.problem,
             &self.column_units,
-            self.rounded_rows.get_covered_tolerances(threshold),
+            &self.rounded_rows.covered,
             &self.region,
             &mut frame.bounds,
         )?;
@@ -186,7 +186,7 @@ impl DenseEngine {
                     .map(NodeResult::Branched)
                     .ok_or(bound)
             }
-            NodeOutcome::Failed(bound) => Err(bound),
+            NodeOutcome::Failed(bound) | NodeOutcome::Tied(bound) => Err(bound),
         }
     }
 

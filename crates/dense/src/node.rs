@@ -40,6 +40,8 @@ pub enum NodeOutcome {
     Branched(CertifiedBound),
     /// The tableau is too inaccurate to close the node or to branch on it.
     Failed(CertifiedBound),
+    /// Only the rounding error of the certificate keeps the node open, so no branch would help.
+    Tied(CertifiedBound),
 }
 
 impl NodeOutcome {
@@ -329,6 +331,9 @@ impl NodeSolver {
                     } else if !is_optimal || has_drifted(frame, model, bound, threshold) {
                         let gain = self.certificate.compute_objective_gain(model);
                         return NodeOutcome::Failed(bound.cover_tolerance(gain, threshold));
+                    } else if self.is_tie_unresolved(frame, model, bound, threshold) {
+                        let gain = self.certificate.compute_objective_gain(model);
+                        return NodeOutcome::Tied(bound.cover_tolerance(gain, threshold));
                     } else if let Some(outcome) =
                         self.split_node(simd, frame, model, bound, threshold)
                     {
@@ -342,10 +347,30 @@ impl NodeSolver {
                     }
                 }
                 let gain = self.certificate.compute_objective_gain(model);
-                let bound = bound.cover_tolerance(gain, context.get_threshold());
+                let threshold = context.get_threshold();
+                let is_unresolved = self.is_tie_unresolved(frame, model, bound, threshold);
+                let bound = bound.cover_tolerance(gain, threshold);
+                if is_unresolved {
+                    return NodeOutcome::Tied(bound);
+                }
                 self.branch_on_integral_node(frame, model, context, bound)
             },
         )
+    }
+
+    /// Returns whether `bound` misses `threshold` by no more than the rounding error of its certificate.
+    /// Branching does not narrow the continuous columns that cause that error, so it would enumerate.
+    #[inline(always)]
+    fn is_tie_unresolved(
+        &self,
+        frame: &Frame,
+        model: &LocalModel,
+        bound: CertifiedBound,
+        threshold: f64,
+    ) -> bool {
+        let gap = (threshold - bound.get_value()) * model.objective_factor;
+        model.columns.iter().any(|local| !local.is_integer)
+            && gap <= 2.0 * self.certificate.estimate_rounding_loss(model, &frame.bounds)
     }
 
     /// Submits the rounded basic solution, and returns whether it is feasible.
@@ -381,8 +406,7 @@ impl NodeSolver {
             Submission::Feasible { objective } => {
                 NodeOutcome::Closed { has_solution: objective <= context.get_threshold() }
             }
-            Submission::BelowBound => NodeOutcome::PRUNED,
-            Submission::Rejected => NodeOutcome::Failed(bound),
+            Submission::Rejected | Submission::BelowBound => NodeOutcome::Failed(bound),
         }
     }
 }

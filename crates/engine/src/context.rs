@@ -19,8 +19,8 @@ pub enum Request {
 pub enum Submission {
     /// Feasible in the original model. The threshold now accounts for it.
     Feasible { objective: f64 },
-    /// Not accepted, because it needs the feasibility tolerance to lie below a proven bound. Its
-    /// integer values need no further search.
+    /// Verified but refused: it needs the feasibility tolerance to lie below a proven bound or to
+    /// satisfy a strict inequality, or it is just beyond the objective limit. That closes no node.
     BelowBound,
     /// The verifier refused it, so its node has to be branched on.
     Rejected,

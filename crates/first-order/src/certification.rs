@@ -1,7 +1,7 @@
 //! Turns approximate duals into a certified bound or a proof of infeasibility.
 
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Certifier, ReducedCosts};
+use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, ReducedCosts};
 
 use crate::dual_repair::DualRepair;
 
@@ -27,6 +27,8 @@ pub struct Certification {
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
+    /// The tolerances that `bound` covers. By default it holds only for exactly feasible points.
+    pub covered: CoveredTolerances,
     /// The best one so far.
     pub bound: CertifiedBound,
     /// The reduced costs behind `bound`.
@@ -44,6 +46,7 @@ impl Certification {
             skip_count: 0,
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
+            covered: CoveredTolerances::default(),
             bound: CertifiedBound::TRIVIAL,
             reduced_costs: ReducedCosts::default(),
         }
@@ -103,6 +106,8 @@ impl Certification {
         self.duals.extend(duals.iter().map(|dual| (1.0 - self.shrink_share) * dual));
         self.repair.repair(problem, bounds, is_distant.then_some(primal), 1.0, &mut self.duals);
         let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
+        let gain = self.covered.compute_objective_gain(&self.duals);
+        let bound = bound.cover_tolerance(gain, f64::INFINITY);
         if bound > self.bound {
             (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
         }
@@ -112,6 +117,7 @@ impl Certification {
     /// Takes over what `old` has learned about a problem with the same columns and other cuts.
     pub fn inherit_state(&mut self, old: &Self) {
         self.certifier.inherit_implied_bounds(&old.certifier);
+        self.covered = old.covered.clone();
         (self.loss_count, self.skip_count) = (old.loss_count, old.skip_count);
         (self.shrink_share, self.prefers_distant_repair) =
             (old.shrink_share, old.prefers_distant_repair);

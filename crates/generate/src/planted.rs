@@ -8,7 +8,7 @@ use rand::{
     seq::{IndexedRandom, index::sample},
 };
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::{Model, ProblemBuilder, Sense};
+use shunter_model::{Model, Problem, ProblemBuilder, Sense};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DataKind {
@@ -64,7 +64,7 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
         draft.builder.add_row(f64::NEG_INFINITY, f64::INFINITY, entries);
     }
     let mut values: Vec<f64> = (0..column_count).map(|column| draft.get_value(column)).collect();
-    let problem = draft.builder.build();
+    let problem = restore_shifts(draft.builder.build(), &mut values);
     let objective = (problem.verify_solution(&mut values))
         .unwrap_or_else(|violations| panic!("seed {seed}: the planted point has {violations:?}"));
     let model = Model {
@@ -82,6 +82,16 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
         values,
         objective,
     }
+}
+
+/// Moves each side above 1e9 outward by one ulp if its rounding to binary has dropped a shift.
+fn restore_shifts(problem: Problem, values: &mut [f64]) -> Problem {
+    let (mut lower, mut upper) = (problem.row_lower.to_vec(), problem.row_upper.to_vec());
+    let violations = problem.verify_solution(values).err().unwrap_or_default();
+    for row in violations.iter().filter(|row| row.limit.abs() > 1e9).map(|row| row.index) {
+        (lower[row], upper[row]) = (lower[row].next_down(), upper[row].next_up());
+    }
+    Problem { row_lower: lower.into(), row_upper: upper.into(), ..problem }
 }
 
 fn create_fraction(numerator: i64, denominator: i64) -> RBig {

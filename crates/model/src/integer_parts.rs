@@ -51,7 +51,8 @@ impl ValueGrid {
         let next = self.find_next_value(upper);
         // Both quotients are correctly rounded, so this compares decimal numbers.
         let (value, strict_side) = (next / SHORT_SCALE, (10.0 * next - 1.0) / 1e6);
-        let noise = (2.0 * (value.abs().next_up() - value.abs())).max(1e-9);
+        let ulp = value.abs().next_up() - value.abs();
+        let noise = ulp + ulp.max(1e-9);
         let is_admitted = upper > strict_side && (!self.is_exact || value - upper <= noise);
         let rounded = upper.round();
         match () {

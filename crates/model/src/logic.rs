@@ -84,7 +84,7 @@ impl Logic {
     }
 
     /// Returns `problem` with the sides of the selected indicators as ordinary row bounds.
-    pub(crate) fn enforce_indicators(
+    pub fn enforce_indicators(
         &self,
         problem: &Problem,
         is_selected: impl Fn(&&Indicator) -> bool,

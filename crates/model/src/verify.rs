@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Model, Problem};
+use crate::{Model, Problem, compute_decimal_residual};
 
 /// The absolute tolerance on column bounds, and on rows that are not checked exactly.
 pub const FEASIBILITY_TOLERANCE: f64 = 1e-6;
@@ -63,7 +63,7 @@ impl fmt::Display for Violation {
 }
 
 /// A dot product in twice the working precision (Ogita, Rump and Oishi's Dot2).
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct CompensatedSum {
     sum: f64,
     error: f64,
@@ -81,6 +81,39 @@ impl CompensatedSum {
 
     fn get_value(&self) -> f64 {
         self.sum + self.error
+    }
+}
+
+/// A dot product of the decimal numbers that its factors stand for.
+#[derive(Clone, Copy, Default)]
+struct DecimalSum {
+    sum: CompensatedSum,
+    /// The total magnitude of the terms with a factor that is known only to within half an ulp.
+    inexact_magnitude: f64,
+}
+
+impl DecimalSum {
+    /// `is_exact` is false for a computed `value`, such as that of a continuous column.
+    fn add_product(&mut self, coefficient: f64, value: f64, is_exact: bool) {
+        if value == 0.0 {
+            return;
+        }
+        self.sum.add_product(coefficient, value);
+        let residual = compute_decimal_residual(coefficient);
+        self.sum.error += residual.unwrap_or(0.0) * value
+            + coefficient * compute_decimal_residual(value).unwrap_or(0.0);
+        if !is_exact || residual.is_none() || coefficient.abs() > EXACT_INTEGER_LIMIT {
+            self.inexact_magnitude += (coefficient * value).abs();
+        }
+    }
+
+    /// Returns the sum minus `side`, and a bound on the error that the rounding to binary leaves.
+    fn subtract_side(mut self, side: f64) -> (f64, f64) {
+        if side.is_infinite() {
+            return (-side, 0.0);
+        }
+        self.add_product(side, -1.0, true);
+        (self.sum.get_value(), f64::EPSILON * self.inexact_magnitude)
     }
 }
 
@@ -137,15 +170,68 @@ impl Problem {
 
     /// Returns the largest violation of a row or a column bound that rounding error cannot explain.
     pub fn compute_largest_violation(&self, values: &[f64]) -> f64 {
+        self.iterate_violations(values).fold(0.0, |largest, (_, _, amount)| amount.max(largest))
+    }
+
+    /// Returns the sum of those violations.
+    pub fn compute_total_violation(&self, values: &[f64]) -> f64 {
+        self.iterate_violations(values).map(|(_, _, amount)| amount).sum()
+    }
+
+    /// Returns those violations.
+    pub fn list_exact_violations(&self, values: &[f64]) -> Vec<Violation> {
+        let describe = |(kind, index, _): (ViolationKind, usize, f64)| {
+            let (value, lower, upper) = match kind {
+                ViolationKind::Row => {
+                    (self.compute_activity(index, values), &self.row_lower, &self.row_upper)
+                }
+                _ => (values[index], &self.column_lower, &self.column_upper),
+            };
+            let is_low = value - lower[index] < upper[index] - value;
+            Violation { kind, index, value, limit: if is_low { lower } else { upper }[index] }
+        };
+        self.iterate_violations(values).map(describe).collect()
+    }
+
+    fn iterate_violations(
+        &self,
+        values: &[f64],
+    ) -> impl Iterator<Item = (ViolationKind, usize, f64)> {
         let columns = values.iter().enumerate().map(|(column, value)| {
-            (self.column_lower[column] - value).max(value - self.column_upper[column])
+            let amount = (self.column_lower[column] - value).max(value - self.column_upper[column]);
+            (ViolationKind::ColumnBound, column, amount)
         });
-        let rows = self.estimate_rows(values).into_iter().enumerate().map(|(row, estimate)| {
-            let RowEstimate { activity, magnitude, .. } = estimate;
-            let violation = (self.row_lower[row] - activity).max(activity - self.row_upper[row]);
-            violation - 2.0 * f64::EPSILON * magnitude
-        });
-        columns.chain(rows).fold(0.0, f64::max)
+        let rows = (self.estimate_rows(values).into_iter().enumerate())
+            .filter(|&(row, estimate)| !self.is_row_certainly_satisfied(row, estimate, 0.0))
+            .map(|(row, _)| {
+                let (lower, upper) = self.compute_activity_range(row, values, 2.0);
+                // Twice the working precision leaves this much error in a sum of decimal numbers.
+                let error = 1e-28 * self.compute_activity_and_magnitude(row, values).1;
+                (ViolationKind::Row, row, lower.max(-upper) - error)
+            });
+        columns.chain(rows).filter(|&(_, _, amount)| amount > 0.0)
+    }
+
+    /// Returns the changes to the activity of `row` at `values` that satisfy its decimal sides. The
+    /// range is widened by `error_factor` times the error that the rounding to binary leaves.
+    pub fn compute_activity_range(
+        &self,
+        row: usize,
+        values: &[f64],
+        error_factor: f64,
+    ) -> (f64, f64) {
+        let activity = self.sum_terms(self.get_row(row).iter(), values);
+        let (above_lower, lower_error) = activity.subtract_side(self.row_lower[row]);
+        let (above_upper, upper_error) = activity.subtract_side(self.row_upper[row]);
+        (-above_lower - error_factor * lower_error, -above_upper + error_factor * upper_error)
+    }
+
+    fn sum_terms(&self, entries: impl Iterator<Item = (usize, f64)>, values: &[f64]) -> DecimalSum {
+        let mut sum = DecimalSum::default();
+        for (column, coefficient) in entries.filter(|entry| entry.1 != 0.0) {
+            sum.add_product(coefficient, values[column], self.is_integer[column]);
+        }
+        sum
     }
 
     /// Returns the sum of the terms of `row` at `values`, and the sum of their absolute values.
@@ -156,20 +242,28 @@ impl Problem {
 
     /// Returns the activity of `row` to within about one ulp.
     pub(crate) fn compute_activity(&self, row: usize, values: &[f64]) -> f64 {
-        let mut sum = CompensatedSum::default();
-        self.get_row(row).iter().for_each(|(column, value)| sum.add_product(value, values[column]));
-        sum.get_value()
+        self.sum_terms(self.get_row(row).iter(), values).sum.get_value()
     }
 
-    /// Returns the objective of `values`, offset included, to within about one ulp.
+    /// Returns the objective of `values` for the decimal costs, offset included, to within one ulp.
     pub fn compute_objective(&self, values: &[f64]) -> f64 {
-        let mut objective = CompensatedSum { sum: self.objective_offset, error: 0.0 };
-        for (&cost, &value) in self.objective.iter().zip(values) {
-            if value != 0.0 {
-                objective.add_product(cost, value);
-            }
-        }
-        objective.get_value()
+        self.sum_objective(values).sum.get_value()
+    }
+
+    /// Returns whether the objective of `values` is at most `limit`, as decimal numbers. The only
+    /// allowance is for the inaccuracy of continuous values and of costs with over 15 digits.
+    pub fn is_objective_within(&self, values: &[f64], limit: f64) -> bool {
+        let objective = self.sum_objective(values);
+        let (excess, error) = objective.subtract_side(limit);
+        let allowance = (1e-9 * objective.inexact_magnitude).min(FEASIBILITY_TOLERANCE);
+        objective.sum.get_value() <= limit || excess <= allowance + 4.0 * error
+    }
+
+    fn sum_objective(&self, values: &[f64]) -> DecimalSum {
+        let costs = self.objective.iter().copied().enumerate().take(values.len());
+        let mut objective = self.sum_terms(costs, values);
+        objective.add_product(self.objective_offset, 1.0, true);
+        objective
     }
 
     fn round_and_check_columns(&self, values: &mut [f64]) -> Vec<Violation> {
@@ -232,35 +326,29 @@ impl Problem {
     }
 
     fn check_row(&self, row: usize, values: &[f64]) -> Option<Violation> {
-        let mut sum = CompensatedSum::default();
-        let mut inexact_magnitude = 0.0;
         let mut exact_activity = Some(0i128);
         for (column, coefficient) in self.get_row(row).iter() {
             let value = values[column];
-            sum.add_product(coefficient, value);
             let is_integer_term = self.is_integer[column] && coefficient.fract() == 0.0;
-            if !is_integer_term {
-                inexact_magnitude += (coefficient * value).abs();
-            }
             exact_activity = exact_activity
                 .filter(|_| is_integer_term && coefficient.abs().max(value.abs()) < 1e38)
                 .and_then(|sum| sum.checked_add((coefficient as i128).checked_mul(value as i128)?));
         }
         let (lower, upper) = (self.row_lower[row], self.row_upper[row]);
-        // Decimal coefficients, values and sides were each rounded to binary by half an ulp.
-        let tolerance = FEASIBILITY_TOLERANCE
-            + f64::EPSILON * (inexact_magnitude + 0.5 * sum.get_value().abs());
         let (meets_lower, meets_upper) = match exact_activity {
             Some(activity) => (activity >= lower.ceil() as i128, activity <= upper.floor() as i128),
-            None => (
-                (sum.sum - lower) + sum.error >= -tolerance,
-                (sum.sum - upper) + sum.error <= tolerance,
-            ),
+            None => {
+                // The last factor admits a violation of 1e-6 in decimal, as that of 3 * 0.333333 >= 1.
+                let tolerance = FEASIBILITY_TOLERANCE * (1.0 + 1e-9);
+                let (lowest_change, highest_change) = self.compute_activity_range(row, values, 1.0);
+                (lowest_change <= tolerance, highest_change >= -tolerance)
+            }
         };
-        let limit = if meets_lower { upper } else { lower };
-        let violation =
-            Violation { kind: ViolationKind::Row, index: row, value: sum.get_value(), limit };
-        (!(meets_lower && meets_upper)).then_some(violation)
+        (!(meets_lower && meets_upper)).then(|| {
+            let limit = if meets_lower { upper } else { lower };
+            let value = self.compute_activity(row, values);
+            Violation { kind: ViolationKind::Row, index: row, value, limit }
+        })
     }
 }
 

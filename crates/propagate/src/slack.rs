@@ -53,10 +53,13 @@ impl Slack {
 /// integer if `is_integer`. `slack` includes the tolerance and its own rounding error.
 #[inline]
 pub fn derive_bound(reference: f64, coefficient: f64, slack: f64, is_integer: bool) -> f64 {
+    const MAX_INWARD_STEP: f64 = 1e300;
     let step = slack / coefficient;
     if step == 0.0 && !is_integer {
         return reference;
     }
+    // An inward step saturates, since one that overflows would give NaN below.
+    let step = if slack < 0.0 { step.clamp(-MAX_INWARD_STEP, MAX_INWARD_STEP) } else { step };
     let error = f64::EPSILON * (3.0 * step.abs() + reference.abs());
     match (coefficient > 0.0, is_integer) {
         (true, true) => (reference + step + error).floor(),
@@ -76,6 +79,14 @@ mod tests {
         assert_eq!(derive_bound(0.0, 68_845.32, 13_769_064.0, true), 200.0);
         assert_eq!(derive_bound(0.0, -68_845.32, 13_769_064.0, true), -200.0);
         assert_eq!(derive_bound(0.0, 68_845.32, 13_769_063.99, true), 199.0);
+    }
+
+    #[test]
+    fn step_that_overflows_gives_a_valid_bound() {
+        for sign in [1.0, -1.0] {
+            assert!(sign * derive_bound(0.0, sign * 1e-307, -50.0, true) < -1e299);
+            assert_eq!(derive_bound(0.0, sign * 1e-307, 50.0, true), sign * f64::INFINITY);
+        }
     }
 
     #[test]

@@ -47,37 +47,29 @@ pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
 /// The tolerances that the bound of an open node covers, so that no point of interest undercuts it.
 #[derive(Clone, Debug, Default)]
 pub struct RoundedRows {
-    without_incumbent: CoveredTolerances,
-    with_incumbent: CoveredTolerances,
-    /// Whether a point that needs the tolerance never replaces an incumbent.
+    /// What the bound of an open node covers. A point below that bound would be refused.
+    pub covered: CoveredTolerances,
+    /// The part that numbers such as 2.66666667 call for. Pruning covers it where it can move an
+    /// integer column.
+    pub(crate) rounded: CoveredTolerances,
+    /// Whether only exactly feasible points are of interest.
     pub(crate) refuses_inexact_points: bool,
 }
 
 impl RoundedRows {
     pub fn new(problem: &Problem) -> Self {
-        let without_incumbent = CoveredTolerances::from_sensitive_rows(problem);
-        let with_incumbent = match without_incumbent.tolerances.is_empty() {
-            true => without_incumbent.clone(),
+        let covered = CoveredTolerances::from_sensitive_rows(problem);
+        let rounded = match covered.tolerances.is_empty() {
+            true => covered.clone(),
             false => CoveredTolerances::from_rounded_numbers(problem),
         };
-        Self { without_incumbent, with_incumbent, refuses_inexact_points: false }
+        Self { covered, rounded, refuses_inexact_points: false }
     }
 
-    /// Returns the violation that a Farkas ray has to cover under `threshold`.
-    pub(crate) fn get_farkas_tolerance(&self, threshold: f64) -> f64 {
+    /// Returns the violation that a Farkas ray has to cover.
+    pub(crate) fn get_farkas_tolerance(&self) -> f64 {
         const ROUNDING_VIOLATION: f64 = 1e-10;
-        if self.refuses_inexact_points && threshold < f64::MAX {
-            ROUNDING_VIOLATION
-        } else {
-            FARKAS_TOLERANCE
-        }
-    }
-
-    /// A point below the bound is refused, which must not happen to the only solution. Once there is a
-    /// finite `threshold`, only the points that numbers such as 2.66666667 intend are of interest.
-    #[inline]
-    pub fn get_covered_tolerances(&self, threshold: f64) -> &CoveredTolerances {
-        if threshold < f64::MAX { &self.with_incumbent } else { &self.without_incumbent }
+        if self.refuses_inexact_points { ROUNDING_VIOLATION } else { FARKAS_TOLERANCE }
     }
 }
 
@@ -128,6 +120,10 @@ impl CoveredTolerances {
         Self { bound_gain: FEASIBILITY_TOLERANCE * cost_weight, tolerances: tolerances.into() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.tolerances.is_empty() && self.bound_gain == 0.0
+    }
+
     #[inline]
     pub fn get_tolerance(&self, row: usize) -> f64 {
         self.tolerances.get(row).copied().unwrap_or(0.0)
@@ -147,7 +143,7 @@ impl CertifiedBound {
     /// node that ties with the incumbent would never close.
     #[inline]
     pub fn cover_tolerance(self, objective_gain: f64, threshold: f64) -> Self {
-        match self.reaches(threshold) {
+        match self.reaches(threshold) || objective_gain == 0.0 {
             true => self,
             false => Self::from_value_and_error(self.get_value(), objective_gain),
         }

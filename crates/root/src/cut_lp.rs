@@ -4,6 +4,7 @@ use rustc_hash::FxHashSet;
 use shunter_cuts::{Cut, CutPool};
 use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
+use shunter_relax::RoundedRows;
 
 use crate::{cut_rows::append_cuts, method_scores::CutOrigin};
 
@@ -37,9 +38,11 @@ pub struct CutLp {
 
 impl CutLp {
     pub fn new(model: &Problem, cuts: Vec<Cut>) -> Self {
+        let mut solver = FirstOrderSolver::new(&append_cuts(model, &cuts));
+        solver.cover_tolerances(RoundedRows::new(model).covered);
         Self {
             model: model.clone(),
-            solver: FirstOrderSolver::new(&append_cuts(model, &cuts)),
+            solver,
             origins: vec![None; cuts.len()],
             cuts,
             pool: CutPool::default(),

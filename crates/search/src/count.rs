@@ -3,7 +3,9 @@
 use shunter_engine::{Branching, NodeEngine, NodeResult, SearchContext, Submission};
 use shunter_model::{EXACT_INTEGER_LIMIT, Problem, ProblemBuilder};
 use shunter_relax::{CertifiedBound, get_rounding_error_factor};
-use shunter_tree::{Branch, Decision, Hint, Side};
+use shunter_tree::{
+    Branch, CutoffRule, Decision, Hint, ObjectiveLattice, Side, get_optimality_tolerance,
+};
 
 use crate::domain::{BoundChange, Domain};
 
@@ -21,6 +23,8 @@ pub(crate) struct CountEngine {
     /// With the objective limit as the last row.
     problem: Problem,
     is_row_integral: Vec<bool>,
+    /// How far below the side of the last row a point is certainly within the objective limit.
+    limit_margin: f64,
     domain: Domain,
     /// `None` if propagation proves the root infeasible.
     root_trail_length: Option<usize>,
@@ -31,7 +35,19 @@ pub(crate) struct CountEngine {
 }
 
 impl CountEngine {
-    pub fn new(problem: &Problem, threshold: f64) -> Self {
+    /// `threshold` is the one that `rule` gives. It includes the tolerances of pruning.
+    pub fn new(problem: &Problem, threshold: f64, rule: CutoffRule) -> Self {
+        let limit_margin = rule.objective_limit.map_or(0.0, |limit| {
+            let highest_value = |lattice: ObjectiveLattice| {
+                let index = ((threshold - lattice.offset) / lattice.step).floor();
+                let error = 4.0 * f64::EPSILON * (limit.abs() + lattice.offset.abs());
+                lattice.offset + index * lattice.step - error
+            };
+            match rule.lattice.is_some_and(|lattice| highest_value(lattice) <= limit) {
+                true => 0.0,
+                false => threshold - limit + get_optimality_tolerance(limit),
+            }
+        });
         let problem = append_objective_row(problem, threshold);
         let is_integral =
             |row| problem.get_row(row).values.iter().all(|value| value.fract() == 0.0);
@@ -39,6 +55,7 @@ impl CountEngine {
         let root_trail_length = domain.propagate().ok().map(|()| domain.get_trail_length());
         Self {
             is_row_integral: (0..problem.row_count()).map(is_integral).collect(),
+            limit_margin,
             domain,
             root_trail_length,
             problem,
@@ -69,6 +86,8 @@ impl CountEngine {
         let error =
             if is_exact { 0.0 } else { get_rounding_error_factor(entries.len()) * magnitude };
         let (row_lower, row_upper) = (self.problem.row_lower[row], self.problem.row_upper[row]);
+        let is_last_row = row + 1 == self.problem.row_count();
+        let row_upper = row_upper - if is_last_row { self.limit_margin } else { 0.0 };
         let holds = (row_lower.is_infinite() || min_activity - error >= row_lower)
             && (row_upper.is_infinite() || max_activity + error <= row_upper);
         (holds, widest_column)

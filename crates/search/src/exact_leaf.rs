@@ -7,7 +7,7 @@ use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder};
 use shunter_propagate::get_side_error;
 use shunter_relax::{ExactResult, has_row_tolerance, solve_exactly, widen_problem};
 
-use crate::{SearchEvent, polish::fix_integer_columns, pool::Shared};
+use crate::{SearchEvent, polish::fix_integer_columns, pool::Shared, strict::StrictRule};
 
 /// The largest violation of a point that is not exactly feasible. The rest is left for its rounding.
 const MAX_VIOLATION: f64 = 0.99 * FEASIBILITY_TOLERANCE;
@@ -26,25 +26,45 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
     let should_stop = || shared.signals.is_finished.load(Relaxed);
     // Postsolve can derive integer columns from continuous ones, so it needs their optimal values.
     let leaf = fix_integer_columns(shared.prepared.get_problem(), &presolved_values);
-    let values = shared.prepared.restore_solution(match solve_exactly(&leaf, &should_stop) {
+    let leaf_result = solve_exactly(&leaf, &should_stop);
+    let rule = shared.strict_rule.as_ref();
+    // Dual reductions may have dropped other points in favour of an exact one of the presolved problem.
+    let may_replace_others = leaf_result != ExactResult::Infeasible
+        && rule.is_none()
+        && shared.settings.sub_mip_depth == 0;
+    let values = shared.prepared.restore_solution(match leaf_result {
         ExactResult::Optimal(values) | ExactResult::Unbounded(values) => values,
         ExactResult::Infeasible => presolved_values,
         ExactResult::Interrupted => return false,
     });
     let problem = fix_integer_columns(&shared.original, &values);
-    let submit_solution = |values| shared.submit_original_solution(values) != Submission::Rejected;
     let mut result = solve_exactly(&problem, &should_stop);
     let is_exactly_infeasible = result == ExactResult::Infeasible;
     if is_exactly_infeasible {
+        let is_refused = |rule: &StrictRule| {
+            let widened = fix_integer_columns(&rule.widened, &values);
+            solve_exactly(&widened, &should_stop) == ExactResult::Infeasible
+        };
+        if rule.is_some_and(is_refused) {
+            return true;
+        }
         result = solve_within_tolerance(&problem, &should_stop);
     }
+    let submit_solution =
+        |values| matches!(shared.submit_original_solution(values), Submission::Feasible { .. });
     match result {
-        ExactResult::Optimal(values) => submit_solution(values) || is_exactly_infeasible,
+        ExactResult::Optimal(values) => {
+            // Without an incumbent, a refused point would leave a feasible job infeasible.
+            let has_incumbent = || shared.lock_state().incumbent_objective.is_some();
+            !shared.is_within_limit(&values)
+                || submit_solution(values)
+                || is_exactly_infeasible && !may_replace_others && has_incumbent()
+        }
         ExactResult::Unbounded(values) => {
             shared.emit_event(SearchEvent::Unbounded { is_feasible: submit_solution(values) });
             false
         }
-        ExactResult::Infeasible => true,
+        ExactResult::Infeasible => !may_replace_others,
         ExactResult::Interrupted => false,
     }
 }

@@ -9,11 +9,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use shunter_model::{Problem, SparseVector, Violation};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
+use shunter_tree::get_optimality_tolerance;
 
 /// A larger relative violation is not a numerical error.
 const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
-/// A solution with no larger violation is not refined.
-pub(crate) const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
+/// A solution with a larger violation is always refined.
+const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 
@@ -47,6 +48,19 @@ impl Polisher {
     }
 }
 
+/// Returns whether the violations of `values` are tiny, and worth much less than the optimality
+/// tolerance at the largest cost of a continuous column.
+pub(crate) fn is_accurate(problem: &Problem, values: &[f64]) -> bool {
+    let violation = problem.compute_largest_violation(values);
+    violation == 0.0
+        || violation <= NEGLIGIBLE_VIOLATION && {
+            let costs = problem.objective.iter().zip(&*problem.is_integer).filter(|entry| !entry.1);
+            let largest_cost = costs.fold(0.0, |largest, entry| entry.0.abs().max(largest));
+            problem.compute_total_violation(values) * largest_cost
+                <= 0.1 * get_optimality_tolerance(problem.compute_objective(values))
+        }
+}
+
 /// Returns a more accurate solution if the verified `values` uses the feasibility tolerance.
 pub(crate) fn refine_solution(
     problem: &Problem,
@@ -54,9 +68,10 @@ pub(crate) fn refine_solution(
     stop: &AtomicBool,
 ) -> Option<(f64, Vec<f64>)> {
     let is_mixed = problem.is_integer.contains(&false) && problem.is_integer.contains(&true);
-    let violation = is_mixed
-        .then(|| problem.compute_largest_violation(values))
-        .filter(|&violation| violation > NEGLIGIBLE_VIOLATION)?;
+    if !is_mixed || is_accurate(problem, values) {
+        return None;
+    }
+    let violation = problem.compute_largest_violation(values);
     complete_solution(problem, values, stop)
         .filter(|(_, values)| problem.compute_largest_violation(values) < violation)
 }

@@ -9,6 +9,8 @@ use shunter_presolve::{
 use shunter_reformulate::Penalties;
 use shunter_tree::ObjectiveLattice;
 
+use crate::strict::StrictRule;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrepareOptions {
     /// Restricts presolve to the reductions that keep every feasible point.
@@ -36,7 +38,12 @@ pub fn prepare_with_blocks(
     options: &PrepareOptions,
     stop: &AtomicBool,
 ) -> Prepared {
-    let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
+    let mode = match options.is_counting {
+        true => Mode::CountPreserving,
+        // A dual reduction could keep only points that undo a strict inequality.
+        false if StrictRule::from_problem(original).is_some() => Mode::ColumnPreserving,
+        false => Mode::Full,
+    };
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
     Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
         Ok(presolved) => Outcome::Reduced(Arc::new(declare_slacks_integer(presolved))),

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_propagate::{get_representation_error, get_rounding_error_factor};
+use shunter_propagate::get_representation_error;
 use shunter_relax::{CertifiedBound, Limits, LpStatus, Simplex};
 
 /// The factor on the corrections. It divides the tolerances of the LP and of its Farkas rays.
@@ -52,10 +52,8 @@ fn build_residual_problem(problem: &Problem, values: &[f64], columns: &[usize]) 
     }
     for row in 0..problem.row_count() {
         let entries = problem.get_row(row);
-        let (activity, magnitude) = problem.compute_activity_and_magnitude(row, values);
-        let error = get_rounding_error_factor(entries.len()) * magnitude;
-        let (lower, upper) =
-            shift_range(problem.row_lower[row], problem.row_upper[row], activity, error);
+        let (lower, upper) = problem.compute_activity_range(row, values, 1.0);
+        let (lower, upper) = shift_range(lower, upper, 0.0, 0.0);
         let restrict_entry = |(column, value)| Some((columns.binary_search(&column).ok()?, value));
         builder.add_row(lower, upper, entries.iter().filter_map(restrict_entry));
     }

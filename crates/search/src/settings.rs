@@ -44,8 +44,8 @@ pub struct Settings {
     pub searches_neighbourhoods: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
-    /// Whether a point that needs the tolerance never replaces an incumbent. A pool derives this from
-    /// its model, and sub-MIPs inherit it.
+    /// Whether only exactly feasible points are of interest. A pool derives this from its model, and
+    /// sub-MIPs inherit it.
     #[serde(skip)]
     pub refuses_inexact_points: bool,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it

@@ -10,15 +10,17 @@ use shunter_tree::is_bound_undercut;
 use crate::{
     exact_leaf::solve_within_tolerance,
     polish::{
-        NEGLIGIBLE_VIOLATION, add_objective_row, complete_solution, fix_integer_columns,
-        refine_solution,
+        add_objective_row, complete_solution, fix_integer_columns, is_accurate, refine_solution,
     },
     pool::Shared,
     residual::{Correction, correct_solution},
+    strict::StrictRule,
 };
 
 /// A larger problem is solved again in floating point.
 const MAX_EXACT_NONZERO_COUNT: usize = 5_000;
+/// A larger sub-MIP leaves the refinement of its solutions to its parent, which repeats it anyway.
+const MAX_SUB_MIP_REFINEMENT_NONZERO_COUNT: usize = 20_000;
 
 /// The result of solving a feasible start again with its integer columns fixed.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,7 +29,7 @@ pub enum StartAccuracy {
     Accurate,
     /// It is better by `gain` than `values`, the result of that solve.
     GainsFromTolerance { gain: f64, values: Vec<f64> },
-    /// That solve found no feasible point.
+    /// That solve was interrupted, or found no point that the model accepts.
     Unconfirmed,
 }
 
@@ -40,12 +42,13 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
     }
     let solution = complete_solution(problem, values, stop);
     let given_objective = problem.compute_objective(values);
-    match solution.map(|solution| remove_violations(problem, solution, stop).0) {
+    let rule = StrictRule::from_problem(problem);
+    match solution.and_then(|solution| remove_violations(problem, rule.as_ref(), solution, stop)) {
         Some((objective, values)) if is_bound_undercut(objective, given_objective) => {
             StartAccuracy::GainsFromTolerance { gain: objective - given_objective, values }
         }
-        None if violation > NEGLIGIBLE_VIOLATION => StartAccuracy::Unconfirmed,
-        _ => StartAccuracy::Accurate,
+        Some(_) => StartAccuracy::Accurate,
+        None => StartAccuracy::Unconfirmed,
     }
 }
 
@@ -57,37 +60,48 @@ pub(crate) fn remove_tolerance_gain(
     values: Vec<f64>,
 ) -> Option<(f64, Vec<f64>)> {
     let (problem, signals) = (&shared.original, &shared.signals);
-    if objective > signals.improvement_threshold.load().max(signals.threshold.load()) {
+    let is_sub_mip = shared.settings.sub_mip_depth > 0;
+    if objective > signals.improvement_threshold.load().max(signals.threshold.load())
+        || is_sub_mip && problem.nonzero_count() > MAX_SUB_MIP_REFINEMENT_NONZERO_COUNT
+    {
         return Some((objective, values));
     }
     let stop = &signals.is_finished;
     let solution = refine_solution(problem, &values, stop).unwrap_or((objective, values));
-    if shared.settings.sub_mip_depth > 0 {
+    if is_sub_mip {
         return Some(solution);
     }
-    let ((objective, values), needs_tolerance) = remove_violations(problem, solution, stop);
-    let has_incumbent = shared.lock_state().incumbent_objective.is_some();
-    if needs_tolerance && has_incumbent && shared.settings.refuses_inexact_points {
-        return None;
-    }
+    let (objective, values) =
+        remove_violations(problem, shared.strict_rule.as_ref(), solution, stop)?;
     resolve_undercut(shared, objective, values)
 }
 
-/// Also returns whether the solution has a violation that rounding error does not explain.
+/// Returns an exactly feasible solution with the same integer columns, or else one that uses the
+/// tolerance. Returns `None` if `rule` refuses those columns, or if the solve is interrupted.
 fn remove_violations(
     problem: &Problem,
+    rule: Option<&StrictRule>,
     solution: (f64, Vec<f64>),
     stop: &AtomicBool,
-) -> ((f64, Vec<f64>), bool) {
+) -> Option<(f64, Vec<f64>)> {
+    let broken_rule = rule.filter(|rule| !rule.is_met(&solution.1));
     if !problem.is_integer.contains(&false)
-        || problem.compute_largest_violation(&solution.1) <= NEGLIGIBLE_VIOLATION
+        || broken_rule.is_none() && is_accurate(problem, &solution.1)
     {
-        return (solution, false);
+        return Some(solution);
     }
     match correct_solution(problem, &solution.1, stop) {
-        Correction::Solved(objective, values) => ((objective, values), false),
-        Correction::Infeasible => (solution, true),
-        Correction::Undecided => (solution, stop.load(Relaxed)),
+        Correction::Solved(objective, values) => return Some((objective, values)),
+        Correction::Undecided if stop.load(Relaxed) => return None,
+        Correction::Undecided | Correction::Infeasible => {}
+    }
+    match broken_rule.map(|rule| rule.complete_values(&solution.1, stop)) {
+        None => Some(solution),
+        // The completion may lie on the edge of the tolerance.
+        Some(Correction::Solved(_, mut values)) => {
+            Some(problem.verify_solution(&mut values).map_or(solution, |value| (value, values)))
+        }
+        Some(Correction::Infeasible | Correction::Undecided) => None,
     }
 }
 
@@ -121,20 +135,8 @@ fn resolve_undercut(shared: &Shared, objective: f64, values: Vec<f64>) -> Option
             ExactResult::Unbounded(_) | ExactResult::Interrupted => {}
         }
     }
-    let is_accurate = problem.compute_largest_violation(&values) <= NEGLIGIBLE_VIOLATION;
-    let bound = if is_accurate { root_bound } else { leaf_bound };
+    let bound = if is_accurate(problem, &values) { root_bound } else { leaf_bound };
     (!is_bound_undercut(bound, objective)).then_some((objective, values))
-}
-
-/// Returns whether `problem` has numbers such as 0.150001, with which a modeller writes a strict
-/// inequality, and none such as 2.66666667, whose intended solutions may need the tolerance.
-pub(crate) fn has_strict_inequalities(problem: &Problem) -> bool {
-    let has_margin = |value: f64| {
-        let millionths = (value.abs() * 1e6).round();
-        millionths / 1e6 == value.abs() && [1.0, 999.0].contains(&(millionths % 1e3))
-    };
-    let mut numbers = iterate_rounded_numbers(problem).peekable();
-    problem.is_integer.contains(&false) && numbers.peek().is_some() && numbers.all(has_margin)
 }
 
 /// Yields the coefficients, sides and bounds that have 6 to 12 decimal places.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::planted::generate_planted_model;
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{Digits, Problem, ProblemBuilder};
 use shunter_relax::{ExactResult, FARKAS_TOLERANCE, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
@@ -94,6 +94,34 @@ fn enumerate_optimum(problem: &Problem) -> Option<f64> {
     })
 }
 
+/// In a model with a strict inequality, only rows and bounds with long numbers have a tolerance.
+fn widen_by_covered_tolerance(problem: &Problem) -> Problem {
+    let widened = widen_problem(problem, 0.98 * FARKAS_TOLERANCE);
+    let rows = Vec::from_iter((0..problem.row_count()).map(|row| problem.classify_row(row)));
+    let has_continuous_column =
+        |row: usize| problem.get_row(row).iter().any(|entry| !problem.is_integer[entry.0]);
+    let is_strict =
+        (0..rows.len()).any(|row| rows[row] == Digits::Margin && has_continuous_column(row));
+    let select_sides = |exact: &[f64], wide: &[f64]| {
+        let has_tolerance =
+            |row: usize| rows[row] == Digits::Long || rows[row] == Digits::Short && !is_strict;
+        (0..rows.len()).map(|row| if has_tolerance(row) { wide[row] } else { exact[row] }).collect()
+    };
+    let select_bounds = |exact: &[f64], wide: &[f64]| {
+        let has_tolerance =
+            |bound: f64| !is_strict || Digits::classify_number(bound) == Digits::Long;
+        let bounds = exact.iter().zip(wide);
+        bounds.map(|(&exact, &wide)| if has_tolerance(exact) { wide } else { exact }).collect()
+    };
+    Problem {
+        row_lower: select_sides(&problem.row_lower, &widened.row_lower),
+        row_upper: select_sides(&problem.row_upper, &widened.row_upper),
+        column_lower: select_bounds(&problem.column_lower, &widened.column_lower),
+        column_upper: select_bounds(&problem.column_upper, &widened.column_upper),
+        ..widened
+    }
+}
+
 fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
     let problem = generate_problem(seed, perturbation);
     let expected = enumerate_optimum(&problem)?;
@@ -109,8 +137,7 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
             bound <= objective && objective - 2.0 * get_optimality_tolerance(objective) <= expected
         }
         SolveStatus::Infeasible => {
-            let widened = widen_problem(&problem, 0.98 * FARKAS_TOLERANCE);
-            enumerate_optimum(&widened).unwrap_or(expected) == INFINITY
+            enumerate_optimum(&widen_by_covered_tolerance(&problem)).unwrap_or(expected) == INFINITY
         }
         SolveStatus::Unbounded => expected.is_infinite(),
         _ => false,

@@ -10,7 +10,7 @@ use std::{path::Path, time::Duration};
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
 use shunter_model::{Problem, write_mps_file};
 use shunter_relax::{ExactResult, solve_exactly};
-use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
+use shunter_search::{Settings, SolveOptions, SolveStatus, find_strict_violations, solve};
 use shunter_tree::get_optimality_tolerance;
 
 /// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound,
@@ -66,7 +66,11 @@ fn optimum_is_no_worse_than_the_planted_point() {
         let options = SolveOptions { seed, time_limit, settings, ..SolveOptions::default() };
         let result = solve(&planted.model.problem, &options);
         let (status, bound, limit) = (result.status, result.bound, get_objective_limit(planted));
+        // A side that lies 1e-6 from a short number by chance states a strict inequality.
+        let is_refused = planted.uses_tolerance
+            && !find_strict_violations(&planted.model.problem, &planted.values).is_empty();
         match result.objective {
+            None if status == SolveStatus::Infeasible && is_refused => Ok(()),
             Some(objective) if status == SolveStatus::Optimal && objective > limit => {
                 Err(format!("wrong optimum {objective}, planted {}", planted.objective))
             }

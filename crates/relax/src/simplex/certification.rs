@@ -55,7 +55,7 @@ impl Certificate {
 }
 
 impl Simplex {
-    /// From now on, a ray that prunes under a finite limit covers only exactly feasible points.
+    /// From now on, a ray covers only exactly feasible points.
     pub fn refuse_inexact_points(&mut self) {
         self.rounded_rows.refuses_inexact_points = true;
     }
@@ -64,11 +64,11 @@ impl Simplex {
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
         let certificate = self.certify_exact_points(threshold);
-        let gain = self.compute_objective_gain(threshold);
-        let is_ill_conditioned = gain > NEGLIGIBLE_GAIN
+        let (gain, rounded_gain) = self.compute_objective_gains();
+        let is_ill_conditioned = rounded_gain > NEGLIGIBLE_GAIN
             && self.status != Some(LpStatus::Infeasible)
             && certificate.bound.get_value().is_finite()
-            && self.does_tolerance_move_integer_column(threshold);
+            && self.does_tolerance_move_integer_column();
         if is_ill_conditioned {
             self.certifier.clear_reduced_costs();
             self.cached_bound = None;
@@ -79,10 +79,10 @@ impl Simplex {
 
     /// Returns whether the tolerance of the rounded rows admits other integer values than the basic
     /// solution has. That happens if two rows are parallel up to their rounding.
-    fn does_tolerance_move_integer_column(&mut self, threshold: f64) -> bool {
+    fn does_tolerance_move_integer_column(&mut self) -> bool {
         self.ensure_factorized();
         let (column_scales, row_scales) = self.scaled.scales.split_at(self.column_count());
-        let covered = self.rounded_rows.get_covered_tolerances(threshold);
+        let covered = &self.rounded_rows.rounded;
         let mut change = WorkVector::new(row_scales.len());
         for (row, &dual) in self.certifier.get_multipliers().iter().enumerate() {
             let tolerance = if dual == 0.0 { 0.0 } else { covered.get_tolerance(row) };
@@ -96,16 +96,20 @@ impl Simplex {
         })
     }
 
-    /// Returns how far the points of interest that use the tolerance can lie below the last bound.
-    fn compute_objective_gain(&mut self, threshold: f64) -> f64 {
+    /// Returns how far the points that use the tolerance can lie below the last bound: all of them, and
+    /// those that rounded numbers call for.
+    fn compute_objective_gains(&mut self) -> (f64, f64) {
         if self.widened_tolerances.is_empty() {
-            let covered = self.rounded_rows.get_covered_tolerances(threshold);
-            return covered.compute_objective_gain(self.certifier.get_multipliers());
+            let (rows, duals) = (&self.rounded_rows, self.certifier.get_multipliers());
+            let rounded_gain = rows.rounded.compute_objective_gain(duals);
+            return (rows.covered.compute_objective_gain(duals), rounded_gain);
         }
         // Every point of this region needs the tolerance.
         let costs = self.scaled.problem.objective.iter().zip(&*self.scaled.problem.is_integer);
         let cost_weight: f64 = costs.filter(|entry| !entry.1).map(|entry| entry.0.abs()).sum();
-        FEASIBILITY_TOLERANCE * (cost_weight + self.certifier.compute_tolerance_weight())
+        let gain =
+            FEASIBILITY_TOLERANCE * (cost_weight + self.certifier.compute_tolerance_weight());
+        (gain, gain)
     }
 
     fn certify_exact_points(&mut self, threshold: f64) -> Certificate {
@@ -115,7 +119,7 @@ impl Simplex {
         }
         let bound = match (self.cached_bound, self.status) {
             (Some(bound), _) => bound,
-            (None, Some(LpStatus::Infeasible)) => self.certify_ray(Precision::Plain, threshold),
+            (None, Some(LpStatus::Infeasible)) => self.certify_ray(Precision::Plain),
             (None, _) => self.certify_basis(Precision::Plain),
         };
         self.cached_bound = Some(bound);
@@ -144,7 +148,7 @@ impl Simplex {
 
     pub(super) fn certify_infeasibility(&mut self, limit: f64) -> bool {
         self.cached_bound =
-            Some(self.certify_ray(Precision::Plain, limit)).filter(|bound| bound.reaches(limit));
+            Some(self.certify_ray(Precision::Plain)).filter(|bound| bound.reaches(limit));
         self.cached_bound.is_some()
     }
 
@@ -158,8 +162,8 @@ impl Simplex {
         self.certifier.certify_duals(&self.column_lower, &self.column_upper, &self.row_duals)
     }
 
-    fn certify_ray(&mut self, precision: Precision, threshold: f64) -> CertifiedBound {
-        self.certifier.farkas_tolerance = self.rounded_rows.get_farkas_tolerance(threshold);
+    fn certify_ray(&mut self, precision: Precision) -> CertifiedBound {
+        self.certifier.farkas_tolerance = self.rounded_rows.get_farkas_tolerance();
         self.certifier.set_precision(precision);
         self.certifier.certify_ray(&self.column_lower, &self.column_upper, &self.farkas_ray)
     }
@@ -222,7 +226,7 @@ impl Simplex {
     }
 
     fn strengthen_ray(&mut self, threshold: f64) -> Certificate {
-        let bound = self.certify_ray(Precision::Compensated, threshold);
+        let bound = self.certify_ray(Precision::Compensated);
         if bound.reaches(threshold) || self.solver.has_updates() {
             return Certificate::from_rigorous(bound);
         }

@@ -212,11 +212,15 @@ impl GeneralEngine {
             self.entry.bound = self.entry.bound.max(self.relaxation.solve_continuous_part(context));
             self.entry.bound.get_value() > context.get_threshold()
         } else {
-            let threshold = context.get_threshold();
-            context.submit_solution(lower) != Submission::Rejected
-                || problem.verify_solution(&mut lower.to_vec()).is_err()
-                // Postsolve may have computed the continuous columns too inaccurately.
-                || (context.solve_leaf_exactly(lower) && context.get_threshold() < threshold)
+            match context.submit_solution(lower) {
+                Submission::Feasible { .. } => true,
+                Submission::BelowBound => context.solve_leaf_exactly(lower),
+                Submission::Rejected => {
+                    problem.verify_solution(&mut lower.to_vec()).is_err()
+                        // Postsolve may have computed the continuous columns too inaccurately.
+                        || context.solve_leaf_exactly(lower)
+                }
+            }
         };
         if is_decided { Err(Infeasible) } else { Ok(NodeResult::abandon_node(self.entry.bound)) }
     }

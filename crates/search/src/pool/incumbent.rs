@@ -30,6 +30,11 @@ impl Shared {
         let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
             return Submission::BelowBound;
         };
+        // The cutoff of the objective limit includes the tolerances of pruning.
+        let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
+        if is_admitted && !self.is_within_limit(&values) {
+            return Submission::BelowBound;
+        }
         let values: Arc<[f64]> = values.into();
         let is_accepted = self.update_state(|state| {
             // A gain within the optimality tolerance is not worth a commit.
@@ -48,6 +53,14 @@ impl Shared {
             self.share_incumbent(objective, &values);
         }
         Submission::Feasible { objective }
+    }
+
+    /// Returns whether the objective of `values` is within the job's objective limit. That of a
+    /// sub-MIP is only a threshold.
+    pub fn is_within_limit(&self, values: &[f64]) -> bool {
+        let limit = self.lock_state().cutoff_rule.objective_limit;
+        self.settings.sub_mip_depth > 0
+            || limit.is_none_or(|limit| self.original.is_objective_within(values, limit))
     }
 
     fn share_incumbent(&self, objective: f64, original_values: &[f64]) {

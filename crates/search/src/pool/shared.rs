@@ -24,17 +24,10 @@ use super::{
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
 use crate::{
-    Prepared, Settings, Witness,
-    atomic_float::AtomicFloat,
-    formulation::Formulation,
-    general::KernelSchedule,
-    heuristics::NeighbourhoodSizes,
-    learning::ConflictLog,
-    polish::Polisher,
-    proof_roots::ProofRoots,
-    pseudocosts::Pseudocosts,
-    root::SimplexRootState,
-    undercut::{has_strict_inequalities, iterate_rounded_numbers},
+    Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
+    general::KernelSchedule, heuristics::NeighbourhoodSizes, learning::ConflictLog,
+    polish::Polisher, proof_roots::ProofRoots, pseudocosts::Pseudocosts, root::SimplexRootState,
+    strict::StrictRule, undercut::iterate_rounded_numbers,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -252,6 +245,8 @@ pub(crate) struct Shared {
     pub job: Option<Arc<shunter_task::Job>>,
     /// Has the objective lattice only if the intended points of the problem may need the tolerance.
     pub margin_rule: CutoffRule,
+    /// A sub-MIP has none: its parent decides on its solutions.
+    pub strict_rule: Option<StrictRule>,
     pub(super) polisher: Polisher,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
@@ -263,8 +258,10 @@ impl Shared {
         mut config: PoolConfig,
         on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
     ) -> Arc<Self> {
+        let is_job = config.settings.sub_mip_depth == 0;
+        let strict_rule = is_job.then(|| StrictRule::from_problem(&config.original)).flatten();
         config.settings.refuses_inexact_points |=
-            config.settings.sub_mip_depth == 0 && has_strict_inequalities(&config.original);
+            strict_rule.as_ref().is_some_and(|rule| !rule.has_long_numbers);
         let create_thread = |_| ThreadState {
             task: None,
             must_yield: false,
@@ -338,6 +335,7 @@ impl Shared {
             wakeup: Condvar::new(),
             reservation_changed: Condvar::new(),
             job: config.job,
+            strict_rule,
             polisher: Polisher::default(),
             submissions: Mutex::default(),
             state: Mutex::new(state),

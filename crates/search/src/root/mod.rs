@@ -86,9 +86,9 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         return publish_result(shared, Err(RootEnd::Closed));
     }
     let input = RootInput::from_presolved(presolved, shared.settings.cut_round_limit > 0);
-    let is_counting = shared.lock_state().cutoff_rule.is_counting;
-    let result = if is_counting {
-        let engine = CountEngine::new(problem, context.get_threshold());
+    let rule = shared.lock_state().cutoff_rule;
+    let result = if rule.is_counting {
+        let engine = CountEngine::new(problem, context.get_threshold(), rule);
         Ok(Formulation::from_node_engine(input.columns, COUNT_NODE_WORK, move || engine.clone()))
     } else {
         build_formulation(context, input)

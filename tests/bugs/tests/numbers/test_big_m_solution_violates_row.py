@@ -6,19 +6,11 @@
 import itertools
 from decimal import Decimal
 
-import pytest
-
 from support.up_cluster import run_json
 
 DURATIONS = [Decimal("3.7"), Decimal("2.1"), Decimal("5.3")]
 
 
-@pytest.mark.xfail(
-    reason="With a big-M of 1e10 or more, the reported solution violates a row by up to 5e-5, "
-    "and --fix of it is infeasible",
-    strict=True,
-    raises=AssertionError,
-)
 def test_big_m_solution_violates_row(directory, is_control):
     big_m, rows, binaries = 10**6 if is_control else 10**12, [], []
     for first, second in itertools.combinations(range(len(DURATIONS)), 2):

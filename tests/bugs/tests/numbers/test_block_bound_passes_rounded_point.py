@@ -3,19 +3,12 @@
 --control changes each side by at most 3e-7, so that the planted point satisfies the linking rows exactly.
 """
 
-import pytest
-
 from support.models import write_rounded_model
 from support.up_cluster import run_json
 
 SEEDS = [3, 2, 4, 5, 6, 7]
 
 
-@pytest.mark.xfail(
-    reason="The block bound passes a feasible point if linking rows have rounded coefficients",
-    strict=True,
-    raises=AssertionError,
-)
 def test_block_bound_passes_rounded_point(directory, is_control):
     # The multipliers are approximate, and a poor vector hides the error, so several models are tried.
     for seed in SEEDS:

@@ -1,12 +1,9 @@
 """A tiny coefficient on an unbounded integer column makes presolve panic on a NaN bound."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import Model, describe_status, solve_model
 
 
-@pytest.mark.xfail(reason="presolve panics on a NaN bound", strict=True, raises=AssertionError)
 def test_k15_nan_panic_in_presolve(directory):
     model = Model()
     model.add_column("own_count", -1, 0, 10, True)

@@ -1,7 +1,5 @@
 """The tolerance satisfies both share <= 0.15 and share >= 0.150001, in three ways that bypass the guard."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import Model, describe_status, write_solution
 from support.process_cluster import Cluster
@@ -23,7 +21,6 @@ def build_model(has_rounded_number):
     return model
 
 
-@pytest.mark.xfail(reason="share <= 0.15 and share >= 0.150001 both hold in the optimum")
 def test_k4_strict_inequality_undone(directory):
     start_options = ["--start", write_solution(directory / "start.sol", {"share": 0})]
     cases = {

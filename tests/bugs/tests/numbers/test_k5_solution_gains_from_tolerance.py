@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import describe_status, get_optimality_tolerance, solve_model
 
@@ -11,11 +9,6 @@ from support.exact_models import describe_status, get_optimality_tolerance, solv
 OPTIMUM = -148.125
 
 
-@pytest.mark.xfail(
-    reason="a solution keeps a violation of 2.4e-7 and passes the exact optimum",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k5_solution_gains_from_tolerance():
     status = solve_model(
         Path(__file__).parent.joinpath(

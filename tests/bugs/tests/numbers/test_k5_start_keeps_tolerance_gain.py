@@ -3,8 +3,6 @@
 import random
 import time
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status, get_optimality_tolerance, write_solution
 from support.process_cluster import Cluster
@@ -42,7 +40,6 @@ def build_model():
     return model, point
 
 
-@pytest.mark.xfail(reason="a start that gains 3.6 from violations of 9e-10 is accepted as given")
 def test_k5_start_keeps_tolerance_gain(directory):
     model, point = build_model()
     optimum = int(model.compute_objective(point))

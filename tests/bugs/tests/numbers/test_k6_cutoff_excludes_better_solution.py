@@ -2,17 +2,10 @@
 
 from fractions import Fraction
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status, excludes_objective, solve_model
 
 
-@pytest.mark.xfail(
-    reason="--cutoff 1000 reports no solution for a model whose optimum is 17",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k6_cutoff_excludes_better_solution(directory):
     model = Model()
     model.add_binary("crew", 17)

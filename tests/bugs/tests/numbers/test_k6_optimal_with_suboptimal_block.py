@@ -1,7 +1,5 @@
 """An optimal solution has a suboptimal assignment in a block that shares no column with the rest."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import (
     Model,
@@ -14,11 +12,6 @@ from support.exact_models import (
 )
 
 
-@pytest.mark.xfail(
-    reason="an optimal solution has a suboptimal assignment in an independent block",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k6_optimal_with_suboptimal_block(directory):
     model = Model()
     model.add_binary("order", -35)

@@ -1,16 +1,9 @@
 """The dense engine enumerates integer columns whose bound is exactly at its magnitude limit."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import Model, describe_status, solve_model
 
 
-@pytest.mark.xfail(
-    reason="the dense engine stalls on 6 columns whose bounds are exactly at its limit",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k7_dense_engine_stalls_inside_limits(directory):
     model = Model()
     for index in range(2):

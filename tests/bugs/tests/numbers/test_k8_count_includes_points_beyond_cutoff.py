@@ -3,8 +3,6 @@
 import itertools
 from fractions import Fraction
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status, solve_model
 
@@ -19,11 +17,6 @@ COSTS = [
 CONTROL_COSTS = [cost[:-3] for cost in COSTS]
 
 
-@pytest.mark.xfail(
-    reason="--count --cutoff counts 6 plans where 1 is within the cutoff",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k8_count_includes_points_beyond_cutoff(directory):
     costs = CONTROL_COSTS if IS_CONTROL else COSTS
     model = Model()

@@ -5,8 +5,6 @@
 
 import random
 
-import pytest
-
 from support.models import write_lp
 from support.up_cluster import run_json
 
@@ -63,12 +61,6 @@ def write_model(directory, seed):
     (directory / "planted.sol").write_text("\n".join(lines) + "\n")
 
 
-@pytest.mark.xfail(
-    reason="A model with rounded coefficients ends optimal at a worse point, on two or more "
-    "threads",
-    strict=True,
-    raises=AssertionError,
-)
 def test_rounded_rows_wrong_optimum(directory, is_control):
     # A heuristic can find the point before the first-order bound, so up to three models are tried.
     for seed in SEEDS:

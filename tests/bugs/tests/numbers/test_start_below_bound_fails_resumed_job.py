@@ -7,16 +7,10 @@ import os
 import signal
 import time
 
-import pytest
-
 from support.models import write_rounded_model
 from support.up_cluster import Cluster, run_json
 
 
-@pytest.mark.xfail(
-    reason="A start that beats the bound by the tolerance fails the job for good, if the worker "
-    "has just started"
-)
 def test_start_below_bound_fails_resumed_job(directory, is_control):
     write_rounded_model(directory, seed=3, is_exact=False)
     objective = run_json(["check", directory / "model.lp", directory / "planted.sol"], 30)[

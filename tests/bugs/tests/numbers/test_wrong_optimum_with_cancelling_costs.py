@@ -1,7 +1,5 @@
 """Costs with cents that cancel in the objective: the optimum is discarded. `--control` uses smaller costs."""
 
-import pytest
-
 from support.solves import check_witness, solve_model
 
 MODEL = """Maximize
@@ -20,11 +18,6 @@ WITNESS = {"sell_a": 1, "buy_a": 1, "sell_b": 0, "buy_b": 0, "sell_c": 0, "buy_c
 OPTIMUM = 100.08
 
 
-@pytest.mark.xfail(
-    reason="optimal one step below the optimum, and a false cutoff, if decimal costs cancel",
-    strict=True,
-    raises=AssertionError,
-)
 def test_wrong_optimum_with_cancelling_costs(directory, is_control):
     model_path = directory / "trades.lp"
     model_path.write_text(

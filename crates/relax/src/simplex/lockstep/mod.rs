@@ -233,6 +233,6 @@ impl LockstepProber {
 
     /// Returns the argument of [`CertifiedBound::cover_tolerance`] for the last certified child.
     pub fn compute_objective_gain(&self, simplex: &Simplex) -> f64 {
-        simplex.rounded_rows.get_covered_tolerances(f64::MAX).compute_objective_gain(&self.duals)
+        simplex.rounded_rows.covered.compute_objective_gain(&self.duals)
     }
 }

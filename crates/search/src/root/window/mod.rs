@@ -170,10 +170,7 @@ impl WindowRoot {
             (&node.lower, &node.upper),
             (&self.relaxation.values, &node.duals),
         );
-        let gain = self
-            .rounded_rows
-            .get_covered_tolerances(threshold)
-            .compute_objective_gain(&certification.duals);
+        let gain = self.rounded_rows.covered.compute_objective_gain(&certification.duals);
         certification.bound.cover_tolerance(gain, threshold.next_up())
     }
 

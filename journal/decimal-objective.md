@@ -1,0 +1,27 @@
+# The objective and its limit as decimal numbers
+
+Covers `wrong_optimum_with_cancelling_costs` (found by the answers tester) and `k8_count_includes_points_beyond_cutoff` (the tester
+of known issues).
+
+## How it showed
+
+With amounts such as 903595524.55 and 903595424.47, `optimal` was 100.07 instead of 100.08. With costs such as 1150000000.12345,
+`--count --cutoff` counted 6 plans where 1 is within the cutoff.
+
+## Cause
+
+The objective was summed over the costs as rounded to binary, so the optimum missed its lattice point by 8e-8 and was taken for
+the next worse one. Without a lattice, the limit included the optimality tolerance, which is 2.3 at 2.3e9.
+
+## Fix
+
+`compute_objective` adds the distance of each cost from its decimal number. Pruning keeps the wide cutoff, and
+`Problem::is_objective_within` decides each solution exactly. The count takes a whole region only if it is clearly within the limit, and
+verifies the points near it one by one.
+
+The terms of continuous columns keep an allowance of 1e-9 of their magnitude, up to 1e-6. Without it, an LP value such as 1/3 would put an
+optimum one ulp beyond a cutoff that equals it.
+
+## Tests
+
+The tests of these names in `tests/bugs`, and `crates/search/tests/tolerance_rule`.

@@ -1,0 +1,45 @@
+# The model alone decides which solutions are accepted
+
+| Name | Found by | How it showed |
+|---|---|---|
+| `k4_strict_inequality_undone` | The tester of known issues | `share <= 0.15` and `share >= 0.150001` both held in the optimum |
+| `k6_cutoff_excludes_better_solution` | The same | `--cutoff 1000` gave no solution for an optimum of 17 |
+| `k6_optimal_with_suboptimal_block` | The same | An `optimal` solution had a suboptimal independent block |
+| `k5_start_keeps_tolerance_gain` | The same | A start kept a gain of 3.6 from violations of 9e-10 |
+| `k5_solution_gains_from_tolerance` | The same | A solution passed the exact optimum by 2e-6 |
+| `rounded_rows_wrong_optimum` | The tasks tester | `optimal` 1 above a point that `check` accepts, on two threads |
+| `block_bound_passes_rounded_point` | The proofs tester | The block bound passed such a point |
+| `big_m_solution_violates_row` | The proofs tester | With a big-M of 1e12, a row was violated by 5e-5, and `--fix` was infeasible |
+
+## Cause
+
+The set of accepted points changed during a job. A strict inequality was enforced only once there was an incumbent. Bounds covered
+less of the tolerance under any finite threshold, and the first-order and block bounds covered none. A point below such a bound was
+refused, and the engines closed its leaf on that refusal.
+
+## Fix
+
+- `StrictRule` follows from the model, row by row. `solve`, starts and `check` share it. A strict model is presolved without dual
+  reductions, which could keep only refused points.
+- The bound of an open node has one cover, with or without an incumbent or a cutoff. The first-order root and the block bound apply it.
+- A refusal closes nothing. Only `solve_leaf` decides such a leaf, in rational arithmetic, and it leaves the leaf open if the
+  refused point may be the only one or may stand for others that presolve dropped.
+- An interrupted re-solve confirms nothing. A violation is negligible only if it is also worth little at the largest cost.
+- The verifier and the residual LP use the decimal value of each side and coefficient. Large integer terms no longer widen a row.
+
+| Option | Result |
+|---|---|
+| Give the tolerance only to rows with rounded numbers, in every model | Not built. `infeasible` would no longer cover half the tolerance. |
+| Use the wide cover for pruning too | Not built. A node that ties with the incumbent would never close. |
+| Subtract the cover inside the Lagrangian constant term | Not built, for the same reason. It is subtracted when the bound is reported, unless the bound closes the root. |
+
+A side that is 1e-6 from a short number by chance makes its row strict. That refused the planted point of 5 of 20,000 planted
+models; each needed the tolerance.
+
+## Cost
+
+A start with any violation whose re-solve takes over 2 s is `pending` until a worker has solved it again.
+
+## Tests
+
+The tests of these names in `tests/bugs`, and `crates/search/tests/tolerance_rule`.
