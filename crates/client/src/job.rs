@@ -196,7 +196,7 @@ pub struct JobStatus {
     pub objective: Option<f64>,
     /// No solution is better than this value.
     pub bound: Option<f64>,
-    /// `abs(objective - bound) / max(abs(objective), 1e-10)`.
+    /// `abs(objective - bound) / max(abs(objective), 1e-10)`, and 0 for `optimal`.
     pub gap: Option<f64>,
     pub node_count: u64,
     pub open_node_count: u64,

@@ -12,6 +12,7 @@ const RULE: CutoffRule = CutoffRule {
     gap: 0.0,
     objective_limit: None,
     is_counting: false,
+    is_version_0: false,
 };
 
 struct Knapsack {

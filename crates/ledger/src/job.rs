@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shunter_defects::{Defect, is_enabled};
 use shunter_tree::{
-    Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode, get_optimality_tolerance,
-    is_bound_undercut,
+    Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode, is_bound_undercut,
 };
 
 use crate::{
@@ -202,21 +201,18 @@ impl Job {
         if !(objective.is_finite() && is_admitted && is_better) {
             return Reply::Ignored;
         }
-        let is_exactly_feasible = solution.is_exactly_feasible;
         record.incumbent = Some(solution);
         record.last_improvement_unix_ms = Some(unix_ms);
         let undercut = record.bound - objective;
-        if undercut > get_optimality_tolerance(objective) {
-            if is_exactly_feasible {
-                let message = format!(
-                    "internal error: an exactly feasible solution is {undercut:e} better than the proven bound"
-                );
-                self.fail_job(message, unix_ms);
-            } else {
-                record.message = Some(format!(
-                    "the solution uses the feasibility tolerance, and is {undercut:e} better than the bound on exactly feasible points"
-                ));
-            }
+        if record.is_bound_refuted() {
+            let message = format!(
+                "internal error: an exactly feasible solution is {undercut:e} better than the proven bound"
+            );
+            self.fail_job(message, unix_ms);
+        } else if is_bound_undercut(record.bound, objective) {
+            record.message = Some(format!(
+                "the solution uses the feasibility tolerance, and is {undercut:e} better than the bound on exactly feasible points"
+            ));
         }
         Reply::Done
     }
@@ -353,8 +349,11 @@ impl Job {
     pub(crate) fn finish_job(&mut self, status: JobStatus, unix_ms: u64) {
         if let (JobStatus::Optimal, Some(objective)) = (status, self.record.get_objective()) {
             let rule = CutoffRule { gap: 0.0, ..self.record.get_cutoff_rule() };
-            self.prune_leaves(rule.get_cutoff(Some(objective)));
-            self.record.bound = self.record.bound.max(objective);
+            let cutoff = rule.get_cutoff(Some(objective));
+            self.prune_leaves(cutoff);
+            // Without a lattice, the proof stops short of the objective by the optimality tolerance.
+            let bound = if rule.is_version_0 { objective } else { cutoff.value };
+            self.record.bound = self.record.bound.max(bound);
         }
         self.tree.take_if(|tree| tree.leaf_count() == 0 || status == JobStatus::Unbounded);
         if self.tree.is_none() {
@@ -383,6 +382,7 @@ impl Job {
         let options = &record.spec.options;
         let leaf_count = self.tree.as_ref().map(OpenTree::leaf_count);
         let is_proven = leaf_count == Some(0) || self.is_gap_reached();
+        let is_stalled = leaf_count == Some(self.quarantined_leaves.len());
         let is_out_of_time = self.is_past_deadline(unix_ms)
             || options.time_limit_seconds.is_some_and(|limit| record.running_seconds >= limit);
         Some(match record.get_objective() {
@@ -394,7 +394,10 @@ impl Job {
             Some(_) if is_proven => JobStatus::GapLimit,
             None if is_proven && self.lowest_cutoff == f64::INFINITY => JobStatus::Infeasible,
             None if is_proven => JobStatus::Cutoff,
-            _ if leaf_count == Some(self.quarantined_leaves.len()) => JobStatus::Failed,
+            _ if is_stalled && record.has_unbounded_ray && record.rule_version >= 1 => {
+                JobStatus::InfeasibleOrUnbounded
+            }
+            _ if is_stalled => JobStatus::Failed,
             _ if is_out_of_time && record.has_unbounded_ray => JobStatus::InfeasibleOrUnbounded,
             _ if is_out_of_time => JobStatus::TimeLimit,
             _ => return None,
@@ -404,9 +407,9 @@ impl Job {
     /// A counting job has no bound: its closed leaves hold feasible points of any objective.
     fn raise_bound(&mut self) {
         if let Some(tree) = self.tree.as_ref().filter(|_| !self.record.spec.options.is_counting) {
-            let bound = tree.get_lowest_bound().min(self.lowest_cutoff);
-            self.record.bound =
-                self.record.bound.max(self.record.get_cutoff_rule().round_bound(bound));
+            let rule = self.record.get_cutoff_rule();
+            let bound = rule.compute_job_bound(tree.get_lowest_bound(), self.lowest_cutoff);
+            self.record.bound = self.record.bound.max(bound);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics, is_bound_undercut};
+use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
 
 use crate::{BlobHash, JobId};
 
@@ -99,7 +99,7 @@ pub struct JobRecord {
     pub lattice: Option<ObjectiveLattice>,
     pub has_unbounded_ray: bool,
     pub incumbent: Option<Incumbent>,
-    /// Never decreases. Equals the objective once that is proven optimal.
+    /// Never decreases.
     pub bound: f64,
     pub statistics: Statistics,
     pub open_node_count: u64,
@@ -147,13 +147,15 @@ impl JobRecord {
 
     pub fn get_cutoff_rule(&self) -> CutoffRule {
         let JobOptions { gap, objective_limit, is_counting, .. } = self.spec.options;
-        CutoffRule { lattice: self.lattice, gap, objective_limit, is_counting }
+        let is_version_0 = self.rule_version == 0;
+        CutoffRule { lattice: self.lattice, gap, objective_limit, is_counting, is_version_0 }
     }
 
     /// Returns whether an exactly feasible solution has shown the bound, and so the tree, to be invalid.
     pub fn is_bound_refuted(&self) -> bool {
         self.incumbent.as_ref().is_some_and(|incumbent| {
-            incumbent.is_exactly_feasible && is_bound_undercut(self.bound, incumbent.objective)
+            incumbent.is_exactly_feasible
+                && self.get_cutoff_rule().refutes_bound(incumbent.objective, self.bound)
         })
     }
 

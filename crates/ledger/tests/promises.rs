@@ -21,9 +21,12 @@ fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId
 
 impl Fixture {
     fn start_job(options: JobOptions) -> Self {
+        Self::start_job_with_lattice(options, Some(ObjectiveLattice { step: 1.0, offset: 0.0 }))
+    }
+
+    fn start_job_with_lattice(options: JobOptions, lattice: Option<ObjectiveLattice>) -> Self {
         let mut fixture = Self(Ledger::default());
         fixture.apply(make_submit("first", options, None)).unwrap();
-        let lattice = Some(ObjectiveLattice { step: 1.0, offset: 0.0 });
         let blob = BlobHash::hash_bytes(b"presolved");
         fixture.apply(Action::Prepare(JOB, Preparation::Presolved { blob, lattice })).unwrap();
         fixture
@@ -256,4 +259,38 @@ fn a_solution_that_needs_the_tolerance_cannot_undercut_the_bound() {
         fixture.apply(Action::CommitInexactSolution(JOB, solution)).unwrap()
     });
     assert_eq!(replies, [Reply::BelowBound(0.5), Reply::Done]);
+}
+
+#[test]
+fn an_optimal_job_without_a_lattice_keeps_its_proven_bound() {
+    let mut fixture = Fixture::start_job_with_lattice(JobOptions::default(), None);
+    fixture.commit_solution(5e9);
+    let cutoff = fixture.0.get_job(JOB).unwrap().get_cutoff().value;
+    fixture.refine_best_leaf(&[CLOSED], cutoff);
+    let record = fixture.get_record();
+    assert_eq!((record.status, record.bound), (JobStatus::Optimal, cutoff));
+    assert!((5e9 - 5.0..5e9 - 4.9).contains(&cutoff), "{cutoff}");
+}
+
+#[test]
+fn a_large_integral_objective_is_proven_and_refuted_exactly() {
+    const BOUND: f64 = 8e15;
+    for (objective, expected_status) in [
+        (BOUND + 1.0, JobStatus::Running),
+        (BOUND, JobStatus::Optimal),
+        (BOUND - 1.0, JobStatus::Failed),
+    ] {
+        let mut fixture = Fixture::start_job(JobOptions::default());
+        fixture.apply(Action::RaiseBound(JOB, BOUND)).unwrap();
+        fixture.commit_solution(objective);
+        assert_eq!(fixture.get_record().status, expected_status);
+    }
+}
+
+#[test]
+fn an_unsolvable_root_with_a_ray_is_infeasible_or_unbounded() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.apply(Action::ReportUnboundedRay(JOB)).unwrap();
+    fixture.apply(Action::Quarantine(JOB, vec![fixture.get_best_leaf()])).unwrap();
+    assert_eq!(fixture.get_record().status, JobStatus::InfeasibleOrUnbounded);
 }

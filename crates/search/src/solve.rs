@@ -75,7 +75,13 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     let (column_count, row_count) =
         (prepared.get_problem().column_count(), prepared.get_problem().row_count());
     tracing::debug!(column_count, row_count, lattice = ?prepared.get_lattice(), "presolved");
-    let rule = CutoffRule { lattice: prepared.get_lattice(), gap, objective_limit, is_counting };
+    let rule = CutoffRule {
+        lattice: prepared.get_lattice(),
+        gap,
+        objective_limit,
+        is_counting,
+        ..CutoffRule::default()
+    };
     let (restart_sender, restart_requests) = mpsc::channel();
     let on_job_event = move |event| {
         if matches!(event, shunter_task::JobEvent::RestartTree) {

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 /// A bound for the exactly feasible points can pass, by this many steps, a lattice point that is attained
 /// within the feasibility tolerance.
 const MARGIN_STEPS: f64 = 2e-3;
+/// `f64` represents every integer up to 2^53.
+const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
 
 /// Returns the distance within which a non-integral `objective` counts as optimal.
 pub fn get_optimality_tolerance(objective: f64) -> f64 {
@@ -34,10 +36,59 @@ impl ObjectiveLattice {
         self.get_slack(value) < 0.45 * self.step
     }
 
-    /// Returns the lowest lattice point that is not below `value`.
+    /// Returns whether `step` and `offset` are multiples of `1 / denominator`, a power of two, and
+    /// `f64` represents the lattice points around `value`.
+    fn is_representable(self, value: f64, denominator: f64) -> bool {
+        let magnitude = value.abs().max(self.offset.abs()) + self.step;
+        [self.step, self.offset].iter().all(|number| (number * denominator).fract() == 0.0)
+            && magnitude * denominator <= MAX_EXACT_INTEGER
+    }
+}
+
+/// A lattice, with the arithmetic that separates its points around some value.
+#[derive(Clone, Copy)]
+enum Rounding {
+    Float(ObjectiveLattice),
+    /// For integer points at which the slack of `Float` would span a step. The slack is a quarter step.
+    Integer(ObjectiveLattice),
+}
+
+impl Rounding {
+    fn get_step(self) -> f64 {
+        let (Self::Float(lattice) | Self::Integer(lattice)) = self;
+        lattice.step
+    }
+
+    fn get_slack(self, value: f64) -> f64 {
+        match self {
+            Self::Float(lattice) => lattice.get_slack(value),
+            Self::Integer(lattice) => 0.25 * lattice.step,
+        }
+    }
+
+    /// Returns the lowest lattice point that is not below `value` by more than the slack.
     fn round_up(self, value: f64) -> f64 {
-        let index = ((value - self.get_slack(value) - self.offset) / self.step).ceil();
-        self.offset + index * self.step
+        match self {
+            Self::Float(lattice @ ObjectiveLattice { step, offset }) => {
+                offset + ((value - lattice.get_slack(value) - offset) / step).ceil() * step
+            }
+            Self::Integer(ObjectiveLattice { step, offset }) => {
+                let (step, offset) = (step as i128, offset as i128);
+                let quarter_count = (4.0 * value).ceil() as i128 - step - 4 * offset;
+                (offset - (-quarter_count).div_euclid(4 * step) * step) as f64
+            }
+        }
+    }
+
+    /// Returns the lowest lattice point above `value`.
+    fn find_next_point(self, value: f64) -> f64 {
+        match self {
+            Self::Float(lattice) => self.round_up(value + 2.0 * lattice.get_slack(value)),
+            Self::Integer(lattice) => {
+                let point = self.round_up(value);
+                if point > value { point } else { point + lattice.step }
+            }
+        }
     }
 }
 
@@ -74,23 +125,31 @@ pub struct CutoffRule {
     pub objective_limit: Option<f64>,
     /// Whether the job counts feasible points. An incumbent then justifies no cutoff.
     pub is_counting: bool,
+    /// Selects the arithmetic of the ledger's rule version 0, which the logs of such jobs need.
+    pub is_version_0: bool,
 }
 
 impl CutoffRule {
-    fn get_lattice(&self, value: f64) -> Option<ObjectiveLattice> {
-        self.lattice.filter(|lattice| lattice.is_resolvable(value))
+    fn get_lattice(&self, value: f64) -> Option<Rounding> {
+        let lattice = self.lattice?;
+        if lattice.is_resolvable(value) {
+            return Some(Rounding::Float(lattice));
+        }
+        (!self.is_version_0 && lattice.is_representable(value, 1.0))
+            .then_some(Rounding::Integer(lattice))
     }
 
     /// Returns the lowest cutoff that the options and an incumbent with this objective justify.
     pub fn get_cutoff(&self, incumbent_objective: Option<f64>) -> Cutoff {
         let from_limit = self.objective_limit.map(|limit| match self.get_lattice(limit) {
-            Some(lattice) => lattice.round_up(limit + 2.0 * lattice.get_slack(limit)),
+            Some(lattice) => lattice.find_next_point(limit),
             None => limit + get_optimality_tolerance(limit),
         });
         let from_incumbent = incumbent_objective.filter(|_| !self.is_counting).map(|objective| {
             // A gap above 1 is capped, so that a better incumbent never raises the cutoff.
-            // The last factor keeps the reported gap at or below `gap` despite rounding.
+            // The last factor and the point error keep the reported gap at or below `gap` despite rounding.
             let allowance = self.gap.min(1.0) * objective.abs() * (1.0 - 1e-9);
+            let allowance = allowance - 3.0 * self.get_point_error(objective);
             objective - allowance.max(self.get_tolerance(objective))
         });
         self.convert_to_cutoff(
@@ -101,7 +160,9 @@ impl CutoffRule {
     /// Attaches the pruning threshold to the cutoff `value`.
     pub fn convert_to_cutoff(&self, value: f64) -> Cutoff {
         let threshold = match self.get_lattice(value) {
-            Some(lattice) => lattice.round_up(value) - lattice.step + lattice.get_slack(value),
+            Some(lattice) => {
+                lattice.round_up(value) - lattice.get_step() + lattice.get_slack(value)
+            }
             None => value.next_down(),
         };
         Cutoff { value, threshold }
@@ -110,19 +171,57 @@ impl CutoffRule {
     /// Lowers `bound` to a lattice point that it passes by less than `MARGIN_STEPS`.
     pub fn cover_lattice_margin(&self, bound: f64) -> f64 {
         let round_up =
-            |lattice: ObjectiveLattice| lattice.round_up(bound - MARGIN_STEPS * lattice.step);
+            |lattice: Rounding| lattice.round_up(bound - MARGIN_STEPS * lattice.get_step());
         self.get_lattice(bound).map_or(bound, round_up).min(bound)
     }
 
     /// Returns the threshold of `cutoff` for the engines, which includes `MARGIN_STEPS`.
     pub fn get_engine_threshold(&self, cutoff: Cutoff) -> f64 {
         cutoff.threshold
-            + self.get_lattice(cutoff.value).map_or(0.0, |lattice| MARGIN_STEPS * lattice.step)
+            + self
+                .get_lattice(cutoff.value)
+                .map_or(0.0, |lattice| MARGIN_STEPS * lattice.get_step())
     }
 
     /// Raises `bound` to the next attainable objective value.
     pub fn round_bound(&self, bound: f64) -> f64 {
         self.get_lattice(bound).map_or(bound, |lattice| lattice.round_up(bound))
+    }
+
+    /// Returns the bound to report for a tree with `open_bound`, whose refinements assumed `lowest_cutoff`.
+    pub fn compute_job_bound(&self, open_bound: f64, lowest_cutoff: f64) -> f64 {
+        let mut bound = open_bound.min(lowest_cutoff);
+        // A point between the limit and its cutoff is no solution, but it closes its leaf.
+        if let Some(limit) = self.objective_limit
+            && !self.is_version_0
+            && lowest_cutoff < f64::INFINITY
+            && self.get_lattice(limit).is_none_or(|lattice| lattice.round_up(limit) > limit)
+        {
+            bound = bound.min(limit);
+        }
+        let point = self.round_bound(bound);
+        point - self.get_point_error(point)
+    }
+
+    /// Returns by how much a computed lattice point near `value` can pass the objective that it denotes.
+    fn get_point_error(&self, value: f64) -> f64 {
+        match self.get_lattice(value) {
+            Some(Rounding::Float(lattice))
+                if !self.is_version_0
+                    && !lattice.is_representable(value, 1.0)
+                    && !lattice.is_representable(value, 1024.0) =>
+            {
+                lattice.get_slack(value)
+            }
+            _ => 0.0,
+        }
+    }
+
+    /// Returns whether an exactly feasible point with `objective` shows that `bound` is invalid.
+    pub fn refutes_bound(&self, objective: f64, bound: f64) -> bool {
+        let is_point_skipped = |lattice: Rounding| bound - objective > 0.5 * lattice.get_step();
+        is_bound_undercut(bound, objective)
+            || !self.is_version_0 && self.get_lattice(objective).is_some_and(is_point_skipped)
     }
 
     /// Returns whether `bound` proves that `objective` is optimal.
@@ -138,7 +237,9 @@ impl CutoffRule {
     fn get_tolerance(&self, objective: f64) -> f64 {
         match self.get_lattice(objective) {
             Some(_) => 0.0,
-            None => get_optimality_tolerance(objective),
+            None if self.is_version_0 => get_optimality_tolerance(objective),
+            // The factor keeps the reported bound within the tolerance despite rounding.
+            None => get_optimality_tolerance(objective) * (1.0 - 1e-6),
         }
     }
 }
@@ -160,6 +261,62 @@ mod tests {
                 assert!(!cutoff.prunes(offset + (index - 1.0) * step));
                 assert!(cutoff.prunes(objective - 0.9 * step));
             }
+        }
+    }
+
+    #[test]
+    fn integer_lattice_is_exact_up_to_2_to_the_53() {
+        let limit = MAX_EXACT_INTEGER - 100.0;
+        for (step, offset) in [(1.0, 0.0), (1.0, -1.2e15), (3.0, 8e15 + 1.0), (7.0, -limit)] {
+            let rule = make_rule(step, offset);
+            for near in [-limit, -4.6e15, -1.2e15, 0.0, 5.2e14, 2.3e15, 4.6e15, limit] {
+                let index = (near as i128 - offset as i128) / step as i128;
+                for index in index..index + 4 {
+                    let point = (offset as i128 + index * step as i128) as f64;
+                    let cutoff = rule.get_cutoff(Some(point));
+                    assert!(cutoff.prunes(point) && !cutoff.prunes(point - step), "{point}");
+                    assert!(rule.get_engine_threshold(cutoff) < point);
+                    assert!(rule.proves_optimal(point, point));
+                    assert!(!rule.proves_optimal(point, point - step));
+                    assert_eq!(rule.compute_job_bound(point, f64::INFINITY), point);
+                    assert!(
+                        rule.refutes_bound(point - step, point)
+                            && !rule.refutes_bound(point, point)
+                    );
+                    let limited = CutoffRule { objective_limit: Some(point), ..rule };
+                    assert!(limited.admits_objective(point), "{point}");
+                    assert!(!limited.admits_objective(point + step), "{point}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn bound_on_a_decimal_lattice_passes_no_objective_and_keeps_the_gap() {
+        let rule = CutoffRule { gap: 0.01, ..make_rule(0.01, 0.3) };
+        for cent_count in 1..100_000 {
+            let objective = f64::from(cent_count) / 100.0;
+            let bound = rule.compute_job_bound(objective - 0.004, f64::INFINITY);
+            assert!(bound <= objective && rule.proves_optimal(objective, bound), "{objective}");
+            let cutoff = rule.get_cutoff(Some(objective));
+            let bound = rule.compute_job_bound(f64::INFINITY, cutoff.value);
+            assert!(cutoff.prunes(bound), "{objective}");
+            assert!((objective - bound) / objective <= 0.01, "{objective}");
+        }
+    }
+
+    #[test]
+    fn bound_passes_no_point_that_the_limit_refuses() {
+        for (rule, limit, expected) in [
+            (CutoffRule::default(), 1000.0, 1000.0),
+            (make_rule(1.0, 0.0), 999.999_999_9, 1000.0),
+            (make_rule(1.0, 0.0), 1000.0, 1001.0),
+        ] {
+            let rule = CutoffRule { objective_limit: Some(limit), ..rule };
+            assert_eq!(
+                rule.compute_job_bound(f64::INFINITY, rule.get_cutoff(None).value),
+                expected
+            );
         }
     }
 

@@ -12,6 +12,7 @@ use shunter_tree::{LeafId, Refinement, SubtreeNode};
 
 use super::{
     Service, audit_decomposition::convert_certificate, parse_job_id, solution::format_text,
+    status::cap_bound,
 };
 
 const AUDIT_FORMAT_VERSION: u32 = 2;
@@ -97,7 +98,10 @@ impl Service {
                 format_version: AUDIT_FORMAT_VERSION,
                 job: job.into(),
                 objective: snapshot.record.get_objective(),
-                bound: encode_number(snapshot.record.bound),
+                bound: encode_number(cap_bound(
+                    snapshot.record.bound,
+                    snapshot.record.get_objective(),
+                )),
                 objective_limit: snapshot.record.spec.options.objective_limit,
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),

@@ -43,6 +43,11 @@ fn convert_finite(sense: Sense, value: f64) -> Option<f64> {
     value.is_finite().then(|| sense.convert_objective(value))
 }
 
+/// A reported bound never passes the objective.
+pub fn cap_bound(bound: f64, objective: Option<f64>) -> f64 {
+    bound.min(objective.unwrap_or(f64::INFINITY))
+}
+
 fn convert_time(unix_ms: u64) -> Timestamp {
     let timestamp = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     timestamp.unwrap_or(Timestamp::MAX)
@@ -62,8 +67,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let metadata = JobMetadata::decode(record)?;
     let sense = get_sense(&metadata.model);
     let objective = record.get_objective().and_then(|value| convert_finite(sense, value));
-    let bound =
-        convert_finite(sense, record.bound.min(record.get_objective().unwrap_or(f64::INFINITY)));
+    let bound = convert_finite(sense, cap_bound(record.bound, record.get_objective()));
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
@@ -79,7 +83,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         status,
         objective,
         bound,
-        gap: compute_gap(objective, bound),
+        gap: if status == JobState::Optimal { Some(0.0) } else { compute_gap(objective, bound) },
         node_count: record.statistics.node_count,
         open_node_count: record.open_node_count,
         solution_count: options.count.then_some(record.solution_count),
@@ -155,7 +159,7 @@ pub fn describe_history(job: &JobStatus, history: &History) -> JobHistory {
         .map(|point| ProgressPoint {
             elapsed_seconds: point.running_seconds,
             objective: point.objective.and_then(|value| convert_finite(sense, value)),
-            bound: convert_finite(sense, point.bound),
+            bound: convert_finite(sense, cap_bound(point.bound, point.objective)),
             node_count: point.node_count,
         })
         .collect();

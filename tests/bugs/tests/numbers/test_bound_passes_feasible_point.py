@@ -1,7 +1,5 @@
 """At `optimal` the bound passes a feasible point. `--control` makes the objective small."""
 
-import pytest
-
 from support.solves import check_witness, solve_model
 
 MODEL = """Maximize
@@ -19,11 +17,6 @@ End
 WITNESS = {"served": 2, "spare": 0, "a": 0, "b": 0, "c": 1, "d": 1}
 
 
-@pytest.mark.xfail(
-    reason="At optimal, the reported bound passes an exactly feasible point",
-    strict=True,
-    raises=AssertionError,
-)
 def test_bound_passes_feasible_point(directory, is_control):
     model_path = directory / "rewards.lp"
     model_path.write_text(MODEL.format(reward=2500 if is_control else 2500000000))

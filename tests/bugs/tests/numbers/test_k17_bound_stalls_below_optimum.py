@@ -2,17 +2,10 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import describe_status, solve_model
 
 
-@pytest.mark.xfail(
-    reason="the bound of a 112-column network stays 1.1e-3 below the optimum",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k17_bound_stalls_below_optimum():
     path = Path(__file__).parent.joinpath(
         "data/k17_bound_stalls_below_optimum",

@@ -1,7 +1,5 @@
 """An integral objective of 1.2e15 is not solved exactly. `--control` makes it 4e12."""
 
-import pytest
-
 from support.solves import check_witness, solve_model
 
 MODEL = """Maximize
@@ -17,11 +15,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="An integral objective is not solved exactly from 5.1e14 on",
-    strict=True,
-    raises=AssertionError,
-)
 def test_large_integer_objective_not_exact(directory, is_control):
     demand = 400 if is_control else 120000
     model_path = directory / "priorities.lp"

@@ -5,8 +5,6 @@ With --control, the costs are multiplied by 100, so that they are integers. Need
 
 import random
 
-import pytest
-
 from support.audits import export_audit, run_audit_checker
 
 MODEL_COUNT = 20
@@ -22,12 +20,6 @@ def create_model(seed, cost_divisor):
     return f"Minimize\n obj: {costs}\nSubject To\n demand: {weights} >= 45\nBinary\n {names}\nEnd\n"
 
 
-@pytest.mark.xfail(
-    reason="The audit checker refutes a correct optimum when the costs are decimals, such as "
-    "euros and cents",
-    strict=True,
-    raises=AssertionError,
-)
 def test_audit_refutes_decimal_optimum(directory, is_control):
     refuted_count = 0
     for seed in range(MODEL_COUNT):

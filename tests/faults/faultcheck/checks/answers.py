@@ -50,6 +50,10 @@ def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condi
     if objective is not None and bound is not None:
         yield "P3", sign * bound >= sign * objective, "the bound must not pass the objective"
         gap = abs(objective - bound) / max(abs(objective), 1e-10)
+        if status["status"] == "optimal":
+            is_proven = abs(objective - bound) <= max(1e-6, 1e-9 * abs(objective))
+            yield "P1", is_proven, "the bound must be within the optimality tolerance"
+            gap = 0.0
         is_consistent = status["gap"] is not None and math.isclose(gap, status["gap"])
         yield "status", is_consistent, f"the gap must be {gap}"
     if status["status"] in UNFINISHED_STATUSES:

@@ -1,0 +1,34 @@
+# Reported bounds that were not the proven ones
+
+| Bug | Found by | How it showed | Cause |
+|---|---|---|---|
+| `bound_passes_feasible_point` | The answers tester | At `optimal`, the bound 5000000010.014 passed an exactly feasible 5000000014.235 | `finish_job` set the bound to the objective, although leaves were pruned one optimality tolerance short of it |
+| `bound_decreases_at_optimum` | The history tester | The bound fell from 1822.13 to 1822.1299999999999 when the optimum arrived | The computed lattice point was an ulp above the computed objective, and the status reports the lower of the two |
+| `audit_refutes_decimal_optimum` | The operator tester | The audit header had the bound 41.160000000000004, and its status 41.16 | The same, and the header and the history did not take the lower one |
+
+**Fix**, for jobs of rule version 1:
+
+- An `optimal` job keeps its proven bound, and reports the gap 0. With a lattice, that bound is the objective.
+- On a lattice whose points `f64` does not represent, the bound stays below the point by the lattice's slack. The cutoff of a gap
+  rises by three times that slack, or a bound that lands on the cutoff would show a gap just above the requested one.
+- Under `--cutoff`, the bound stops at the limit. The search prunes one tolerance beyond it, and closes the leaf of a point between
+  the two without keeping that point.
+
+For all jobs, the history and the audit header cap the bound at the objective, as the status does.
+
+Rounding the lattice point to 15 digits would print better, but is not a lower bound for a step such as 1/60.
+
+The tolerance of an incumbent's cutoff is now smaller by a millionth, so that the reported bound stays within the documented one
+despite rounding. With that, the model of `k17_bound_stalls_below_optimum` ends after 31 nodes on five seeds. This is a side effect and was
+not traced; the likely reason is that the limit of a sub-MIP proof now admits a tie with the incumbent.
+
+**Tests.** The three of `tests/bugs` with these names, the tests of `crates/tree/src/cutoff.rs`, and
+`an_optimal_job_without_a_lattice_keeps_its_proven_bound`. The fault checker required the formula's gap at `optimal`; it now
+requires 0, and a bound within the optimality tolerance.
+
+**Cost.** `bound == objective` no longer holds at `optimal` without a lattice. A running job with costs in cents shows a bound such
+as 1822.12999999.
+
+**Still open.** A solution that needs the feasibility tolerance is accepted up to one optimality tolerance below the bound, and the
+reported bound then falls to it. This was not seen in a run. Refusing such a solution leaves a tie on rounded data open for ever, and
+a margin would lower every bound, such as 0 to -1e-6.
