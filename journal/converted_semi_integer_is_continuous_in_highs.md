@@ -13,6 +13,9 @@ Found by the guards tester.
 
 **Fix.** The writer uses `SI`. Its set names `RHS`, `RNG` and `BND` now also differ from every row or column, since the set name is optional in free MPS.
 
+Converting models with keywords as names showed two more cases. HiGHS drops a column named `NAME` or `OBJSENSE` without a message (45 instead of 13), and SCIP
+takes a name that starts with `$` for a comment. The writer renames those.
+
 **Cost.** CPLEX and Xpress refuse a converted model with a semi-integer column. That is better than another optimum without a message.
 
 **Test.** `constructs_that_other_solvers_misread_are_avoided` in `crates/model/tests/conversion.rs`, and the regression test of this name.

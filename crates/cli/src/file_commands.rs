@@ -98,9 +98,9 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
 }
 
 fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> CommandResult {
-    let solution = read_solution(solution_file).map_err(ApiError::bad_file)?;
     let ParsedModel { model, logic, .. } = load_model(file)?;
-    let matched = model.match_solution(&solution).map_err(ApiError::bad_file)?;
+    let solution = read_solution(solution_file, &model).map_err(ApiError::bad_file)?;
+    let matched = model.match_solution(&solution);
     let values = matched.to_dense();
     let (objective, mut violations) = match model.check_solution(&values) {
         Ok(objective) => (objective, Vec::new()),

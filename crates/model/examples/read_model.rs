@@ -21,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("blob: {} bytes", blob.len());
     let problem = measure_time("decode and validate problem", || Problem::decode_blob(blob))?;
     if let Some(path) = arguments.next() {
-        let mut values = model.match_solution(&read_solution(path)?)?.to_dense();
+        let mut values = model.match_solution(&read_solution(path, &model)?).to_dense();
         let result = measure_time("verify", || problem.verify_solution(&mut values));
         println!(
             "objective or violation count: {:?}",

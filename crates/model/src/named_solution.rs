@@ -3,10 +3,7 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Model, read::text::is_invisible};
-
-/// What people type around a name in a solution file.
-pub(crate) const NAME_DELIMITERS: [char; 7] = [',', ';', ':', '=', '"', '\'', '{'];
+use crate::Model;
 
 /// The content of a solution file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,27 +15,6 @@ pub struct NamedSolution {
     pub omits_zeros: bool,
     /// Distinct names with finite values.
     pub values: Vec<(String, f64)>,
-    pub assumptions: Vec<NameAssumption>,
-}
-
-/// What the reader assumed in order to interpret an ambiguous line: `text` names no column, except
-/// as a whole if `is_name`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NameAssumption {
-    pub text: String,
-    pub is_name: bool,
-    /// The error if the assumption is false, as `FILE:LINE: CAUSE`.
-    pub message: String,
-}
-
-impl NameAssumption {
-    fn is_true(&self, is_column: impl Fn(&str) -> bool) -> bool {
-        let names_column = |word: &str| {
-            is_column(word)
-                || is_column(word.replace(is_invisible, "").trim_matches(NAME_DELIMITERS))
-        };
-        self.is_name && is_column(&self.text) || !self.text.split_whitespace().any(names_column)
-    }
 }
 
 /// A [`NamedSolution`] in the column order of a model.
@@ -72,19 +48,12 @@ impl Model {
             objective: Some(self.sense.convert_objective(self.problem.compute_objective(values))),
             omits_zeros: true,
             values: entries.map(|(name, &value)| (name.clone(), value)).collect(),
-            assumptions: Vec::new(),
         }
     }
 
-    /// Fails with `FILE:LINE: CAUSE` if the column names show that a line is malformed.
-    pub fn match_solution(&self, solution: &NamedSolution) -> Result<MatchedSolution, String> {
+    pub fn match_solution(&self, solution: &NamedSolution) -> MatchedSolution {
         let columns: HashMap<&str, usize> =
             self.column_names.iter().map(String::as_str).zip(0..).collect();
-        for assumption in &solution.assumptions {
-            if !assumption.is_true(|name| columns.contains_key(name)) {
-                return Err(assumption.message.clone());
-            }
-        }
         let mut values = vec![solution.omits_zeros.then_some(0.0); self.column_names.len()];
         let (mut listed_values, mut unknown_names) = (Vec::new(), Vec::new());
         for (name, value) in &solution.values {
@@ -96,13 +65,13 @@ impl Model {
                 None => unknown_names.push(name.clone()),
             }
         }
-        Ok(MatchedSolution {
+        MatchedSolution {
             missing_columns: (0..values.len()).filter(|&column| values[column].is_none()).collect(),
             values,
             listed_values,
             unknown_names,
             has_positional_names: are_names_positional(solution),
-        })
+        }
     }
 }
 

@@ -89,8 +89,10 @@ fn edits_of_a_generated_file_are_not_names() {
 }
 
 fn match_text(text: &str) -> Result<Vec<Option<f64>>, String> {
-    let solution = parse_solution(text.as_bytes(), "fix").map_err(|error| error.to_string())?;
-    let matched = parse_text(&MODEL.replace("bus", "x[a,1]"))?.match_solution(&solution)?;
+    let model = parse_text(&MODEL.replace("bus", "x[a,1]"))?;
+    let solution =
+        parse_solution(text.as_bytes(), "fix", &model).map_err(|error| error.to_string())?;
+    let matched = model.match_solution(&solution);
     assert_eq!(matched.unknown_names, [""; 0], "{text:?}");
     Ok(matched.values)
 }

@@ -3,9 +3,13 @@
 use std::io::Write;
 
 use proptest::prelude::*;
-use shunter_model::{Format, ReadError, parse_model, parse_solution, read_model};
+use shunter_model::{Format, Model, ReadError, parse_model, parse_solution, read_model};
 
 const MPS_PREFIX: &str = "NAME\nROWS\n N obj\n L c\nCOLUMNS\n x obj 1 c 1\n";
+
+fn create_model() -> Model {
+    parse_model(&b"min x + b + f + n\nend"[..], "model", None).unwrap().model
+}
 
 fn get_error(text: impl AsRef<[u8]>, format: Option<Format>) -> ReadError {
     parse_model(text.as_ref(), "model", format).unwrap_err()
@@ -142,7 +146,8 @@ fn limits_refuse_small_files_that_would_need_much_memory() {
     }
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
     encoder.write_all("x,1\n".repeat(1_200_000).as_bytes()).unwrap();
-    let error = parse_solution(&encoder.finish().unwrap()[..], "start").unwrap_err();
+    let error =
+        parse_solution(&encoder.finish().unwrap()[..], "start", &create_model()).unwrap_err();
     assert!(error.message.contains(" lines, which"), "{error}");
     let endless_line = parse_model(std::io::repeat(b'x'), "model", None).unwrap_err();
     assert!(endless_line.message.contains("limit of 256 MiB"), "{endless_line}");
@@ -183,7 +188,7 @@ proptest! {
         if let Ok(parsed) = parse_model(&bytes[..], "model", format) {
             prop_assert_eq!(parsed.model.problem.validate(), Ok(()));
         }
-        if let Ok(solution) = parse_solution(&bytes[..], "solution") {
+        if let Ok(solution) = parse_solution(&bytes[..], "solution", &create_model()) {
             prop_assert!(solution.values.iter().all(|(_, value)| value.is_finite()));
         }
     }

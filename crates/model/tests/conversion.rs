@@ -14,11 +14,19 @@ fn convert_text(text: &str) -> (ParsedModel, String, ParsedModel) {
 #[test]
 fn constructs_that_other_solvers_misread_are_avoided() {
     let (_, written, _) = convert_text(
-        "max BND + S1 + n\nst\n RHS: BND + S1 + n <= 9\nbounds\n BND <= 4\n 2 <= n <= 5\n\
+        "max BND + S1 + n + 2 name + 3 $a\nst\n RHS: BND + S1 + n <= 9\nbounds\n BND <= 4\n 2 <= n <= 5\n\
          generals\n n\nsemi\n n\nsos\n 1: S1:: S1:1 BND:2\nend",
     );
     let lines = Vec::from_iter(written.lines().map(|line| Vec::from_iter(line.split_whitespace())));
-    for expected in ["RHS_ RHS 9", "UP BND_ BND 4", "SI BND_ n 5", "S1 set_1", "S1_ 1"] {
+    for expected in [
+        "RHS_ RHS 9",
+        "UP BND_ BND 4",
+        "SI BND_ n 5",
+        "S1 set_1",
+        "S1_ 1",
+        "name_ obj 2",
+        "_$a obj 3",
+    ] {
         assert!(lines.iter().any(|words| words.join(" ") == expected), "{expected}: {written}");
     }
 }

@@ -106,11 +106,11 @@ fn solution_files_of_other_solvers_are_read() {
         ("gurobi", false),
         ("cplex", false),
     ] {
-        let solution = read_solution(directory.join(format!("{name}.sol"))).unwrap();
+        let solution = read_solution(directory.join(format!("{name}.sol")), &model).unwrap();
         assert_eq!((solution.omits_zeros, solution.values.len()), (omits_zeros, 4), "{name}");
         assert_eq!(solution.objective, Some(if name == "cbc" { 10.0 } else { 17.0 }), "{name}");
         assert_eq!(
-            model.check_solution(&model.match_solution(&solution).unwrap().to_dense()),
+            model.check_solution(&model.match_solution(&solution).to_dense()),
             Ok(17.0),
             "{name}"
         );
@@ -121,7 +121,7 @@ fn solution_files_of_other_solvers_are_read() {
 fn omitted_columns_are_zero_only_with_an_objective_line() {
     let model = parse_lp("min x1 + x2\nend");
     let match_text = |text: &str| {
-        model.match_solution(&parse_solution(text.as_bytes(), "start").unwrap()).unwrap()
+        model.match_solution(&parse_solution(text.as_bytes(), "start", &model).unwrap())
     };
     let partial = match_text("# start\r\nx2\t3\r\nx9 1");
     assert_eq!((partial.values, partial.missing_columns), (vec![None, Some(3.0)], vec![0]));
@@ -145,7 +145,9 @@ fn malformed_solution_files_name_the_line() {
         ),
         ("<CPLEXSolution>\n<variable name=\"x\" value=\"1\"/>", "start:2: the file ends before"),
     ] {
-        let message = parse_solution(text.as_bytes(), "start").unwrap_err().to_string();
+        let message = parse_solution(text.as_bytes(), "start", &parse_lp("min x\nend"))
+            .unwrap_err()
+            .to_string();
         assert!(message.starts_with(expected), "{message}");
     }
 }
@@ -163,5 +165,5 @@ fn solution_file_is_replaced_atomically_and_reads_back() {
     assert!(write_file_atomically(&path, write_part).unwrap_err().to_string().contains("plan.sol"));
     assert_eq!(fs::read_to_string(&path).unwrap(), "=obj= 3.3\n#a 2\nc 0.30000000000000004\n");
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
-    assert_eq!(read_solution(&path).unwrap(), model.name_solution(&values));
+    assert_eq!(read_solution(&path, &model).unwrap(), model.name_solution(&values));
 }

@@ -45,12 +45,13 @@ fn solutions_are_feasible_and_optimal() {
     for (path, expected) in samples {
         let extension = if path.with_extension("mps").exists() { "mps" } else { "lp" };
         let model = read_model(path.with_extension(extension), None).unwrap();
-        let matched = model.match_solution(&read_solution(&path).unwrap()).unwrap();
+        let matched = model.match_solution(&read_solution(&path, &model).unwrap());
         assert_eq!(matched.unknown_names, [""; 0], "{path:?}");
         assert_eq!(model.check_solution(&matched.to_dense()), Ok(expected), "{path:?}");
     }
+    let model = read_model(format!("{DIRECTORY}/gurobi_plain.mps"), None).unwrap();
     for name in ["gurobi_plain.mst", "mip_plain.mst"] {
-        let start = read_solution(format!("{DIRECTORY}/{name}")).unwrap();
+        let start = read_solution(format!("{DIRECTORY}/{name}"), &model).unwrap();
         assert!(start.values.contains(&("count".into(), 2.0)), "{name}");
     }
 }

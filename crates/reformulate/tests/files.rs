@@ -21,7 +21,6 @@ fn reformulate_text(text: &str, patterns: &[&str]) -> Result<JobModel, String> {
 
 #[test]
 fn files_of_other_programs_give_their_optimum() {
-    let solution = read_solution(format!("{DIRECTORY}/gurobi_logic.sol")).unwrap();
     let stems = ["gurobi_logic", "cplex_logic", "xpress_logic", "scip_indicators", "pyomo_sets"];
     let names = stems.iter().flat_map(|stem| [format!("{stem}.lp"), format!("{stem}.mps")]);
     for name in names.chain(["pulp_sets.lp".into()]) {
@@ -33,7 +32,9 @@ fn files_of_other_programs_give_their_optimum() {
             "{name}"
         );
         if name.contains("logic") {
-            let mut values = job.linear.match_solution(&solution).unwrap().to_dense();
+            let solution =
+                read_solution(format!("{DIRECTORY}/gurobi_logic.sol"), &job.linear).unwrap();
+            let mut values = job.linear.match_solution(&solution).to_dense();
             job.extend_values(&mut values);
             assert_eq!(job.linear.check_solution(&values), Ok(-22.0), "{name}");
         }
@@ -91,8 +92,8 @@ fn only_a_reformulated_model_needs_blob_version_2() {
 #[test]
 fn stored_blob_of_version_2_keeps_its_meaning() {
     let job = JobModel::decode_blob(include_bytes!("model-v2.blob").to_vec().into()).unwrap();
-    let solution = parse_solution(&b"c 2\nq 2\nr 2\nload 10"[..], "solution").unwrap();
-    let mut values = job.linear.match_solution(&solution).unwrap().to_dense();
+    let solution = parse_solution(&b"c 2\nq 2\nr 2\nload 10"[..], "solution", &job.linear).unwrap();
+    let mut values = job.linear.match_solution(&solution).to_dense();
     job.extend_values(&mut values);
     assert_eq!(job.linear.check_solution(&values), Ok(-25.75));
     let evaluation = job.evaluate_solution(&values);

@@ -42,7 +42,7 @@ struct Arguments {
 }
 
 fn read_witness(model: &Model, path: &Path) -> anyhow::Result<Witness> {
-    let values = model.match_solution(&read_solution(path)?).map_err(std::io::Error::other)?.values;
+    let values = model.match_solution(&read_solution(path, model)?).values;
     let values: Vec<_> = values.into_iter().map(Option::unwrap_or_default).collect();
     Witness::check_presolve(&model.problem, &values);
     let prepared = prepare(&model.problem, &PrepareOptions::default(), &AtomicBool::new(false));

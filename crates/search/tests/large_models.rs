@@ -18,8 +18,7 @@ fn proves_a_gap_and_repairs_the_plan_for_the_next_week() {
     let mut values = result.values.unwrap().to_vec();
     assert_eq!(model.problem.verify_solution(&mut values).ok(), result.objective);
 
-    let start_solution =
-        Some(next_model.match_solution(&model.name_solution(&values)).unwrap().values);
+    let start_solution = Some(next_model.match_solution(&model.name_solution(&values)).values);
     let next_result = solve(&next_model.problem, &SolveOptions { start_solution, ..options });
     assert_eq!(next_result.status, SolveStatus::GapLimit);
     assert!(next_result.bound <= next_result.objective.unwrap());

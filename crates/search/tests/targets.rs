@@ -48,9 +48,8 @@ fn list_objectives(events: &[SearchEvent]) -> Vec<f64> {
 #[test]
 fn the_tree_ends_before_the_repair_of_a_hard_start() {
     let model = read_model(get_data_path("free_integers.mps"), None).unwrap();
-    let start = read_solution(get_data_path("free_integers_infeasible.sol")).unwrap();
-    let events =
-        list_events(&model.problem, 0.0, Some(model.match_solution(&start).unwrap().values));
+    let start = read_solution(get_data_path("free_integers_infeasible.sol"), &model).unwrap();
+    let events = list_events(&model.problem, 0.0, Some(model.match_solution(&start).values));
     assert!(
         !events.iter().any(|event| matches!(event, SearchEvent::StartSolutionProcessed { .. }))
     );

@@ -22,7 +22,10 @@ use shunter_client::{
 use shunter_model::{Format, parse_model};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
-use tokio_util::io::{StreamReader, SyncIoBridge};
+use tokio_util::{
+    io::{StreamReader, SyncIoBridge},
+    sync::CancellationToken,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -37,6 +40,21 @@ const FIELD_NAMES: [&str; 5] = ["model", "options", "start", "fix", "decompositi
 
 /// The file name of a model, and its content as it arrives.
 type ModelStream = (String, mpsc::UnboundedReceiver<io::Result<Bytes>>);
+
+/// Fails every read after `cancellation`.
+struct CancellableReader<R> {
+    input: R,
+    cancellation: CancellationToken,
+}
+
+impl<R: io::Read> io::Read for CancellableReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.cancellation.is_cancelled() {
+            return Err(io::Error::other("the client has left"));
+        }
+        self.input.read(buffer)
+    }
+}
 
 /// The fields of a submit, for the OpenAPI document.
 #[derive(ToSchema)]
@@ -73,7 +91,11 @@ pub async fn receive_submission(request: Request) -> Result<Submission, ApiError
         let format = options.format.as_deref().map(parse_format).transpose()?;
         let describe = |_| ApiError::bad_input("the form has no `model` field");
         let (file_name, chunks) = model.await.map_err(describe)?;
+        // The server drops this future when the client leaves, but a blocking task runs on.
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
         let input = SyncIoBridge::new(StreamReader::new(chunks));
+        let input = CancellableReader { input, cancellation };
         let model = run_blocking(move || (parse_model(input, &file_name, format), permit)).await.0;
         Ok::<_, ApiError>((options, model.map_err(ApiError::bad_file)?))
     };

@@ -3,12 +3,11 @@
 use jiff::Timestamp;
 use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
 use shunter_ledger::{BlobHash, ChangeKind, CheckedStart, JobChange, JobId, Operation};
-use shunter_transport::run_blocking;
 
 use super::{
     Service, parse_job_id,
     request::{convert_error_after_commit, create_key},
-    start::{parse_upload, prepare_start},
+    start::{parse_upload, prepare_start, run_preparation},
     status::describe_start,
 };
 
@@ -110,8 +109,9 @@ impl Service {
         let record = self.read_record(id).await?;
         let model = self.load_model(&record).await?;
         let upload = Upload { file_name: "start".to_owned(), content: content.into() };
-        let prepare = move || parse_upload(&upload).and_then(|named| prepare_start(&model, &named));
-        let start = run_blocking(prepare).await?;
+        let prepare =
+            move || parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named));
+        let start = run_preparation(prepare).await?;
         let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
         let checked = self.check_start(record.spec.model, start).await?;
         let blob = checked.start.blob;

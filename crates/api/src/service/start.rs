@@ -6,11 +6,18 @@ use shunter_model::{
     FEASIBILITY_TOLERANCE, MatchedSolution, Model, NamedSolution, Problem, encode_solution,
 };
 use shunter_reformulate::JobModel;
+use shunter_transport::run_blocking;
+use tokio::sync::Semaphore;
 
 /// A report lists this many names of each kind.
 const MAX_EXAMPLE_COUNT: usize = 10;
+/// A longer name is cut, because every status repeats the report.
+const MAX_EXAMPLE_BYTES: usize = 255;
 /// As in `shunter check`: the loosest integrality tolerance of other solvers.
 const INTEGRALITY_TOLERANCE: f64 = 1e-5;
+
+/// Bounds the memory that decompressed start and fix files occupy. Further requests wait.
+static PREPARATION_PERMITS: Semaphore = Semaphore::const_new(4);
 
 /// A starting solution in the column order of a job's model.
 pub struct PreparedStart {
@@ -24,14 +31,20 @@ pub struct PreparedStart {
     pub warnings: Vec<String>,
 }
 
-pub fn parse_upload(upload: &Upload) -> Result<NamedSolution, ApiError> {
-    shunter_model::parse_solution(&upload.content[..], &upload.file_name)
+/// As [`run_blocking`], for `work` that may call [`parse_upload`].
+pub async fn run_preparation<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let permit = PREPARATION_PERMITS.acquire().await;
+    run_blocking(move || (work(), permit)).await.0
+}
+
+pub fn parse_upload(upload: &Upload, model: &Model) -> Result<NamedSolution, ApiError> {
+    shunter_model::parse_solution(&upload.content[..], &upload.file_name, model)
         .map_err(ApiError::bad_file)
 }
 
-pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> Result<PreparedStart, ApiError> {
+pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart {
     let (model, problem) = (&job.linear, &job.linear.problem);
-    let mut matched = model.match_solution(solution).map_err(ApiError::bad_file)?;
+    let mut matched = model.match_solution(solution);
     let column_count = job.get_user_column_count();
     matched.missing_columns.retain(|&column| column < column_count);
     // A fixed column, such as the constant that Pyomo writes, leaves nothing to decide.
@@ -50,12 +63,10 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> Result<Prepare
     let name_match = StartMatch {
         matched_count: matched.listed_values.len(),
         unknown_name_count: matched.unknown_names.len(),
-        unknown_names: matched.unknown_names.iter().take(MAX_EXAMPLE_COUNT).cloned().collect(),
+        unknown_names: select_examples(&matched.unknown_names),
         undecided_count: matched.missing_columns.len(),
         violated_row_count: violated_rows.len(),
-        violated_rows: (violated_rows.iter().take(MAX_EXAMPLE_COUNT))
-            .map(|&row| model.row_names[row].clone())
-            .collect(),
+        violated_rows: select_examples(violated_rows.iter().map(|&row| &model.row_names[row])),
         violated_column_count: values[..column_count]
             .iter()
             .enumerate()
@@ -75,18 +86,18 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> Result<Prepare
     for (subject, count, examples) in findings.into_iter().filter(|&(_, count, _)| count > 0) {
         warnings.push(format!("start: {subject}: {count}{examples}"));
     }
-    Ok(PreparedStart {
+    PreparedStart {
         blob,
         feasible_values: is_feasible.then_some(values),
         problem: problem.clone(),
         name_match,
         warnings,
-    })
+    }
 }
 
 /// Sets both bounds of each variable that `fix` lists. Returns their count, and warnings.
 pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<String>), ApiError> {
-    let matched = model.match_solution(&parse_upload(fix)?).map_err(ApiError::bad_file)?;
+    let matched = model.match_solution(&parse_upload(fix, model)?);
     let (file_name, problem) = (&fix.file_name, &mut model.problem);
     if let ([], [name, ..]) = (&matched.listed_values[..], &matched.unknown_names[..]) {
         let message =
@@ -157,8 +168,16 @@ fn warn_about_names(option: &str, matched: &MatchedSolution) -> Vec<String> {
     warnings
 }
 
+fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+    let shorten_name = |name: &String| match name.len() > MAX_EXAMPLE_BYTES {
+        true => format!("{}...", &name[..name.floor_char_boundary(MAX_EXAMPLE_BYTES - 3)]),
+        false => name.clone(),
+    };
+    names.into_iter().take(MAX_EXAMPLE_COUNT).map(shorten_name).collect()
+}
+
 fn list_examples(names: &[String], total_count: usize) -> String {
-    let shown = &names[..names.len().min(MAX_EXAMPLE_COUNT)];
+    let shown = select_examples(names);
     match total_count {
         0 => String::new(),
         count if count > shown.len() => format!(" ({}, ...)", shown.join(", ")),

@@ -20,9 +20,12 @@ use super::{
         MAX_LABEL_BYTES, convert_error_after_commit, create_key, hash_parts, validate_label,
         validate_request_id,
     },
-    start::{PreparedStart, apply_fixings, parse_upload, prepare_start},
+    start::{PreparedStart, apply_fixings, parse_upload, prepare_start, run_preparation},
     status::{JobMetadata, get_sense},
 };
+
+/// The longest row name, and a penalty.
+const MAX_PATTERN_BYTES: usize = 4200;
 
 /// Everything that defines a new job.
 #[derive(Clone)]
@@ -144,7 +147,7 @@ impl Service {
             submission.options.change_penalty = None;
         }
         let PreparedJob { model_blob, mut metadata, starts } =
-            run_blocking(move || prepare_job(submission, job_solution)).await?;
+            run_preparation(move || prepare_job(submission, job_solution)).await?;
         if let Some(id) = earlier_job {
             let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
             let spec = build_spec(model, &metadata)?;
@@ -196,7 +199,8 @@ fn prepare_job(
         None => (0, Vec::new()),
     };
     warnings.extend(fix_warnings);
-    let file_solution = submission.start.as_ref().map(parse_upload).transpose()?;
+    let file_solution =
+        submission.start.as_ref().map(|start| parse_upload(start, &model)).transpose()?;
     let reference = file_solution.as_ref().or(job_solution.as_ref());
     let options = build_reformulation_options(&submission.options, &model, reference)?;
     // The name may come from the file name, which is no part of the model's identity.
@@ -220,8 +224,7 @@ fn prepare_job(
     model.linear.problem = model.linear.problem.normalize_integer_parts();
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let solutions = job_solution.iter().chain(&file_solution);
-    let starts = solutions.map(|solution| prepare_start(&model, solution));
-    let mut starts = starts.collect::<Result<Vec<_>, _>>()?;
+    let mut starts = Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution)));
     starts.dedup_by(|later, earlier| later.blob == earlier.blob);
     warnings.extend(starts.iter().flat_map(|start| start.warnings.clone()));
     let metadata = JobMetadata {
@@ -243,11 +246,10 @@ fn build_reformulation_options(
     model: &Model,
     reference: Option<&NamedSolution>,
 ) -> Result<Options, ApiError> {
-    let create_penalty = |penalty| {
+    let create_penalty = |penalty| -> Result<_, ApiError> {
         let message = "change_penalty needs start, or a start_job that has a solution";
         let reference = reference.ok_or_else(|| ApiError::bad_input(message))?;
-        let matched = model.match_solution(reference).map_err(ApiError::bad_file);
-        matched.map(|matched| ChangePenalty { penalty, reference: matched.values })
+        Ok(ChangePenalty { penalty, reference: model.match_solution(reference).values })
     };
     let patterns = options.relax_rows.iter().map(|text| text.parse());
     Ok(Options {
@@ -280,6 +282,12 @@ fn validate_options(options: &JobOptions, model: &Model) -> Result<(), ApiError>
     validate_limits(Some(options.gap), options.time_limit)?;
     options.name.iter().try_for_each(|name| validate_label("name", name))?;
     options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
+    let mut pattern_lengths = options.relax_rows.iter().map(String::len);
+    if let Some(length) = pattern_lengths.find(|&length| length > MAX_PATTERN_BYTES) {
+        return Err(ApiError::bad_input(format!(
+            "a relax_rows pattern has {length} bytes; the limit is {MAX_PATTERN_BYTES}"
+        )));
+    }
     if options.replace && options.start_job.is_none() {
         return Err(ApiError::bad_input("replace needs start_job, the job to stop"));
     }

@@ -4,7 +4,10 @@ use std::borrow::Cow;
 
 use foldhash::HashSet;
 
-use crate::{Logic, Model};
+use crate::{Logic, Model, read::text::is_keyword};
+
+/// HiGHS takes any line that starts with one of these for a section header.
+const SECTIONS_WITH_ARGUMENT: [&str; 5] = ["NAME", "OBJSENSE", "QCMATRIX", "QSECTION", "CSECTION"];
 
 pub(super) fn list_row_names(model: &Model) -> Vec<Cow<'_, str>> {
     replace_invalid_names(&model.row_names, |_, name| name.eq_ignore_ascii_case("'MARKER'"))
@@ -13,7 +16,10 @@ pub(super) fn list_row_names(model: &Model) -> Vec<Cow<'_, str>> {
 pub(super) fn list_column_names<'a>(model: &'a Model, logic: &Logic) -> Vec<Cow<'a, str>> {
     let members: HashSet<usize> = logic.sets.iter().flat_map(|set| &set.columns).copied().collect();
     // SCIP and Xpress take such a member for the header of a set.
-    let is_reserved = |column, name: &str| matches!(name, "S1" | "S2") && members.contains(&column);
+    let is_reserved = |column, name: &str| {
+        matches!(name, "S1" | "S2") && members.contains(&column)
+            || is_keyword(name.as_bytes(), &SECTIONS_WITH_ARGUMENT)
+    };
     replace_invalid_names(&model.column_names, is_reserved)
 }
 
@@ -45,7 +51,11 @@ fn replace_invalid_names(
 ) -> Vec<Cow<'_, str>> {
     let is_valid = |index: usize| {
         let name = &names[index];
-        !name.is_empty() && name.bytes().all(|byte| byte > b' ') && !is_reserved(index, name)
+        // `$` starts a comment.
+        !name.is_empty()
+            && !name.starts_with('$')
+            && name.bytes().all(|byte| byte > b' ')
+            && !is_reserved(index, name)
     };
     let mut result: Vec<Cow<str>> = names.iter().map(Cow::from).collect();
     if (0..names.len()).all(is_valid) {
@@ -54,6 +64,9 @@ fn replace_invalid_names(
     let mut used_names: HashSet<String> = names.iter().cloned().collect();
     for index in (0..names.len()).filter(|&index| !is_valid(index)) {
         let mut replacement = replace_whitespace(&names[index]);
+        if replacement.starts_with('$') {
+            replacement.insert(0, '_');
+        }
         while !used_names.insert(replacement.clone()) {
             replacement.push('_');
         }

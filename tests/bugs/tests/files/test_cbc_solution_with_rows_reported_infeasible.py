@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import assert_results, run_shunter
 
@@ -11,11 +9,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/cbc_solution_with_rows_reported_
 # noqa: E402
 
 
-@pytest.mark.xfail(
-    reason="check reports a feasible CBC solution as not feasible if the file lists the rows",
-    strict=True,
-    raises=AssertionError,
-)
 def test_cbc_solution_with_rows_reported_infeasible(directory):
     name = "control.sol" if IS_CONTROL else "with_rows.sol"
     _, result, _ = run_shunter(

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -22,11 +20,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="CSV header detection drops or misreads fixings silently",
-    strict=True,
-    raises=AssertionError,
-)
 def test_csv_header_detection_drops_fixings(directory):
     assert_results(
         solve_cases(

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -20,11 +18,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="CSV rows whose first cell starts with # are dropped silently",
-    strict=True,
-    raises=AssertionError,
-)
 def test_csv_rows_starting_with_hash_dropped(directory):
     assert_results(
         solve_cases(

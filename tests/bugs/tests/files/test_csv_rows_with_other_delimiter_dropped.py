@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -20,11 +18,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="All comma-separated rows are dropped silently if the last row has a semicolon",
-    strict=True,
-    raises=AssertionError,
-)
 def test_csv_rows_with_other_delimiter_dropped(directory):
     assert_results(
         solve_cases(

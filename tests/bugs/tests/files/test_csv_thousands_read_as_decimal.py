@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -21,11 +19,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="A cell of another CSV column makes 1.200 (one thousand two hundred) read as 1.2",
-    strict=True,
-    raises=AssertionError,
-)
 def test_csv_thousands_read_as_decimal(directory):
     assert_results(
         solve_cases(

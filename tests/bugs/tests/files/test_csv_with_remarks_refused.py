@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import REFUSED, assert_results, solve_cases
 
@@ -20,11 +18,6 @@ CONTROL_CASES = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="A valid CSV file is refused because of the text of a remark",
-    strict=True,
-    raises=AssertionError,
-)
 def test_csv_with_remarks_refused(directory):
     assert_results(
         solve_cases(

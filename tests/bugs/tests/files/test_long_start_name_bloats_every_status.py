@@ -2,16 +2,11 @@
 
 import gzip
 
-import pytest
-
 from support.command_cluster import Cluster, read_peak_memory_mib
 
 MAX_STATUS_BYTES = 1 << 20
 
 
-@pytest.mark.xfail(
-    reason="An unknown name in a start is stored whole in the ledger, and returned in every status"
-)
 def test_long_start_name_bloats_every_status(directory, is_control):
     model, start = directory / "model.lp", directory / "start.sol.gz"
     model.write_text("Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n")

@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, SetupError
 from support.readers import assert_results, run_shunter, solve_model
 
@@ -11,11 +9,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/own_solution_file_refused"
 # noqa: E402
 
 
-@pytest.mark.xfail(
-    reason="check, --start and --fix refuse the solution file that solve wrote",
-    strict=True,
-    raises=AssertionError,
-)
 def test_own_solution_file_refused(directory):
     model = INPUT_DIRECTORY / ("control.mps" if IS_CONTROL else "quoted_names.mps")
     solution = directory / "plan.sol"

@@ -1,17 +1,9 @@
 """A solution whose names contain a comma and a double quote must be readable as a start."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.clients import run_shunter
 
 
-@pytest.mark.xfail(
-    reason="A name with a comma and a double quote makes starts, fixings and Shunter's own "
-    "solution file unreadable",
-    strict=True,
-    raises=AssertionError,
-)
 def test_own_solution_with_quote_in_name_is_unreadable(directory):
     import pulp
     from shunter.pulp import Shunter

@@ -3,8 +3,6 @@
 import gzip
 import random
 
-import pytest
-
 from support.command_cluster import Cluster, require_success
 
 MEMORY_LIMIT_BYTES = 2_000_000_000
@@ -21,7 +19,6 @@ def write_start(path, has_empty_cells):
             file.write(line + b"\n# " + generator.randbytes(130).hex().encode() + b"\n")
 
 
-@pytest.mark.xfail(reason="One submit with a gzip start of 0.8 MB aborts two of three coordinators")
 def test_small_csv_start_aborts_quorum(directory, is_control):
     model, start = directory / "model.lp", directory / "start.csv.gz"
     model.write_text("Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n")

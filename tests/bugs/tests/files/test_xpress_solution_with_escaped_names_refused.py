@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import assert_results, run_shunter
 
@@ -11,11 +9,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/xpress_solution_with_escaped_nam
 # noqa: E402
 
 
-@pytest.mark.xfail(
-    reason="An Xpress solution is refused if a name starts with a digit or has a space",
-    strict=True,
-    raises=AssertionError,
-)
 def test_xpress_solution_with_escaped_names_refused(directory):
     stem = "control" if IS_CONTROL else "escaped"
     results = []

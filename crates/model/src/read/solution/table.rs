@@ -1,169 +1,136 @@
 //! Solutions as spreadsheets and data frames save them: CSV with a comma, a semicolon or a tab.
 
-use super::{Line, SolutionParser, split_entry};
-use crate::read::{
-    error::{ParseError, ParseResult, bail},
-    text::{is_keyword, parse_number, quote_text},
+use super::{
+    SolutionParser,
+    header::is_header,
+    iter_lines,
+    numbers::{DecimalSeparators, may_group_digits, parse_value},
+    pairs::is_plain_pair,
+    records::RecordReader,
+    rows::{Row, describe_bad_row, starts_with_comment},
+    strip_keyword,
 };
+use crate::read::error::{ParseResult, bail};
 
-const NAME_HEADERS: &[&str] =
-    &["name", "variable", "var", "varname", "variable name", "variable_name", "column"];
-const VALUE_HEADERS: &[&str] = &["value", "val", "x", "varvalue", "solution", "level", "wert"];
+/// By descending priority: a name or a number is most likely to contain a comma.
+pub(super) const DELIMITERS: [char; 3] = [';', '\t', ','];
 
-/// Returns the cell delimiter if `lines` are a table, and not `NAME VALUE` lines.
-pub(super) fn detect_delimiter(lines: &[Line]) -> Option<char> {
-    let is_entry = |text: &str| {
-        split_entry(text).is_ok_and(|(name, value)| {
-            !name.ends_with([',', ';'])
-                && !name.contains(['\t', '"'])
-                && parse_number(value.as_bytes()).is_ok()
-        })
-    };
-    [';', '\t', ','].into_iter().find(|&delimiter| {
-        let mut delimited = lines.iter().filter(|line| line.text.contains(delimiter));
-        let is_frequent = 2 * delimited.clone().count() >= lines.len()
-            || lines.last().is_some_and(|line| line.text.contains(delimiter));
-        is_frequent && delimited.any(|line| !is_entry(line.text.trim()))
-    })
+/// A table may have this many cells, plus `MAX_CELLS_PER_COLUMN` for each column of the model.
+const UNRESTRICTED_CELL_COUNT: usize = 16_000_000;
+const MAX_CELLS_PER_COLUMN: usize = 64;
+
+/// Returns the delimiter of Excel's first line `sep=;`.
+pub(super) fn parse_separator_line(line: &str) -> Option<char> {
+    let text = strip_keyword(line.trim_matches('"'), "sep=")?;
+    text.chars().next().or(Some('\t')).filter(char::is_ascii)
 }
 
-fn split_cells(lines: &[Line], delimiter: char) -> ParseResult<Vec<csv::StringRecord>> {
-    let text: String = lines.iter().flat_map(|line| [&line.text, "\n"]).collect();
-    let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter as u8).has_headers(false).flexible(true);
-    let records = builder.from_reader(text.as_bytes()).into_records();
-    (records.zip(lines))
-        .map(|(record, line)| match record {
-            Ok(mut record) if !record.as_slice().contains('\n') => {
-                record.trim();
-                Ok(record)
-            }
-            _ => Err(ParseError::new("a quoted cell does not end").with_line_number(line.number)),
-        })
-        .collect()
+/// Returns the delimiter of a table that has no header and names no column.
+pub(super) fn find_last_delimiter(text: &str) -> Option<char> {
+    let line = text.rsplit('\n').find(|line| !line.trim().is_empty() && !line.starts_with('#'))?;
+    DELIMITERS.into_iter().find(|&delimiter| line.contains(delimiter))
 }
 
-/// Returns the indices of the name and value cells if `record` is a header that names both.
-fn find_header_cells(record: &csv::StringRecord) -> Option<(usize, usize)> {
-    let find_cell = |headers: &[&str]| {
-        (headers.iter())
-            .find_map(|header| record.iter().position(|cell| cell.eq_ignore_ascii_case(header)))
-    };
-    find_cell(NAME_HEADERS).zip(find_cell(VALUE_HEADERS))
-}
-
-/// Whether `separator` in `cell` may group thousands, as in `1,234`.
-fn may_group_digits(cell: &str, separator: char) -> bool {
-    cell.trim_start_matches(['-', '+']).split_once(separator).is_some_and(|(head, tail)| {
-        (1..=3).contains(&head.len())
-            && !head.starts_with('0')
-            && tail.len() == 3
-            && head.bytes().chain(tail.bytes()).all(|byte| byte.is_ascii_digit())
-    })
-}
-
-/// How a table writes numbers.
-struct NumberFormat {
-    has_decimal_comma: bool,
-    has_decimal_point: bool,
-}
-
-impl NumberFormat {
-    fn detect_format(records: &[csv::StringRecord], delimiter: char) -> Self {
-        let is_decimal_separator = |separator: char| {
-            records.iter().flatten().any(|cell| {
-                cell.contains(separator)
-                    && !may_group_digits(cell, separator)
-                    && cell.replace(',', ".").parse::<f64>().is_ok()
-            })
-        };
-        let (has_comma, has_point) = (is_decimal_separator(','), is_decimal_separator('.'));
-        Self {
-            has_decimal_comma: has_comma && !has_point,
-            has_decimal_point: !has_comma && (has_point || delimiter != ';'),
-        }
-    }
-
-    fn parse_cell(&self, cell: &str) -> ParseResult<f64> {
-        if is_keyword(cell.as_bytes(), &["true", "false"]) {
-            return Ok(f64::from(cell.eq_ignore_ascii_case("true")));
-        }
-        if may_group_digits(cell, ',') && !self.has_decimal_comma
-            || may_group_digits(cell, '.') && !self.has_decimal_point
-        {
+impl SolutionParser<'_> {
+    /// Counts the cells under all delimiters, since each of them is tried.
+    pub(super) fn check_cell_count(&self, text: &str) -> ParseResult {
+        let count_delimiters = |text: &str| text.matches(DELIMITERS).count();
+        let counts = self.model.column_names.iter().map(|name| count_delimiters(name));
+        let max_count = counts.map(|count| count + MAX_CELLS_PER_COLUMN).sum::<usize>()
+            + UNRESTRICTED_CELL_COUNT;
+        let cell_count = count_delimiters(text);
+        if cell_count > max_count {
             bail!(
-                "the separator in {cell:?} marks either decimals or thousands; save the values \
-                 without digit grouping and not with exactly 3 decimals"
+                "the file has {cell_count} cells, which exceeds the limit of {max_count} for this model"
             );
         }
-        parse_number(cell.replace(',', ".").as_bytes()).or_else(|_| parse_number(cell.as_bytes()))
+        Ok(())
     }
-}
 
-impl SolutionParser<'_, '_> {
-    pub(super) fn parse_table(&mut self, lines: &[Line], delimiter: char) -> ParseResult {
-        let records = split_cells(lines, delimiter)?;
-        let format = NumberFormat::detect_format(&records, delimiter);
-        let header = (records.iter().enumerate())
-            .find_map(|(index, record)| Some((index, find_header_cells(record)?)));
-        for (index, (record, line)) in records.iter().zip(lines).enumerate() {
-            self.line_number = line.number;
-            let cells: Vec<&str> = record.iter().filter(|cell| !cell.is_empty()).collect();
-            match header {
-                _ if cells.is_empty() || find_header_cells(record).is_some() => {}
-                Some((header_index, _)) if index < header_index => self.skip_title(cells[0], line),
-                Some((header_index, (name_index, value_index))) => {
-                    let cell_count = records[header_index].len();
-                    let has_excess = record.iter().skip(cell_count).any(|cell| !cell.is_empty());
-                    match record.get(name_index).zip(record.get(value_index)) {
-                        Some((_, "")) if !has_excess => {}
-                        Some((name, value)) if !has_excess && !name.is_empty() => {
-                            self.add_number(name, format.parse_cell(value)?)?;
-                        }
-                        _ => bail!(
-                            "expected a name and a value in {cell_count} cells, as in the header, \
-                             found {}; quote a cell that contains {delimiter:?}",
-                            quote_text(line.text.as_bytes())
-                        ),
-                    }
+    /// Returns the first line up to `last_line_number` that shows a delimiter, and that delimiter.
+    pub(super) fn find_first_table_row(
+        &self,
+        text: &str,
+        last_line_number: u64,
+    ) -> Option<(u64, char)> {
+        let (line_number, line) = iter_lines(text).next()?;
+        if let Some(delimiter) = parse_separator_line(line) {
+            return Some((line_number, delimiter));
+        }
+        let (mut first_row, mut last_line_number) = (None, last_line_number);
+        for delimiter in DELIMITERS.into_iter().filter(|&delimiter| text.contains(delimiter)) {
+            let mut records = RecordReader::new(text, delimiter);
+            while let Ok(Some(record)) = records.read_record()
+                && record.line_number <= last_line_number
+            {
+                if !starts_with_comment(&record)
+                    && (delimiter == '\t' || !is_plain_pair(record.text))
+                    && (is_header(&record) || self.is_column_row(&record))
+                {
+                    first_row = Some((record.line_number, delimiter));
+                    last_line_number = record.line_number - 1;
                 }
-                None => self.handle_unlabelled_row(&cells, record.len(), &format, line)?,
             }
         }
-        Ok(())
+        first_row
     }
 
-    /// Handles the nonempty `cells` of a row in a table without a known header.
-    fn handle_unlabelled_row(
-        &mut self,
-        cells: &[&str],
-        cell_count: usize,
-        format: &NumberFormat,
-        line: &Line,
-    ) -> ParseResult {
-        let has_no_digit = |cell: &str| !cell.contains(|c: char| c.is_ascii_digit());
-        match *cells {
-            [name] if cell_count > 1 && !name.contains(' ') => {}
-            [title] if self.values.is_empty() => self.skip_title(title, line),
-            [name, value] => match format.parse_cell(value) {
-                Err(_) if self.values.is_empty() && has_no_digit(value) => {
-                    self.skip_title(name, line);
-                }
-                value => self.add_number(name, value?)?,
-            },
-            _ => bail!(
-                "expected a name cell and a value cell, found {}; a table with other cells needs \
-                 a header with \"name\" and \"value\"",
-                quote_text(line.text.as_bytes())
-            ),
+    /// Returns the line of the first header, or 0 if a row with a column precedes it.
+    fn find_first_header(&self, text: &str, delimiter: char) -> u64 {
+        let mut records = RecordReader::new(text, delimiter);
+        while let Ok(Some(record)) = records.read_record() {
+            if is_header(&record) {
+                return record.line_number;
+            } else if !starts_with_comment(&record) && self.is_column_row(&record) {
+                break;
+            }
         }
-        Ok(())
+        0
     }
 
-    /// Skips a line above the values, on the condition that it does not start with a column name.
-    fn skip_title(&mut self, first_cell: &str, line: &Line) {
-        let name = first_cell.split_whitespace().next().unwrap_or_default();
-        let text = quote_text(line.text.as_bytes());
-        self.add_assumption(name, false, &format!("{text} has no value cell for column {name:?}"));
+    pub(super) fn parse_table(&mut self, text: &str, delimiter: char) -> ParseResult {
+        let header_line_number = self.find_first_header(text, delimiter);
+        let (mut records, mut header) = (RecordReader::new(text, delimiter), None);
+        let (mut separators, mut grouped_values) = (DecimalSeparators::default(), Vec::new());
+        // The error about a title below the first values, unless a header follows it.
+        let mut title_error = None;
+        // Without a header, `Plan;12.03` may be a title, and shows no decimal separator.
+        let mut is_below_titles = false;
+        while let Some(record) = records.read_record()? {
+            self.line_number = record.line_number;
+            if record.has_open_quote(|cell| self.columns.is_column(cell)) {
+                bail!("a quoted cell does not end");
+            }
+            let row = match &header {
+                _ if record.iter_cells().next().is_none() => Row::Skipped,
+                Some(header) => self.classify_labelled_row(&record, header)?,
+                None if record.line_number < header_line_number => self.classify_title(&record)?,
+                None => self.classify_unlabelled_row(&record)?,
+            };
+            match row {
+                Row::Entry { name, value } => {
+                    title_error.take().map_or(Ok(()), Err)?;
+                    self.add_number(name, parse_value(value)?)?;
+                    is_below_titles |= header.is_some() || self.columns.is_column(name);
+                    if may_group_digits(value) {
+                        grouped_values.push((record.line_number, value.to_owned()));
+                    } else if is_below_titles {
+                        separators.add_value(value);
+                    }
+                }
+                Row::Header(next_header) => (header, title_error) = (Some(next_header), None),
+                Row::Title if header.is_some() || is_below_titles => {
+                    let error = || describe_bad_row(&record).with_line_number(record.line_number);
+                    title_error.get_or_insert_with(error);
+                }
+                Row::Title => {}
+                Row::Skipped => self.handle_comment(record.text.trim_end_matches(delimiter))?,
+            }
+        }
+        title_error.map_or(Ok(()), Err)?;
+        grouped_values.iter().try_for_each(|(line_number, value)| {
+            self.line_number = *line_number;
+            separators.check_value(value, delimiter)
+        })
     }
 }
