@@ -210,6 +210,7 @@ pub struct JobStatus {
     pub detail: Option<String>,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub last_improvement_at: Option<Timestamp>,
+    /// Above 0 only for a job that an earlier version searched, whose result may then be wrong.
     pub uncertified_bound_count: u64,
     pub quarantined_leaf_count: u64,
     /// Running time, which the time limit applies to.

@@ -35,7 +35,6 @@ struct Search<'a> {
     limits: Limits<'a>,
     node_limit: u64,
     node_count: u64,
-    tolerance_count: u64,
     failure_count: u64,
 }
 
@@ -58,7 +57,6 @@ impl Search<'_> {
         self.node_count += 1;
         let threshold = self.limits.objective_limit;
         let certificate = self.simplex.certify(threshold);
-        self.tolerance_count += u64::from(certificate.uses_tolerance);
         if certificate.bound.reaches(threshold) || status != LpStatus::Optimal {
             self.failure_count += u64::from(!certificate.bound.reaches(threshold));
             return;
@@ -196,11 +194,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let threshold =
             if status == LpStatus::Infeasible { f64::INFINITY } else { closing_threshold };
         let certificate = simplex.certify(threshold);
-        let proof = match (certificate.bound.reaches(threshold), certificate.uses_tolerance) {
-            (false, _) => "unproven",
-            (true, true) => "tolerance",
-            (true, false) => "certified",
-        };
+        let proof = if certificate.bound.reaches(threshold) { "certified" } else { "unproven" };
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let pivot_us = 1e6 * seconds / pivot_count.max(1) as f64;
         print!(
@@ -213,14 +207,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let objective_limit = objective + arguments.gap * objective.abs().max(1.0);
             let limits = Limits { objective_limit, ..limits };
             let node_limit = arguments.nodes;
-            let mut search = Search {
-                simplex,
-                limits,
-                node_limit,
-                node_count: 0,
-                tolerance_count: 0,
-                failure_count: 0,
-            };
+            let mut search =
+                Search { simplex, limits, node_limit, node_count: 0, failure_count: 0 };
             let start = Instant::now();
             search.explore_node();
             let node_us = 1e6 * start.elapsed().as_secs_f64() / search.node_count as f64;
@@ -230,7 +218,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 " | {} nodes {node_us:.1} us/node {node_pivots:.1} pivots/node",
                 search.node_count
             );
-            print!(" {} tolerance {} failed", search.tolerance_count, search.failure_count);
+            print!(" {} failed", search.failure_count);
         }
         println!();
     }

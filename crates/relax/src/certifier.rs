@@ -9,6 +9,7 @@ use shunter_model::Problem;
 use shunter_propagate::get_side_error;
 
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
+use crate::summation::RoundedFactorSum;
 use crate::{
     CertifiedBound, CompensatedSum, FARKAS_TOLERANCE, ImpliedBounds, PlainSum, ProductSum,
     ReducedCosts, has_row_tolerance,
@@ -23,6 +24,10 @@ const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 /// Covers the rounding of a sum of up to 2^32 nonnegative error terms.
 const ERROR_SUM_FACTOR: f64 = 1.0 + 1e-6;
 
+pub(crate) fn is_multiplier_kept(multiplier: f64) -> bool {
+    multiplier.abs() > MULTIPLIER_FLOOR
+}
+
 /// The arithmetic of a certification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Precision {
@@ -30,6 +35,8 @@ pub enum Precision {
     Plain,
     /// About 4 times slower, with an error near the last bit of the result.
     Compensated,
+    /// As `Compensated`, and the result holds for any exact multipliers that round to the given ones.
+    RoundedMultipliers,
 }
 
 /// A reduced cost within `error` of the exact one.
@@ -159,6 +166,9 @@ impl Certifier {
             Precision::Compensated => {
                 self.certify_duals_with::<CompensatedSum>(lower, upper, row_duals)
             }
+            Precision::RoundedMultipliers => {
+                self.certify_duals_with::<RoundedFactorSum>(lower, upper, row_duals)
+            }
         }
     }
 
@@ -169,6 +179,9 @@ impl Certifier {
         match self.precision {
             Precision::Plain => self.certify_ray_with::<PlainSum>(lower, upper, ray),
             Precision::Compensated => self.certify_ray_with::<CompensatedSum>(lower, upper, ray),
+            Precision::RoundedMultipliers => {
+                self.certify_ray_with::<RoundedFactorSum>(lower, upper, ray)
+            }
         }
     }
 
@@ -290,7 +303,7 @@ impl Certifier {
         for (row, &multiplier) in multipliers.iter().enumerate() {
             let (lower, upper) = (self.problem.row_lower[row], self.problem.row_upper[row]);
             let side = if multiplier > 0.0 { lower } else { upper };
-            let is_usable = side.is_finite() && multiplier.abs() > MULTIPLIER_FLOOR;
+            let is_usable = side.is_finite() && is_multiplier_kept(multiplier);
             self.multipliers[row] = if is_usable { multiplier } else { 0.0 };
             if is_usable {
                 sum.add_decimal_product(side, multiplier);

@@ -37,10 +37,8 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
         let status = simplex.solve(&Limits::default());
         let tolerance = if optimum.is_finite() { 1e-6f64.max(1e-9 * optimum.abs()) } else { 0.0 };
         let certificate = simplex.certify(optimum - tolerance);
-        let limit =
-            if certificate.uses_tolerance { optimum + tolerance } else { optimum.next_up() };
         assert!(
-            certificate.bound.get_value() <= limit,
+            certificate.bound.get_value() <= optimum.next_up(),
             "seed {seed}: {certificate:?} exceeds {optimum}"
         );
         let is_unbounded = optimum == f64::NEG_INFINITY;

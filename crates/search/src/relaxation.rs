@@ -7,7 +7,7 @@ use shunter_first_order::create_crossover_source;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State};
-use shunter_tree::{Side, Statistics};
+use shunter_tree::Side;
 
 use crate::{
     domain::{BoundChange, Domain, Infeasible},
@@ -170,12 +170,7 @@ impl Relaxation {
 
     /// Returns the bound that the duals of the last solve prove.
     pub fn certify_bound(&mut self, context: &mut dyn SearchContext) -> CertifiedBound {
-        let certificate = self.lp.certify(context.get_threshold().next_up());
-        if certificate.uses_tolerance {
-            context
-                .record_statistics(Statistics { uncertified_bound_count: 1, ..Default::default() });
-        }
-        certificate.bound
+        self.lp.certify(context.get_threshold().next_up()).bound
     }
 
     /// Applies the reduced costs of the last certificate, and propagates.

@@ -43,7 +43,6 @@ pub(crate) struct SubMipOutcome {
     pub end: SubMipEnd,
     /// Holds for every feasible point of the neighbourhood.
     pub bound: CertifiedBound,
-    pub uncertified_bound_count: u64,
     pub tree: Option<SubMipTree>,
 }
 
@@ -87,20 +86,12 @@ impl<'a> SubMipSearch<'a> {
         self.run_search(context, on_solution).end
     }
 
-    /// As [`Self::solve`], for a caller that closes an exhausted region. The job then counts the
-    /// uncertified bounds of the search.
     pub fn solve_as_proof(
         &self,
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipEnd {
-        let SubMipOutcome { end, uncertified_bound_count, .. } =
-            self.run_search(context, on_solution);
-        if end == SubMipEnd::Exhausted {
-            context.shared.lock_state().statistics.uncertified_bound_count +=
-                uncertified_bound_count;
-        }
-        end
+        self.solve(context, on_solution)
     }
 
     pub fn run_search(
@@ -113,7 +104,7 @@ impl<'a> SubMipSearch<'a> {
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
         let Some(prepared) = self.prepare_problem(&context.shared.signals.is_finished) else {
             let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
-            return SubMipOutcome { end, bound, uncertified_bound_count: 0, tree: None };
+            return SubMipOutcome { end, bound, tree: None };
         };
         let lattice = prepared.get_lattice();
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
@@ -198,13 +189,7 @@ impl<'a> SubMipSearch<'a> {
             pseudocosts: shared.pseudocosts.encode().unwrap_or_default().into(),
         });
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
-        let uncertified_bound_count = state.statistics.uncertified_bound_count;
-        SubMipOutcome {
-            end,
-            bound: CertifiedBound::from_leaf_bound(bound),
-            uncertified_bound_count,
-            tree,
-        }
+        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree }
     }
 
     /// Returns `None` if presolve proves infeasibility.

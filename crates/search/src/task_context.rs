@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
-use shunter_task::{Solution, SubMip, SubMipEffort, SubMipResult, Submission, TaskContext};
+use shunter_task::{Solution, SubMip, SubMipResult, Submission, TaskContext};
 
 use crate::{
     PoolConfig,
@@ -57,10 +57,6 @@ impl TaskContext for ThreadContext<'_> {
             let objective = problem.compute_objective(values);
             solutions.push(Solution { objective, values: values.into() });
         });
-        if request.effort == SubMipEffort::Proof {
-            self.shared.lock_state().statistics.uncertified_bound_count +=
-                outcome.uncertified_bound_count;
-        }
         let solutions = std::mem::take(&mut *solutions.lock());
         let is_exhausted = outcome.end == SubMipEnd::Exhausted;
         SubMipResult { solutions, bound: outcome.bound, is_exhausted, tree: outcome.tree }

@@ -3,13 +3,20 @@
 //! Each `f64` stands for the shortest decimal number that rounds to it, which is the number in the
 //! user's file if that has at most 15 significant digits.
 
+mod elimination;
+mod multipliers;
 mod tableau;
 
+use dashu_base::BitTest;
 use dashu_ratio::RBig;
 use shunter_model::Problem;
 
+pub(crate) use self::multipliers::{Correction, DoubtfulColumn};
 use self::tableau::Tableau;
 use crate::{Limits, Simplex};
+
+/// The 64-bit words of all computed entries of one proof. It bounds the memory too.
+pub(crate) const WORK_LIMIT: usize = 20_000_000;
 
 /// The result of [`solve_exactly`].
 #[derive(Clone, Debug, PartialEq)]
@@ -26,6 +33,14 @@ pub enum ExactResult {
 /// Solves the linear relaxation of `problem` without rounding error, from the basis on which the
 /// floating-point simplex method ends.
 pub fn solve_exactly(problem: &Problem, should_stop: &dyn Fn() -> bool) -> ExactResult {
+    solve_within_work(problem, &mut { WORK_LIMIT }, should_stop)
+}
+
+pub(crate) fn solve_within_work(
+    problem: &Problem,
+    remaining_work: &mut usize,
+    should_stop: &dyn Fn() -> bool,
+) -> ExactResult {
     let mut simplex = Simplex::new(problem);
     simplex.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() });
     let basis = simplex.get_basis();
@@ -34,7 +49,8 @@ pub fn solve_exactly(problem: &Problem, should_stop: &dyn Fn() -> bool) -> Exact
         simplex.is_row_basic(row) && has_clear_slack(problem, row, simplex.get_column_values())
     }));
     loop {
-        let result = Tableau::solve_problem(problem, &basis, &is_omitted, should_stop);
+        let result =
+            Tableau::solve_problem(problem, &basis, &is_omitted, remaining_work, should_stop);
         let is_needed = |row: usize| match &result {
             ExactResult::Optimal(values) => !has_clear_slack(problem, row, values),
             ExactResult::Unbounded(_) => {
@@ -56,6 +72,16 @@ fn has_clear_slack(problem: &Problem, row: usize, values: &[f64]) -> bool {
     let (activity, magnitude) = problem.compute_activity_and_magnitude(row, values);
     let slack = (activity - problem.row_lower[row]).min(problem.row_upper[row] - activity);
     slack > 1e-6 * (1.0 + magnitude)
+}
+
+fn count_words(value: &RBig) -> usize {
+    1 + (value.numerator().bit_len() + value.denominator().bit_len()) / 64
+}
+
+/// Returns `None` if `work` uses up `remaining_work`.
+fn charge_work(remaining_work: &mut usize, work: usize) -> Option<()> {
+    *remaining_work = remaining_work.saturating_sub(work);
+    (*remaining_work > 0).then_some(())
 }
 
 /// Returns `None` for an infinite `value`.

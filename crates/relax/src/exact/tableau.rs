@@ -2,15 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use dashu_base::{Abs, BitTest};
+use dashu_base::Abs;
 use dashu_ratio::RBig;
 use shunter_model::Problem;
 
-use super::{ExactResult, convert_to_rational};
+use super::{ExactResult, charge_work, convert_to_rational, count_words};
 use crate::Basis;
-
-/// The 64-bit words of all computed entries. It bounds the memory too.
-const WORK_LIMIT: usize = 20_000_000;
 
 /// The nonzero coefficients of nonbasic variables that are not fixed.
 type Row = BTreeMap<usize, RBig>;
@@ -54,7 +51,7 @@ pub(super) struct Tableau<'a> {
     basic_variables: Vec<usize>,
     /// The change of each basic variable per unit of the nonbasic ones. The objective is the last row.
     rows: Vec<Row>,
-    work: usize,
+    remaining_work: &'a mut usize,
     should_stop: &'a dyn Fn() -> bool,
 }
 
@@ -64,6 +61,7 @@ impl<'a> Tableau<'a> {
         problem: &Problem,
         basis: &Basis,
         is_omitted: &[bool],
+        remaining_work: &'a mut usize,
         should_stop: &'a dyn Fn() -> bool,
     ) -> ExactResult {
         let columns = problem.column_lower.iter().zip(problem.column_upper.iter());
@@ -71,7 +69,7 @@ impl<'a> Tableau<'a> {
         if columns.chain(rows).any(|(lower, upper)| lower > upper) {
             return ExactResult::Infeasible;
         }
-        let mut tableau = Self::new(problem, basis, is_omitted, should_stop);
+        let mut tableau = Self::new(problem, basis, is_omitted, remaining_work, should_stop);
         let result = (tableau.install_basis(basis))
             .and_then(|()| tableau.restore_feasibility())
             .and_then(|()| tableau.minimize_objective());
@@ -82,6 +80,7 @@ impl<'a> Tableau<'a> {
         problem: &Problem,
         basis: &Basis,
         is_omitted: &[bool],
+        remaining_work: &'a mut usize,
         should_stop: &'a dyn Fn() -> bool,
     ) -> Self {
         let create_column = |column: usize| {
@@ -113,7 +112,7 @@ impl<'a> Tableau<'a> {
             row.retain(|&column, _| problem.column_lower[column] < problem.column_upper[column]);
         }
         let basic_variables = (problem.column_count()..variables.len()).collect();
-        Self { variables, basic_variables, rows, work: 0, should_stop }
+        Self { variables, basic_variables, rows, remaining_work, should_stop }
     }
 
     fn column_count(&self) -> usize {
@@ -194,8 +193,8 @@ impl<'a> Tableau<'a> {
     }
 
     fn add_work(&mut self, work: usize) -> Result<(), ExactResult> {
-        self.work += work;
-        let is_interrupted = self.work > WORK_LIMIT || (self.should_stop)();
+        let is_interrupted =
+            charge_work(self.remaining_work, work).is_none() || (self.should_stop)();
         if is_interrupted { Err(ExactResult::Interrupted) } else { Ok(()) }
     }
 
@@ -231,7 +230,7 @@ impl<'a> Tableau<'a> {
             let mut word_count = 0;
             for (&variable, value) in &pivot_row {
                 let sum = row.remove(&variable).unwrap_or_default() + &factor * value;
-                word_count += 1 + (sum.numerator().bit_len() + sum.denominator().bit_len()) / 64;
+                word_count += count_words(&sum);
                 row.extend((!sum.is_zero()).then_some((variable, sum)));
             }
             self.add_work(word_count)?;

@@ -3,10 +3,7 @@
 use shunter_model::FEASIBILITY_TOLERANCE;
 
 use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
-use crate::{
-    CertifiedBound, ExactResult, Precision, ReducedCosts, solve_exactly, widen_problem,
-    work_vector::WorkVector,
-};
+use crate::{CertifiedBound, Precision, ReducedCosts, work_vector::WorkVector};
 
 /// Pruning ignores what the tolerance of rounded rows gains, if the gain or the change that it causes
 /// in each integer column is at most this.
@@ -27,31 +24,10 @@ const POLISHING_ITERATION_LIMIT: u64 = 200;
 /// Dual repair is no longer tried after this many consecutive failures.
 const REPAIR_FAILURE_LIMIT: u32 = 4;
 
-/// The fallback treats a bound this far from the value as infinite.
-const DISTANT_BOUND: f64 = 1e6;
-
-/// The entry of a ray's row that the fallback treats as 0, as the ratio test does.
-const RAY_TOLERANCE: f64 = 1e-9;
-
-/// This many rays that need the fallback are checked in exact arithmetic, and then a sample.
-const EXACT_RAY_COUNT: u64 = 8;
-
-/// A ray whose rows have more nonzeros is not checked in exact arithmetic.
-const MAX_EXACT_NONZERO_COUNT: usize = 2_000;
-
 /// A lower bound on the objective under the current column bounds. It is infinite if no point is feasible.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Certificate {
     pub bound: CertifiedBound,
-    /// The bound ignores reduced costs within the dual tolerance on columns without a usable bound.
-    /// It comes from a freshly factorized final basis, and is counted as uncertified.
-    pub uses_tolerance: bool,
-}
-
-impl Certificate {
-    fn from_rigorous(bound: CertifiedBound) -> Self {
-        Self { bound, uses_tolerance: false }
-    }
 }
 
 impl Simplex {
@@ -63,18 +39,18 @@ impl Simplex {
     /// Certifies the result of the last solve, whatever its status. If that result reaches
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
-        let certificate = self.certify_exact_points(threshold);
+        let bound = self.certify_exact_points(threshold);
         let (gain, rounded_gain) = self.compute_objective_gains();
         let is_ill_conditioned = rounded_gain > NEGLIGIBLE_GAIN
             && self.status != Some(LpStatus::Infeasible)
-            && certificate.bound.get_value().is_finite()
+            && bound.get_value().is_finite()
             && self.does_tolerance_move_integer_column();
         if is_ill_conditioned {
             self.certifier.clear_reduced_costs();
             self.cached_bound = None;
         }
         let threshold = if is_ill_conditioned { f64::INFINITY } else { threshold };
-        Certificate { bound: certificate.bound.cover_tolerance(gain, threshold), ..certificate }
+        Certificate { bound: bound.cover_tolerance(gain, threshold) }
     }
 
     /// Returns whether the tolerance of the rounded rows admits other integer values than the basic
@@ -112,10 +88,10 @@ impl Simplex {
         (gain, gain)
     }
 
-    fn certify_exact_points(&mut self, threshold: f64) -> Certificate {
+    fn certify_exact_points(&mut self, threshold: f64) -> CertifiedBound {
         if self.crossed_bound_count > 0 {
             self.certifier.clear_reduced_costs();
-            return Certificate::from_rigorous(CertifiedBound::INFEASIBLE);
+            return CertifiedBound::INFEASIBLE;
         }
         let bound = match (self.cached_bound, self.status) {
             (Some(bound), _) => bound,
@@ -131,7 +107,7 @@ impl Simplex {
                 self.strengthen_ray(threshold)
             }
             Some(LpStatus::Optimal) if !bound.reaches(target) => self.strengthen_bound(target),
-            _ => Certificate::from_rigorous(bound),
+            _ => bound,
         }
     }
 
@@ -168,10 +144,10 @@ impl Simplex {
         self.certifier.certify_ray(&self.column_lower, &self.column_upper, &self.farkas_ray)
     }
 
-    fn strengthen_bound(&mut self, target: f64) -> Certificate {
+    fn strengthen_bound(&mut self, target: f64) -> CertifiedBound {
         let mut bound = self.certify_basis(Precision::Compensated);
         if bound.reaches(target) {
-            return Certificate::from_rigorous(bound);
+            return bound;
         }
         if self.repair_failure_count < REPAIR_FAILURE_LIMIT {
             bound = bound.max(self.certify_repaired_duals());
@@ -183,13 +159,9 @@ impl Simplex {
         bound = bound.max(self.certify_basis(Precision::Compensated));
         self.cached_bound = None;
         if bound.reaches(target) || !is_optimal {
-            return Certificate::from_rigorous(bound);
+            return bound;
         }
-        let tolerance = DUAL_TOLERANCE * self.scaled.objective_scale;
-        let (lower, upper) = self.replace_distant_bounds(1.0, tolerance);
-        let tolerant_bound = self.certifier.certify_duals(&lower, &upper, &self.row_duals);
-        self.certifier.clear_reduced_costs();
-        Certificate { bound: bound.max(tolerant_bound), uses_tolerance: tolerant_bound > bound }
+        bound.max(self.certify_corrected_duals(target))
     }
 
     /// Reoptimizes with a tight tolerance. Returns whether the final basis is optimal; it has a fresh
@@ -225,65 +197,11 @@ impl Simplex {
         self.certify_row_duals(Precision::Compensated)
     }
 
-    fn strengthen_ray(&mut self, threshold: f64) -> Certificate {
+    fn strengthen_ray(&mut self, threshold: f64) -> CertifiedBound {
         let bound = self.certify_ray(Precision::Compensated);
         if bound.reaches(threshold) || self.solver.has_updates() {
-            return Certificate::from_rigorous(bound);
+            return bound;
         }
-        let (lower, upper) = self.replace_distant_bounds(0.0, RAY_TOLERANCE);
-        let tolerant_bound = self.certifier.certify_ray(&lower, &upper, &self.farkas_ray);
-        if tolerant_bound <= bound {
-            return Certificate::from_rigorous(bound);
-        }
-        match self.solve_ray_rows_exactly() {
-            ExactResult::Infeasible => Certificate::from_rigorous(CertifiedBound::INFEASIBLE),
-            ExactResult::Interrupted => Certificate { bound: tolerant_bound, uses_tolerance: true },
-            ExactResult::Optimal(_) | ExactResult::Unbounded(_) => {
-                self.tolerant_ray_count = None;
-                Certificate::from_rigorous(bound)
-            }
-        }
-    }
-
-    /// Returns [`ExactResult::Interrupted`] if the check is not due.
-    fn solve_ray_rows_exactly(&mut self) -> ExactResult {
-        self.tolerant_ray_count = self.tolerant_ray_count.map(|count| count + 1);
-        if self
-            .tolerant_ray_count
-            .is_some_and(|count| count > EXACT_RAY_COUNT && !count.is_power_of_two())
-        {
-            return ExactResult::Interrupted;
-        }
-        let problem = &self.scaled.problem;
-        let rows =
-            Vec::from_iter((0..problem.row_count()).filter(|&row| self.farkas_ray[row] != 0.0));
-        let subsystem = problem.extract_subsystem(&rows, &self.column_lower, &self.column_upper);
-        if subsystem.nonzero_count() > MAX_EXACT_NONZERO_COUNT {
-            return ExactResult::Interrupted;
-        }
-        solve_exactly(&widen_problem(&subsystem, self.certifier.farkas_tolerance), &|| false)
-    }
-
-    /// Returns the column bounds, with each distant bound moved to the column's value if the scaled
-    /// reduced cost of the last certification is within `tolerance` of 0, and the unscaled one within
-    /// the dual tolerance.
-    fn replace_distant_bounds(&self, cost_factor: f64, tolerance: f64) -> (Vec<f64>, Vec<f64>) {
-        let (problem, multipliers) = (&self.scaled.problem, self.certifier.get_multipliers());
-        let (mut lower, mut upper) = (self.column_lower.clone(), self.column_upper.clone());
-        for column in 0..self.column_count() {
-            let products =
-                problem.get_column(column).iter().map(|(row, value)| value * multipliers[row]);
-            let reduced_cost =
-                cost_factor * problem.objective[column] - products.clone().sum::<f64>();
-            let magnitude = products.map(f64::abs).sum::<f64>().max(1.0);
-            let scaled_tolerance = tolerance / self.scaled.scales[column];
-            if reduced_cost.abs() <= scaled_tolerance.min(DUAL_TOLERANCE * magnitude) {
-                let value = self.column_values[column].clamp(lower[column], upper[column]);
-                for bound in [&mut lower[column], &mut upper[column]] {
-                    *bound = if (*bound - value).abs() > DISTANT_BOUND { value } else { *bound };
-                }
-            }
-        }
-        (lower, upper)
+        bound.max(self.certify_corrected_ray(threshold))
     }
 }

@@ -9,6 +9,7 @@ mod certification;
 mod crossover;
 mod driver;
 mod dual;
+mod exact_certification;
 mod lockstep;
 mod pricing;
 mod primal;
@@ -195,8 +196,8 @@ pub struct Simplex {
     /// The bound that the last solve has already certified.
     cached_bound: Option<CertifiedBound>,
     repair_failure_count: u32,
-    /// The rays that needed the fallback's tolerance, or `None` once one of them was refuted.
-    tolerant_ray_count: Option<u64>,
+    /// The number of exact proofs still to skip after a failed one.
+    skipped_proof_count: usize,
     rounded_rows: RoundedRows,
     /// `(variable, previous tolerance)` for the tolerances that hold only until the next solve.
     widened_tolerances: Vec<(usize, f64)>,
@@ -278,7 +279,7 @@ impl Simplex {
             certifier: Certifier::new(problem),
             cached_bound: None,
             repair_failure_count: 0,
-            tolerant_ray_count: Some(0),
+            skipped_proof_count: 0,
             rounded_rows: RoundedRows::default(),
             widened_tolerances: Vec::new(),
             scaled: Arc::new(scaled),

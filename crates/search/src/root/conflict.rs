@@ -5,7 +5,6 @@
 //! certificate of its own.
 
 use std::{
-    cell::Cell,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
@@ -58,13 +57,9 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     let deadline = Instant::now() + BASE_DURATION + DURATION_PER_NONZERO.mul_f64(work as f64);
     // A preemption would close the root without the rows.
     let should_stop = || shared.signals.is_finished.load(Relaxed) || Instant::now() > deadline;
-    if let Some(Conflict { rows, is_certified }) =
-        find_conflict(problem, thread_count, &should_stop)
-    {
+    if let Some(rows) = find_conflict(problem, thread_count, &should_stop) {
         shared.emit_event(SearchEvent::Conflict { rows });
-        if is_certified {
-            return shared.raise_root_bound(CertifiedBound::INFEASIBLE);
-        }
+        return shared.raise_root_bound(CertifiedBound::INFEASIBLE);
     }
     let root_bound = shared.lock_state().root_bound;
     if exceeds_largest_objective(problem, root_bound) {
@@ -82,31 +77,16 @@ fn exceeds_largest_objective(problem: &Problem, bound: f64) -> bool {
     bound > terms.map(|term| term + 0.01 * term.abs()).sum()
 }
 
-/// Rows whose linear relaxation is infeasible.
-#[derive(Clone, Debug)]
-struct Conflict {
-    /// Those whose sides contribute most to the contradiction come first.
-    rows: Vec<usize>,
-    /// False if the ray holds only within the tolerance of the simplex method, which proves nothing.
-    is_certified: bool,
-}
-
+/// Returns rows whose linear relaxation is certified to be infeasible. Those whose sides contribute most
+/// to the contradiction come first.
 fn find_conflict(
     problem: &Problem,
     thread_count: usize,
     should_stop: &dyn Fn() -> bool,
-) -> Option<Conflict> {
-    let search =
-        ConflictSearch { problem, thread_count, should_stop, has_rigorous_proof: Cell::new(false) };
-    let rows = search.find_rows()?;
-    let is_certified = search.has_rigorous_proof.get() || {
-        let subsystem =
-            problem.extract_subsystem(&rows, &problem.column_lower, &problem.column_upper);
-        solve_exactly(&widen_problem(&subsystem, FARKAS_TOLERANCE), should_stop)
-            == ExactResult::Infeasible
-    };
-    tracing::debug!(row_count = rows.len(), is_certified, "conflict");
-    Some(Conflict { rows, is_certified })
+) -> Option<Vec<usize>> {
+    let rows = ConflictSearch { problem, thread_count, should_stop }.find_rows()?;
+    tracing::debug!(row_count = rows.len(), "conflict");
+    Some(rows)
 }
 
 fn list_rows(ray: &[(usize, f64)]) -> Vec<usize> {
@@ -138,8 +118,6 @@ struct ConflictSearch<'a> {
     problem: &'a Problem,
     thread_count: usize,
     should_stop: &'a dyn Fn() -> bool,
-    /// Whether some ray was certified without the tolerance of the simplex method's fallback.
-    has_rigorous_proof: Cell<bool>,
 }
 
 impl ConflictSearch<'_> {
@@ -181,7 +159,6 @@ impl ConflictSearch<'_> {
             let duals: &[f64] = &Vec::from_iter(solver.get_repaired_duals().iter().map(round_dual));
             let is_certified =
                 certifier.certify_ray(column_lower, column_upper, duals).reaches(f64::INFINITY);
-            self.has_rigorous_proof.update(|has_proof| has_proof || is_certified);
             let ray = self.rank_multipliers(duals);
             tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
@@ -210,7 +187,6 @@ impl ConflictSearch<'_> {
         if solver.certify() != CertifiedBound::INFEASIBLE {
             return None;
         }
-        self.has_rigorous_proof.set(true);
         let ray = self.rank_multipliers(solver.get_farkas_ray());
         Some(self.find_ray_in_prefix(&ray[..ray.len().min(LAST_PASS_SIZE)]).unwrap_or(ray))
     }
@@ -249,10 +225,11 @@ impl ConflictSearch<'_> {
         let mut simplex =
             Simplex::new(&self.problem.extract_subsystem(rows, column_lower, column_upper));
         let limits = Limits { should_stop: Some(self.should_stop), ..Limits::default() };
-        let certificate = (simplex.solve(&limits) == LpStatus::Infeasible)
-            .then(|| simplex.certify(f64::INFINITY))
-            .filter(|certificate| certificate.bound.reaches(f64::INFINITY))?;
-        self.has_rigorous_proof.update(|has_proof| has_proof || !certificate.uses_tolerance);
+        if simplex.solve(&limits) != LpStatus::Infeasible
+            || !simplex.certify(f64::INFINITY).bound.reaches(f64::INFINITY)
+        {
+            return None;
+        }
         let entries = rows.iter().copied().zip(simplex.get_farkas_ray().iter().copied());
         Some(entries.filter(|entry| entry.1 != 0.0).collect())
     }
@@ -283,17 +260,15 @@ mod tests {
                 problem: &build_fleet_problem(fleet_size),
                 thread_count: 1,
                 should_stop: &|| false,
-                has_rigorous_proof: Cell::new(false),
             };
             assert_eq!(search.find_diverging_ray().is_some(), is_short);
-            assert_eq!(search.has_rigorous_proof.get(), is_short);
         }
     }
 
     #[test]
     fn conflict_starts_with_the_fleet_rows() {
-        let conflict = find_conflict(&build_fleet_problem(1400.0), 1, &|| false).unwrap();
-        assert!(conflict.is_certified && conflict.rows[..2].iter().all(|&row| row >= 3000));
+        let rows = find_conflict(&build_fleet_problem(1400.0), 1, &|| false).unwrap();
+        assert!(rows[..2].iter().all(|&row| row >= 3000));
     }
 
     #[test]

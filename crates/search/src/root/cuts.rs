@@ -57,9 +57,7 @@ pub(super) fn separate_cuts(
         sources
     });
     run_rounds(context, input, relaxation, &options, &mut |lp, domain, certificate| {
-        if !certificate.uses_tolerance {
-            shared.raise_root_bound(certificate.bound);
-        }
+        shared.raise_root_bound(certificate.bound);
         sources.iter_mut().for_each(|sources| sources.finish_round(lp));
         on_round(lp, domain)
     })

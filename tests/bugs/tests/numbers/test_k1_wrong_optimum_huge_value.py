@@ -1,7 +1,5 @@
 """The model of perturbed seed 44681 ends as optimal although an exactly feasible point is much better."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import (
     Model,
@@ -13,11 +11,6 @@ from support.exact_models import (
 )
 
 
-@pytest.mark.xfail(
-    reason="optimal at a worse point when a bound is written as -9.2e18",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k1_wrong_optimum_huge_value(directory):
     model = Model()
     # Some modelling tools write a missing bound as -9.2e18.

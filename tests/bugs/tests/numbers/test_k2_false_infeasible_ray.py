@@ -1,7 +1,5 @@
 """A feasible model is reported as infeasible once the rows of an uncertified ray exceed 2,000 nonzeros."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import (
     Model,
@@ -13,11 +11,6 @@ from support.exact_models import (
 )
 
 
-@pytest.mark.xfail(
-    reason="a feasible model is infeasible once the ray's rows exceed 2,000 nonzeros",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k2_false_infeasible_ray(directory):
     order_count = 900 if IS_CONTROL else 1100
     model = Model()

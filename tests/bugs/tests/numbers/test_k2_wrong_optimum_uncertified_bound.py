@@ -1,7 +1,5 @@
 """An uncertified bound closes the root of a model with three columns at 100 instead of 0."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import (
     Model,
@@ -13,11 +11,6 @@ from support.exact_models import (
 )
 
 
-@pytest.mark.xfail(
-    reason="an uncertified bound gives a wrong optimum with 3 columns and 2 rows",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k2_wrong_optimum_uncertified_bound(directory):
     # Both coefficients are 2/3, rounded up.
     ratio = "0.66666667" if IS_CONTROL else "0.6666666667"

@@ -146,10 +146,8 @@ impl WindowLp {
         self.lp.restore_state(&self.state);
         let status =
             self.lp.solve(&Limits { iteration_limit: CHILD_ITERATION_LIMIT, ..Limits::default() });
-        let is_excluded = status == LpStatus::Infeasible && {
-            let certificate = self.lp.certify(f64::INFINITY);
-            certificate.bound == CertifiedBound::INFEASIBLE && !certificate.uses_tolerance
-        };
+        let is_excluded = status == LpStatus::Infeasible
+            && self.lp.certify(f64::INFINITY).bound == CertifiedBound::INFEASIBLE;
         // A numerical failure leaves an infinite objective.
         let difference = self.lp.get_objective_value() - self.objective;
         let gain = if difference.is_finite() { difference.max(0.0) } else { 0.0 };
