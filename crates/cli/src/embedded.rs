@@ -187,7 +187,7 @@ async fn submit_or_resume(
     let job = service.submit_job(submission.clone(), None).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
-             --decomposition, --cutoff, --count, --relax-rows or --change-penalty; \
+             --decomposition, --cutoff, --count, --relax-rows or --change-penalty, or without --audit; \
              pass another --data-dir",
             directory.display(),
             previous.model.name,

@@ -13,7 +13,10 @@ use shunter_model::{DecodeError, Problem};
 use shunter_reformulate::Penalties;
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
 use shunter_scheduler::{ClusterSummary, SchedulerConfig};
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{RwLock, watch},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -70,6 +73,7 @@ pub(crate) struct Shared {
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, (Problem, Penalties))>>,
     pub served_blobs: ServedBlobs,
+    solution_lock: RwLock<()>,
     /// Thousands of workers ask for the same blob at once.
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
     changes: watch::Sender<u64>,
@@ -95,6 +99,7 @@ impl Coordinator {
             job_clock: Mutex::default(),
             problem: Mutex::default(),
             served_blobs: ServedBlobs::default(),
+            solution_lock: RwLock::default(),
             blobs: BlobCells::default(),
             changes: watch::Sender::new(0),
             stop: CancellationToken::new(),
@@ -122,6 +127,11 @@ impl Coordinator {
         let commit =
             self.replica.propose(Command { unix_ms: (self.shared.wall_clock)(), clock, action });
         async move { Ok(commit.await??) }
+    }
+
+    /// Whoever commits a solution holds this lock shared, so an exclusive holder sees no improvement.
+    pub fn get_solution_lock(&self) -> &RwLock<()> {
+        &self.shared.solution_lock
     }
 
     /// A linearizable read.

@@ -53,6 +53,7 @@ impl Coordinator {
         } else {
             Action::CommitInexactSolution
         };
+        let _shared = self.get_solution_lock().read().await;
         Ok(match self.propose(commit(job_id, incumbent)).await? {
             Reply::BelowBound(undercut) => SolutionOutcome::BelowBound { undercut },
             Reply::Done => {

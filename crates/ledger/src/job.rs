@@ -96,7 +96,8 @@ impl Job {
             None => own.model == spec.model,
         };
         let get_rules = |spec: &JobSpec| (spec.options.objective_limit, spec.options.is_counting);
-        if is_same_model && get_rules(own) == get_rules(spec) {
+        let lacks_audit = spec.options.is_audited && !own.options.is_audited;
+        if is_same_model && get_rules(own) == get_rules(spec) && !lacks_audit {
             return Ok(self.record.id);
         }
         let request_id = spec.request_id.clone();

@@ -32,6 +32,18 @@ pub struct PollQuery {
     timeout: Option<f64>,
 }
 
+impl PollQuery {
+    /// Returns the revision and the timeout.
+    pub fn validate_poll(&self) -> Result<(&str, Duration), ApiError> {
+        let seconds = self.timeout.unwrap_or(MAX_POLL_TIMEOUT_SECONDS);
+        if !(0.0..=MAX_POLL_TIMEOUT_SECONDS).contains(&seconds) {
+            let message = format!("timeout is {seconds}; expected 0 to {MAX_POLL_TIMEOUT_SECONDS}");
+            return Err(ApiError::bad_input(message));
+        }
+        Ok((self.revision.as_deref().unwrap_or_default(), Duration::from_secs_f64(seconds)))
+    }
+}
+
 /// Create a job. The reply comes when the job is durable.
 #[utoipa::path(post, path = "/v1/jobs", params(RequestId),
     request_body(content = SubmitForm, content_type = "multipart/form-data"),
@@ -59,13 +71,8 @@ pub async fn get_job(
     Path(job_id): Path<String>,
     QueryString(query): QueryString<PollQuery>,
 ) -> JsonResult<JobStatus> {
-    let seconds = query.timeout.unwrap_or(MAX_POLL_TIMEOUT_SECONDS);
-    if !(0.0..=MAX_POLL_TIMEOUT_SECONDS).contains(&seconds) {
-        let message = format!("timeout is {seconds}; expected 0 to {MAX_POLL_TIMEOUT_SECONDS}");
-        return Err(ApiError::bad_input(message).into());
-    }
-    let revision = query.revision.unwrap_or_default();
-    Ok(Json(service.poll_job(&job_id, &revision, Duration::from_secs_f64(seconds)).await?))
+    let (revision, timeout) = query.validate_poll()?;
+    Ok(Json(service.poll_job(&job_id, revision, timeout).await?))
 }
 
 /// Change the gap or the limits of a queued or running job, or add a solution.

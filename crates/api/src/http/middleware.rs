@@ -11,14 +11,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use shunter_client::{
-    ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, NO_FORWARD_HEADER, REQUEST_ID_HEADER,
-    build_base_url, send_with_timeout,
+    ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, MAX_JSON_BYTES, MAX_UPLOAD_BYTES,
+    NO_FORWARD_HEADER, REQUEST_ID_HEADER, build_base_url, send_with_timeout,
 };
 use subtle::ConstantTimeEq;
 use tower_http::timeout::TimeoutBody;
 
 use crate::Service;
 
+/// Marks a follower's request. Its client counts against that follower's connection limit.
+pub const FORWARDED_HEADER: &str = "shunter-forwarded";
 /// Covers an election, so that a plain HTTP client does not see a failover.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a request that does not wait by design. With [`LEADER_TIMEOUT`], it stays below the promised
@@ -87,9 +89,16 @@ pub async fn forward_to_leader(
     };
     let (head, body) = request.into_parts();
     let body_bytes = get_body_bytes(&head.headers);
+    let is_submit = head.uri.path() == "/v1/jobs";
+    let limit_bytes = if is_submit { MAX_UPLOAD_BYTES } else { MAX_JSON_BYTES };
+    if body_bytes.is_some_and(|bytes| bytes > limit_bytes as u64) {
+        return Err(ApiError::too_large(limit_bytes).into());
+    }
     let leader_url = build_base_url(&leader);
     let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
-    let mut forwarded = transport.build_request(head.method.clone(), &leader_url, path);
+    let mut forwarded = transport
+        .build_request(head.method.clone(), &leader_url, path)
+        .header(FORWARDED_HEADER, "1");
     if !head.method.is_safe() {
         forwarded = forwarded.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }

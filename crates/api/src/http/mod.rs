@@ -1,8 +1,10 @@
 //! The routes of the HTTP API, and its OpenAPI document.
 
 mod cluster;
+mod draining;
 mod jobs;
 mod middleware;
+mod polling;
 mod server;
 mod upload;
 
@@ -45,11 +47,13 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
     let forwarding =
         from_fn_with_state((service.clone(), transport), middleware::forward_to_leader);
     let authentication = from_fn_with_state(Arc::<str>::from(token), middleware::require_token);
+    let polling = from_fn_with_state(service.clone(), polling::wait_on_follower);
+    let job_routes =
+        OpenApiRouter::new().routes(routes!(jobs::get_job, jobs::update_job, jobs::delete_job));
     // A route layer applies to the routes above it.
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(jobs::submit_job, jobs::list_jobs))
         .route_layer(DefaultBodyLimit::max(MAX_UPLOAD_BYTES))
-        .routes(routes!(jobs::get_job, jobs::update_job, jobs::delete_job))
         .routes(routes!(jobs::cancel_job))
         .routes(routes!(jobs::resume_job))
         .routes(routes!(jobs::get_solution))
@@ -63,7 +67,9 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .routes(routes!(cluster::add_replica))
         .routes(routes!(cluster::remove_replica))
         .routes(routes!(cluster::get_dashboard))
-        .route_layer(forwarding)
+        .route_layer(forwarding.clone())
+        .merge(job_routes.route_layer(forwarding).route_layer(polling))
+        .route_layer(map_request(draining::drain_dropped_body))
         .routes(routes!(cluster::confirm_leader))
         .routes(routes!(cluster::bootstrap_cluster))
         .routes(routes!(cluster::get_metrics))

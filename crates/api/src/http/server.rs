@@ -1,20 +1,30 @@
 //! The HTTP server. It shares the coordinator's port, and bounds its connections.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use axum::{Router, http::Request, response::Response};
+use hyper::{
+    body::Incoming,
+    service::{Service as _, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use shunter_client::{ApiError, BODY_STALL_TIMEOUT, HttpTransport};
 use shunter_transport::{ApiClient, Credentials, Endpoint};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio_io_timeout::TimeoutWriter;
 
+use super::middleware::FORWARDED_HEADER;
 use crate::Service;
 
 /// Keeps clients from using the file descriptors that workers need.
 const MAX_CONNECTION_COUNT: usize = 1024;
+/// Further connections, which only probes and followers can use at once. Without them, a replica at
+/// its limit would look dead.
+const RESERVED_CONNECTION_COUNT: usize = 1024;
+const PROBE_PATHS: [&str; 4] = ["/v1/leader", "/healthz", "/readyz", "/metrics"];
 /// Also closes an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -43,16 +53,18 @@ impl ApiServer {
     /// Serves requests until the endpoint closes.
     pub async fn serve_requests(mut self, service: Service) {
         let router = super::build_router(service, self.transport, self.token);
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT + RESERVED_CONNECTION_COUNT));
+        let client_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         while let Ok(permit) = permits.clone().acquire_owned().await
             && let Some(ApiClient { stream, peer_address }) = self.clients.recv().await
         {
             let mut stream = Box::pin(TimeoutWriter::new(stream));
             stream.as_mut().set_timeout_pinned(Some(BODY_STALL_TIMEOUT));
+            let router = limit_clients(router.clone(), client_permits.clone());
             let connection = hyper::server::conn::http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)
-                .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
+                .serve_connection(TokioIo::new(stream), router);
             tokio::spawn(async move {
                 if let Err(error) = connection.await {
                     tracing::debug!(peer_address, %error, "API connection failed");
@@ -61,4 +73,29 @@ impl ApiServer {
             });
         }
     }
+}
+
+/// Returns the service of one connection. Its first request of a client waits for one of `permits`,
+/// which the connection then keeps.
+fn limit_clients(
+    router: Router,
+    permits: Arc<Semaphore>,
+) -> impl hyper::service::Service<
+    Request<Incoming>,
+    Response = Response,
+    Error = Infallible,
+    Future: Send,
+> + Send {
+    let (router, permit) = (TowerToHyperService::new(router), Arc::new(OnceCell::new()));
+    service_fn(move |request: Request<Incoming>| {
+        let (router, permits, permit) = (router.clone(), permits.clone(), permit.clone());
+        async move {
+            if !PROBE_PATHS.contains(&request.uri().path())
+                && !request.headers().contains_key(FORWARDED_HEADER)
+            {
+                permit.get_or_init(|| permits.acquire_owned()).await;
+            }
+            router.call(request).await
+        }
+    })
 }

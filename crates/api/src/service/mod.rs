@@ -79,22 +79,42 @@ impl Service {
         revision: &str,
         timeout: Duration,
     ) -> Result<JobStatus, ApiError> {
+        if self.is_leader() {
+            self.wait_for_revision(job_id, revision, timeout).await?;
+        }
+        self.get_job(job_id).await
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.coordinator.get_replica().watch_leadership().borrow().is_leader
+    }
+
+    /// Returns when this replica's ledger has another revision of the job, when the leader changes,
+    /// or after `timeout`. That ledger may be stale, so it only decides when to answer.
+    pub async fn wait_for_revision(
+        &self,
+        job_id: &str,
+        revision: &str,
+        timeout: Duration,
+    ) -> Result<(), ApiError> {
         let id = parse_job_id(job_id)?;
         let replica = self.coordinator.get_replica();
         let mut changes = self.coordinator.subscribe_changes();
-        // The local state only decides when to answer. The answer is a linearizable read.
         let is_unchanged = |ledger: &Ledger| {
             ledger.get_job(id).is_ok_and(|job| status::get_revision(&job.record) == revision)
         };
-        let is_leader = || replica.watch_leadership().borrow().is_leader;
+        let leadership = replica.watch_leadership();
+        let initial_view = leadership.borrow().clone();
+        let has_leader = initial_view.is_leader || initial_view.leader.is_some();
         let wait_for_change = async {
-            while is_leader()
+            while has_leader
+                && *leadership.borrow() == initial_view
                 && replica.with_state(|state| is_unchanged(&state.0))
                 && changes.changed().await.is_ok()
             {}
         };
         let _ = tokio::time::timeout(timeout, wait_for_change).await;
-        self.read_status(id).await
+        Ok(())
     }
 
     pub async fn list_jobs(&self) -> Result<JobList, ApiError> {

@@ -74,6 +74,12 @@ impl Service {
         // A leader that is already cut off proposes nothing. Without a quorum this waits for a
         // timeout, which must not add up over the queue of the lock.
         self.confirm_leader().await?;
+        let _shared = match operation {
+            Operation::Change { start: Some(_), .. } => {
+                Some(self.coordinator.get_solution_lock().read().await)
+            }
+            _ => None,
+        };
         let guard = self.change_lock.lock().await;
         let action = Action::Request(Box::new(Request { key, operation }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))

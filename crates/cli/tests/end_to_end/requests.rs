@@ -3,7 +3,12 @@
 use reqwest::{Method, blocking::multipart::Form};
 use serde_json::{Value, json};
 
-use crate::{access::Replica, cluster::Cluster, models::Knapsack, process::Sandbox};
+use crate::{
+    access::Replica,
+    cluster::Cluster,
+    models::Knapsack,
+    process::{Sandbox, assert_contains, wait_until},
+};
 
 /// The optimum is 3. Without workers, only starts give its jobs a solution.
 const MODEL: &str = "min\n 5 old + 3 new\nst\n one: old + new = 1\nbin\n old new\nend\n";
@@ -100,4 +105,36 @@ fn local_solve_that_has_reached_its_gap_takes_a_better_start() {
     assert_eq!(second["objective"], knapsack.solve_exactly().0);
     assert_eq!(second["start"]["outcome"], "accepted");
     assert_eq!(sandbox.run_json("check model.lp best.sol")["objective"], second["objective"]);
+}
+
+#[test]
+fn early_refusal_of_a_large_body_arrives_through_every_replica() {
+    let cluster = Cluster::start(3, 0);
+    let content = "* padding\n".repeat(3 << 20);
+    for index in (0..3).cycle().take(9) {
+        let request = Replica::new(&cluster, index).build_request(Method::POST, "/v1/jobs");
+        let response = request.multipart(Form::new().text("file", content.clone())).send().unwrap();
+        assert_eq!(response.status(), 400);
+        assert_contains(&response.text().unwrap(), "is unknown or repeated");
+    }
+}
+
+#[test]
+fn long_poll_on_any_replica_ends_with_the_change() {
+    let cluster = Cluster::start(3, 0);
+    write_files(&cluster);
+    let job = cluster.run_json("submit model.lp");
+    let path = format!("/v1/jobs/1?revision={}", job["revision"].as_str().unwrap());
+    let polls = Vec::from_iter((0..3).map(|index| {
+        let (replica, path) = (Replica::new(&cluster, index), path.clone());
+        // A follower that has not yet applied the submit answers at once.
+        std::thread::spawn(move || {
+            wait_until("the start", || {
+                let response = replica.build_request(Method::GET, &path).send().unwrap();
+                response.json::<Value>().unwrap()["objective"].as_f64()
+            })
+        })
+    }));
+    cluster.run_json("update 1 --start old.sol");
+    assert!(polls.into_iter().all(|poll| poll.join().unwrap() == 5.0));
 }

@@ -2,17 +2,11 @@
 
 import subprocess
 
-import pytest
-
 from support.command_cluster import Cluster, read_peak_memory_mib, require_success, run_shunter
 
 ATTEMPT_COUNT = 5
 
 
-@pytest.mark.xfail(
-    reason="Through a follower, a refused submit ends as 504 or a broken connection, and an "
-    "oversized one is transferred first"
-)
 def test_follower_turns_bad_request_into_outcome_unknown(directory, is_control):
     model = directory / "model.mps"
     require_success(run_shunter("generate", "rail", "--variables", 60000, "--output", model))
@@ -35,8 +29,7 @@ def test_follower_turns_bad_request_into_outcome_unknown(directory, is_control):
             file.truncate(2100 << 20)
         large_code = post_form(f"model=@{directory / 'large.mps'}")
         peak_mib = read_peak_memory_mib(cluster.processes[leader_id])
-        # The leader's own early reply is sometimes lost when it closes the connection.
-        is_kept = "504" not in misspelled_codes and large_code == "413" and peak_mib < 1024
+        is_kept = set(misspelled_codes) == {"400"} and large_code == "413" and peak_mib < 1024
         assert is_kept, (
             f"expected 400 for the field `file`, and 413 for 2100 MiB; actual {misspelled_codes}, and "
             f"{large_code} with a peak of {peak_mib} MiB on the leader"

@@ -13,6 +13,7 @@ from support.base import describe_result
 from support.http_cluster import Cluster, split_address
 
 POLL_TIMEOUT_SECONDS, CONNECT_SECONDS = 15, 4
+CONNECTION_LIMIT = 1024
 
 
 async def send_poll(cluster, replica_id, path, delay_seconds):
@@ -39,12 +40,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="With 400 clients for each replica, a healthy cluster answers a third of them with "
-    "no_quorum",
-    strict=True,
-    raises=AssertionError,
-)
 def test_forwarded_polls_exhaust_leader_connections(cluster, is_control):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 8192), hard_limit))
@@ -67,3 +62,30 @@ def test_forwarded_polls_exhaust_leader_connections(cluster, is_control):
     assert is_kept, describe_result(
         "no poll ends with no_quorum (503)", f"HTTP statuses {statuses}"
     )
+
+
+def test_leader_at_its_limit_answers_probes_and_followers(cluster):
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 8192), hard_limit))
+    cluster.bootstrap_cluster()
+    job_id = cluster.submit_job(1, "job")
+    leader_id = cluster.send_request(1, "GET", "/v1/cluster")[1]["leader_id"]
+    path = f"/v1/jobs/{job_id}?revision={cluster.get_job(1, job_id)['revision']}"
+
+    async def send_requests():
+        writers = []
+        host, port = split_address(cluster.addresses[leader_id])
+        head = f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n"
+        for _ in range(CONNECTION_LIMIT):
+            writers.append((await asyncio.open_connection(host, port, ssl=cluster.tls))[1])
+            writers[-1].write(head.encode())
+        statuses = await asyncio.gather(
+            send_poll(cluster, leader_id, "/readyz", 0),
+            send_poll(cluster, leader_id, "/v1/leader", 0),
+            send_poll(cluster, leader_id % 3 + 1, f"/v1/jobs/{job_id}", 0),
+        )
+        for writer in writers:
+            writer.transport.abort()
+        return statuses
+
+    assert asyncio.run(send_requests()) == [200, 204, 200]
