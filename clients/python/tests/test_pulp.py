@@ -137,3 +137,48 @@ def test_conflict_relaxed_rows_and_change_penalty(location, tmp_path):
         variable.setInitialValue(1)
     problem.solve(Shunter(msg=False, warmStart=True, change_penalty=50, **location))
     assert [variable.value() for variable in variables] == pytest.approx([1, 1, -3.5])
+
+
+@pytest.mark.parametrize(
+    "name", ["a\tb", "a\nb", "a\xa0b", "a\u200bb", "$a", "#a", "*a", "'MARKER'", "a@2Db"]
+)
+def test_any_name_is_solved(location, name, tmp_path):
+    problem = pulp.LpProblem(name)
+    trains = add_variable(problem, name, 0, 9, pulp.LpInteger)
+    crews = add_variable(problem, "crews", 0, 9, pulp.LpInteger)
+    problem += trains + crews
+    problem += trains + crews >= 7, name
+    options = {"relax_rows": f"{name}=5", "violations": tmp_path / "rows.txt", **location}
+    solver = Shunter(msg=False, fix={name: 2, "crews": 1}, **options)
+    assert solve_problem(problem, solver) == "Optimal"
+    assert (trains.value(), solver.result.values) == (2, {name: 2, "crews": 1})
+    assert (tmp_path / "rows.txt").read_text() == f"{name} -4\n"
+
+
+@pytest.mark.skipif(IS_PULP_4, reason="PuLP 4 has no extend")
+def test_extend_keeps_spaces_in_constraint_names():
+    problem, (express, _, _) = create_problem()
+    problem.extend({"cover express": express >= 4, "cover_express": express >= 2})
+    solver = Shunter(msg=False, threads=1, relax_rows="cover *=20")
+    problem.solve(solver)
+    assert [row["name"] for row in solver.result.job.plan["violated_rows"]] == ["cover express"]
+
+
+def test_infeasible_solve_keeps_the_warm_start_for_a_retry():
+    problem, variables = create_problem()
+    for variable in variables:
+        variable.setInitialValue(1)
+    problem += variables[0] >= 4, "cover"
+    options = {"msg": False, "threads": 1, "warmStart": True, "change_penalty": 50}
+    assert solve_problem(problem, Shunter(**options)) == "Infeasible"
+    problem.solve(Shunter(relax_rows="cover=1", **options))
+    assert [variable.value() for variable in variables] == pytest.approx([1, 1, -3.5])
+
+
+def test_explicit_start_overrides_the_warm_start():
+    problem, variables = create_problem()
+    for variable in variables:
+        variable.setInitialValue(1)
+    start = {"express_train": 2, "local": 0}
+    problem.solve(Shunter(msg=False, threads=1, warmStart=True, start=start, change_penalty=50))
+    assert [variable.value() for variable in variables[:2]] == [2, 0]

@@ -1,3 +1,4 @@
+import gzip
 from pathlib import Path
 
 import pyomo.environ as pyo
@@ -170,3 +171,139 @@ def test_executable_selects_the_binary(monkeypatch):
     assert pyo.SolverFactory("shunter", executable=binary).available()
     results = pyo.SolverFactory("shunter", threads=1).solve(create_model(), executable=binary)
     pyo.assert_optimal_termination(results)
+
+
+def test_explicit_start_overrides_the_warm_start():
+    model = create_model()
+    model.trains.set_values({"express train": 1, "local": 1})
+    start = {"trains(express_train)": 2, "trains(local)": 0}
+    pyo.SolverFactory("shunter", start=start, change_penalty=50).solve(model, warmstart=True)
+    assert list_values(model)[:2] == [2, 0]
+
+
+def test_any_name_is_solved():
+    """Each name is a scalar variable, an indexed one, an index, a constraint and a set member."""
+    names = ["2nd", "inf", "Infinity", "nan", "free", "end", "st", "bounds", "general", "max"]
+    names += ["abs", "e1", "S1", "sos", "a(", "a)", "(a)", "a\nb", "@1@", "x" * 5000, "\ud800"]
+    names += ["\u1e69", "s\u0323\u0307", "*\\\n"]
+    characters = [*range(0x2000, 0x2070), *range(0x2200, 0x2300), *range(0xFF00, 0xFF20)]
+    names += [chr(code) for code in [*characters, 0x34F, 0x1680, 0x3000, 0x3164, 0xFE0F, 0xFEFF]]
+    for is_indexed in (False, True):
+        model = pyo.ConcreteModel(name="week *\\\n1")
+        model.item = pyo.Var(names, within=pyo.Integers, bounds=(2, 9))
+        variables = list(model.item.values())
+        model.rows = pyo.Block()
+        for name in names:
+            variable = pyo.Var(*[[1]] * is_indexed, within=pyo.Integers, bounds=(0, 9))
+            model.add_component(name, variable)
+            variables.append(variable[1 if is_indexed else None])
+            model.rows.add_component(name, pyo.Constraint(expr=variables[-1] >= 2))
+        model.cost = pyo.Objective(expr=sum(variables))
+        solver = pyo.SolverFactory("shunter", threads=1)
+        solver.solve(model)
+        assert {variable.value for variable in variables} == {2}
+        solver.solve(model, options={"fix": dict.fromkeys(solver.result.values, 3)})
+        assert {variable.value for variable in variables} == {3}
+
+
+def test_fixed_variables_are_columns():
+    model = create_model()
+    model.bonus = pyo.Var(within=pyo.Binary)
+    model.bonus.fix(1)
+    model.trains["local"].fix(0.5, skip_validation=True)
+    model.profit.expr += model.bonus * model.trains["express train"]
+    solver = pyo.SolverFactory("shunter", threads=1)
+    solver.solve(model)
+    expected = {"trains(express_train)": 2, "trains(local)": 0.5, "balance": -2.5, "fee": 100}
+    assert solver.result.values == expected | {"bonus": 1, "ONE_VAR_CONSTANT": 1}
+    assert (solver.result.job.objective, solver.result.job.warnings) == (125, [])
+    with pytest.raises(shunter.ShunterError, match="bonus"):
+        solver.solve(model, options={"fix": {"bonus": 0}})
+
+
+def test_start_without_the_fixed_variables_is_the_reference(tmp_path):
+    model, start_file = create_model(), tmp_path / "start.sol"
+    start_file.write_text("=obj= 0\nONE_VAR_CONSTANT 1\ntrains(express_train) 1\ntrains(local) 1\n")
+    solver = pyo.SolverFactory("shunter", threads=1, start=start_file, change_penalty=50)
+    solver.solve(model)
+    assert list_values(model)[:2] == [1, 1]
+
+
+def test_set_member_in_no_row_separates_its_neighbors():
+    model = pyo.ConcreteModel()
+    model.flow = pyo.Var(range(3), within=pyo.Integers, bounds=(0, 2))
+    model.cost = pyo.Objective(expr=-3 * model.flow[0] - 4 * model.flow[2])
+    model.choice = pyo.SOSConstraint(var=model.flow, sos=2)
+    pyo.SolverFactory("shunter", threads=1).solve(model)
+    assert (model.flow[0].value, model.flow[2].value) == (0, 2)
+
+
+@pytest.mark.parametrize(
+    ("patterns", "expected_indices"),
+    [
+        ("cover[*1]", ["ICE 1", "ICE-1", "a=1"]),
+        ("cover[ICE *]", ["ICE 1"]),
+        ("cover[08:*]", ["08:15"]),
+        ("cover['08:15']", ["08:15"]),
+        ("cover[a=1]", ["a=1"]),
+        ([f"cover[{index}]=2" for index in range(2, 3000, 2)], list(range(2, 3000, 2))),
+    ],
+)
+def test_patterns_match_constraint_names(patterns, expected_indices):
+    model = pyo.ConcreteModel()
+    indices = ["ICE 1", "ICE-1", "08:15", "a=1", *range(2, 3000, 2)]
+    model.runs = pyo.Var(indices, within=pyo.Binary)
+    model.cover = pyo.Constraint(indices, rule=lambda model, index: model.runs[index] >= 1)
+    model.cost = pyo.Objective(expr=3 * sum(model.runs.values()))
+    patterns = f"{patterns}=2" if isinstance(patterns, str) else patterns
+    pyo.SolverFactory("shunter", threads=1, relax_rows=patterns).solve(model)
+    assert [index for index in indices if model.runs[index].value == 0] == expected_indices
+
+
+@pytest.mark.parametrize("pattern", ["cover[", "cover[ICE_1]", "runs", "cover]]", "", "a..b'"])
+def test_pattern_without_a_match_is_refused(pattern):
+    with pytest.raises(shunter.ShunterError, match="no row matches"):
+        pyo.SolverFactory("shunter", relax_rows=[pattern]).solve(create_shortage_model())
+
+
+def solve_week(costs, **options):
+    """Select one duty of `costs`, and return its index and the result."""
+    model = pyo.ConcreteModel()
+    model.duty = pyo.Var(list(costs), within=pyo.Binary)
+    model.cost = pyo.Objective(expr=sum(cost * model.duty[key] for key, cost in costs.items()))
+    model.cover = pyo.Constraint(expr=sum(model.duty.values()) == 1)
+    solver = pyo.SolverFactory("shunter", **options)
+    solver.solve(model)
+    return next(key for key in costs if model.duty[key].value == 1), solver.result
+
+
+@pytest.mark.parametrize("option", ["start", "start_file", "start_job"])
+def test_start_matches_after_a_label_collision_changes(shared_cluster, tmp_path, option):
+    def replan(first_costs, second_costs):
+        _, result = solve_week(first_costs, cluster=shared_cluster.file)
+        path = tmp_path / "start.csv.gz"
+        text = "".join(f'"{label}";{value:g}\n' for label, value in result.values.items())
+        path.write_bytes(gzip.compress(text.encode()))
+        start = {
+            "start": {"start": result.values},
+            "start_file": {"start": path},
+            "start_job": {"start_job": result.job.job_id},
+        }[option]
+        return solve_week(second_costs, cluster=shared_cluster.file, change_penalty=100, **start)[0]
+
+    assert replan({"ICE 1": 10, "ICE-1": 30, "RE 7": 20}, {"ICE 1": 10, "RE 7": 9}) == "ICE 1"
+    with pytest.raises(shunter.ShunterError, match=r"ambiguous label duty\(ICE_1\)"):
+        replan({"ICE-1": 10, "RE 7": 20}, {"ICE 1": 10, "ICE-1": 30, "RE 7": 9})
+
+
+@pytest.mark.parametrize(("hours", "expected_count"), [(0, 7), (2.5, 4), (3.5, 1), (4.5, 0)])
+def test_count_with_a_fixed_continuous_variable(hours, expected_count):
+    model = pyo.ConcreteModel()
+    model.duty, model.hours = pyo.Var(range(3), within=pyo.Binary), pyo.Var()
+    model.cost = pyo.Objective(expr=model.hours + 5)
+    model.limit = pyo.Constraint(expr=1.5 * sum(model.duty.values()) + model.hours <= 4)
+    solver = pyo.SolverFactory("shunter", threads=1, count=True)
+    with pytest.raises(shunter.ShunterError, match="hours is continuous"):
+        solver.solve(model)
+    solver.solve(model, options={"fix": {"hours": hours}})
+    assert solver.result.job.solution_count == expected_count

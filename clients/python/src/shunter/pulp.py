@@ -1,15 +1,18 @@
 """The plugin for PuLP 3 and 4: `problem.solve(shunter.pulp.Shunter())`."""
 
 import copy
+import dataclasses
 import tempfile
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Self
 
 import pulp
 
 from .errors import ShunterError
-from .pulp_model import IS_PULP_4, get_constraints, write_model
-from .solver import find_binary, get_stop_reason, solve
+from .plugins import has_explicit_start, list_relaxations, solve_with_row_names
+from .pulp_model import IS_PULP_4, encode_name, get_constraints, map_labels, write_model
+from .solver import find_binary, get_stop_reason
 from .types import Result, StrPath, encode_assignment
 
 # The names of `status` and `sol_status`. PuLP 3's own plugins report a reached gap as optimal.
@@ -104,20 +107,41 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 model_file = Path(f"{problem.name}-pulp.mps")
             variables = write_model(problem, model_file, self.mip)
             start = {item.name: item.varValue for item in variables if item.varValue is not None}
-            if self.warm_start and start:
+            if self.warm_start and start and not has_explicit_start(options):
                 options["start"] = start
             try:
-                self.result = solve(model_file, **options)
+                self.result = solve_file(problem, variables, model_file, options)
             except ShunterError as error:
                 raise pulp.PulpSolverError(error.message) from error
         job, values = self.result.job, self.result.values
         if job.status == "failed" and values is None:
             raise pulp.PulpSolverError(f"job {job.job_id} failed: {job.detail}")
-        for variable in variables:
-            variable.varValue = None if values is None else values.get(variable.name, 0.0)
+        # Without a solution, the values of a warm start remain the start of the next solve.
+        if values is not None or not self.warm_start:
+            for variable in variables:
+                variable.varValue = None if values is None else values.get(variable.name, 0.0)
         for constraint in get_constraints(problem).values():
             constraint.slack = None if values is None else 0.0 - constraint.value()
         if self.keepFiles and values is not None:
-            assignment = {variable.name: variable.varValue for variable in variables}
+            assignment = {encode_name(item.name): item.varValue for item in variables}
             model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
         return self.result
+
+
+def solve_file(
+    problem: pulp.LpProblem,
+    variables: list[pulp.LpVariable],
+    model_file: Path,
+    options: dict[str, Any],
+) -> Result:
+    """Solve `model_file`. `options`, the result and the output files have PuLP's names."""
+    variable_names = map_labels([variable.name for variable in variables])
+    options = {**options, "relax_rows": list(map(encode_name, list_relaxations(options))) or None}
+    for option in ("start", "fix"):
+        if isinstance(assignment := options.get(option), Mapping):
+            options[option] = {encode_name(name): value for name, value in assignment.items()}
+    result = solve_with_row_names(model_file, options, map_labels(list(get_constraints(problem))))
+    if result.values is None:
+        return result
+    values = {variable_names[label]: value for label, value in result.values.items()}
+    return dataclasses.replace(result, values=values)

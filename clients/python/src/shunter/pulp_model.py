@@ -4,17 +4,37 @@ PuLP's own writer rounds to 13 digits, and omits special ordered sets and the ob
 """
 
 import math
+import re
 import warnings
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import quote
 
 import pulp
 
+from .plugins import INVISIBLE_CHARACTERS
+
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
 ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
+# PuLP keeps these in names. The last ones are a comment or a keyword in model or solution files.
+RESERVED_TEXT = re.compile(f"[{INVISIBLE_CHARACTERS}]|^[#$]|^'(?=MARKER')")
 
 # The type, 1 or 2, and the members with their weights.
 SpecialOrderedSet = tuple[int, list[tuple[pulp.LpVariable, float]]]
+
+
+def encode_name(name: str) -> str:
+    """Percent-encode the characters of `name` that a model file cannot hold."""
+    return RESERVED_TEXT.sub(lambda text: quote(text[0], errors="surrogatepass"), name)
+
+
+def map_labels(names: list[str]) -> dict[str, str]:
+    """Return each of the distinct `names` by its label in the file."""
+    names_by_label: dict[str, str] = {}
+    for name in names:
+        if (other_name := names_by_label.setdefault(encode_name(name), name)) != name:
+            raise pulp.PulpSolverError(f"{name!r} and {other_name!r} have the same MPS name")
+    return names_by_label
 
 
 def get_constraints(problem: pulp.LpProblem) -> dict[str, pulp.LpConstraint]:
@@ -58,12 +78,13 @@ def format_model(
     sets: list[SpecialOrderedSet],
     is_mip: bool,
 ) -> Iterator[str]:
-    constraints = get_constraints(problem)
-    objective_name = problem.objective.name or "OBJ"
+    constraints = {encode_name(name): row for name, row in get_constraints(problem).items()}
+    labels = {variable.name: encode_name(variable.name) for variable in variables}
+    objective_name = encode_name(problem.objective.name or "OBJ")
     while objective_name in constraints:
         objective_name += "_"
     rows = {objective_name: problem.objective, **constraints}
-    yield f"NAME {problem.name}"
+    yield f"NAME {encode_name(problem.name)}"
     yield "OBJSENSE\n MAX" if problem.sense == pulp.LpMaximize else "OBJSENSE\n MIN"
     yield f"ROWS\n N {objective_name}"
     yield from (f" {ROW_TYPES[row.sense]} {name}" for name, row in constraints.items())
@@ -71,9 +92,9 @@ def format_model(
     columns: dict[str, list[str]] = {variable.name: [] for variable in variables}
     for name, row in rows.items():
         for variable, coefficient in row.items():
-            columns[variable.name].append(f" {variable.name} {name} {float(coefficient)!r}")
+            columns[variable.name].append(f" {labels[variable.name]} {name} {float(coefficient)!r}")
     for variable in variables:
-        lines = columns[variable.name] or [f" {variable.name} {objective_name} 0"]
+        lines = columns[variable.name] or [f" {labels[variable.name]} {objective_name} 0"]
         if is_mip and variable.cat != pulp.LpContinuous:
             lines = [" MARK 'MARKER' 'INTORG'", *lines, " MARK 'MARKER' 'INTEND'"]
         yield from lines
@@ -85,14 +106,16 @@ def format_model(
     for variable in variables:
         lower, upper = variable.lowBound, variable.upBound
         if lower in (None, -math.inf):
-            yield f" MI BND {variable.name}"
+            yield f" MI BND {labels[variable.name]}"
         else:
-            yield f" LO BND {variable.name} {float(lower)!r}"
+            yield f" LO BND {labels[variable.name]} {float(lower)!r}"
         if upper not in (None, math.inf):
-            yield f" UP BND {variable.name} {float(upper)!r}"
+            yield f" UP BND {labels[variable.name]} {float(upper)!r}"
     if sets:
         yield "SOS"
     for index, (set_type, members) in enumerate(sets):
         yield f" S{set_type} sos-{index}"
-        yield from (f"    sos-{index} {item.name} {float(weight)!r}" for item, weight in members)
+        yield from (
+            f"    sos-{index} {labels[item.name]} {float(weight)!r}" for item, weight in members
+        )
     yield "ENDATA"

@@ -1,6 +1,5 @@
 """The Pyomo plugin: `import shunter.pyomo`, then `SolverFactory("shunter").solve(model)`."""
 
-import itertools
 import math
 import tempfile
 import time
@@ -21,8 +20,9 @@ from pyomo.opt import (
     TerminationCondition,
 )
 
+from .plugins import has_explicit_start, solve_with_row_names
 from .pyomo_model import ModelFile
-from .solver import find_binary, get_stop_reason, solve
+from .solver import find_binary, get_stop_reason
 from .types import JobState, Result, StrPath
 
 TERMINATION_BY_STATE = {
@@ -99,16 +99,18 @@ class Shunter:
             warnings.warn(f"Shunter returns no suffixes; ignoring {suffixes}", stacklevel=2)
         with create_model_directory(keepfiles) as directory:
             with time_step("to write file", report_timing):
-                has_symbolic_labels = symbolic_solver_labels or "relax_rows" in solve_options
-                model_file = ModelFile(model, Path(directory, "model.lp"), has_symbolic_labels)
+                path = Path(directory, "model.lp")
+                model_file = ModelFile(model, path, symbolic_solver_labels, solve_options)
+            solve_options["relax_rows"] = model_file.relaxations or None
             variables = model_file.variables
             start = {name: item.value for name, item in variables.items() if item.value is not None}
-            if warmstart and start:
+            if warmstart and start and not has_explicit_start(solve_options):
                 solve_options["start"] = start
             with time_step("for solver", report_timing):
-                self.result = solve_file(model_file, solve_options)
+                self.result = solve_with_row_names(path, solve_options, model_file.row_names)
         reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
-        results = create_results(self.result, reason, list(variables))
+        free_labels = [label for label, item in variables.items() if not item.fixed]
+        results = create_results(self.result, reason, free_labels)
         # `load_from` finds the variables through this attribute.
         results._smap = model_file.symbol_map
         if load_solutions and self.result.values is not None:
@@ -132,20 +134,6 @@ def time_step(description: str, is_reported: bool) -> Iterator[None]:
     yield
     if is_reported:
         print(f"{time.perf_counter() - start_seconds:12.2f} seconds required {description}")
-
-
-def solve_file(model_file: ModelFile, options: dict[str, Any]) -> Result:
-    """Solve `model_file`. Rows have Pyomo's names in `options`, the result and the output files."""
-    if patterns := options.get("relax_rows"):
-        patterns = [patterns] if isinstance(patterns, str) else patterns
-        translations = map(model_file.translate_relaxation, patterns)
-        options = {**options, "relax_rows": list(itertools.chain.from_iterable(translations))}
-    result = solve(model_file.path, **options)
-    for row in result.job.plan["violated_rows"] if result.job.plan else []:
-        row["name"] = model_file.get_row_name(row["name"])
-    for path in filter(None, [options.get("conflict"), options.get("violations")]):
-        model_file.translate_row_file(path)
-    return result
 
 
 def create_results(result: Result, reason: JobState, variable_names: list[str]) -> SolverResults:

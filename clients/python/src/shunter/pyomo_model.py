@@ -1,76 +1,118 @@
 """Writes a Pyomo model as LP, and translates between its names and those in the file."""
 
-import hashlib
+import io
 import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from pyomo.core import Constraint, Var
-from pyomo.core.base.label import cpxlp_label_from_name
+from pyomo.core import Constraint, SOSConstraint, Var
+from pyomo.repn.plugins.lp_writer import LPWriter
 
-from .types import StrPath
+from .plugins import list_relaxations
+from .pyomo_labels import assign_labels, match_constraints, read_reference_labels, split_relaxation
 
-
-class UniqueLabeler:
-    """Pyomo's LP labels, which map `x[ICE 1]` and `x[ICE-1]` to one label, made unique."""
-
-    def __init__(self) -> None:
-        self.names_by_label: dict[str, str] = {}
-        self.ambiguous_labels: set[str] = set()
-
-    def __call__(self, component: Any) -> str:
-        name = component.getname(True)
-        label: str = cpxlp_label_from_name(name)
-        if self.names_by_label.setdefault(label, name) != name:
-            self.ambiguous_labels.add(label)
-        if label not in self.ambiguous_labels:
-            return label
-        # Inside the parentheses, so that the pattern `x[*]` matches.
-        stem = label.removesuffix(")")
-        return f"{stem}_{hashlib.sha256(name.encode()).hexdigest()[:16]}{label[len(stem) :]}"
+# Pyomo's writer gets the placeholder `@INDEX@` for each label, since a label depends on which
+# other components are written.
+PLACEHOLDER = re.compile(r"@(\d+)@")
+HEADER = "\\* Source Pyomo model name=model *\\\n"
 
 
 class ModelFile:
-    """The LP file of `model` at `path`."""
+    """The LP file of `model` at `path`, for the `options` of `shunter.solve`."""
 
-    def __init__(self, model: Any, path: Path, has_symbolic_labels: bool) -> None:
-        self.model, self.path = model, path
-        labeler = UniqueLabeler()
-        self.symbol_map = self._write_model({"labeler": labeler} if has_symbolic_labels else {})
-        if labeler.ambiguous_labels:
-            # This also hashes the first name of each collision, so no label depends on the order.
-            self.symbol_map = self._write_model({"labeler": labeler})
-        symbols = self.symbol_map.bySymbol
-        self.variables = {label: item for label, item in symbols.items() if item.ctype is Var}
+    def __init__(
+        self, model: Any, path: Path, has_symbolic_labels: bool, options: Mapping[str, Any]
+    ) -> None:
+        self._components: list[Any] = []
+        stream = io.StringIO()
+        self.symbol_map = LPWriter().write(model, stream, labeler=self._add_placeholder).symbol_map
+        # The header has the model's name, which may contain a line break.
+        text = HEADER + stream.getvalue().rpartition("*\\\n")[2]
+        text = self._declare_omitted_variables(model, text)
+
+        labels = [f"x{index + 1}" for index in range(len(self._components))]
+        if has_symbolic_labels or list_relaxations(options):
+            labels = self._create_symbolic_labels(read_reference_labels(options))
+        self.relaxations = self._mark_relaxed_rows(model, labels, list_relaxations(options))
+
+        def insert_labels(text: str) -> str:
+            return PLACEHOLDER.sub(lambda match: labels[int(match[1])], text)
+
+        path.write_text(insert_labels(text), encoding="utf-8")
         # The second row of a range is an alias.
-        symbols = symbols | self.symbol_map.aliases
-        self.rows = {label: item for label, item in symbols.items() if item.ctype is Constraint}
+        symbol_map = self.symbol_map
+        symbol_map.bySymbol = {insert_labels(k): item for k, item in symbol_map.bySymbol.items()}
+        symbol_map.aliases = {insert_labels(k): item for k, item in symbol_map.aliases.items()}
+        symbol_map.byObject = {id(item): label for label, item in symbol_map.bySymbol.items()}
+        symbols = symbol_map.bySymbol | symbol_map.aliases
+        self.variables = {label: item for label, item in symbols.items() if item.ctype is Var}
+        self.row_names = {
+            label: str(item.name) for label, item in symbols.items() if item.ctype is Constraint
+        }
 
-    def _write_model(self, io_options: dict[str, Any]) -> Any:
-        _, symbol_map_id = self.model.write(str(self.path), io_options=io_options)
-        symbol_map = self.model.solutions.symbol_map[symbol_map_id]
-        self.model.solutions.delete_symbol_map(symbol_map_id)
-        return symbol_map
+    def _add_placeholder(self, component: Any) -> str:
+        self._components.append(component)
+        return f"@{len(self._components) - 1}@"
 
-    def translate_relaxation(self, relaxation: str) -> list[str]:
-        """Convert a `PATTERN[=PENALTY]` for constraint names to those for row labels."""
-        penalty_match = re.search(r"=[^=\]]*$", relaxation)
-        penalty = penalty_match[0] if penalty_match else ""
-        pattern = relaxation.removesuffix(penalty)
-        component = None if re.search("[*?]", pattern) else self.model.find_component(pattern)
-        if component is not None and component.is_indexed():
-            pattern += "[*]"
-        elif labels := [label for label, row in self.rows.items() if row is component]:
-            return [label + penalty for label in labels]
-        pattern = re.sub("[^*?]+", lambda text: cpxlp_label_from_name(text[0]), pattern)
-        # Pyomo's prefixes, such as `c_e_`, give the sense of the row.
-        return [f"?_?_{pattern}_{penalty}"]
+    def _declare_omitted_variables(self, model: Any, text: str) -> str:
+        """Add the columns that Pyomo omits: fixed variables, and set members in no row."""
+        objective, _, rest = text.partition("\ns.t.\n")
+        rows, _, bounds = rest.partition("\nbounds")
+        declared_symbols = set(re.findall(r"<= (\S+) <=", bounds))
+        variables = [item for item in model.component_data_objects(Var) if item.fixed]
+        for constraint in model.component_data_objects(SOSConstraint, active=True):
+            variables += constraint.get_variables()
+        terms, bound_lines, integer_lines = [], [], []
+        for variable in variables:
+            if variable.fixed and variable.value is None:
+                continue
+            symbol = self.symbol_map.getSymbol(variable)
+            if symbol in declared_symbols:
+                continue
+            declared_symbols.add(symbol)
+            lower, upper = (float(variable.value),) * 2 if variable.fixed else variable.bounds
+            lower_text = "-inf" if lower is None else lower
+            upper_text = "+inf" if upper is None else upper
+            terms.append(f"+0 {symbol}\n")
+            bound_lines.append(f"\n   {lower_text} <= {symbol} <= {upper_text}")
+            # Pyomo uses a fixed value as it is, whatever the domain.
+            if variable.is_integer() and (not variable.fixed or lower.is_integer()):
+                integer_lines.append(f"\n  {symbol}")
+        integer_section = ["\ngeneral", *integer_lines] if integer_lines else []
+        sections = [objective, *terms, "\ns.t.\n", rows, *integer_section, "\nbounds"]
+        return "".join([*sections, *bound_lines, bounds])
 
-    def get_row_name(self, label: str) -> str:
-        return str(self.rows[label].name) if label in self.rows else label
+    def _create_symbolic_labels(self, references: Mapping[str, set[str]]) -> list[str]:
+        names = [str(component.name) for component in self._components]
+        types = [component.ctype for component in self._components]
+        labels_by_type = {
+            ctype: assign_labels(
+                (name for name, name_type in zip(names, types, strict=True) if name_type is ctype),
+                references if ctype is Var else {},
+            )
+            for ctype in set(types)
+        }
+        return [labels_by_type[ctype][name] for name, ctype in zip(names, types, strict=True)]
 
-    def translate_row_file(self, path: StrPath) -> None:
-        """Replace the row label at the start of each line with the constraint's name."""
-        text = Path(path).read_text(encoding="utf-8")
-        text = re.sub(r"(?m)^\S+", lambda label: self.get_row_name(label[0]), text)
-        Path(path).write_text(text, encoding="utf-8")
+    def _mark_relaxed_rows(
+        self, model: Any, labels: list[str], relaxations: list[str]
+    ) -> list[str]:
+        """Append a marker to the `labels` that `relaxations` match. Return the new relaxations."""
+        if not relaxations:
+            return []
+        patterns, penalties = zip(*map(split_relaxation, relaxations), strict=True)
+        rows = {
+            index: str(item.name)
+            for index, item in enumerate(self._components)
+            if item.ctype is Constraint
+        }
+        constraints = {name: self._components[index] for index, name in rows.items()}
+        pattern_indices = match_constraints(model, constraints, patterns)
+        # No label has a period of its own. Pyomo ends each row label with an underscore.
+        markers: dict[str, str] = {}
+        for index, name in rows.items():
+            if name in pattern_indices:
+                penalty = penalties[pattern_indices[name]]
+                labels[index] += markers.setdefault(penalty, f".relaxed{len(markers) + 1}")
+        return [f"*{marker}_{penalty}" for penalty, marker in markers.items()]

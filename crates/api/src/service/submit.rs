@@ -99,7 +99,7 @@ impl Service {
         mut submission: Submission,
         attempt_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        validate_options(&submission.options, &submission.model.model)?;
+        validate_options(&submission.options)?;
         let (files_hash, mut submission) =
             run_blocking(move || (submission.hash_model_files(), submission)).await;
         let options = serde_json::to_vec(&submission.options).map_err(ApiError::failed)?;
@@ -199,6 +199,9 @@ fn prepare_job(
         None => (0, Vec::new()),
     };
     warnings.extend(fix_warnings);
+    if submission.options.count {
+        check_countable(&model)?;
+    }
     let file_solution =
         submission.start.as_ref().map(|start| parse_upload(start, &model)).transpose()?;
     let reference = file_solution.as_ref().or(job_solution.as_ref());
@@ -278,7 +281,7 @@ fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobSpec, ApiErr
     })
 }
 
-fn validate_options(options: &JobOptions, model: &Model) -> Result<(), ApiError> {
+fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
     validate_limits(Some(options.gap), options.time_limit)?;
     options.name.iter().try_for_each(|name| validate_label("name", name))?;
     options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
@@ -291,8 +294,16 @@ fn validate_options(options: &JobOptions, model: &Model) -> Result<(), ApiError>
     if options.replace && options.start_job.is_none() {
         return Err(ApiError::bad_input("replace needs start_job, the job to stop"));
     }
-    let continuous_column = model.problem.is_integer.iter().position(|is_integer| !is_integer);
-    if let Some(column) = continuous_column.filter(|_| options.count) {
+    Ok(())
+}
+
+/// Allows fixed continuous columns, such as the constants that PuLP and Pyomo write.
+fn check_countable(model: &Model) -> Result<(), ApiError> {
+    let problem = &model.problem;
+    let is_continuous = |&column: &usize| {
+        !problem.is_integer[column] && problem.column_lower[column] != problem.column_upper[column]
+    };
+    if let Some(column) = (0..problem.column_count()).find(is_continuous) {
         let name = &model.column_names[column];
         let message =
             format!("count needs a pure integer model, but variable {name} is continuous");

@@ -1,7 +1,5 @@
 """The Pyomo plugin writes labels that Shunter's own LP reader refuses. Needs `pyomo`."""
 
-import pytest
-
 from support.base import get_binary
 
 CASES = [("x", "T\u22121"), ("x", "\u22645 km"), ("2nd_shift", 1), ("infinity", None)]
@@ -25,11 +23,6 @@ def solve_case(name, index):
     return variable.value
 
 
-@pytest.mark.xfail(
-    reason="The Pyomo plugin writes labels that Shunter's own LP reader refuses",
-    strict=True,
-    raises=AssertionError,
-)
 def test_pyomo_names_give_bad_file(directory, is_control):
     results = [solve_case(*case) for case in (CONTROL_CASES if is_control else CASES)]
     assert results == [2] * len(CASES), f"expected 2 in each case; actual {results}"

@@ -1,7 +1,5 @@
 """A Pyomo SOSConstraint must stay solvable after one of its members is fixed."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 
 
@@ -27,11 +25,6 @@ def solve_with_fixed_member(value):
     return pyomo.value(model.profit)
 
 
-@pytest.mark.xfail(
-    reason="A Pyomo model cannot be solved once a member of an SOSConstraint is fixed",
-    strict=True,
-    raises=AssertionError,
-)
 def test_pyomo_sos_with_fixed_member_fails(directory):
     outcomes = [solve_with_fixed_member(value) for value in (1, 0)]
     assert outcomes == [1, 3], describe_result([1, 3], outcomes)

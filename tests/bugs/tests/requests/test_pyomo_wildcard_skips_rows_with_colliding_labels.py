@@ -1,15 +1,8 @@
 """A Pyomo relax_rows pattern must match constraints whose LP labels collide."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 
 
-@pytest.mark.xfail(
-    reason="A Pyomo relax_rows pattern silently skips constraints whose labels collide",
-    strict=True,
-    raises=AssertionError,
-)
 def test_pyomo_wildcard_skips_rows_with_colliding_labels(directory):
     import pyomo.environ as pyomo
     import shunter.pyomo  # noqa: F401

@@ -1,0 +1,38 @@
+"""The logic that the PuLP and Pyomo plugins share."""
+
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from .solver import solve
+from .types import Result
+
+# A character class. Model files refuse these characters in names, and UTF-8 has no surrogates.
+INVISIBLE_CHARACTERS = (
+    r"\s\x00-\x1f\x7f\xad\u034f\u061c\u180e\u200b-\u200f\u202a-\u202e\u2060-\u206f\u2800\u3164"
+    r"\ud800-\udfff\ufe00-\ufe0f\ufeff"
+)
+
+
+def has_explicit_start(options: Mapping[str, Any]) -> bool:
+    return options.get("start") is not None or options.get("start_job") is not None
+
+
+def list_relaxations(options: Mapping[str, Any]) -> list[str]:
+    relaxations = options.get("relax_rows") or []
+    return [relaxations] if isinstance(relaxations, str) else list(relaxations)
+
+
+def solve_with_row_names(
+    model_file: Path, options: Mapping[str, Any], row_names: Mapping[str, str]
+) -> Result:
+    """Solve `model_file`, and replace the row labels in all results with their `row_names`."""
+    result = solve(model_file, **options)
+    for row in result.job.plan["violated_rows"] if result.job.plan else []:
+        row["name"] = row_names.get(row["name"], row["name"])
+    for path in map(Path, filter(None, [options.get("conflict"), options.get("violations")])):
+        text = path.read_text(encoding="utf-8")
+        text = re.sub(r"(?m)^\S+", lambda label: row_names.get(label[0], label[0]), text)
+        path.write_text(text, encoding="utf-8", errors="backslashreplace")
+    return result

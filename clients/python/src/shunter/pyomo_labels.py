@@ -1,0 +1,148 @@
+"""The labels of Pyomo components in the LP file."""
+
+import fnmatch
+import gzip
+import hashlib
+import re
+import unicodedata
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+from pyomo.core.base.label import cpxlp_label_from_name
+
+from .client import Client
+from .errors import ShunterError
+from .plugins import INVISIBLE_CHARACTERS
+from .types import read_file
+
+DASHES = r"\u2010-\u2014"
+OPERATORS = (
+    r"\u2044\u2212\u2217\u2219\u2260\u2264-\u2267\u22c5\uff08\uff09\uff0b-\uff0d\uff1a-\uff1e"
+)
+# What the LP reader takes for a number, an expression or a separator.
+INVALID_LABEL = re.compile(
+    rf"^[0-9({DASHES}]|[{DASHES}]$|[{INVISIBLE_CHARACTERS}{OPERATORS}]|^(?i:inf|infinity|nan)$"
+)
+# The reader's limit of 4,096, less the prefix and the suffixes that a label may get.
+MAX_LABEL_BYTES = 4000
+MAX_STEM_LENGTH = 200
+GZIP_MAGIC = b"\x1f\x8b"
+
+
+def append_hash(label: str, name: str) -> str:
+    stem = label.removesuffix(")")
+    digest = hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()[:16]
+    return f"{stem}_{digest}{label[len(stem) :]}"
+
+
+def create_label(name: str) -> str:
+    """Return Pyomo's LP label for `name`, or a replacement if that label is not valid."""
+    label: str = cpxlp_label_from_name(name)
+    is_balanced = label.count("(") == label.count(")")
+    if is_balanced and not INVALID_LABEL.search(label) and len(label.encode()) <= MAX_LABEL_BYTES:
+        return label
+    return append_hash("_" + re.sub(r"\W", "_", label[:MAX_STEM_LENGTH], flags=re.ASCII), name)
+
+
+def assign_labels(names: Iterable[str], references: Mapping[str, set[str]]) -> dict[str, str]:
+    """Return a unique label for each of `names`.
+
+    Pyomo gives `x[ICE 1]` and `x[ICE-1]` one label, so colliding names get a hash. A name keeps
+    its hash if `references`, the labels in each start and fixing option, have it.
+    """
+    names_by_label = defaultdict(list)
+    for name in names:
+        names_by_label[unicodedata.normalize("NFC", create_label(name))].append(name)
+    labels = {}
+    for group in names_by_label.values():
+        for name in group:
+            label = create_label(name)
+            hashed_label = append_hash(label, name)
+            has_hash = len(group) > 1 or any(hashed_label in item for item in references.values())
+            labels[name] = hashed_label if has_hash else label
+        for option, known_labels in references.items():
+            for name in group:
+                if (label := create_label(name)) != labels[name] and label in known_labels:
+                    choices = " or ".join(f"{labels[item]} for {item}" for item in group)
+                    message = f"{option} has the ambiguous label {label}; expected {choices}"
+                    raise ShunterError("bad_input", message)
+    return labels
+
+
+def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
+    """Return the variable labels in the options `start`, `fix` and `start_job`."""
+    references = {}
+    for option in ("start", "fix"):
+        if isinstance(assignment := options.get(option), Mapping):
+            references[option] = set(assignment)
+        elif assignment is not None:
+            references[option] = find_labels(read_file(assignment))
+    if options.get("start_job") is not None and options.get("cluster") is not None:
+        try:
+            values = Client(options["cluster"]).get_solution(options["start_job"]).values
+            references["start_job"] = set(values or ())
+        except ShunterError as error:
+            # The submit reports these, unless its `request_id` names an earlier job.
+            if error.code not in ("no_solution", "not_found"):
+                raise
+    return references
+
+
+def find_labels(content: bytes) -> set[str]:
+    """Return the words of a solution file of any format, which include its labels."""
+    try:
+        content = gzip.decompress(content) if content.startswith(GZIP_MAGIC) else content
+    except (OSError, EOFError, zlib.error) as error:
+        raise ShunterError("bad_file", f"cannot decompress start or fix: {error}") from error
+    return set(re.findall(r'[^\s,;"]+', content.decode("utf-8-sig", errors="replace")))
+
+
+def split_relaxation(relaxation: str) -> tuple[str, str]:
+    """Split `PATTERN[=PENALTY]` before the equals sign. A name may itself contain one."""
+    pattern, separator, penalty = relaxation.rpartition("=")
+    try:
+        float(penalty)
+    except ValueError:
+        return relaxation, ""
+    return (pattern, separator + penalty) if separator else (relaxation, "")
+
+
+def match_constraints(
+    model: Any, constraints: Mapping[str, Any], patterns: Sequence[str]
+) -> dict[str, int]:
+    """Return the index of the last of `patterns` that matches each name in `constraints`."""
+    names_by_id = defaultdict(list)
+    for name, constraint in constraints.items():
+        for component_id in {id(constraint), id(constraint.parent_component())}:
+            names_by_id[component_id].append(name)
+    pattern_indices: dict[str, int] = {}
+    for index, pattern in enumerate(patterns):
+        if pattern in constraints:
+            names = [pattern]
+        elif re.search("[*?]", pattern):
+            match = re.compile(fnmatch.translate(pattern.replace("[", "[[]"))).match
+            # Pyomo quotes an index such as `08:15`.
+            names = [name for name in constraints if match(name) or match(name.replace("'", ""))]
+        else:
+            names = names_by_id[id(find_component(model, pattern))]
+        if not names:
+            example = "".join(f', such as "{name}"' for name in list(constraints)[:1])
+            raise ShunterError(
+                "bad_input",
+                f'relax_rows: no row matches "{pattern}"; expected PATTERN or PATTERN=NUMBER, where'
+                f" the pattern, with the wildcards * and ?, covers a constraint's name{example}",
+            )
+        pattern_indices |= dict.fromkeys(names, index)
+    return pattern_indices
+
+
+def find_component(model: Any, name: str) -> Any:
+    """Return the component that has `name` relative to the block `model` or to its root."""
+    try:
+        component = model.find_component(name)
+        return model.model().find_component(name) if component is None else component
+    except Exception:
+        # Pyomo's parser raises errors of many types for a malformed name.
+        return None

@@ -1,0 +1,36 @@
+"""Y12, J22: a Pyomo variable matches itself, and no other, in the next week's model."""
+
+import pyomo.environ as pyomo
+import pytest
+import shunter.pyomo
+
+from support.base import describe_result, require
+from support.clients import run_cluster
+
+
+def solve_week(costs, options):
+    """Selects one duty of `costs`. Returns its index, and the job's status."""
+    model = pyomo.ConcreteModel()
+    model.duty = pyomo.Var(list(costs), domain=pyomo.Binary)
+    model.cost = pyomo.Objective(expr=sum(cost * model.duty[key] for key, cost in costs.items()))
+    model.cover = pyomo.Constraint(expr=sum(model.duty.values()) == 1)
+    solver = pyomo.SolverFactory("shunter")
+    solver.solve(model, options=options)
+    return next(key for key in costs if model.duty[key].value == 1), solver.result.job
+
+
+@pytest.mark.xfail(
+    reason="A start is refused if an added variable makes one of its labels ambiguous",
+    strict=True,
+    raises=shunter.ShunterError,
+)
+def test_added_variable_keeps_reference_of_change_penalty(directory, is_control):
+    added_index = "ICE 2" if is_control else "ICE-1"
+    with run_cluster(directory) as cluster_file:
+        options = {"cluster": cluster_file}
+        duty, job = solve_week({"ICE 1": 10, "RE 7": 20}, options)
+        require(duty == "ICE 1", f"the first plan has the duty {duty}")
+        options |= {"start_job": job.job_id, "change_penalty": 100}
+        duty, job = solve_week({"ICE 1": 10, "RE 7": 9, added_index: 30}, options)
+    expected, actual = ("ICE 1", 10, 0), (duty, job.objective, job.plan["change_count"])
+    assert actual == expected, describe_result(expected, actual)
