@@ -168,6 +168,7 @@ fn choose_peer_address(
         .and_then(|host| host.parse().ok())
         .is_some_and(|ip: IpAddr| ip.is_unspecified());
     let address = match advertise {
+        Some(host) if host.parse::<std::net::Ipv6Addr>().is_ok() => format!("[{host}]:0"),
         Some(address) if split_address(&address).is_some() => address,
         Some(host) => format!("{host}:0"),
         None if is_wildcard => format!("{host_name}:0"),

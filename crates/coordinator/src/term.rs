@@ -57,7 +57,7 @@ impl TermHandle {
     }
 
     pub async fn send_event(&self, connection: ConnectionId, event: WorkerEvent) -> io::Result<()> {
-        let is_offer = matches!(&event, WorkerEvent::Message(message) if matches!(**message, ToCoordinator::OfferSolution { .. }));
+        let is_offer = matches!(&event, WorkerEvent::Message(message) if matches!(**message, ToCoordinator::OfferSolution { .. } | ToCoordinator::SolutionPart(_)));
         let queue = if is_offer { &self.offers } else { &self.events };
         queue.send((connection, event)).await.map_err(|_| io::Error::other("the term has ended"))
     }

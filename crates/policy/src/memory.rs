@@ -16,6 +16,11 @@ pub struct MemoryUsage {
 }
 
 impl MemoryUsage {
+    /// Returns the bytes that the process can take before its frontier shrinks.
+    pub fn get_spare_bytes(self) -> u64 {
+        self.get_free_bytes(FRONTIER_FRACTION) as u64
+    }
+
     fn get_free_bytes(self, limit_fraction: f64) -> f64 {
         limit_fraction * self.limit_bytes as f64 - self.resident_bytes as f64
     }

@@ -51,6 +51,7 @@ pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
 pub use disjoint_sets::DisjointSets;
 pub use postsolve::Postsolve;
 pub use probing::Implication;
+pub use rows::find_integral_scale;
 use shunter_model::{Problem, RowBlocks};
 use shunter_propagate::find_sensitive_columns;
 use shunter_tree::ObjectiveLattice;

@@ -50,6 +50,8 @@ pub enum ToCoordinator {
     Goodbye,
     /// Withdraws [`Self::LocateBlob`], so that another worker of the same cache fetches the blob.
     FetchDropped(BlobHash),
+    /// The leading bytes of the `values` of the next [`Self::OfferSolution`], which exceed one frame.
+    SolutionPart(Bytes),
 }
 
 /// A checkpoint, and the changes in what the worker holds that come with it.

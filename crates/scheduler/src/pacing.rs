@@ -131,6 +131,7 @@ mod tests {
         workers.insert_worker(
             ConnectionId(0),
             Worker {
+                solution_prefix: Vec::new(),
                 description,
                 joined_at: now,
                 has_sent_goodbye: false,

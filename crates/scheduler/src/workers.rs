@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use shunter_protocol::{Pacing, WorkerDescription};
 
 use crate::LostWorker;
@@ -32,6 +33,19 @@ pub(crate) struct Worker {
     /// The pacing that the worker was last sent.
     pub pacing: Pacing,
     pub has_sent_goodbye: bool,
+    /// The parts of the vector that the worker is sending.
+    pub solution_prefix: Vec<u8>,
+}
+
+impl Worker {
+    /// Returns the vector that ends with `last_part`.
+    pub fn complete_solution(&mut self, last_part: Bytes) -> Bytes {
+        if self.solution_prefix.is_empty() {
+            return last_part;
+        }
+        self.solution_prefix.extend_from_slice(&last_part);
+        std::mem::take(&mut self.solution_prefix).into()
+    }
 }
 
 #[derive(Default)]

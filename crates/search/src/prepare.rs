@@ -46,7 +46,12 @@ pub fn prepare_with_blocks(
     };
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
     Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
-        Ok(presolved) => Outcome::Reduced(Arc::new(declare_slacks_integer(presolved))),
+        Ok(mut presolved) => {
+            if mode != Mode::CountPreserving {
+                crate::sum_columns::append_unbounded_sums(&mut presolved);
+            }
+            Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))
+        }
         Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
     })
 }

@@ -1,11 +1,22 @@
 //! Adds integer columns for sums of other columns to a presolved problem, so that a search can branch on them.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
-use shunter_presolve::{CliqueTable, Presolved};
+use shunter_presolve::{CliqueTable, Presolved, find_integral_scale, is_integer};
 
 /// A branch on a shorter sum is hardly stronger than one on its columns.
 const MIN_TERM_COUNT: usize = 3;
+/// A model with more such rows is a network, whose LP the further rows would only slow down.
+const MAX_UNBOUNDED_SUM_COUNT: usize = 200;
+
+/// `(column, coefficient)`.
+type Terms = Vec<(usize, f64)>;
+
+struct Sum {
+    terms: Terms,
+    /// A row that contains exactly this multiple of `terms`, and gets the sum's column instead.
+    replacement: Option<(usize, f64)>,
+}
 
 /// Appends a column `k` and a row `sum - k = 0` for each of `sums`, which have integer coefficients and
 /// the original columns. A term is left out if its column is removed or continuous.
@@ -13,34 +24,91 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
     if sums.is_empty() {
         return;
     }
-    let Presolved { problem, postsolve, cliques, is_implied_integer, .. } = presolved;
-    let (mut builder, mut integer_columns) = (ProblemBuilder::default(), FxHashMap::default());
+    let Presolved { problem, postsolve, is_implied_integer, .. } = &*presolved;
+    let integer_columns: FxHashMap<usize, usize> = (0..problem.column_count())
+        .filter(|&column| problem.is_integer[column] || is_implied_integer[column])
+        .filter_map(|column| postsolve.get_original_column(column).zip(Some(column)))
+        .collect();
+    let map_term = |(column, value)| Some((*integer_columns.get(&column)?, value));
+    let sums = sums.iter().map(|sum| Vec::from_iter(sum.iter().filter_map(map_term)));
+    let sums = sums.filter(|terms| terms.len() >= MIN_TERM_COUNT);
+    append_definitions(presolved, sums.map(|terms| Sum { terms, replacement: None }).collect());
+}
+
+/// Appends a column for the sum of the unbounded integer columns of each row in which they can cancel.
+/// A branch on one of them can leave the LP's objective unchanged for ever, and one on the sum cannot.
+pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
+    let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
+    let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
+    let (rows, sums): (Vec<_>, Vec<_>) = (0..problem.row_count()).filter_map(find_sum).unzip();
+    if cardinality_column.is_none() && (1..=MAX_UNBOUNDED_SUM_COUNT).contains(&sums.len()) {
+        if !row_blocks.is_empty() {
+            rows.into_iter().for_each(|row| row_blocks.push(row_blocks[row]));
+        }
+        append_definitions(presolved, sums);
+    }
+}
+
+/// Returns the coprime terms of the sum, unless the rest of `row` already makes it integral.
+fn find_unbounded_sum(problem: &Problem, is_implied_integer: &[bool], row: usize) -> Option<Sum> {
+    let get_range = |column: usize| [problem.column_lower[column], problem.column_upper[column]];
+    let is_unbounded = |&(column, _): &(usize, f64)| {
+        problem.is_integer[column] && get_range(column).iter().any(|bound| bound.is_infinite())
+    };
+    let (terms, others): (Terms, Terms) = problem.get_row(row).iter().partition(is_unbounded);
+    let can_reach = |limit: f64| {
+        terms
+            .iter()
+            .any(|&(column, value)| get_range(column).iter().any(|bound| bound * value == limit))
+    };
+    if terms.len() < 2 || !can_reach(f64::INFINITY) || !can_reach(f64::NEG_INFINITY) {
+        return None;
+    }
+    let (denominator, divisor) = find_integral_scale(terms.iter().map(|term| term.1))?;
+    let scale = |value: f64| value * denominator / divisor;
+    let is_multiple = |value: f64| value.is_infinite() || is_integer(scale(value));
+    let is_redundant = is_multiple(problem.row_lower[row])
+        && is_multiple(problem.row_upper[row])
+        && others.iter().all(|&(column, value)| {
+            (problem.is_integer[column] || is_implied_integer[column]) && is_multiple(value)
+        });
+    // With such a decimal factor, the row bounds the objective without the unbounded terms, whose duals
+    // are hard to certify.
+    let is_exact = (divisor * 1e5) % denominator == 0.0
+        && terms.iter().all(|&(_, value)| scale(value).round() * divisor / denominator == value);
+    let replacement = is_exact.then_some((row, divisor / denominator));
+    let terms = terms.iter().map(|&(column, value)| (column, scale(value).round())).collect();
+    (!is_redundant).then_some(Sum { terms, replacement })
+}
+
+/// `sums` has the columns of `presolved`.
+fn append_definitions(presolved: &mut Presolved, sums: Vec<Sum>) {
+    let Presolved { problem, cliques, is_implied_integer, .. } = presolved;
+    let mut builder = ProblemBuilder::default();
     builder.objective_offset = problem.objective_offset;
     for (column, &is_integer) in problem.is_integer.iter().enumerate() {
         let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
         builder.add_column(problem.objective[column], lower, upper, is_integer);
-        if is_integer || is_implied_integer[column] {
-            integer_columns.extend(postsolve.get_original_column(column).zip(Some(column)));
-        }
+    }
+    let mut replacements = FxHashMap::default();
+    for Sum { terms, replacement } in &sums {
+        let is_nonnegative =
+            |&(column, value): &(usize, f64)| value > 0.0 && problem.column_lower[column] >= 0.0;
+        let lower = if terms.iter().all(is_nonnegative) { 0.0 } else { f64::NEG_INFINITY };
+        let column = builder.add_column(0.0, lower, f64::INFINITY, true);
+        replacements.extend(replacement.map(|(row, factor)| (row, (terms, (column, factor)))));
     }
     for row in 0..problem.row_count() {
-        builder.add_row(
-            problem.row_lower[row],
-            problem.row_upper[row],
-            problem.get_row(row).iter(),
-        );
-    }
-    for sum in sums {
-        let map_term = |(column, value)| Some((*integer_columns.get(&column)?, value));
-        let mut terms = Vec::from_iter(sum.iter().filter_map(map_term));
-        if terms.len() >= MIN_TERM_COUNT {
-            let is_nonnegative = |&(column, value): &(usize, f64)| {
-                value > 0.0 && problem.column_lower[column] >= 0.0
-            };
-            let lower = if terms.iter().all(is_nonnegative) { 0.0 } else { f64::NEG_INFINITY };
-            terms.push((builder.add_column(0.0, lower, f64::INFINITY, true), -1.0));
-            builder.add_row(0.0, 0.0, terms);
+        let mut entries = Vec::from_iter(problem.get_row(row).iter());
+        if let Some(&(terms, entry)) = replacements.get(&row) {
+            let columns = FxHashSet::from_iter(terms.iter().map(|term| term.0));
+            entries.retain(|(column, _)| !columns.contains(column));
+            entries.push(entry);
         }
+        builder.add_row(problem.row_lower[row], problem.row_upper[row], entries);
+    }
+    for (column, Sum { terms, .. }) in (problem.column_count()..).zip(sums) {
+        builder.add_row(0.0, 0.0, terms.into_iter().chain([(column, -1.0)]));
     }
     *problem = builder.build();
     is_implied_integer.resize(problem.column_count(), false);

@@ -83,6 +83,7 @@ struct JobState {
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
     audited_bounds: Option<ByKind<f64>>,
+    spare_memory_bytes: u64,
 }
 
 /// See the module documentation. No method waits for a task or for the network.
@@ -142,6 +143,11 @@ impl Job {
         self.get_incumbent().map_or(f64::INFINITY, |Solution { objective, .. }| {
             (objective - self.get_bound()) / objective.abs().max(1e-9)
         })
+    }
+
+    /// Returns the memory that the process could still take at the start of the search.
+    pub fn get_spare_memory_bytes(&self) -> u64 {
+        self.state.lock().spare_memory_bytes
     }
 
     pub fn get_relaxation(&self) -> Option<Arc<RootRelaxation>> {
@@ -256,6 +262,7 @@ impl Job {
             mailboxes: ByKind::default(),
             states: ByKind::default(),
             audited_bounds: None,
+            spare_memory_bytes: u64::MAX,
         };
         Self { thread_count, state: Mutex::new(state), on_event: Box::new(on_event) }
     }
@@ -278,6 +285,10 @@ impl Job {
 
     pub fn set_bound(&self, bound: f64) {
         self.state.lock().bound = bound;
+    }
+
+    pub fn set_spare_memory_bytes(&self, byte_count: u64) {
+        self.state.lock().spare_memory_bytes = byte_count;
     }
 
     pub fn lower_committed_threshold(&self, threshold: f64) {

@@ -157,9 +157,9 @@ impl ClusterConfig {
 pub fn split_address(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':')?;
     let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
-    let is_valid = !host.is_empty()
-        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:".contains(&byte));
-    is_valid.then_some((host, port.parse().ok()?))
+    let is_name = !host.is_empty()
+        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    (is_name || host.parse::<std::net::Ipv6Addr>().is_ok()).then_some((host, port.parse().ok()?))
 }
 
 pub(crate) const PUBLIC_MODE: u32 = 0o644;

@@ -174,9 +174,11 @@ impl Endpoint {
     }
 }
 
-/// Returns whether a handshake failed because of the credentials, the cluster id or the version.
+/// Returns whether a handshake failed because of the credentials, the cluster id or the version. The
+/// operating system reports the rejection by a firewall or a route as `PermissionDenied` too.
 pub fn is_refusal(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied)
+        && error.raw_os_error().is_none()
 }
 
 /// Yields the verified connections of one listening address. Dropping it releases the address.

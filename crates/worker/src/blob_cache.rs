@@ -6,6 +6,7 @@ use std::{
     cmp::Reverse,
     fs,
     io::{self, Write},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
@@ -37,7 +38,7 @@ pub(crate) struct BlobCache {
 impl BlobCache {
     /// Uses `new_id` unless the directory has an id already.
     pub fn open(directory: &Path, new_id: u64) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         remove_partial_files(directory)?;
         let id_path = directory.join("cache-id");
         match write_temporary_file(directory, &new_id.to_le_bytes())?.persist_noclobber(&id_path) {

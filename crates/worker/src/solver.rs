@@ -69,8 +69,12 @@ impl SearchBackend for SolverBackend {
             let events = setup.events.clone();
             let on_event = move |event| _ = events.send(SearchEvent::Task(event));
             let model = Array::from_owner(setup.model);
+            let job = Job::new(setup.thread_count, false, on_event);
+            if let Some(usage) = measure_memory(setup.memory_limit_bytes) {
+                job.set_spare_memory_bytes(usage.get_spare_bytes());
+            }
             let config = PoolConfig {
-                job: Some(Job::new(setup.thread_count, false, on_event).into()),
+                job: Some(job.into()),
                 original: Problem::decode_blob(model.clone())?,
                 prepared: Arc::new(
                     Prepared::decode(Array::from_owner(setup.presolved))?
@@ -205,7 +209,7 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
         }
         Event::GapReached => SearchEvent::GapReached,
         Event::RootBoundRaised => SearchEvent::RootBoundRaised,
-        Event::Unbounded { .. } => SearchEvent::UnboundedRay,
+        Event::ImprovingRay | Event::Unbounded { .. } => SearchEvent::UnboundedRay,
         Event::Conflict { rows } => {
             SearchEvent::Conflict(describe_conflict("the LP relaxation", model.clone(), &rows))
         }

@@ -7,6 +7,8 @@ use super::Scheduler;
 use crate::{ConnectionId, Departure, Output, workers::Worker};
 
 const FAILURE_LIMIT: u32 = 30;
+/// Above the 10 bytes for each column of the largest model.
+const MAX_SOLUTION_BYTES: usize = 2 << 30;
 
 impl Scheduler {
     pub fn handle_registration(
@@ -29,6 +31,7 @@ impl Scheduler {
             description,
             joined_at: self.now,
             has_sent_goodbye: false,
+            solution_prefix: Vec::new(),
             last_message_at: self.now,
             pacing,
         };
@@ -83,11 +86,18 @@ impl Scheduler {
             ToCoordinator::Hints(id, hints) => {
                 self.update_run(Some(id), ledger, |run, _| run.relay.set_hints(connection, hints));
             }
-            ToCoordinator::OfferSolution { job_id: id, objective, values }
-                if Some(id) == job_id =>
-            {
-                let offer = (connection, id, objective);
-                self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
+            ToCoordinator::SolutionPart(part) => {
+                worker.solution_prefix.extend_from_slice(&part);
+                if worker.solution_prefix.len() > MAX_SOLUTION_BYTES {
+                    self.close_connection(connection, ledger);
+                }
+            }
+            ToCoordinator::OfferSolution { job_id: id, objective, values } => {
+                let values = values.map(|last_part| worker.complete_solution(last_part));
+                if Some(id) == job_id {
+                    let offer = (connection, id, objective);
+                    self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
+                }
             }
             ToCoordinator::Sharing(id, report) => {
                 if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
@@ -136,9 +146,7 @@ impl Scheduler {
                 }
                 self.close_connection(connection, ledger);
             }
-            ToCoordinator::OfferSolution { .. }
-            | ToCoordinator::UnboundedRay(_)
-            | ToCoordinator::PresolveFailed { .. } => {}
+            ToCoordinator::UnboundedRay(_) | ToCoordinator::PresolveFailed { .. } => {}
         }
     }
 

@@ -21,6 +21,8 @@ const BYTES_PER_SECOND: f64 = 60e6;
 const MESSAGE_COST_BYTES: usize = 6000;
 const BURST_DURATION: Duration = Duration::from_millis(50);
 const MAX_DIFFERENCE_COUNT: usize = 64;
+/// A larger update does not fit into a frame, and is not sent. The vector only guides heuristics.
+const MAX_UPDATE_BYTES: usize = 60 << 20;
 
 #[derive(Default)]
 pub(super) struct VectorFeed {
@@ -32,7 +34,7 @@ pub(super) struct VectorFeed {
     requests: BTreeMap<ConnectionId, Option<f64>>,
     /// The requesters in order of arrival. May hold stale entries.
     queue: VecDeque<ConnectionId>,
-    /// The requesters that already hold `latest`.
+    /// The requesters that already hold `latest`, or for which it is too large.
     parked: Vec<ConnectionId>,
     /// The time at which the budget has paid for all bytes sent.
     paid_at: Duration,
@@ -88,7 +90,6 @@ impl VectorFeed {
                 self.parked.push(connection);
                 continue;
             }
-            self.requests.remove(&connection);
             let missing =
                 self.differences.iter().skip_while(|(base, _)| Some(*base) != held_objective);
             let (byte_count, encoding) = match count_bytes(missing.clone()) {
@@ -98,6 +99,11 @@ impl VectorFeed {
                     (byte_count, VectorEncoding::Differences(differences))
                 }
             };
+            if byte_count > MAX_UPDATE_BYTES {
+                self.parked.push(connection);
+                continue;
+            }
+            self.requests.remove(&connection);
             let EncodedVector { objective, column_count, .. } = *latest;
             let update = SharingUpdate::Vector(VectorUpdate { objective, column_count, encoding });
             outbox.send_message(connection, ToWorker::Sharing(update));

@@ -70,6 +70,8 @@ pub enum SearchEvent {
     Flushed,
     /// The frontier has a queued node. Sent once after [`crate::SearchPool::request_surplus`].
     SurplusAvailable,
+    /// The relaxation has an improving ray, and the search for a feasible point begins.
+    ImprovingRay,
     /// The relaxation has an improving ray. With `is_feasible`, a verified solution exists too.
     Unbounded {
         is_feasible: bool,

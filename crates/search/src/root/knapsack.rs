@@ -3,7 +3,7 @@
 //! Each of the two solves knapsacks on which the other takes hours (journal/knapsack.md).
 
 use shunter_engine::{Request, SearchContext, Submission};
-use shunter_knapsack::{DEFAULT_STATE_LIMIT, KnapsackResult, is_suitable, solve_knapsack};
+use shunter_knapsack::{KnapsackResult, compute_state_limit, is_suitable, solve_knapsack};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{Exploration, Statistics};
@@ -26,7 +26,10 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
         return None;
     }
     let is_sub_mip = context.shared.settings.sub_mip_depth > 0;
-    let state_limit = if is_sub_mip { SUB_MIP_STATE_LIMIT } else { DEFAULT_STATE_LIMIT };
+    let spare_bytes =
+        context.shared.job.as_ref().map_or(u64::MAX, |job| job.get_spare_memory_bytes());
+    let state_limit =
+        if is_sub_mip { SUB_MIP_STATE_LIMIT } else { compute_state_limit(spare_bytes) };
     let columns = input.columns.clone();
     let job = move |context: &mut ThreadContext| {
         context.columns = Some(columns);

@@ -3,8 +3,10 @@
 //! Every pool processes the root by itself, without holding the root leaf. Its results are a bound
 //! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
 
+mod abandoned;
 mod conflict;
 mod core_search;
+mod counting;
 mod cover;
 mod cut_sources;
 mod cuts;
@@ -87,11 +89,24 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
     }
     let input = RootInput::from_presolved(presolved, shared.settings.cut_round_limit > 0);
     let rule = shared.lock_state().cutoff_rule;
+    let columns = input.columns.clone();
     let result = if rule.is_counting {
-        let engine = CountEngine::new(problem, context.get_threshold(), rule);
-        Ok(Formulation::from_node_engine(input.columns, COUNT_NODE_WORK, move || engine.clone()))
+        let threshold = context.get_threshold();
+        let bounded = counting::derive_bounds(problem, threshold, &|| context.should_stop());
+        bounded.map_err(RootEnd::from).map(|(problem, has_ray)| {
+            let engine = CountEngine::new(&problem, threshold, rule);
+            let engine = counting::RayAwareEngine { engine, has_ray };
+            Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone())
+        })
     } else {
-        build_formulation(context, input)
+        match build_formulation(context, input) {
+            Err(RootEnd::Abandoned)
+                if !context.should_stop() && shared.lock_state().formulation.is_none() =>
+            {
+                Ok(abandoned::create_formulation(columns))
+            }
+            result => result,
+        }
     };
     publish_result(shared, result);
 }

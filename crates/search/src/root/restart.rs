@@ -46,6 +46,8 @@ fn restart_tree_if_due(shared: &Shared, old_root: &RootModel, root: &RootModel) 
         (root.relaxation.problem.column_count(), old_root.tree_column_count.load(Relaxed));
     let is_due = (column_count as f64) < TREE_RESTART_COLUMN_FRACTION * tree_column_count as f64
         && is_tree_large(shared)
+        // The leader grants a restart at a time that depends on the clock, and one thread is reproducible.
+        && shared.thread_count > 1
         && closed_fraction < MAX_CLOSED_GAP_FRACTION;
     match shared.job.as_ref().filter(|job| is_due && job.get_assignment().process_count == 1) {
         Some(job) => {

@@ -53,6 +53,8 @@ pub(super) fn certify_ray(context: &ThreadContext) -> bool {
 }
 
 pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {
+    // The ledger ends the job with the first solution, whichever task or worker finds it.
+    context.shared.emit_event(SearchEvent::ImprovingRay);
     let limit = context.shared.lock_state().cutoff_rule.objective_limit;
     // Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
     // is well within it, so the row keeps a feasible problem feasible.
@@ -62,8 +64,12 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     );
     let objective = vec![0.0; problem.column_count()].into();
     let problem = Problem { objective, objective_offset: 0.0, ..problem };
+    let shared = context.shared;
+    let has_solution =
+        |_: &dyn shunter_task::TaskContext| shared.lock_state().incumbent_objective.is_some();
     let sub_mip =
-        SubMipSearch { is_general_proof: true, ..SubMip::new(&problem, WORK_LIMIT).into() };
+        SubMip { should_cancel: Some(&has_solution), ..SubMip::new(&problem, WORK_LIMIT) };
+    let sub_mip = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
     let (sender, candidates) = mpsc::channel();
     let end = sub_mip.solve_as_proof(context, move |values| _ = sender.send(values.to_vec()));
     let candidate = candidates.try_recv().ok();

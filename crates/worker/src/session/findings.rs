@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 /// A vector up to this size costs less than the round trip that would request it.
 const MAX_INLINE_BYTES: usize = 4 << 10;
+/// A larger vector is sent in parts, each of which also shows the leader that the worker is alive.
+const MAX_PART_BYTES: usize = 1 << 20;
 const OFFER_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Improvements that follow each other faster than this share one offer.
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(2);
@@ -107,12 +109,17 @@ impl Findings {
         let is_offer_due = self.poll_timeout().is_none_or(|timeout| now >= timeout);
         match &mut self.candidate {
             Some(candidate) if is_offer_due => {
-                let values = Bytes::from(encode_solution(&candidate.values));
-                let is_requested = std::mem::take(&mut candidate.are_values_requested);
+                let mut values = Bytes::from(encode_solution(&candidate.values));
+                let is_sent = std::mem::take(&mut candidate.are_values_requested)
+                    || values.len() <= MAX_INLINE_BYTES;
+                while is_sent && values.len() > MAX_PART_BYTES {
+                    messages
+                        .push_back(ToCoordinator::SolutionPart(values.split_to(MAX_PART_BYTES)));
+                }
                 messages.push_back(ToCoordinator::OfferSolution {
                     job_id: run_id.job_id,
                     objective: candidate.objective,
-                    values: (is_requested || values.len() <= MAX_INLINE_BYTES).then_some(values),
+                    values: is_sent.then_some(values),
                 });
                 (candidate.is_offered, self.offered_at) = (true, Some(now));
             }

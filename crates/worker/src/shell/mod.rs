@@ -1,6 +1,7 @@
 //! The event loop of a worker: it connects the link, the job's tasks and the session.
 
 mod job;
+mod resumption;
 
 use std::{io, time::Duration};
 
@@ -239,13 +240,19 @@ impl<B: SearchBackend> Shell<B> {
         self.refusals.lock().clear();
         self.idle_since.take_if(|_| self.job.is_some());
         let presolving = self.job.as_ref().filter(|job| job.presolve_task.is_some());
-        let registration = Registration {
+        let mut registration = Registration {
             description: self.description.clone(),
             pacing: self.pacing,
             stored_blobs: self.blobs.list_stored_blobs(),
             presolving_run: presolving.map(|job| job.description.run_id),
             resumption: self.get_session().map(|session| session.handle_connection(Instant::now())),
         };
+        if !resumption::fit_registration(&mut registration) {
+            tracing::warn!(
+                "the frontier is too large to register; continuing from the last checkpoint"
+            );
+            self.job = None;
+        }
         self.send_message(&registration);
     }
 

@@ -1,7 +1,5 @@
 """`--count` on a bounded polygon whose columns have no upper bound. `--control` adds a redundant one."""
 
-import pytest
-
 from support.solves import solve_model
 
 MODEL = """Minimize
@@ -18,11 +16,6 @@ End
 EXPECTED_COUNT = sum(x - y <= 2 and 2 * y - x <= 5 for x in range(100) for y in range(100))
 
 
-@pytest.mark.xfail(
-    reason="--count ends as failed on a bounded polygon whose columns have no upper bound",
-    strict=True,
-    raises=AssertionError,
-)
 def test_count_fails_without_upper_bounds(directory, is_control):
     model_path = directory / "polygon.lp"
     model_path.write_text(MODEL.format(upper=1000 if is_control else "inf"))

@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from support.base import require_programs, rerun_in_network_namespace, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -12,10 +10,6 @@ RULES = """table inet filter { chain input {
     type filter hook input priority 0; tcp dport 7400-7402 reject with icmpx admin-prohibited; }; }"""
 
 
-@pytest.mark.xfail(
-    reason="A short firewall rejection over IPv6 makes a worker exit as unauthorized, which "
-    "systemd never restarts"
-)
 def test_firewall_reject_stops_worker_for_good(directory, is_control, request):
     require_programs("nft")
     if rerun_in_network_namespace(request):

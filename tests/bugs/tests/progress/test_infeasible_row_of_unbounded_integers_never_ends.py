@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL
 from support.readers import assert_results, solve_cases
 
@@ -11,11 +9,6 @@ INPUT_DIRECTORY = Path(__file__).parent / "data/infeasible_row_of_unbounded_inte
 # noqa: E402
 
 
-@pytest.mark.xfail(
-    reason="The search never ends on one infeasible equation with two unbounded integers",
-    strict=True,
-    raises=AssertionError,
-)
 def test_infeasible_row_of_unbounded_integers_never_ends(directory):
     name = "control.lp" if IS_CONTROL else "hourly_offset.lp"
     assert_results(

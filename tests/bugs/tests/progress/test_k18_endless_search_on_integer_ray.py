@@ -1,16 +1,9 @@
 """A model with one row and two unbounded integers never closes its gap."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import Model, describe_status, solve_model
 
 
-@pytest.mark.xfail(
-    reason="a model with one row and two unbounded integers never ends",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k18_endless_search_on_integer_ray(directory):
     first_size, second_size = (997, 991) if IS_CONTROL else (24989, 25013)
     model = Model()

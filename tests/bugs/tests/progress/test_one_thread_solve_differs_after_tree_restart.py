@@ -2,8 +2,6 @@
 
 import random
 
-import pytest
-
 from support.base import SetupError
 from support.solves import solve_model
 
@@ -28,11 +26,6 @@ def format_assignment_model(seed):
     return "\n".join([*lines, "Binary", *(f" {name}" for row in names for name in row), "End\n"])
 
 
-@pytest.mark.xfail(
-    reason="One-thread solves with the same seed differ once the tree restarts",
-    strict=True,
-    raises=AssertionError,
-)
 def test_one_thread_solve_differs_after_tree_restart(directory, is_control):
     model_path = directory / "assignment.lp"
     model_path.write_text(format_assignment_model(CONTROL_SEED if is_control else 1000))

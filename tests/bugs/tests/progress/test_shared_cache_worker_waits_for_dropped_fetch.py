@@ -6,7 +6,8 @@ from support.base import find_free_ports, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 from support.delay_proxy import DelayProxy
 
-DELAY_SECONDS, TRIAL_COUNT = 0.5, 4
+# The cancellation has twice this delay to overtake the request, within the connection timeout of 4.2 s.
+DELAY_SECONDS, TRIAL_COUNT = 1.4, 2
 
 
 def run_trial(directory, is_control):
@@ -31,11 +32,13 @@ def run_trial(directory, is_control):
         cluster.start_node("first", *worker, directory / "cache", config_path=proxy_config)
         job_id = cluster.submit_job(model)
         wait_until(
-            lambda: cluster.run_command("status", job_id)["bound"] is not None, 20, "a bound"
+            lambda: cluster.run_command("status", job_id)["bound"] is not None, 120, "a bound"
         )
         time.sleep(2)
-        proxy.delay_seconds = DELAY_SECONDS
-        time.sleep(1)
+        # After a sudden silence, the worker would find the leader's address behind the proxy.
+        for step in range(1, 15):
+            proxy.delay_seconds = DELAY_SECONDS * step / 14
+            time.sleep(0.5)
         # The first worker's request for the start reaches the leader after the cancellation.
         require_success(cluster.run_command("update", job_id, "--start", start))
         time.sleep(DELAY_SECONDS / 2)
@@ -43,17 +46,21 @@ def run_trial(directory, is_control):
         cluster.start_node(
             "second", *worker, directory / ("other-cache" if is_control else "cache")
         )
-        time.sleep(4 * DELAY_SECONDS)
+        wait_until(
+            lambda: cluster.run_command("status")["worker_count"] == 2, 60, "the second worker"
+        )
+        time.sleep(3 * DELAY_SECONDS)
         require_success(cluster.run_command("resume", job_id))
 
         def get_job():
             return require_success(cluster.run_command("status", job_id))
 
-        wait_until(lambda: get_job()["start"]["outcome"] != "pending", 15, interval_seconds=0.5)
+        wait_until(lambda: get_job()["start"]["outcome"] != "pending", 60, interval_seconds=0.5)
         job = get_job()
     outcome = job["start"]["outcome"]
-    return outcome != "pending", (
-        f"expected a repaired or ignored start; actual {outcome} after {job['elapsed_seconds']:.0f} s, "
+    # The end of the job turns a pending start into an ignored one.
+    return outcome == "repaired", (
+        f"expected a repaired start; actual {outcome} after {job['elapsed_seconds']:.0f} s, "
         f"with {job['worker_count']} workers"
     )
 

@@ -1,54 +1,63 @@
-"""Restart a healthy worker during the root of a job, while the only other worker gets 2% of a core.
+"""Restart a healthy worker during the root of a job, while the only other worker's search gets no time.
 
 --control stops the healthy worker before the job is submitted, so that it only joins late.
 """
 
+import contextlib
 import os
 import signal
-import threading
-import time
+import subprocess
+import sys
+from pathlib import Path
 
+from support.base import require, wait_until
 from support.up_cluster import Cluster, run_json
 
-OBSERVATION_SECONDS = 20
+TIMEOUT_SECONDS = 100
+BUSY_LOOP = "import time\nend = time.time() + 300\nwhile time.time() < end: pass"
 
 
-def throttle_process(pid, is_finished):
-    """The pauses are far shorter than the heartbeat timeout."""
-    while not is_finished.is_set():
-        os.kill(pid, signal.SIGSTOP)
-        time.sleep(0.3)
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(0.006)
+def starve_search_threads(pid, core):
+    """Returns whether the process has such a thread. Its event loop keeps sending heartbeats."""
+    has_thread = False
+    for path in Path(f"/proc/{pid}/task").glob("*/comm"):
+        with contextlib.suppress(OSError):
+            if path.read_text().startswith("search-"):
+                os.sched_setscheduler(int(path.parent.name), os.SCHED_IDLE, os.sched_param(0))
+                os.sched_setaffinity(int(path.parent.name), [core])
+                has_thread = True
+    return has_thread
 
 
 def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
-    run_json(["generate", "rail", "--variables", 3000, "--output", directory / "model.mps"], 30)
+    run_json(["generate", "rail", "--variables", 6000, "--output", directory / "model.mps"], 30)
+    core = max(os.sched_getaffinity(0))
     with Cluster(directory / "cluster", "--workers", 2, "--threads", 1) as cluster:
+        cluster.processes.append(busy := subprocess.Popen([sys.executable, "-c", BUSY_LOOP]))
+        os.sched_setaffinity(busy.pid, [core])
         slow, healthy = (node for node in cluster.nodes if node["role"] == "worker")
         if is_control:
             os.kill(healthy["pid"], signal.SIGKILL)
+        pids = [slow["pid"]] if is_control else [slow["pid"], healthy["pid"]]
         job_id = cluster.run_command("submit", directory / "model.mps")["job_id"]
-        cluster.wait_until(job_id, lambda status: status["bound"] is not None, 10)
-        is_finished = threading.Event()
-        throttle = threading.Thread(target=throttle_process, args=(slow["pid"], is_finished))
-        throttle.start()
-        try:
-            time.sleep(0.3)
-            assert cluster.run_command("status", job_id)["node_count"] == 0, (
-                "the root was solved before the restart"
-            )
-            if not is_control:
-                os.kill(healthy["pid"], signal.SIGKILL)
-            started_at = time.time()
-            cluster.start_process(healthy["argv"], healthy["log_file"])
-            status = cluster.wait_until(
-                job_id, lambda status: status["node_count"] > 0, OBSERVATION_SECONDS
-            )
-        finally:
-            is_finished.set()
-            throttle.join()
-        seconds = time.time() - started_at
-    assert status["node_count"] != 0, (
-        f"expected nodes once the healthy worker has its root, actual {status['node_count']} nodes and {status['worker_count']} workers after {seconds:.0f} s"
+        wait_until(
+            lambda: sum(starve_search_threads(pid, core) for pid in pids) == len(pids),
+            TIMEOUT_SECONDS,
+            "the search threads",
+            0.005,
+        )
+        phase = "root" if is_control else "racing"
+        status = cluster.wait_until(
+            job_id, lambda status: status["phase"] == phase, TIMEOUT_SECONDS
+        )
+        require(status["phase"] == phase, f"phase is {status['phase']}; expected {phase}")
+        if not is_control:
+            os.kill(healthy["pid"], signal.SIGKILL)
+        cluster.wait_until(job_id, lambda status: status["worker_count"] == 1, TIMEOUT_SECONDS)
+        cluster.start_process(healthy["argv"], healthy["log_file"])
+        status = cluster.wait_until(
+            job_id, lambda status: status["open_node_count"] > 1, TIMEOUT_SECONDS
+        )
+    assert status["open_node_count"] > 1, (
+        f"expected a tree once the healthy worker has its root; actual {status}"
     )

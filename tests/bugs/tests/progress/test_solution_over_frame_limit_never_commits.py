@@ -1,7 +1,5 @@
 """A solution with 7 million fractional values exceeds the frame limit, so the job never ends. Needs 3 GB."""
 
-import pytest
-
 from support.base import SetupError
 from support.command_cluster import Cluster, read_peak_memory_mib, require_success
 
@@ -17,10 +15,6 @@ def write_model(path, sense):
         file.write("ENDATA\n")
 
 
-@pytest.mark.xfail(
-    reason="A solution with over 6.7 million fractional values is never committed, and the "
-    "worker reconnects once a second"
-)
 def test_solution_over_frame_limit_never_commits(directory, is_control):
     model = directory / "model.mps"
     write_model(model, "MIN" if is_control else "MAX")

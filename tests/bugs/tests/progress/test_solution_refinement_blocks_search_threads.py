@@ -1,4 +1,4 @@
-"""Three one-thread workers get no bound on a covering model with continuous columns.
+"""The re-solve of a heuristic point takes the only thread, on a covering model with continuous columns.
 
 --control declares the same columns integer, so that no solution is solved again.
 """
@@ -10,8 +10,9 @@ import pytest
 from support.base import describe_result, wait_until
 from support.http_cluster import Cluster
 
-ROW_COUNT, COLUMN_COUNT, DEPOT_COUNT, WORKER_COUNT = 30_000, 60_000, 100, 3
-TIMEOUT_SECONDS = 50
+ROW_COUNT, COLUMN_COUNT, DEPOT_COUNT = 30_000, 60_000, 100
+# The thread's time is divided by weights, so these hold on a machine of any speed.
+THREAD_SECONDS, MIN_SEARCH_SECONDS = 50, 10
 
 
 def format_model(is_integer):
@@ -38,10 +39,18 @@ def cluster(directory):
 
 def test_solution_refinement_blocks_search_threads(cluster, is_control):
     cluster.bootstrap_cluster()
-    for index in range(WORKER_COUNT):
-        cluster.start_worker(str(index), 1)
+    cluster.start_worker("0", 1)
     job_id = cluster.submit_job(1, "cover", format_model(is_control))
-    wait_until(lambda: cluster.get_job(1, job_id)["bound"] is not None, TIMEOUT_SECONDS)
+
+    def is_decided():
+        seconds = cluster.get_job(1, job_id)["thread_seconds"]
+        return seconds["search"] + seconds["heuristics"] >= THREAD_SECONDS
+
+    wait_until(is_decided, 10 * THREAD_SECONDS, "the thread time", 0.5)
     job = cluster.get_job(1, job_id)
-    actual = {field: job[field] for field in ("bound", "objective", "phase", "worker_count")}
-    assert job["bound"] is not None, describe_result(f"a bound within {TIMEOUT_SECONDS} s", actual)
+    assert job["bound"] is not None and job["thread_seconds"]["search"] >= MIN_SEARCH_SECONDS, (
+        describe_result(
+            f"a bound, and {MIN_SEARCH_SECONDS} s of search",
+            {field: job[field] for field in ("bound", "thread_seconds")},
+        )
+    )

@@ -2,19 +2,11 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.up_cluster import run_json
 
 TIME_LIMIT_SECONDS = 50
 
 
-@pytest.mark.xfail(
-    reason="An unbounded model with --cutoff keeps running, although the ray is certified and "
-    "the job has a solution",
-    strict=True,
-    raises=AssertionError,
-)
 def test_unbounded_job_with_cutoff_never_ends(directory, is_control):
     options = [] if is_control else ["--cutoff=-5038.25"]
     status = run_json(

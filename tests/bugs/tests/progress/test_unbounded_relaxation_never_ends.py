@@ -10,8 +10,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, get_binary
 
 ROW_COUNT, COLUMN_COUNT = 5, 36
@@ -78,7 +76,6 @@ def compare_solves(directory, processes):
     )
 
 
-@pytest.mark.xfail(reason="A job whose relaxation is unbounded stops searching, and never ends")
 def test_unbounded_relaxation_never_ends(directory):
     processes = []
     try:

@@ -2,15 +2,10 @@
 
 import time
 
-import pytest
-
 from support.base import find_free_ports, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
-@pytest.mark.xfail(
-    reason="worker --advertise with a bare IPv6 address silently disables transfers between workers"
-)
 def test_bare_ipv6_advertise_disables_peer_transfer(directory, is_control):
     model = directory / "model.mps"
     require_success(run_shunter("generate", "rail", "--variables", 3000, "--output", model))

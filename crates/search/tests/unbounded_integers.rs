@@ -1,0 +1,96 @@
+//! Searches and counts over integer columns without bounds end with the right answer.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_search::{SolveOptions, SolveResult, SolveStatus, solve};
+
+const INFINITY: f64 = f64::INFINITY;
+
+fn solve_problem(
+    problem: &Problem,
+    is_counting: bool,
+    objective_limit: Option<f64>,
+) -> SolveResult {
+    let time_limit = Some(Duration::from_secs(60));
+    solve(problem, &SolveOptions { time_limit, is_counting, objective_limit, ..Default::default() })
+}
+
+/// `period * (departure - arrival) + wait = offset` has a solution if a short wait reaches the residue.
+#[test]
+fn periodic_row_is_decided() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for case in 0..200 {
+        let (period, max_wait) = (random.random_range(12..100), random.random_range(1..10));
+        let (offset, unit) = (random.random_range(0..500), [1.0, 0.25, 0.1][case % 3]);
+        let mut builder = ProblemBuilder::default();
+        let [departure, arrival] = [(); 2].map(|()| builder.add_column(1.0, 0.0, INFINITY, true));
+        let wait = builder.add_column(0.0, 0.0, max_wait.into(), case % 2 == 0);
+        let scale = |value: i32| f64::from(value) / (1.0 / unit);
+        let entries = [(departure, scale(period)), (arrival, -scale(period)), (wait, unit)];
+        builder.add_row(scale(offset), scale(offset), entries);
+        let result = solve_problem(&builder.build(), false, None);
+        let expected = match offset % period <= max_wait {
+            true => (SolveStatus::Optimal, Some(f64::from(offset / period))),
+            false => (SolveStatus::Infeasible, None),
+        };
+        assert_eq!((result.status, result.objective), expected, "case {case}");
+    }
+}
+
+/// The integer terms reach every multiple of `cents / 100`, and nothing else.
+#[test]
+fn deviation_from_a_lattice_with_a_long_period_is_proven() {
+    for (first, second) in [(24989.0, 25013.0), (10007.0, 10009.0), (100_003.0, 20011.0)] {
+        for (cents, side, expected) in
+            [(100.0, 0.5, 0.5), (100.0, 7.25, 0.25), (600.0, 2.0, 2.0), (1.0, 3.004, 0.004)]
+        {
+            let mut builder = ProblemBuilder::default();
+            let [inbound, outbound] =
+                [(); 2].map(|()| builder.add_column(0.0, 0.0, INFINITY, true));
+            let [shortage, surplus] =
+                [(); 2].map(|()| builder.add_column(1.0, 0.0, INFINITY, false));
+            let terms = [(inbound, cents * first / 100.0), (outbound, -cents * second / 100.0)];
+            builder.add_row(
+                side,
+                side,
+                terms.into_iter().chain([(shortage, 1.0), (surplus, -1.0)]),
+            );
+            let result = solve_problem(&builder.build(), false, None);
+            assert_eq!(result.status, SolveStatus::Optimal, "{first} {second} {side}: {result:?}");
+            assert!((result.objective.unwrap() - expected).abs() < 1e-6, "{first} {second} {side}");
+        }
+    }
+}
+
+/// No single row of a rotated box bounds a free column.
+#[test]
+fn count_derives_the_bounds_that_several_rows_imply() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for case in 0..100 {
+        let rows: [([f64; 2], f64); 2] = [1.0, -1.0].map(|sign| {
+            let [first, second] = [(); 2].map(|()| f64::from(random.random_range(2..9)) / 2.0);
+            ([first, sign * second], random.random_range(0..20).into())
+        });
+        let limit = (case % 2 == 1).then_some(1.0);
+        let mut builder = ProblemBuilder::default();
+        (0..2).for_each(|_| _ = builder.add_column(1.0, -INFINITY, INFINITY, true));
+        for (values, radius) in rows {
+            builder.add_row(-radius, radius, values.into_iter().enumerate());
+        }
+        let range = || (-50..=50).map(f64::from);
+        let is_counted = |&(x, y): &(f64, f64)| {
+            rows.iter().all(|([a, b], radius)| (a * x + b * y).abs() <= *radius)
+                && limit.is_none_or(|limit| x + y <= limit)
+        };
+        let expected =
+            range().flat_map(|x| range().map(move |y| (x, y))).filter(is_counted).count();
+        let result = solve_problem(&builder.build(), true, limit);
+        assert_eq!(
+            (result.status, result.solution_count),
+            (SolveStatus::Counted, expected as u128)
+        );
+    }
+}
