@@ -234,10 +234,14 @@ impl Combiner {
         counts: &mut EnumMap<Kind, f64>,
         is_local: bool,
     ) -> Option<(Purpose, Request, f64)> {
-        let proof_weight = match self.estimates.result_fraction {
-            1.0 => (self.estimates.open_gap / self.get_gap()).clamp(0.1, 0.3),
-            _ => PASS_WEIGHT,
-        };
+        // Pricing cannot converge until each block has a point, and only a proof task keeps the tree
+        // that finds a hard first point or refutes the block.
+        let proof_weight =
+            if self.estimates.result_fraction == 1.0 && self.bundle.has_point_for_each_block() {
+                (self.estimates.open_gap / self.get_gap()).clamp(0.1, 0.3)
+            } else {
+                PASS_WEIGHT
+            };
         let is_stagnant = self.improvement.is_stagnant();
         let dual_gap = 0.5 * self.estimates.open_gap + self.forecast_multiplier_gain();
         let is_primal_gap_dominant = !is_stagnant && dual_gap < 0.6 * self.get_gap();
