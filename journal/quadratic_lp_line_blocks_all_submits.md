@@ -9,4 +9,4 @@ Found by the guards tester.
 **Fix.** The lexer looks only at the next byte that is not blank, scans a word for a name at most 8 times, and tests a word for hyphens once.
 The parse of an upload also fails at its next read once the client has left; the blocking task used to run on.
 
-**Test.** `long_lines_are_read_in_one_pass` in `crates/model/tests/limits.rs`, and the regression test of this name.
+**Test.** `long_lines_are_read_in_one_pass` in `crates/model/tests/limits.rs`, and the two regression tests of this name.

@@ -125,6 +125,14 @@ fn typed_expressions_are_not_columns() {
 }
 
 #[test]
+fn names_that_a_solver_wrote_are_not_typed_expressions() {
+    for header in ["\\Problem name: a", "\\ File written by HiGHS .lp file handler", "\\* a *\\"] {
+        let text = format!("{header}\nmin x + x. + $x + x#a\nbounds\n Scenario free\n X <= 1\nend");
+        assert_eq!(parse_text(text).model.column_names, ["x", "x.", "$x", "x#a", "Scenario", "X"]);
+    }
+}
+
+#[test]
 fn bound_of_an_unused_column_is_reported() {
     assert_refusal("max day\nbounds\n Day <= 5\ngenerals\n Day\nend", 3, "case-sensitive");
     for header in ["\\", "\\Problem name: a"] {

@@ -1,6 +1,7 @@
 """An LP line with trailing blanks takes quadratic time, and keeps its upload permit after the client left."""
 
 import gzip
+import random
 
 from support.command_cluster import Cluster, encode_form
 
@@ -21,3 +22,17 @@ def test_quadratic_lp_line_blocks_all_submits(directory, is_control):
             f"expected a job for a one-variable model, after 4 abandoned uploads of {len(content)} "
             f"bytes; actual {result.get('error', 'a job')}"
         )
+
+
+def test_parse_stops_when_its_client_leaves(directory, is_control):
+    """Each upload has 1.2 billion terms. The comment keeps the compression ratio below its limit."""
+    comment = random.Random(1).randbytes(130).hex().encode()
+    member = gzip.compress(b"+.1x" * 12_000 + b" \\ " + comment + b"\n")
+    content = gzip.compress(b"Minimize\n x") + member * (1 if is_control else 100_000)
+    (directory / "model.lp").write_bytes(MODEL)
+    with Cluster(directory) as cluster:
+        leader_id = cluster.bootstrap_cluster()["leader_id"]
+        for _ in range(UPLOAD_PERMIT_COUNT):
+            cluster.send_request(leader_id, "POST", "/v1/jobs", *encode_form({"model": content}), 2)
+        result = cluster.run_command("submit", directory / "model.lp", timeout_seconds=60)
+        assert result["exit_code"] == 0, f"expected a job; actual {result.get('error')}"

@@ -94,16 +94,18 @@ pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
     bail!("{} is not a column name; {cause}", quote_text(name))
 }
 
-/// Refuses a name that is also an expression or a list of other `columns`.
+/// Refuses a name that is also an expression or a list of other `columns`. Solvers keep symbols
+/// such as `$` in names, so with `has_writer_comment` only the operators among them count.
 pub(super) fn check_compound_name(
     name: &[u8],
     columns: &NameTable,
-    is_generated: bool,
+    has_writer_comment: bool,
 ) -> ParseResult {
     let text = decode_text(name);
     let is_column = |piece: &str| piece != text && columns.find_index(piece.as_bytes()).is_some();
     let is_term = |piece: &str| {
-        let is_symbol = |c: char| "!~|".contains(c) || !is_generated && "$€£.#?&%".contains(c);
+        let is_symbol =
+            |c: char| "!~|".contains(c) || !has_writer_comment && "$€£.#?&%".contains(c);
         let strip_number =
             |text| str::trim_start_matches(text, |c: char| c.is_ascii_digit() || ".%".contains(c));
         let symbolless = strip_number(piece.trim_start_matches(is_symbol)).trim_matches(is_symbol);
@@ -136,7 +138,7 @@ pub(super) fn check_compound_name(
         );
     }
     // Zimpl and CPLEX append `#` and a number to a name.
-    if let Some((head, remark)) = text.split_once('#').filter(|_| !is_generated)
+    if let Some((head, remark)) = text.split_once('#').filter(|_| !has_writer_comment)
         && is_column(head)
         && remark.starts_with(char::is_alphabetic)
     {

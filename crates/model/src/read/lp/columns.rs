@@ -192,7 +192,7 @@ impl LpParser<'_, '_> {
                 return Err(locate_error(ParseError::new(describe_hyphenated(word))));
             }
             if !is_plain_name(names.get_name(column)) {
-                check_compound_name(names.get_name(column), names, self.lexer.is_generated)
+                check_compound_name(names.get_name(column), names, self.lexer.has_writer_comment)
                     .map_err(locate_error)?;
             }
         }

@@ -155,10 +155,13 @@ impl LpParser<'_, '_> {
         if !starts_with_name || !is_keyword(lexer.get_text(), &["scenario"]) {
             return false;
         }
-        let precedes_operator =
-            lexer.get_rest().trim_ascii_start().first().is_some_and(|byte| b"+-<>=".contains(byte));
-        lexer.indents_data && lexer.is_unindented()
-            || !precedes_operator && !self.is_at_known_column()
+        if lexer.has_writer_comment {
+            return lexer.indents_data && lexer.is_unindented();
+        }
+        let rest = lexer.get_rest().trim_ascii();
+        let is_statement =
+            matches!(rest, [b'+' | b'-' | b'<' | b'>' | b'=', ..]) || is_keyword(rest, &["free"]);
+        !is_statement && !self.is_at_known_column()
     }
 
     fn is_at_infinity(&self) -> bool {
