@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shunter_transport::{Member, ReplicaId};
 
+use crate::admission::Admissions;
 use crate::history::{History, HistoryId};
 use crate::history_selection::select_newest_log;
 use crate::types::{LogId, Vote};
@@ -42,6 +43,7 @@ pub(crate) struct Report {
     pub has_passed_barrier: bool,
     /// It leads, and recently heard from a quorum.
     pub is_leader: bool,
+    pub is_disk_stalled: bool,
     /// This report answers a fence: the replica does not run Raft, and has discarded every plan.
     pub is_fenced: bool,
     /// The replicas that this boot's override has told to restart.
@@ -54,6 +56,7 @@ pub(crate) struct Report {
     pub members: BTreeMap<ReplicaId, Member>,
     /// The present and former members, as far as this log has recorded them.
     pub known_member_ids: BTreeSet<ReplicaId>,
+    pub admissions: Admissions,
     /// The members in this replica's `cluster.toml`. Empty once it has passed the barrier.
     pub configured_members: BTreeMap<ReplicaId, Member>,
 }
@@ -114,6 +117,8 @@ pub(crate) enum Obstacle {
          stop the replicas of the log to discard, and empty their data directories"
     )]
     LogConflict { source_id: ReplicaId, index: u64 },
+    #[error("replicas {0:?} reach another process, or none, at the member address of this replica")]
+    NotAdmitted(Vec<ReplicaId>),
     #[error("waiting for the override of replica {0}")]
     OverridePending(ReplicaId),
     #[error("replica {0} leads with a quorum, so no override is needed; waiting for its answer")]
@@ -160,6 +165,7 @@ pub(crate) fn decide_from_polls(
             }
             check_known_losses(newest, round)?;
             check_configured_members(newest, rounds)?;
+            check_admission(own_id, newest, round)?;
             Ok(plan)
         }
     }
@@ -285,6 +291,17 @@ fn check_configured_members(newest: &Report, rounds: Rounds) -> Result<(), Obsta
         }
     }
     Ok(())
+}
+
+/// Requires that every other member admitted this boot before it reported, so that an earlier
+/// process of this replica can add nothing to what they reported.
+fn check_admission(own_id: ReplicaId, newest: &Report, round: &PollRound) -> Result<(), Obstacle> {
+    let (history_id, boot_id) = (newest.history.get_id(), round[&own_id].boot_id);
+    let is_missing = |id: &ReplicaId| {
+        *id != own_id && round[id].admissions.get_boot_id(history_id, own_id) != Some(boot_id)
+    };
+    let ids: Vec<_> = newest.members.keys().copied().filter(is_missing).collect();
+    if ids.is_empty() { Ok(()) } else { Err(Obstacle::NotAdmitted(ids)) }
 }
 
 pub(crate) fn is_majority(ids: &[ReplicaId], voters: &BTreeSet<ReplicaId>) -> bool {

@@ -10,12 +10,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use shunter_transport::run_blocking;
 
 /// A replica's files with this prefix are incomplete, and a boot removes them.
 pub(crate) const TEMPORARY_PREFIX: &str = "incomplete-";
 /// Below this size, a copy is cheaper than a mapping.
 const MIN_MAPPED_BYTES: u64 = 1 << 20;
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct AppendMode {
@@ -73,8 +75,9 @@ impl LockedDirectory {
             if Instant::now() < deadline {
                 return operation(false);
             }
-            for entry in fs::read_dir(&self.path)? {
-                File::open(entry?.path())?.sync_all()?;
+            for entry in retry_open(|| fs::read_dir(&self.path))? {
+                let path = entry?.path();
+                retry_open(|| File::open(&path))?.sync_all()?;
             }
             self.handle.sync_all()?;
             *deferred_until = None;
@@ -141,6 +144,20 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     }
 }
 
+/// Repeats `open` while no descriptor is free. That is no fault of the disk, and has no effect on it.
+fn retry_open<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) =>
+            {
+                std::thread::sleep(OPEN_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
 fn name_path(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
@@ -156,7 +173,7 @@ impl Disk for FileDisk {
     fn list_files(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
         self.run_operation("", |path, _| {
             let mut names = Vec::new();
-            for entry in fs::read_dir(path)? {
+            for entry in retry_open(|| fs::read_dir(path))? {
                 names.push(entry?.file_name().to_string_lossy().into_owned());
             }
             names.sort();
@@ -166,7 +183,7 @@ impl Disk for FileDisk {
 
     fn read_file(&self, name: &str) -> BoxFuture<'_, io::Result<Bytes>> {
         self.run_operation(name, |path, _| {
-            let mut file = File::open(path)?;
+            let mut file = retry_open(|| File::open(path))?;
             if file.metadata()?.len() >= MIN_MAPPED_BYTES {
                 return map_file(&file);
             }
@@ -183,8 +200,9 @@ impl Disk for FileDisk {
         mode: AppendMode,
     ) -> BoxFuture<'_, io::Result<()>> {
         self.run_operation(name, move |path, directory| {
-            let mut file =
-                OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path)?;
+            let mut file = retry_open(|| {
+                OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path)
+            })?;
             file.write_all(&data)?;
             if mode.is_synced && directory.is_some() { file.sync_data() } else { Ok(()) }
         })
@@ -224,6 +242,13 @@ mod tests {
         assert!(mapped == large);
         assert_eq!(disk.read_file("small").await.unwrap(), large.slice(..9));
         assert_eq!(disk.list_files().await.unwrap(), ["small"]);
+    }
+
+    #[test]
+    fn open_is_repeated_only_while_descriptors_are_exhausted() {
+        let errors = Mutex::new(vec![Errno::PERM, Errno::IO, Errno::NFILE, Errno::MFILE]);
+        let result = retry_open(|| Err::<(), _>(errors.lock().pop().unwrap().into()));
+        assert_eq!(Errno::from_io_error(&result.unwrap_err()), Some(Errno::IO));
     }
 
     #[test]

@@ -52,7 +52,8 @@ pub struct PeerHealth {
 pub struct Health {
     pub id: ReplicaId,
     pub phase: Phase,
-    /// What a recovering replica waits for, or why a stopped one stopped.
+    /// What a recovering replica waits for, why a running one cannot write or follow the leader,
+    /// or why a stopped one stopped.
     pub reason: Option<String>,
     pub term: u64,
     pub leader_id: Option<ReplicaId>,
@@ -73,12 +74,14 @@ pub(crate) fn has_heard_from_quorum(metrics: &Metrics, max_age: Duration) -> boo
         || metrics.membership_config.membership().voter_ids().eq([metrics.id])
 }
 
-pub(crate) fn derive_leadership(metrics: &Metrics) -> Leadership {
+/// A leader with a stalled disk refuses requests, unless it is the only voter and can just wait.
+pub(crate) fn derive_leadership(metrics: &Metrics, is_disk_stalled: bool) -> Leadership {
     let membership = metrics.membership_config.membership();
     let has_applied_own_entry =
         metrics.last_applied.is_some_and(|log_id| log_id.leader_id == *metrics.vote.leader_id());
     let has_quorum = has_heard_from_quorum(metrics, CONTACT_TIMEOUT);
-    let is_leader = metrics.state == ServerState::Leader && has_applied_own_entry && has_quorum;
+    let can_write = has_quorum && (!is_disk_stalled || membership.voter_ids().count() == 1);
+    let is_leader = metrics.state == ServerState::Leader && has_applied_own_entry && can_write;
     let leader_id = metrics.current_leader.filter(|id| {
         if *id == metrics.id { is_leader } else { is_recent(metrics.last_leader_contact) }
     });
@@ -121,17 +124,23 @@ pub(crate) fn derive_health(node: &Node) -> Health {
         Some(_) => Phase::Stopped,
     };
     let leadership = node.leadership.borrow().clone();
+    let impairment = *node.impairment.lock();
+    let mut peers = metrics.as_ref().map_or(Vec::new(), list_peers);
+    if let Some(own) = peers.iter_mut().find(|peer| peer.member.id == node.id) {
+        own.is_reachable = impairment.is_none();
+    }
     Health {
         id: node.id,
         phase,
         reason: (stop_error.map(|error| error.to_string()))
-            .or(obstacle.map(|obstacle| obstacle.to_string())),
+            .or(obstacle.map(|obstacle| obstacle.to_string()))
+            .or(impairment.map(|impairment| impairment.to_string())),
         term: leadership.term,
         leader_id: leadership.leader.map(|leader| leader.id),
         last_log_index: last_log_id.map(|log_id| log_id.index),
         applied_index: *node.storage.applied_index.borrow(),
         snapshot_index: snapshot_log_id.map(|log_id| log_id.index),
         log_bytes: node.storage.log.get_bytes_since_snapshot(),
-        peers: metrics.as_ref().map_or(Vec::new(), list_peers),
+        peers,
     }
 }

@@ -3,6 +3,7 @@
 //! A second process with a copy of a data directory could otherwise complete a second quorum. The
 //! member address decides between them: a replica accepts Raft requests only from the boot that
 //! answers at the sender's address, and a process stops when another one answers at its own.
+//! `admission.rs` covers an address that moves from one live process to another.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use shunter_transport::ReplicaId;
 use tokio::time::sleep;
 
+use crate::history::HistoryId;
 use crate::messages::Hello;
 use crate::node::Node;
 use crate::peer_client::PeerClient;
@@ -30,6 +32,22 @@ pub(crate) async fn verify_sender(node: &Arc<Node>, hello: &Hello) -> io::Result
         return Err(io::Error::other(format!("another process is replica {sender_id}")));
     }
     Ok(())
+}
+
+/// Returns whether the sender of `hello` is admitted already, or answers at `address` now.
+pub(crate) async fn may_admit_sender(
+    node: &Arc<Node>,
+    hello: &Hello,
+    history_id: HistoryId,
+    address: &str,
+) -> bool {
+    let Hello { sender_id, sender_boot_id, .. } = *hello;
+    node.storage.log.get_admissions().get_boot_id(history_id, sender_id) == Some(sender_boot_id)
+        || fetch_boot_id(node, sender_id, address).await.is_ok_and(|id| id == sender_boot_id)
+}
+
+pub(crate) fn restart_replaced_boot(node: &Node) {
+    node.request_restart(format!("another process was admitted as replica {}", node.id));
 }
 
 /// Returns when another process answers as this replica at its member address.

@@ -10,17 +10,20 @@
 //!   in that history. To adopt a later one, it stops and must be started again.
 //! - Safety depends on no clock. Time comes from `tokio::time`, and randomness from one seed.
 
+mod admission;
 mod barrier;
 #[cfg(test)]
 mod barrier_model;
 mod blob_store;
 mod blob_transfer;
 mod disk;
+mod disk_monitor;
 mod error;
 mod health;
 mod history;
 mod history_selection;
 mod identity;
+mod leader_health;
 mod log_copy;
 mod log_format;
 mod log_image;

@@ -3,6 +3,9 @@
 //! Header: magic (8 bytes), format version (4), cluster id (16), replica id (8), CRC-32 (4).
 //! Frame: payload length (8), CRC-32 of the payload (4), CRC-32 of those 12 bytes (4), payload.
 //! Integers are little-endian. The header keeps this layout in every version.
+//!
+//! One sync cannot tell a torn last frame from a corrupt one. So a single voter, which no peer can
+//! repair, also appends a frame with its last log id to a second file before it acknowledges.
 
 use std::io;
 
@@ -10,12 +13,14 @@ use serde::Serialize;
 use shunter_transport::{ClusterId, ReplicaId, decode_message};
 
 use crate::log_image::{LogImage, Record};
+use crate::types::LogId;
 
 /// The version of everything in a data directory, the commands and the state included.
 pub const STORAGE_FORMAT_VERSION: u32 = 4;
 /// Its records and commands are a subset of the current ones. A replica rewrites its log at each start.
 const OLDEST_STORAGE_FORMAT_VERSION: u32 = 2;
 pub(crate) const LOG_FILE_NAME: &str = "log";
+pub(crate) const LOG_END_FILE_NAME: &str = "log-end";
 const MAGIC: &[u8; 8] = b"SHNTLOG\0";
 const FILE_HEADER_BYTES: usize = 40;
 const FRAME_HEADER_BYTES: usize = 16;
@@ -83,6 +88,15 @@ fn split_frame(data: &[u8]) -> Option<(&[u8], &[u8])> {
 
 pub(crate) fn encode_log(identity: Identity, image: &LogImage) -> Vec<u8> {
     [encode_header(STORAGE_FORMAT_VERSION, identity), encode_frame(image)].concat()
+}
+
+/// Returns the last intact log id in `file`. The log was synced at least up to it.
+pub(crate) fn decode_log_end(mut file: &[u8]) -> io::Result<Option<LogId>> {
+    let mut log_id = None;
+    while let Some((payload, rest)) = split_frame(file) {
+        (log_id, file) = (decode_message(payload)?, rest);
+    }
+    Ok(log_id)
 }
 
 /// Fails only for an intact file of another format, or a text file.

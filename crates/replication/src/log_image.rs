@@ -7,6 +7,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use shunter_transport::{Member, ReplicaId, decode_message};
 
+use crate::admission::Admissions;
 use crate::blob_store::{BlobReference, BlobStore};
 use crate::history::History;
 use crate::types::{Entry, LogId, Membership, Snapshot, Vote, list_entry_blobs_mut};
@@ -18,6 +19,7 @@ pub(crate) enum Record {
     Append(Entry),
     TruncateAfter(Option<LogId>),
     SetCommitted(Option<LogId>),
+    MergeAdmissions(Admissions),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -31,6 +33,7 @@ pub(crate) struct LogImage {
     pub history: History,
     /// The present and former members. Those that only a received snapshot covers are missing.
     pub known_member_ids: BTreeSet<ReplicaId>,
+    pub admissions: Admissions,
 }
 
 impl LogImage {
@@ -62,6 +65,7 @@ impl LogImage {
             Record::SetVote(vote) => self.vote = Some(vote),
             Record::Append(entry) => self.append_entry(entry),
             Record::SetCommitted(committed) => self.committed = committed,
+            Record::MergeAdmissions(admissions) => self.admissions.merge_from(&admissions),
             Record::TruncateAfter(last) => self.entries.truncate(self.count_entries_through(last)),
         }
     }
@@ -100,6 +104,7 @@ impl LogImage {
             entries: VecDeque::new(),
             history: self.history.clone(),
             known_member_ids: self.known_member_ids.clone(),
+            admissions: self.admissions.clone(),
             ..*self
         }
     }
@@ -159,6 +164,14 @@ impl LogImage {
         let snapshot = self.snapshot.as_ref();
         memberships.extend(snapshot.map(|snapshot| snapshot.meta.last_membership.membership()));
         memberships
+    }
+
+    /// Returns whether one replica can commit alone, so that no peer could repair its log.
+    pub fn has_single_voter(&self) -> bool {
+        let memberships = self.list_memberships();
+        let mut voter_sets =
+            memberships.iter().flat_map(|membership| membership.get_joint_config());
+        voter_sets.any(|voters| voters.len() == 1)
     }
 
     /// Returns the voters and learners of all [`Self::list_memberships`].

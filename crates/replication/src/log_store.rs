@@ -14,8 +14,9 @@ use shunter_defects::{Defect, is_enabled};
 use shunter_transport::run_blocking;
 use tokio::sync::{Notify, oneshot};
 
+use crate::admission::Admissions;
 use crate::disk::{AppendMode, Disk, replace_file};
-use crate::log_format::{Identity, LOG_FILE_NAME, encode_frame, encode_log};
+use crate::log_format::{Identity, LOG_END_FILE_NAME, LOG_FILE_NAME, encode_frame, encode_log};
 use crate::log_image::{LogImage, Record};
 use crate::types::{Entry, LogId, Snapshot, Types, Vote, estimate_entry_bytes};
 
@@ -41,6 +42,8 @@ struct LogMemory {
     bytes_since_snapshot: u64,
     /// The newest appended membership entry, until its commit is recorded.
     uncommitted_membership: Option<LogId>,
+    /// [`LogImage::has_single_voter`], which is too slow to compute for each write.
+    has_single_voter: bool,
 }
 
 impl LogMemory {
@@ -52,7 +55,12 @@ impl LogMemory {
             }
         }
         self.pending.records.push(record.clone());
+        let may_change_voters =
+            self.uncommitted_membership.is_some() || matches!(record, Record::TruncateAfter(_));
         self.image.apply_record(record);
+        if may_change_voters {
+            self.has_single_voter = self.image.has_single_voter();
+        }
     }
 
     /// Replaces the snapshot. Entries that do not connect to it are obsolete and are dropped.
@@ -65,6 +73,7 @@ impl LogMemory {
             self.last_purged_log_id = last_log_id;
         }
         self.image.set_snapshot(snapshot);
+        self.has_single_voter = self.image.has_single_voter();
         self.bytes_since_snapshot = 0;
         self.pending.is_rewrite = true;
     }
@@ -81,9 +90,25 @@ impl LogStore {
         read(&self.memory.lock().image)
     }
 
-    /// Replaces the contents. The next write replaces the file. Only valid before Raft runs.
-    pub fn replace_image(&self, image: LogImage) {
+    pub fn get_admissions(&self) -> Admissions {
+        self.with_image(|image| image.admissions.clone())
+    }
+
+    /// The result is durable before any entry that is appended later.
+    pub fn merge_admissions(&self, admissions: &Admissions) {
         let mut memory = self.memory.lock();
+        if !memory.image.admissions.includes_all(admissions) {
+            memory.add_record(Record::MergeAdmissions(admissions.clone()));
+        }
+    }
+
+    /// Replaces the contents, and keeps the admissions of the new history. The next write replaces
+    /// the file. Only valid before Raft runs.
+    pub fn replace_image(&self, mut image: LogImage) {
+        let mut memory = self.memory.lock();
+        image.admissions.merge_from(&memory.image.admissions);
+        image.admissions.retain_history(image.history.get_id());
+        memory.has_single_voter = image.has_single_voter();
         let entry_bytes = image.entries.iter().map(estimate_entry_bytes);
         memory.bytes_since_snapshot = entry_bytes.sum::<usize>() as u64;
         memory.last_purged_log_id = image.get_snapshot_log_id();
@@ -125,19 +150,26 @@ impl LogStore {
     pub async fn write_batches(&self, disk: &dyn Disk, identity: Identity) -> io::Result<()> {
         loop {
             self.write_request.notified().await;
-            let (pending, image) = {
+            let (pending, image, end_log_id) = {
                 let mut memory = self.memory.lock();
                 let pending = std::mem::take(&mut memory.pending);
                 let image = pending.is_rewrite.then(|| memory.image.copy_compacted());
-                (pending, image)
+                (pending, image, memory.image.get_last_log_id().filter(|_| memory.has_single_voter))
             };
             if let Some(image) = image {
                 let file = run_blocking(move || encode_log(identity, &image)).await;
                 replace_file(disk, LOG_FILE_NAME, file.into()).await?;
+                replace_file(disk, LOG_END_FILE_NAME, encode_frame(&end_log_id).into()).await?;
             } else if !pending.records.is_empty() {
                 let mode = AppendMode { is_new: false, is_synced: !is_enabled(Defect::SkipFsync) };
                 let frame = encode_frame(&pending.records);
                 disk.append_to_file(LOG_FILE_NAME, frame.into(), mode).await?;
+                let has_entry =
+                    pending.records.iter().any(|record| matches!(record, Record::Append(_)));
+                if has_entry && end_log_id.is_some() {
+                    let frame = encode_frame(&end_log_id);
+                    disk.append_to_file(LOG_END_FILE_NAME, frame.into(), mode).await?;
+                }
             }
             pending.on_durable.into_iter().for_each(|callback| callback());
         }

@@ -217,16 +217,11 @@ pub(crate) async fn remove_member(
     if !removed.iter().any(|peer| peer.is_voter) {
         return change_members(raft, ChangeMembers::RemoveNodes([id].into())).await;
     }
-    let remaining = remaining.iter().filter(|peer| peer.is_voter);
-    let voters: BTreeSet<_> = remaining.clone().map(|peer| peer.member.id).collect();
+    let voters: BTreeSet<_> =
+        remaining.iter().filter(|peer| peer.is_voter).map(|peer| peer.member.id).collect();
+    let reachable: Vec<_> = remaining.into_iter().filter(|peer| peer.is_reachable).collect();
     // The last heartbeat says nothing about a replica that has exited since.
-    let polls =
-        remaining.filter(|peer| peer.is_reachable).map(async |PeerHealth { member, .. }| {
-            let is_running = member.id == node.id
-                || poll_member(node, member, &Request::Poll).await.ok()?.has_passed_barrier;
-            is_running.then_some(member.id)
-        });
-    let reachable: Vec<_> = join_all(polls).await.into_iter().flatten().collect();
+    let reachable = list_running_voters(node, &reachable).await;
     if !is_majority(&reachable, &voters) {
         return Err(Rejected(format!(
             "removing replica {id} would leave no quorum: of the remaining voters {voters:?}, \
@@ -240,6 +235,19 @@ pub(crate) async fn remove_member(
         enter_joint_membership(node, raft, voters).await?;
     }
     change_members(raft, ChangeMembers::RemoveVoters([id].into())).await
+}
+
+/// Polls the voters among `peers`, and returns those that run Raft and whose disk responds.
+pub(crate) async fn list_running_voters(node: &Arc<Node>, peers: &[PeerHealth]) -> Vec<ReplicaId> {
+    let polls =
+        peers.iter().filter(|peer| peer.is_voter).map(async |PeerHealth { member, .. }| {
+            let report = match member.id == node.id {
+                true => node.create_report(),
+                false => poll_member(node, member, &Request::Poll).await.ok()?,
+            };
+            (report.has_passed_barrier && !report.is_disk_stalled).then_some(member.id)
+        });
+    join_all(polls).await.into_iter().flatten().collect()
 }
 
 /// Commits the joint membership of the present voters and `new_voters`, unless it is joint already.
@@ -285,7 +293,11 @@ pub(crate) async fn complete_membership_change(node: &Node, raft: &Raft) {
 
 /// Transfers the leadership to the most advanced of `candidates`. A leader never removes itself:
 /// a removed replica does not campaign, so it must not be the only one with the newest entry.
-async fn hand_over(node: &Node, raft: &Raft, candidates: &BTreeSet<ReplicaId>) -> Option<Member> {
+pub(crate) async fn hand_over(
+    node: &Node,
+    raft: &Raft,
+    candidates: &BTreeSet<ReplicaId>,
+) -> Option<Member> {
     let peers = get_peers(node).into_iter().filter(|peer| candidates.contains(&peer.member.id));
     let successor = peers.max_by_key(|peer| (peer.is_reachable, peer.matched_index))?;
     raft.trigger().transfer_leader(successor.member.id).await.ok()?;

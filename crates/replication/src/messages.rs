@@ -7,9 +7,10 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 use shunter_transport::ReplicaId;
 
+use crate::admission::Admissions;
 use crate::barrier::Report;
 use crate::blob_store::BlobId;
-use crate::history::History;
+use crate::history::{History, HistoryId};
 use crate::log_image::LogImage;
 use crate::types::{LogId, Snapshot, Types, Vote};
 
@@ -24,17 +25,29 @@ pub(crate) struct Hello {
     pub receiver_id: ReplicaId,
 }
 
+/// The request of a recovering replica to be admitted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub history_id: HistoryId,
+    /// The sender's address in the newest membership.
+    pub address: String,
+    /// What the sender knows, with its own boot admitted.
+    pub admissions: Admissions,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Raft(RaftRequest),
+    Raft(RaftRequest, Admissions),
     Poll,
+    /// A poll, before which the receiver admits the sender if it answers at its address.
+    Claim(Claim),
     /// A poll that also makes a recovering replica discard its plan. A replica that runs Raft in
     /// `overridden_history`, or in an ancestor of it, restarts instead of answering.
     Fence {
         overridden_history: Option<History>,
     },
-    /// Asks the leader to commit a new entry.
-    CommitBarrier,
+    /// Asks the leader to admit the sender, and to commit a new entry.
+    CommitBarrier(Admissions),
     /// Asks for the log after the first of `known_log_ids` that the receiver has too. The ids belong
     /// to the sender's history, and another history ignores them.
     CopyLog {
@@ -58,6 +71,8 @@ pub(crate) enum RaftRequest {
 pub(crate) enum Reply {
     /// The receiver is recovering, or is not the leader.
     Unavailable,
+    /// A later boot of the requester's replica is admitted.
+    Replaced,
     /// Not final: the requester transfers this blob and waits for the next reply.
     NeedBlob(BlobId),
     Append(Result<Option<LogId>, StreamAppendError<Types>>),

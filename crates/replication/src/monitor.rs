@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
+use crate::leader_health::{back_off_elections, watch_impairments};
 use crate::membership::{complete_membership_change, resolve_learners};
 use crate::node::Node;
 use crate::peer_client::PeerClientFactory;
@@ -59,6 +60,8 @@ pub(crate) fn spawn_main_task(node: Arc<Node>, compaction_bytes: u64) {
             let writes = node.storage.log.write_batches(&*node.disk, node.get_identity());
             node.stop_signal.stop_on_error(writes.await).ok();
         });
+        let disk = node.disk.clone();
+        node.spawn_task(async move { disk.detect_stalls().await });
         let run = async {
             tokio::select! {
                 biased;
@@ -96,6 +99,8 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         result = compact_storage(node, &raft, compaction_bytes) => result,
         () = complete_membership_change(node, &raft) => Ok(()),
         () = resolve_learners(node, &raft) => Ok(()),
+        () = watch_impairments(node, &raft) => Ok(()),
+        () = back_off_elections(node, &raft) => Ok(()),
     }
 }
 
@@ -115,7 +120,7 @@ async fn publish_leadership(node: &Node, raft: &Raft) -> io::Error {
             openraft::RaftMetrics { running_state: Err(error), .. } => {
                 return io::Error::other(error.clone());
             }
-            metrics => derive_leadership(metrics),
+            metrics => derive_leadership(metrics, *node.disk.is_stalled.borrow()),
         };
         if leadership.leader.is_some() {
             *node.obstacle.lock() = None;

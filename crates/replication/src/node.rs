@@ -15,10 +15,14 @@ use tokio_util::task::TaskTracker;
 use crate::barrier::{Obstacle, Report};
 use crate::blob_store::{BlobStore, is_partial_blob};
 use crate::disk::{Disk, TEMPORARY_PREFIX};
+use crate::disk_monitor::MonitoredDisk;
 use crate::error::StopSignal;
 use crate::health::Leadership;
-use crate::history::History;
-use crate::log_format::{DecodedLog, Identity, LOG_FILE_NAME, decode_log};
+use crate::history::{History, HistoryId};
+use crate::leader_health::Impairment;
+use crate::log_format::{
+    DecodedLog, Identity, LOG_END_FILE_NAME, LOG_FILE_NAME, decode_log, decode_log_end,
+};
 use crate::log_store::LogStore;
 use crate::replica::ReplicaOptions;
 use crate::rpc_timeout::ResponseTime;
@@ -41,7 +45,7 @@ pub(crate) struct Node {
     /// The seed of this boot, which also identifies it.
     pub seed: u64,
     pub endpoint: Endpoint,
-    pub disk: Arc<dyn Disk>,
+    pub disk: Arc<MonitoredDisk>,
     pub storage: Storage,
     pub blob_retention: Duration,
     /// The members in `cluster.toml`.
@@ -57,6 +61,7 @@ pub(crate) struct Node {
     pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
     /// Why the recovery barrier has not been passed, or why the leader is refused.
     pub obstacle: Mutex<Option<Obstacle>>,
+    pub impairment: Mutex<Option<Impairment>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
     pub image_lock: tokio::sync::Mutex<()>,
     /// Held from a bootstrap's first check until it has written the log.
@@ -72,7 +77,7 @@ pub(crate) struct Node {
 
 /// Reads the usable part of a data directory without changing it.
 pub(crate) async fn load_directory(
-    disk: &Arc<dyn Disk>,
+    disk: Arc<dyn Disk>,
     file_names: &[String],
     stop_signal: StopSignal,
 ) -> io::Result<(DecodedLog, BlobStore)> {
@@ -81,16 +86,21 @@ pub(crate) async fn load_directory(
         let file = disk.read_file(LOG_FILE_NAME).await?;
         log = run_blocking(move || decode_log(&file)).await?;
     }
-    let blobs = BlobStore::open(disk.clone(), file_names, stop_signal).await?;
+    if file_names.iter().any(|name| name == LOG_END_FILE_NAME) {
+        let end_log_id = decode_log_end(&disk.read_file(LOG_END_FILE_NAME).await?)?;
+        log.is_damaged |= log.image.get_last_log_id() < end_log_id;
+    }
+    let blobs = BlobStore::open(disk, file_names, stop_signal).await?;
     log.is_damaged |= !log.image.pin_or_truncate(&blobs);
     Ok((log, blobs))
 }
 
 impl Node {
     pub async fn load(options: &ReplicaOptions, state: Arc<dyn ErasedState>) -> io::Result<Self> {
-        let (disk, stop_signal) = (options.disk.clone(), StopSignal::default());
+        let (disk, stop_signal) =
+            (Arc::new(MonitoredDisk::new(options.disk.clone())), StopSignal::default());
         let file_names = disk.list_files().await?;
-        let (log, blobs) = load_directory(&disk, &file_names, stop_signal.clone()).await?;
+        let (log, blobs) = load_directory(disk.clone(), &file_names, stop_signal.clone()).await?;
         let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
         check_log(&log, options, is_forced)?;
         for name in file_names.iter().filter(|name| is_temporary_file(name)) {
@@ -122,6 +132,7 @@ impl Node {
             peer_boot_ids: Default::default(),
             peer_response_times: Default::default(),
             obstacle: Default::default(),
+            impairment: Default::default(),
             image_lock: Default::default(),
             bootstrap_lock: Default::default(),
             is_damaged: log.is_damaged.into(),
@@ -144,6 +155,10 @@ impl Node {
         Ok(())
     }
 
+    pub fn get_history_id(&self) -> HistoryId {
+        self.storage.log.with_image(|image| image.history.get_id())
+    }
+
     pub fn get_history(&self) -> History {
         self.storage.log.with_image(|image| image.history.clone())
     }
@@ -156,7 +171,7 @@ impl Node {
         })
     }
 
-    /// Stops the replica, so that its next boot adopts another history.
+    /// Stops the replica, so that its next boot passes the barrier again.
     pub fn request_restart(&self, cause: String) {
         self.is_restart_required.store(true, Ordering::SeqCst);
         self.stop_signal.stop(cause);
@@ -227,12 +242,14 @@ impl Node {
             is_bootstrapping,
             has_passed_barrier,
             is_leader,
+            is_disk_stalled: *self.disk.is_stalled.borrow(),
             is_fenced: false,
             restarted_ids: BTreeSet::new(),
             fenced_boot_ids,
             voter_sets: (image.list_memberships().first())
                 .map_or(Vec::new(), |newest| newest.get_joint_config().clone()),
             members: image.list_members(),
+            admissions: image.admissions.clone(),
             known_member_ids: image.known_member_ids.clone(),
             configured_members: match has_passed_barrier {
                 true => BTreeMap::new(),
@@ -245,7 +262,7 @@ impl Node {
 /// Returns whether `name` is an incomplete file of a replica. The directory may hold others.
 fn is_temporary_file(name: &str) -> bool {
     name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|name| {
-        [LOG_FILE_NAME, FORCE_FILE_NAME].contains(&name) || is_partial_blob(name)
+        [LOG_FILE_NAME, LOG_END_FILE_NAME, FORCE_FILE_NAME].contains(&name) || is_partial_blob(name)
     })
 }
 

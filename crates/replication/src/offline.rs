@@ -48,7 +48,7 @@ pub async fn read_offline_state<M: StateMachine>(
     initial_state: M,
 ) -> io::Result<OfflineState<M>> {
     let file_names = list_replica_files(&*disk).await?;
-    let (log, blobs) = load_directory(&disk, &file_names, StopSignal::default()).await?;
+    let (log, blobs) = load_directory(disk, &file_names, StopSignal::default()).await?;
     let mut state = match &log.image.snapshot {
         Some(snapshot) => M::decode_snapshot(&blobs.read_blob(snapshot.state.id).await?)?,
         None => initial_state,

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::barrier::Report;
 use crate::blob_transfer::send_blob;
+use crate::identity::restart_replaced_boot;
 use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
@@ -106,7 +107,7 @@ impl PeerClient {
         self.request_report(&Request::Poll).await
     }
 
-    /// `request` is a poll or a fence.
+    /// `request` is a poll, a claim or a fence.
     pub async fn request_report(&mut self, request: &Request) -> io::Result<Report> {
         match self.call_peer(request, CONTROL_TIMEOUT).await? {
             Reply::Poll(report) => {
@@ -122,7 +123,11 @@ impl PeerClient {
         request: RaftRequest,
         step_timeout: Duration,
     ) -> Result<Reply, Unreachable<Types>> {
-        let result = self.call_peer(&Request::Raft(request), step_timeout).await;
+        let request = Request::Raft(request, self.node.storage.log.get_admissions());
+        let result = self.call_peer(&request, step_timeout).await;
+        if matches!(result, Ok(Reply::Replaced)) {
+            restart_replaced_boot(&self.node);
+        }
         result.map_err(|error| Unreachable::new(&error))
     }
 
@@ -138,11 +143,14 @@ impl PeerClient {
         *self.idle_connection.get_mut() = Some(connection);
         let has_entries =
             matches!(&request, RaftRequest::Append(append) if !append.entries.is_empty());
+        // A vote waits for an fsync too, and each election has new clients.
+        let max_timeout = match request {
+            RaftRequest::Vote(_) | RaftRequest::PreVote(_) => MAX_DATA_TIMEOUT,
+            _ => self.append_timeout,
+        };
         let step_timeout = match has_entries {
             true => self.append_timeout,
-            false => {
-                self.lock_response_time().compute_timeout(option.soft_ttl(), self.append_timeout)
-            }
+            false => self.lock_response_time().compute_timeout(option.soft_ttl(), max_timeout),
         };
         let start = Instant::now();
         let reply = self.call_raft(request, step_timeout).await;

@@ -9,13 +9,14 @@ use shunter_transport::{Acceptor, Connection, Role};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::admission::Admissions;
 use crate::barrier::{Obstacle, Report};
 use crate::blob_store::BlobReference;
 use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, receive_blob, send_blob};
 use crate::history::History;
-use crate::identity::verify_sender;
+use crate::identity::{may_admit_sender, restart_replaced_boot, verify_sender};
 use crate::log_image::LogImage;
-use crate::messages::{Hello, RaftRequest, Reply, Request};
+use crate::messages::{Claim, Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::peer_client::CONTROL_TIMEOUT;
 use crate::types::{LogId, Raft, list_entry_blobs_mut};
@@ -73,26 +74,25 @@ impl PeerSession {
         self.node.add_contacts(contact);
         loop {
             match timeout(IDLE_TIMEOUT, self.connection.reader.receive()).await?? {
-                Request::Raft(request) => {
-                    let node = self.node.clone();
-                    verify_sender(&node, &hello).await?;
-                    let reply = match timeout(RECOVERY_WAIT, node.raft.wait()).await {
-                        Ok(raft) if check_sender_history(&node, &hello, &request) => {
-                            self.handle_raft_request(raft, request).await?
-                        }
-                        _ => Reply::Unavailable,
-                    };
+                Request::Raft(request, admissions) => {
+                    let reply = self.serve_raft_request(&hello, request, &admissions).await?;
                     self.send_reply(&reply).await?;
                 }
                 Request::Poll => {
+                    self.send_reply(&Reply::Poll(self.node.create_report().into())).await?;
+                }
+                Request::Claim(Claim { history_id, address, admissions }) => {
+                    if may_admit_sender(&self.node, &hello, history_id, &address).await {
+                        self.node.storage.log.merge_admissions(&admissions);
+                    }
                     self.send_reply(&Reply::Poll(self.node.create_report().into())).await?;
                 }
                 Request::Fence { overridden_history } => {
                     let report = handle_fence(&self.node, &hello, overridden_history)?;
                     self.send_reply(&Reply::Poll(report.into())).await?;
                 }
-                Request::CommitBarrier => {
-                    let reply = commit_barrier(&self.node, &hello).await;
+                Request::CommitBarrier(admissions) => {
+                    let reply = commit_barrier(&self.node, &hello, admissions).await;
                     self.send_reply(&reply.unwrap_or(Reply::Unavailable)).await?;
                 }
                 Request::CopyLog { known_log_ids } => self.send_log(&hello, known_log_ids).await?,
@@ -105,6 +105,28 @@ impl PeerSession {
 
     async fn send_reply(&mut self, reply: &impl serde::Serialize) -> io::Result<()> {
         timeout(TRANSFER_STEP_TIMEOUT, self.connection.writer.send(reply)).await?
+    }
+
+    /// Passes `request` to Raft if both boots are admitted in the same history.
+    async fn serve_raft_request(
+        &mut self,
+        hello: &Hello,
+        request: RaftRequest,
+        admissions: &Admissions,
+    ) -> io::Result<Reply> {
+        let node = self.node.clone();
+        let raft = match timeout(RECOVERY_WAIT, node.raft.wait()).await {
+            Ok(raft) if check_sender_history(&node, hello, &request) => raft,
+            _ => return Ok(Reply::Unavailable),
+        };
+        node.storage.log.merge_admissions(admissions);
+        if let Some(refusal) = check_admissions(&node, hello) {
+            return Ok(refusal);
+        }
+        verify_sender(&node, hello).await?;
+        let reply = self.handle_raft_request(raft, request).await?;
+        // A report to a boot that was admitted meanwhile may lack the effect of this request.
+        Ok(check_admissions(&node, hello).unwrap_or(reply))
     }
 
     async fn handle_raft_request(
@@ -186,6 +208,17 @@ fn check_sender_history(node: &Node, hello: &Hello, request: &RaftRequest) -> bo
     false
 }
 
+/// Returns the reply that refuses a Raft request, if this boot or the sender's has been replaced.
+fn check_admissions(node: &Node, hello: &Hello) -> Option<Reply> {
+    let (admissions, history_id) = (node.storage.log.get_admissions(), node.get_history_id());
+    if admissions.is_replaced(history_id, node.id, node.seed) {
+        restart_replaced_boot(node);
+        return Some(Reply::Unavailable);
+    }
+    let is_replaced = admissions.is_replaced(history_id, hello.sender_id, hello.sender_boot_id);
+    is_replaced.then_some(Reply::Replaced)
+}
+
 fn handle_fence(node: &Node, hello: &Hello, overridden: Option<History>) -> io::Result<Report> {
     let is_fenced = node.discard_plan();
     if !is_fenced && overridden.is_some_and(|h| h.is_continuation_of(&node.get_history())) {
@@ -198,12 +231,22 @@ fn handle_fence(node: &Node, hello: &Hello, overridden: Option<History>) -> io::
 
 /// Commits an entry that is newer than the request. The requester cannot have acknowledged it.
 /// Only a member whose log is empty, or of this history or an ancestor, gets an answer.
-async fn commit_barrier(node: &Node, hello: &Hello) -> Option<Reply> {
-    let (raft, history) = (node.raft.get()?, node.get_history());
-    node.get_metrics()?.membership_config.membership().get_node(&hello.sender_id)?;
-    if hello.sender_history.as_ref().is_some_and(|other| !history.is_continuation_of(other)) {
+async fn commit_barrier(
+    node: &Arc<Node>,
+    hello: &Hello,
+    mut admissions: Admissions,
+) -> Option<Reply> {
+    let raft = node.raft.get().filter(|raft| raft.is_leader())?;
+    let (history, membership) = (node.get_history(), node.get_metrics()?.membership_config);
+    let address = &membership.membership().get_node(&hello.sender_id)?.address;
+    if hello.sender_history.as_ref().is_some_and(|other| !history.is_continuation_of(other))
+        || !may_admit_sender(node, hello, history.get_id(), address).await
+    {
         return None;
     }
+    admissions.merge_from(&node.storage.log.get_admissions());
+    admissions.admit_boot(history.get_id(), hello.sender_id, hello.sender_boot_id);
+    node.storage.log.merge_admissions(&admissions);
     let response = timeout(CONTROL_TIMEOUT, raft.write_blank()).await;
     Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id))
 }

@@ -11,13 +11,20 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
 use openraft::raft::ClientWriteResult;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
 
 use crate::health::has_heard_from_quorum;
 use crate::node::Node;
 use crate::types::{Proposal, Raft, Types};
 
 /// Leaves the rest of openraft's 750 ms for the way through its queue.
-const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(400);
+const PREFERRED_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(400);
+/// The age counts from the sending of a heartbeat, so it is never below the round trip. This limit
+/// applies once the preferred one was not met for [`SLOW_LINK_DELAY`].
+pub(crate) const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(700);
+const SLOW_LINK_DELAY: Duration = Duration::from_secs(1);
+/// Proposals are refused after waiting this long for a recent acknowledgement.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_BATCH_LENGTH: usize = 4096;
 
 pub(crate) type Responder = ProgressResponder<Types, ClientWriteResult<Types>>;
@@ -31,9 +38,10 @@ pub(crate) struct QueuedProposal {
 
 pub(crate) async fn forward_proposals(node: Arc<Node>, mut queue: mpsc::Receiver<QueuedProposal>) {
     let raft = node.raft.wait().await;
-    let mut batch = Vec::new();
+    let (mut batch, mut slow_since) = (Vec::new(), None);
     while queue.recv_many(&mut batch, MAX_BATCH_LENGTH).await > 0 {
-        if !wait_for_quorum(&node, raft).await {
+        let wait = wait_for_quorum(&node, raft, &mut slow_since);
+        if timeout(QUORUM_TIMEOUT, wait).await != Ok(true) {
             batch.clear();
             continue;
         }
@@ -48,14 +56,23 @@ pub(crate) async fn forward_proposals(node: Arc<Node>, mut queue: mpsc::Receiver
 }
 
 /// Returns true once a quorum has answered recently, and false if the leadership ends first.
-async fn wait_for_quorum(node: &Node, raft: &Raft) -> bool {
+/// `slow_since` is the time since which no call has seen the preferred age.
+async fn wait_for_quorum(node: &Node, raft: &Raft, slow_since: &mut Option<Instant>) -> bool {
     let (mut metrics, mut leadership) = (raft.metrics(), node.leadership.subscribe());
-    while !has_heard_from_quorum(&metrics.borrow_watched(), MAX_ACKNOWLEDGEMENT_AGE) {
+    loop {
+        if has_heard_from_quorum(&metrics.borrow_watched(), PREFERRED_ACKNOWLEDGEMENT_AGE) {
+            *slow_since = None;
+            return true;
+        }
+        if slow_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_LINK_DELAY
+            && has_heard_from_quorum(&metrics.borrow_watched(), MAX_ACKNOWLEDGEMENT_AGE)
+        {
+            return true;
+        }
         tokio::select! {
             biased;
             _ = leadership.wait_for(|view| !view.is_leader) => return false,
             result = metrics.changed() => if result.is_err() { return false },
         }
     }
-    true
 }

@@ -17,7 +17,7 @@ use crate::history::HistoryId;
 use crate::history_selection::select_newest_log;
 use crate::log_copy::{CopyError, copy_log};
 use crate::log_image::LogImage;
-use crate::messages::{Reply, Request};
+use crate::messages::{Claim, Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, PeerClient};
 use crate::types::Vote;
@@ -108,7 +108,7 @@ impl ContactClients {
 /// `restarted_ids` accumulates the replicas that this boot's override has told to restart.
 async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<ReplicaId>) -> Plan {
     let (mut clients, mut previous_round) = (ContactClients::default(), PollRound::new());
-    let mut contacts = node.contacts.subscribe();
+    let (mut contacts, mut claim) = (node.contacts.subscribe(), None::<Claim>);
     let (start, mut obstacle, mut logged_obstacle) = (Instant::now(), None, None);
     loop {
         contacts.mark_unchanged();
@@ -120,7 +120,7 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<R
             Some(Obstacle::Fencing(..)) => {
                 previous_round.contains_key(&id).then_some(Request::Poll)
             }
-            _ => Some(Request::Poll),
+            _ => Some(claim.clone().map_or(Request::Poll, Request::Claim)),
         };
         let mut round = clients.poll_contacts(node, choose_request).await;
         if let Some(Obstacle::Fencing(_, ids)) = &obstacle {
@@ -141,10 +141,16 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<R
             };
         }
         add_reported_contacts(node, &round);
+        round.values().for_each(|report| node.storage.log.merge_admissions(&report.admissions));
         let current = match decide_from_polls(node.id, &previous_round, &round) {
-            Ok(plan) => return plan,
+            Ok(plan) => {
+                // The only member has no peer that would report its admission.
+                claim.inspect(|claim| node.storage.log.merge_admissions(&claim.admissions));
+                return plan;
+            }
             Err(obstacle) => obstacle,
         };
+        claim = create_claim(node, &round);
         let has_new_answer = round.keys().any(|id| !previous_round.contains_key(id));
         previous_round = round;
         if start.elapsed() >= OBSTACLE_LOG_DELAY && logged_obstacle.as_ref() != Some(&current) {
@@ -157,6 +163,16 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<R
             timeout(RETRY_DELAY, contacts.changed()).await.ok();
         }
     }
+}
+
+/// Returns `None` unless the newest log in `round` has this replica as a member.
+fn create_claim(node: &Node, round: &PollRound) -> Option<Claim> {
+    let (_, newest) = select_newest_log(node.id, round).ok()?;
+    let (history_id, address) =
+        (newest.history.get_id(), newest.members.get(&node.id)?.address.clone());
+    let mut admissions = node.storage.log.get_admissions();
+    admissions.admit_boot(history_id, node.id, node.seed);
+    Some(Claim { history_id, address, admissions })
 }
 
 /// Adds everyone whom `round` names. The most recent log has the current addresses, and a
@@ -198,7 +214,8 @@ async fn obtain_plan_from_leader(node: &Arc<Node>) -> Plan {
 async fn request_barrier(node: &Arc<Node>, source: ReplicaId, address: String) -> Plan {
     let mut client = PeerClient::new(node.clone(), source, address);
     loop {
-        let reply = client.call_peer(&Request::CommitBarrier, 2 * CONTROL_TIMEOUT).await;
+        let request = Request::CommitBarrier(node.storage.log.get_admissions());
+        let reply = client.call_peer(&request, 2 * CONTROL_TIMEOUT).await;
         if let Ok(Reply::BarrierCommitted(history, log_id)) = reply {
             let leader = log_id.leader_id;
             let min_vote = Some(Vote::new_committed(leader.term, leader.node_id));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::ReadPolicy;
 use openraft::errors::ClientWriteError;
+use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::RwLock;
 use shunter_defects::{Defect, is_enabled};
 use shunter_transport::{Connection, Endpoint, Member, ReplicaId, encode_message};
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use crate::blob_store::{BlobId, BlobReference, format_blob_id};
 use crate::disk::Disk;
 use crate::error::ReplicaError;
-use crate::health::{Health, Leadership, derive_health};
+use crate::health::{CONTACT_TIMEOUT, Health, Leadership, derive_health};
 use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
@@ -108,10 +109,10 @@ impl<M: StateMachine> Replica<M> {
     /// Returns the id of the history that this replica runs in, or `None` while it recovers. Once
     /// set, it does not change: a replica adopts another history only at a start.
     pub fn get_history_id(&self) -> Option<HistoryId> {
-        self.node.raft.get().map(|_| self.node.get_history().get_id())
+        self.node.raft.get().map(|_| self.node.get_history_id())
     }
 
-    /// Returns whether the replica has stopped in order to adopt a later history. The caller must
+    /// Returns whether the replica has stopped to pass the barrier again, as after an override. The caller must
     /// discard everything that it derived from the state, and start the replica again.
     pub fn is_restart_required(&self) -> bool {
         self.node.is_restart_required.load(Ordering::SeqCst)
@@ -196,7 +197,10 @@ impl<M: StateMachine> Replica<M> {
             return Ok(self.with_state(read));
         }
         let (raft, _) = self.check_leading()?;
-        match timeout(READ_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
+        // The confirming heartbeat may queue behind another, so it can take two round trips.
+        let option =
+            LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(CONTACT_TIMEOUT);
+        match timeout(READ_TIMEOUT, raft.ensure_linearizable(option)).await {
             Ok(Ok(_)) => Ok(self.with_state(read)),
             _ => Err(explain_refusal(&self.node)),
         }
@@ -221,11 +225,29 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Stores `data` durably on this replica. A proposal that refers to it copies it to the others.
+    /// With a stalled disk it fails as soon as this replica does not lead.
     pub async fn put_blob(&self, data: Bytes) -> Result<BlobId, ReplicaError> {
-        let blobs = &self.node.storage.blobs;
-        let reference = blobs.write_blob(data).await.map_err(|error| self.convert_error(error))?;
-        blobs.retain_blob(&reference.id, self.node.blob_retention);
-        Ok(reference.id)
+        let (node, (sender, receiver)) = (self.node.clone(), oneshot::channel());
+        // A task of its own, so that a stalled write stays visible after its caller has given up.
+        self.node.spawn_task(async move {
+            let result = node.storage.blobs.write_blob(data).await.map(|reference| {
+                node.storage.blobs.retain_blob(&reference.id, node.blob_retention);
+                reference.id
+            });
+            sender.send(result).ok();
+        });
+        let wait_for_handover = async {
+            self.node.disk.is_stalled.subscribe().wait_for(|is_stalled| *is_stalled).await.ok();
+            self.watch_leadership().wait_for(|view| !view.is_leader).await.ok();
+        };
+        tokio::select! {
+            biased;
+            result = receiver => match result {
+                Ok(result) => result.map_err(|error| self.convert_error(error)),
+                Err(_) => Err(explain_refusal(&self.node)),
+            },
+            () = wait_for_handover => Err(explain_refusal(&self.node)),
+        }
     }
 
     /// Returns a blob of this replica, memory-mapped if it is large. Each call verifies the hash.

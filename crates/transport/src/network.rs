@@ -1,13 +1,20 @@
 //! The socket interface, and its TCP implementation.
 
 use std::io;
+use std::os::fd::AsRawFd;
 
 use futures::future::BoxFuture;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Every worker reconnects at once after a failover. The kernel caps this at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
+/// No connection gets one of the last descriptors under the limit, so that a replica can still open
+/// its log.
+const FILE_RESERVE: u64 = 48;
+/// Incoming connections, which need no credentials, leave this many more for outgoing ones.
+const CONNECT_RESERVE: u64 = 16;
 
 /// An ordered, reliable byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -38,7 +45,7 @@ pub struct TcpNetwork;
 
 impl Network for TcpNetwork {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
-        Box::pin(async move { configure_stream(TcpStream::connect(address).await?) })
+        Box::pin(async move { configure_stream(TcpStream::connect(address).await?, FILE_RESERVE) })
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
@@ -58,7 +65,10 @@ impl Listener for TcpListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<(BoxStream, String)>> {
         Box::pin(async move {
             let (stream, peer_address) = TcpListener::accept(self).await?;
-            Ok((configure_stream(stream)?, peer_address.to_string()))
+            Ok((
+                configure_stream(stream, FILE_RESERVE + CONNECT_RESERVE)?,
+                peer_address.to_string(),
+            ))
         })
     }
 
@@ -67,7 +77,16 @@ impl Listener for TcpListener {
     }
 }
 
-fn configure_stream(stream: TcpStream) -> io::Result<BoxStream> {
+/// Closes `stream` if it has one of the last `reserved_count` descriptors, or of the last half under
+/// a very low limit. The kernel assigns the lowest free descriptor, so all below it are in use.
+fn configure_stream(stream: TcpStream, reserved_count: u64) -> io::Result<BoxStream> {
+    if let Some(limit) = getrlimit(Resource::Nofile).current
+        && stream.as_raw_fd() as u64 >= limit - reserved_count.min(limit / 2)
+    {
+        return Err(io::Error::other(format!(
+            "connections have used up the limit of {limit} open files"
+        )));
+    }
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
 }

@@ -33,7 +33,7 @@ impl Service {
         }
     }
 
-    /// Adds what this replica waits for, if it is recovering.
+    /// Adds what this replica waits for, if it is recovering or cannot write.
     fn explain_missing_quorum(&self, mut error: ApiError) -> ApiError {
         if let Some(reason) = self.coordinator.get_replica().get_health().reason {
             error.message = format!("{} ({reason})", error.message);
@@ -43,7 +43,9 @@ impl Service {
 
     pub fn is_ready(&self) -> bool {
         let health = self.coordinator.get_replica().get_health();
-        matches!(health.phase, Phase::Leader | Phase::Follower) && health.leader_id.is_some()
+        matches!(health.phase, Phase::Leader | Phase::Follower)
+            && health.leader_id.is_some()
+            && health.reason.is_none()
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {

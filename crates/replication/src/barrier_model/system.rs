@@ -4,7 +4,9 @@
 use shunter_transport::Member;
 
 use super::raft::{Ballot, FIRST_BALLOT, Log, MAX_REPLICAS, Role, Storage};
+use crate::admission::Admissions;
 use crate::barrier::{PollRound, Report, decide_from_polls};
+use crate::history::HistoryId;
 use crate::types::{Vote, create_log_id};
 
 /// A weakened protocol, which the checker must refute.
@@ -292,12 +294,15 @@ fn create_report(polls: &[Poll], id: u64) -> Option<Report> {
         return None;
     };
     let ids = 0..polls.len() as u64;
+    let mut admissions = Admissions::default();
+    ids.clone().for_each(|id| admissions.admit_boot(HistoryId::default(), id, 0));
     Some(Report {
         boot_id: has_rebooted.into(),
         vote: Some(Vote::new(vote.0.into(), vote.1.into())),
         last_log_id: last_log_id.map(|((term, leader), length)| {
             create_log_id(term.into(), leader.into(), u64::from(length) + 1)
         }),
+        admissions,
         voter_sets: vec![ids.clone().collect()],
         members: ids.map(|id| (id, Member::default())).collect(),
         ..Report::default()

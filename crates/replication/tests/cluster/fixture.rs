@@ -5,12 +5,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shunter_replication::{
     BlobId, Disk, FileDisk, Replica, ReplicaOptions, StateMachine, force_recovery,
 };
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role};
 use tempfile::TempDir;
+
+use crate::faults::{Faults, FaultyDisk, FaultyNetwork};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -42,7 +45,8 @@ impl StateMachine for History {
 
 pub struct Cluster {
     root: TempDir,
-    endpoint: Endpoint,
+    network: Arc<MemoryNetwork>,
+    pub faults: Arc<Mutex<Faults>>,
     pub replicas: BTreeMap<u64, Replica<History>>,
     /// The contents of `cluster.toml` for the next starts.
     pub configured_ids: Vec<u64>,
@@ -77,10 +81,10 @@ pub fn copy_directory(source: &Path, target: &Path) {
 
 impl Cluster {
     pub fn new() -> Self {
-        let network = Arc::new(MemoryNetwork::default());
         Self {
             root: TempDir::new().unwrap(),
-            endpoint: Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator),
+            network: Arc::default(),
+            faults: Arc::default(),
             replicas: BTreeMap::new(),
             configured_ids: Vec::new(),
             compaction_bytes: u64::MAX,
@@ -110,11 +114,15 @@ impl Cluster {
     }
 
     pub fn create_options(&self, id: u64, disk: Arc<dyn Disk>) -> ReplicaOptions {
+        let (network, faults) = (self.network.clone(), self.faults.clone());
+        let network = Arc::new(FaultyNetwork { host: id, network, faults: faults.clone() });
+        let endpoint = Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator);
+        let disk = Arc::new(FaultyDisk { host: id, disk, faults });
         ReplicaOptions {
             configured_members: self.configured_ids.iter().copied().map(create_member).collect(),
             compaction_bytes: self.compaction_bytes,
             blob_retention: self.blob_retention,
-            ..ReplicaOptions::new(id, create_member(id).address, self.endpoint.clone(), disk)
+            ..ReplicaOptions::new(id, create_member(id).address, endpoint, disk)
         }
     }
 

@@ -109,6 +109,29 @@ async fn discarded_entries_give_way_to_the_override_after_a_full_restart() {
     cluster.assert_converges(&[1, 5], None).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn replica_that_runs_through_an_override_restarts_and_adopts_it() {
+    let mut cluster = create_stopped_cluster().await;
+    let backups = [1, 2, 3].map(|id| cluster.back_up_disk(id));
+    cluster.start_replicas(1..=3).await;
+    for value in 2..9 {
+        cluster.append_value(value, None).await;
+    }
+    let isolated_id = cluster.wait_for_leader().await.get_id();
+    let [forced_id, emptied_id] = [1, 2].map(|offset| (isolated_id + offset - 1) % 3 + 1);
+    cluster.faults.lock().isolated_hosts = [isolated_id].into();
+    cluster.stop_replica(forced_id).await;
+    cluster.stop_replica(emptied_id).await;
+    cluster.restore_disk(forced_id, &backups[forced_id as usize - 1]);
+    cluster.empty_disks([emptied_id]);
+    cluster.start_with_override(forced_id).await;
+    cluster.start_replica(emptied_id).await;
+    cluster.append_value(9, None).await;
+    cluster.faults.lock().isolated_hosts.clear();
+    cluster.restart_on_request(isolated_id).await;
+    cluster.assert_converges(&[1, 9], None).await;
+}
+
 #[tokio::test]
 async fn override_applies_to_one_start() {
     let mut cluster = create_stopped_cluster().await;

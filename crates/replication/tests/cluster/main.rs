@@ -1,9 +1,11 @@
 //! Scenarios on real directories. Random faults are the job of `shunter-sim`.
 
+mod faults;
 mod fixture;
 mod histories;
 mod membership;
 mod recovery;
+mod slow_replicas;
 
 use std::time::Duration;
 

@@ -10,9 +10,9 @@ use shunter_replication::{
 use crate::fixture::{Cluster, History, copy_directory, create_member, wait_until};
 
 fn edit_file(directory: &Path, prefix: &str, edit: impl Fn(&mut Vec<u8>)) {
-    let mut entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
-    let entry = entries.find(|entry| entry.file_name().to_str().unwrap().starts_with(prefix));
-    let path = entry.unwrap().path();
+    let entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.file_name().to_str().unwrap().starts_with(prefix));
+    let path = entries.map(|entry| entry.path()).min().unwrap();
     let mut data = std::fs::read(&path).unwrap();
     edit(&mut data);
     std::fs::write(path, data).unwrap();
@@ -128,21 +128,22 @@ async fn damaged_standalone_replica_is_refused_but_readable_offline() {
     assert_eq!(offline.get_blob(offline.state.blob.unwrap()).await.unwrap(), &b"model"[..]);
 }
 
+/// The host and the directory of a second process of a replica.
+const DUPLICATE_HOST: u64 = 99;
+
 /// Starts a second process for replica `id`, from a copy of its directory and at another address.
-async fn start_duplicate(cluster: &mut Cluster, id: u64) -> Replica<History> {
-    const DUPLICATE_DIRECTORY_ID: u64 = 99;
-    cluster.stop_replica(id).await;
-    copy_directory(&cluster.get_directory(id), &cluster.get_directory(DUPLICATE_DIRECTORY_ID));
-    let mut options = cluster.create_options(id, cluster.open_disk(DUPLICATE_DIRECTORY_ID).await);
-    options.listen_address = "elsewhere:1".into();
-    Replica::start(options, History::default()).await.unwrap()
+async fn start_duplicate(cluster: &Cluster, id: u64) -> Replica<History> {
+    copy_directory(&cluster.get_directory(id), &cluster.get_directory(DUPLICATE_HOST));
+    let options = cluster.create_options(DUPLICATE_HOST, cluster.open_disk(DUPLICATE_HOST).await);
+    Replica::start(ReplicaOptions { id, ..options }, History::default()).await.unwrap()
 }
 
 #[tokio::test]
 async fn duplicate_replica_stops_when_the_original_answers() {
     let mut cluster = Cluster::new().bootstrap_replicas(3).await;
     cluster.append_value(1, None).await;
-    let duplicate = start_duplicate(&mut cluster, 3).await;
+    cluster.stop_replica(3).await;
+    let duplicate = start_duplicate(&cluster, 3).await;
     cluster.start_replica(3).await;
     let error = duplicate.wait_for_failure().await.to_string();
     assert!(error.contains("another coordinator with id 3 is running"), "{error}");
@@ -157,12 +158,77 @@ async fn duplicate_replica_gets_no_vote() {
     cluster.append_value(1, None).await;
     cluster.assert_converges(&[1], None).await;
     let leader_id = cluster.wait_for_leader().await.get_id();
-    let duplicate = start_duplicate(&mut cluster, leader_id % 3 + 1).await;
-    let has_recovered = async || duplicate.with_state(|state| state.values == [1]).then_some(());
-    wait_until("the duplicate has passed the barrier", has_recovered).await;
+    let id = leader_id % 3 + 1;
+    cluster.stop_replica(id).await;
+    let duplicate = start_duplicate(&cluster, id).await;
+    let is_refused =
+        async || duplicate.get_health().reason.filter(|r| r.contains("member address"));
+    wait_until("the duplicate is refused at the barrier", is_refused).await;
     cluster.stop_replica(leader_id).await;
     // Longer than two election timeouts.
     let leadership = &mut duplicate.watch_leadership();
     let election = leadership.wait_for(|view| view.is_leader);
     assert!(tokio::time::timeout(Duration::from_secs(4), election).await.is_err());
+    assert_eq!(duplicate.get_history_id(), None);
+}
+
+/// The old process keeps its connections, and still finds itself at its address.
+#[tokio::test(start_paused = true)]
+async fn old_process_at_a_moved_address_completes_no_quorum() {
+    for is_leader_moved in [false, true] {
+        let cluster = Cluster::new().bootstrap_replicas(3).await;
+        cluster.append_value(1, None).await;
+        cluster.assert_converges(&[1], None).await;
+        let leader = cluster.wait_for_leader().await;
+        let ids = [leader.get_id(), leader.get_id() % 3 + 1];
+        let moved_id = ids[usize::from(!is_leader_moved)];
+        let sources = [1, 2, 3, DUPLICATE_HOST].into_iter().filter(|host| *host != moved_id);
+        cluster.faults.lock().moved_addresses =
+            sources.map(|host| ((host, moved_id), DUPLICATE_HOST)).collect();
+        let duplicate = start_duplicate(&cluster, moved_id).await;
+        wait_until("the new process runs Raft", async || duplicate.get_history_id()).await;
+        cluster.faults.lock().isolated_hosts = ids.into();
+        assert!(leader.propose((2, None)).await.is_err());
+        let is_stopped = async || cluster.replicas[&moved_id].is_restart_required().then_some(());
+        wait_until("the old process stops", is_stopped).await;
+    }
+}
+
+#[tokio::test]
+async fn single_voter_notices_any_loss_at_the_end_of_its_log() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.remove_replica(2).await;
+    cluster.remove_replica(3).await;
+    cluster.append_value(1, None).await;
+    cluster.stop_replicas().await;
+    let (directory, backup) = (cluster.get_directory(1), cluster.back_up_disk(1));
+    let path = directory.join("log");
+    let log = std::fs::read(&path).unwrap();
+    let disk = cluster.open_disk(1).await;
+    let mut loss_count = 0;
+    for offset in 0..log.len() {
+        let mut flipped = log.clone();
+        flipped[offset] ^= 1;
+        let zeroed = [&log[..offset], &vec![0; log.len() - offset]].concat();
+        for damaged in [&flipped, &zeroed, &log[..offset]] {
+            std::fs::write(&path, damaged).unwrap();
+            let offline = read_offline_state(disk.clone(), History::default()).await.unwrap();
+            assert!(offline.is_damaged || offline.state.values == [1], "offset {offset}");
+            loss_count += usize::from(offline.is_damaged);
+        }
+    }
+    assert!(loss_count > log.len());
+    drop(disk);
+
+    cluster.configured_ids = vec![1];
+    std::fs::remove_file(&path).unwrap();
+    cluster.start_replica(1).await;
+    let error = cluster.replicas[&1].bootstrap(vec![create_member(1)]).await.unwrap_err();
+    assert!(error.to_string().contains("is damaged"), "{error}");
+    cluster.stop_replica(1).await;
+    // A torn frame was never acknowledged.
+    cluster.restore_disk(1, &backup);
+    std::fs::write(&path, [&log[..], &[7; 30]].concat()).unwrap();
+    cluster.start_replica(1).await;
+    cluster.assert_converges(&[1], None).await;
 }

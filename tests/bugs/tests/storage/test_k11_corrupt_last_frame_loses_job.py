@@ -2,16 +2,11 @@
 
 import time
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model
 from support.process_cluster import Cluster, kill_process
 
 
-@pytest.mark.xfail(
-    reason="one flipped bit in the last log frame silently removes an acknowledged job"
-)
 def test_k11_corrupt_last_frame_loses_job(directory):
     model = Model()
     model.add_binary("x", 1)

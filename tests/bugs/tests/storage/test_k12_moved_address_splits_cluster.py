@@ -4,15 +4,39 @@ import contextlib
 import os
 import shutil
 import socket
+import struct
 import threading
 import time
 from pathlib import Path
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, find_free_ports, require, wait_until
 from support.exact_models import Model
 from support.process_cluster import Cluster, kill_process
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, ALL_BITS = 4, 20, 1, 0xFFFFFFFF
+# The offset of `idiag_inode` in the reply, after the netlink header.
+INODE_OFFSET = 84
+
+
+def find_peer_inode(connection):
+    """Returns the inode of the other end of a loopback connection, or None if that end is closed.
+
+    Reading /proc/net/tcp instead takes longer than the replicas' retry interval on a busy machine.
+    """
+    with (
+        contextlib.suppress(OSError),
+        socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as netlink,
+    ):
+        ports = struct.pack("!HH", connection.getpeername()[1], connection.getsockname()[1])
+        request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, ALL_BITS) + ports
+        request += 2 * socket.inet_aton("127.0.0.1").ljust(16, b"\0")
+        request += struct.pack("=III", 0, ALL_BITS, ALL_BITS)
+        header = struct.pack("=IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0)
+        netlink.send(header + request)
+        reply = netlink.recv(4096)
+        if struct.unpack_from("=H", reply, 4)[0] == SOCK_DIAG_BY_FAMILY:
+            return struct.unpack_from("=I", reply, INODE_OFFSET)[0]
+    return None
 
 
 class Network:
@@ -27,9 +51,8 @@ class Network:
                 target=self.accept_connections, args=(listener, replica_id), daemon=True
             ).start()
 
-    def identify_source(self, port):
-        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+    def identify_source(self, connection):
+        sockets = {f"socket:[{find_peer_inode(connection)}]"}
         for name, process in list(self.processes.items()):
             with contextlib.suppress(OSError):
                 for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
@@ -49,8 +72,8 @@ class Network:
 
     def accept_connections(self, listener, replica_id):
         while True:
-            incoming, (_, port) = listener.accept()
-            source = self.identify_source(port)
+            incoming, _ = listener.accept()
+            source = self.identify_source(incoming)
             target = self.resolve_target(source, replica_id)
             try:
                 if not self.is_reachable(source, target):
@@ -81,9 +104,6 @@ class Network:
                     connection.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(
-    reason="after a member address moves, two leaders acknowledge job 2 and one job is lost"
-)
 def test_k12_moved_address_splits_cluster(directory):
     model = Model()
     model.add_binary("x", 1)

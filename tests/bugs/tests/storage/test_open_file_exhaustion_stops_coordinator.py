@@ -22,9 +22,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="Idle connections that use up the open files stop a coordinator with a 'storage failure'"
-)
 def test_open_file_exhaustion_stops_coordinator(cluster, is_control):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

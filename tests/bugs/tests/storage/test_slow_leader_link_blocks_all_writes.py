@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from support.base import find_free_ports
 from support.command_cluster import Cluster, require_success
 from support.delay_proxy import DelayProxy
@@ -12,10 +10,6 @@ ROUND_TRIP_SECONDS, CONTROL_ROUND_TRIP_SECONDS = 0.45, 0.3
 MODEL = b"Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
 
 
-@pytest.mark.xfail(
-    reason="A round trip of 400 ms or more from the leader blocks all writes, with no failover "
-    "and no error"
-)
 def test_slow_leader_link_blocks_all_writes(directory, is_control):
     with Cluster(directory) as cluster:
         listen_ports = dict(zip(cluster.replica_ids, find_free_ports(3), strict=False))

@@ -33,10 +33,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A stalled disk on the leader stops the solve and all submits, with no failover, and "
-    "every replica reports healthy"
-)
 def test_stalled_leader_disk_stops_healthy_cluster(cluster, is_control):
     require_programs("strace")
     cluster.bootstrap_cluster()

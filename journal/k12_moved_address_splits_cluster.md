@@ -1,0 +1,21 @@
+# K12: a member address that moves from one live process to another
+
+Known from the documents; the tester of the known issues reproduced it. After a host name was pointed at a clone, the leader still counted the old process
+on its open connection, and the other follower elected with the clone. Both sides acknowledged a job 2.
+
+Only the senders of requests were checked, and only when a boot was first seen. The barrier's argument assumes that a replica's earlier boot is dead.
+
+Each replica now stores the admitted boot of every member, with a sequence number (`admission.rs`). A leader admits a boot, after finding it at its
+member address, before it appends the barrier entry. On the polling path every member does so before it reports. Every Raft request carries the
+sender's admissions, so whoever holds the barrier entry knows them, and so does every later leader. A replaced boot serves no request, gets none served, and
+restarts. The check is repeated after Raft has handled a request, since a report may have been sent in between.
+
+An entry type for admissions was the first plan. It cannot cover the polling path, where no leader exists. Closing the old connections would only narrow the window.
+
+A member that is itself recovering keeps an admission in memory until it passes. If all other members restart again within that time, and their
+name resolution then returns to the old process, the admission is lost.
+
+Tests: `test_k12_moved_address_splits_cluster`, and `old_process_at_a_moved_address_completes_no_quorum` for a follower and for the leader.
+`duplicate_replica_gets_no_vote` waited for the clone to pass the barrier; it now requires that it does not.
+
+Cost: about 20 bytes per member in each Raft request. A replica that its peers cannot connect to no longer passes the barrier.
