@@ -24,6 +24,7 @@ outcome from the job's later state.
   submitted files and penalties identifies the job instead of the model blob.
 
 **Tests.** The six of `tests/bugs` with these names, `crates/ledger/tests/requests.rs`, and `requests.rs` of the end-to-end tests.
+`tests/faults/tests/test_requests.py` loses, delays and duplicates attempts of every write across failovers, and compares the jobs with a reference.
 `unknown_job_is_a_success_only_after_a_lost_reply_to_the_delete` asserted one of the guesses, and is now
 `refusal_after_a_lost_reply_stays_a_refusal`.
 

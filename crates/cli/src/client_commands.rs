@@ -35,7 +35,7 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             output.print_result(&status, &describe_cluster(&status))
         }
         ClusterCommand::Wait { target, result } => {
-            check_result_paths(&result, None)?;
+            check_result_paths(&result, &[])?;
             let client = create_client(&target.cluster.path)?;
             wait_for_job(&client, &target.cluster.path, &target.job, &result, output).await
         }

@@ -13,7 +13,7 @@ use shunter_reformulate::reformulate_model;
 
 use crate::{
     CommandResult,
-    arguments::{FileCommand, ModelFile, ResultArguments},
+    arguments::{FileCommand, JobArguments, ModelFile, ResultArguments},
     output::{Output, print_warnings},
 };
 
@@ -183,14 +183,43 @@ pub fn check_output_path(path: &Path) -> Result<(), ApiError> {
     Err(ApiError::bad_input(format!("cannot write {}: {cause}", path.display())))
 }
 
-/// As [`check_output_path`], and refuses to replace the model or one result with another.
-pub fn check_result_paths(result: &ResultArguments, model: Option<&Path>) -> Result<(), ApiError> {
+/// A file that a solve reads.
+pub struct InputFile<'a> {
+    name: &'static str,
+    path: &'a Path,
+    /// Whether `--solution` may replace it.
+    is_updatable: bool,
+}
+
+/// A command that `is_repeatable` continues its job, which needs the fixings and the reference of a
+/// change penalty as they were.
+pub fn list_input_files(job: &JobArguments, is_repeatable: bool) -> Vec<InputFile<'_>> {
+    let is_reference = job.change_penalty.is_some();
+    let start_name = if is_reference { "--change-penalty reference" } else { "--start" };
+    [
+        ("model", Some(&job.model.model), false),
+        ("--decomposition", job.decomposition.as_ref(), false),
+        ("--fix", job.fix.as_ref(), !is_repeatable),
+        (start_name, job.limits.start.as_ref(), !(is_repeatable && is_reference)),
+    ]
+    .into_iter()
+    .filter_map(|(name, path, is_updatable)| Some(InputFile { name, path: path?, is_updatable }))
+    .collect()
+}
+
+/// As [`check_output_path`], and refuses to replace one of `inputs`, or one result with another.
+pub fn check_result_paths(result: &ResultArguments, inputs: &[InputFile]) -> Result<(), ApiError> {
     let resolve_path =
         |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path)).ok();
-    let mut owners = HashMap::from([(model.and_then(resolve_path), "model")]);
+    let mut owners = HashMap::new();
     for (option, path) in result.iter_paths() {
         check_output_path(path)?;
-        if let Some(owner) = owners.insert(resolve_path(path), option) {
+        let is_replaced = |input: &&InputFile| {
+            resolve_path(input.path) == resolve_path(path)
+                && !(input.is_updatable && option == "--solution")
+        };
+        let input = inputs.iter().find(is_replaced).map(|input| input.name);
+        if let Some(owner) = input.or(owners.insert(resolve_path(path), option)) {
             let message =
                 format!("{option} {} is the {owner} file; give another path", path.display());
             return Err(ApiError::bad_input(message));

@@ -83,12 +83,15 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).map_err(ApiError::failed)?);
     match command {
         Command::Solve(solve) => {
-            file_commands::check_result_paths(&solve.result, Some(&solve.job.model.model))?;
             let is_local = solve.threads.is_some() || solve.data_dir.is_some();
             let default_cluster = std::env::var_os(CLUSTER_VARIABLE)
                 .filter(|path| !is_local && !path.is_empty())
                 .map(Into::into);
-            match solve.cluster.clone().or(default_cluster) {
+            let cluster = solve.cluster.clone().or(default_cluster);
+            let is_repeatable = cluster.is_none() || solve.job.request_id.is_some();
+            let inputs = file_commands::list_input_files(&solve.job, is_repeatable);
+            file_commands::check_result_paths(&solve.result, &inputs)?;
+            match cluster {
                 Some(cluster) => client_commands::solve_on_cluster(&cluster, solve, output).await,
                 None => embedded::solve_locally(solve, output).await,
             }

@@ -108,6 +108,14 @@ impl Service {
         let request_id =
             submission.options.request_id.get_or_insert_with(generate_request_id).clone();
         let submit = async {
+            // The replaced job must not improve between the read of its solution and its stop.
+            let _exclusive = match submission.options.replace {
+                true => {
+                    self.confirm_leader().await?;
+                    Some(self.coordinator.get_solution_lock().write().await)
+                }
+                false => None,
+            };
             let operation = self.prepare_submit(submission, files_hash).await;
             let (Reply::Submitted(id), _guard) = self.commit_request(key, operation).await? else {
                 return Err(ApiError::failed("the ledger did not reply to a submit with a job id"));

@@ -138,3 +138,36 @@ fn long_poll_on_any_replica_ends_with_the_change() {
     cluster.run_json("update 1 --start old.sol");
     assert!(polls.into_iter().all(|poll| poll.join().unwrap() == 5.0));
 }
+
+#[test]
+fn result_files_replace_no_input_that_a_repeated_command_needs() {
+    let (sandbox, cluster) = (Sandbox::new(), Cluster::start(1, 1));
+    write_files(&sandbox);
+    write_files(&cluster);
+    for options in [
+        "--start old.sol --change-penalty 1 --solution ./old.sol",
+        "--fix old.sol --solution old.sol",
+        "--start old.sol --violations old.sol",
+        "--fix old.sol --conflict old.sol",
+    ] {
+        sandbox.expect_error(&format!("solve model.lp {options}"), 2, "bad_input");
+        cluster.expect_error(&format!("solve model.lp --request-id a {options}"), 2, "bad_input");
+    }
+    sandbox.run_json("solve model.lp --start old.sol --solution old.sol");
+    cluster.run_json("solve model.lp --start old.sol --change-penalty 0.5 --solution old.sol");
+    assert_eq!(
+        [sandbox.read_file("old.sol"), cluster.read_file("old.sol")],
+        ["=obj= 3\nnew 1\n"; 2]
+    );
+}
+
+#[test]
+fn repeated_solve_may_omit_audit_but_not_add_it() {
+    let sandbox = Sandbox::new();
+    write_files(&sandbox);
+    sandbox.run_json("solve model.lp --time-limit 0 --data-dir plain");
+    sandbox.expect_error("solve model.lp --audit --data-dir plain", 2, "bad_input");
+    sandbox.run_json("solve model.lp --time-limit 0 --audit --data-dir audited");
+    assert_eq!(sandbox.run_json("solve model.lp --data-dir audited")["status"], "optimal");
+    sandbox.run_json("audit 1 --data-dir audited --output proof.jsonl");
+}
