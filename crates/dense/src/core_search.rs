@@ -61,6 +61,8 @@ pub struct CoreSearch {
     /// 1 if rounding up violates more rows than rounding down, and otherwise -1.
     lock_sign: f32,
     step_node_limit: u64,
+    /// For each engine, and for the open paths.
+    memory_limit_bytes: u64,
     state: Mutex<State>,
 }
 
@@ -153,6 +155,16 @@ impl State {
         })
     }
 
+    fn drop_worst_paths(&mut self, mut remaining_bytes: u64) {
+        let exceeds_limit = |(_, path): &(_, Vec<Decision>)| {
+            remaining_bytes = remaining_bytes.saturating_sub(size_of_val(&path[..]) as u64);
+            remaining_bytes == 0
+        };
+        if let Some(index) = self.open_paths.iter().rposition(exceeds_limit) {
+            self.open_paths.drain(..=index);
+        }
+    }
+
     fn add_open_paths(&mut self, pass: usize, path: Vec<Decision>, exploration: &Exploration) {
         let mut leaves = exploration.open_leaves.iter();
         exploration.subtree.walk_nodes(path, |node, mut path, decision| {
@@ -183,8 +195,15 @@ impl CoreSearch {
             lock_sign: balance.signum() as f32,
             step_node_limit: MIN_STEP_NODE_LIMIT
                 .max((STEP_MICROSECONDS / estimate_node_microseconds(problem)) as u64),
+            memory_limit_bytes: u64::MAX,
             state: Mutex::default(),
         }
+    }
+
+    /// Limits the stack of each running step and the open paths to about `byte_count` each. The paths with
+    /// the worst bounds are dropped.
+    pub fn with_memory_limit(self, byte_count: u64) -> Self {
+        Self { memory_limit_bytes: byte_count, ..self }
     }
 
     /// Returns whether a further step would return [`CoreStep::Finished`].
@@ -225,7 +244,9 @@ impl CoreSearch {
         let engine = state.idle_engines.pop();
         drop(state);
 
-        let mut engine = engine.unwrap_or_else(|| DenseEngine::new(&self.problem));
+        let mut engine = engine.unwrap_or_else(|| {
+            DenseEngine::new(&self.problem).with_memory_limit(self.memory_limit_bytes)
+        });
         engine.set_strategy(step.strategy);
         let should_yield = |node_count: u64, threshold: f64| {
             node_count >= step.node_limit || (step.pass.is_none() && threshold < f64::MAX)
@@ -238,6 +259,7 @@ impl CoreSearch {
         state.idle_engines.push(engine);
         if let Some(pass) = step.pass {
             state.add_open_paths(pass, step.path, &exploration);
+            state.drop_worst_paths(self.memory_limit_bytes);
         }
         CoreStep::Searched { node_count }
     }

@@ -17,6 +17,8 @@ use crate::{
 
 /// A dive on general integers can go on without end, so it returns to the queue at this depth.
 const DEPTH_LIMIT: usize = 1000;
+/// However little memory there is, a task may search this deep.
+const MIN_DEPTH_LIMIT: usize = 32;
 
 /// Work done by one engine.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,6 +54,7 @@ pub struct DenseEngine {
     /// The region of the current node, while `needs_build` is set.
     region: Region,
     needs_build: bool,
+    depth_limit: usize,
     solver: NodeSolver,
     counters: KernelCounters,
 }
@@ -75,9 +78,21 @@ impl DenseEngine {
             frame_indices: vec![0],
             region: Region::default(),
             needs_build: true,
+            depth_limit: DEPTH_LIMIT,
             solver: NodeSolver::new(problem),
             counters: KernelCounters::default(),
         }
+    }
+
+    /// Returns deep nodes to the queue, so that the stack takes about `byte_count` at most.
+    pub fn with_memory_limit(self, byte_count: u64) -> Self {
+        // Each level can have a tableau in single precision and a local model in double precision.
+        let row_count = self.problem.row_count();
+        let column_bytes = 4 * row_count.next_multiple_of(LANE_COUNT) + 8 * row_count + 128;
+        let level_bytes = (column_bytes * self.problem.column_count()).max(1) as u64;
+        let depth_limit =
+            (byte_count / level_bytes).clamp(MIN_DEPTH_LIMIT as u64, DEPTH_LIMIT as u64);
+        Self { depth_limit: depth_limit as usize, ..self }
     }
 
     pub(crate) fn set_strategy(&mut self, strategy: Strategy) {
@@ -174,7 +189,7 @@ impl DenseEngine {
             NodeOutcome::Closed { has_solution } => {
                 Ok(NodeResult::Closed { solution_count: has_solution.into() })
             }
-            NodeOutcome::Branched(bound) if self.frame_indices.len() > DEPTH_LIMIT => {
+            NodeOutcome::Branched(bound) if self.frame_indices.len() > self.depth_limit => {
                 Ok(NodeResult::postpone_node(bound, None))
             }
             NodeOutcome::Branched(bound) => {

@@ -16,11 +16,10 @@ pub const DEFAULT_STATE_LIMIT: usize = 1 << 22;
 const BYTES_PER_STATE: u64 = 256;
 const MIN_STATE_LIMIT: usize = 1 << 12;
 
-/// Returns the largest state limit up to [`DEFAULT_STATE_LIMIT`] that needs at most `byte_count`. It is a
-/// power of two, so that small differences in the free memory leave the search unchanged.
+/// Returns the largest state limit up to [`DEFAULT_STATE_LIMIT`] that needs at most `byte_count`.
 pub fn compute_state_limit(byte_count: u64) -> usize {
     let state_count = usize::try_from(byte_count / BYTES_PER_STATE).unwrap_or(usize::MAX);
-    1 << state_count.clamp(MIN_STATE_LIMIT, DEFAULT_STATE_LIMIT).ilog2()
+    state_count.clamp(MIN_STATE_LIMIT, DEFAULT_STATE_LIMIT)
 }
 
 /// The result of [`solve_knapsack`].

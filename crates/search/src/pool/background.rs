@@ -15,12 +15,10 @@ use super::{
     Shared,
     thread::{THREAD_STACK_BYTES, report_panic},
 };
-use crate::sources::is_large;
+use crate::{polish::is_accurate, sources::is_large};
 
 /// A heuristic waits this long for the result of a re-solve.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A point with no larger violation is expected to need no LP.
-const EXACT_VIOLATION: f64 = 1e-9;
 
 struct Candidate {
     objective: f64,
@@ -80,8 +78,7 @@ impl Shared {
         }
         let values = self.prepared.restore_solution(presolved_values.to_vec());
         let objective = problem.compute_objective(&values);
-        (objective <= self.signals.improvement_threshold.load()
-            && problem.compute_largest_violation(&values) > EXACT_VIOLATION)
+        (objective <= self.signals.improvement_threshold.load() && !is_accurate(problem, &values))
             .then_some(objective)
     }
 

@@ -24,6 +24,7 @@ const DEPTH_FIRST_DELAY_WORK: f64 = 5e6;
 const PREDICTED_PROOF_FACTOR: f64 = 0.1;
 /// The first step as a fraction of the distance to the cutoff, or else of the bound.
 const INITIAL_STEP_FRACTION: f64 = 0.005;
+const MIN_PASS_WORK_LIMIT: f64 = 1e6;
 
 #[derive(Default)]
 pub(crate) struct PassSchedule {
@@ -88,6 +89,12 @@ impl PassSchedule {
         self.target = Some(target);
     }
 
+    /// A pass commits no node and finds few solutions, so it may take only as long as the search of a thread
+    /// has so far. A later pass over the same node gets longer.
+    pub fn get_work_limit(&self) -> f64 {
+        self.work_per_thread.max(MIN_PASS_WORK_LIMIT)
+    }
+
     pub fn finish_pass(&mut self, work: f64) {
         self.running_count -= 1;
         self.sweep_work += work;
@@ -103,8 +110,8 @@ pub(super) struct PassEngine {
 }
 
 impl PassEngine {
-    /// Returns the new bound of `task`. Any request from the pool ends the pass early.
-    pub fn run_pass(&mut self, context: &mut ThreadContext, task: &Task) -> f64 {
+    /// Returns the new bound of `task`. `work_limit` or any request from the pool ends the pass early.
+    pub fn run_pass(&mut self, context: &mut ThreadContext, task: &Task, work_limit: f64) -> f64 {
         let mut frontier = Frontier::default();
         frontier.tighten_cutoff(self.cutoff);
         let leaf =
@@ -112,6 +119,7 @@ impl PassEngine {
         frontier.add_leaf(leaf, task.hint.clone());
         context.pass_threshold = Some(self.cutoff.threshold);
         while context.shared.signals.get_request(context.thread_index) == Request::Continue
+            && context.get_work() < work_limit
             && let Some(part) = frontier.take_task(Selection::Newest)
         {
             let (_, exploration) =
@@ -120,5 +128,68 @@ impl PassEngine {
         }
         context.pass_threshold = None;
         frontier.get_lowest_open_bound().min(self.cutoff.value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_engine::{Branching, NodeEngine, NodeResult, SearchContext};
+    use shunter_relax::CertifiedBound;
+    use shunter_tree::{Branch, Decision, Hint, Side};
+
+    use super::*;
+    use crate::{
+        restriction::Restriction,
+        root::testing::{create_pool, generate_rail, run_job},
+        solve::add_root_leaf,
+    };
+
+    /// Has a complete tree of 2^21 nodes, each of which is charged 10 units of work.
+    #[derive(Clone, Default)]
+    struct CompleteTree {
+        task_depth: usize,
+        depth: usize,
+    }
+
+    impl NodeEngine for CompleteTree {
+        fn load_task(&mut self, path: &[Decision], _hint: Option<&Hint>) {
+            (self.task_depth, self.depth) = (path.len(), path.len());
+        }
+
+        fn evaluate_node(&mut self, _context: &mut dyn SearchContext) -> NodeResult {
+            if self.depth == 20 {
+                return NodeResult::PRUNED;
+            }
+            NodeResult::Branched(Branching {
+                branch: Branch { column: self.depth as u32, value: 0 },
+                first_side: Side::Down,
+                child_bounds: [CertifiedBound::TRIVIAL; 2],
+            })
+        }
+
+        fn enter_child(&mut self, parent_depth: usize, _decision: Decision, _is_last_child: bool) {
+            self.depth = self.task_depth + parent_depth + 1;
+        }
+    }
+
+    #[test]
+    fn pass_ends_at_its_work_limit_without_claiming_its_cutoff() {
+        let shared = create_pool(&generate_rail(1), 0, |_| Default::default(), None);
+        for (work_limit, expected) in [(1e6, f64::NEG_INFINITY), (f64::INFINITY, 1.0)] {
+            let bound = run_job(&shared, move |context| {
+                let columns = Arc::new(Restriction::identity(
+                    context.shared.prepared.get_problem().column_count(),
+                ));
+                let formulation =
+                    Arc::new(Formulation::from_node_engine(columns, 10.0, CompleteTree::default));
+                let mut frontier = Frontier::default();
+                add_root_leaf(&mut frontier);
+                let task = frontier.take_task(Selection::Newest).unwrap();
+                let cutoff = CutoffRule::default().convert_to_cutoff(1.0);
+                let engine = formulation.create_engine(context);
+                PassEngine { formulation, cutoff, engine }.run_pass(context, &task, work_limit)
+            });
+            assert_eq!(bound, expected);
+        }
     }
 }

@@ -292,7 +292,9 @@ impl<'a> PoolThread<'a> {
             .take_if(|pass| pass.cutoff != cutoff || !Arc::ptr_eq(&pass.formulation, &formulation));
         let create_engine =
             || PassEngine { engine: formulation.create_engine(context), formulation, cutoff };
-        let bound = self.pass_engine.get_or_insert_with(create_engine).run_pass(context, &task);
+        let engine = self.pass_engine.get_or_insert_with(create_engine);
+        let work_limit = context.shared.lock_state().passes.get_work_limit();
+        let bound = engine.run_pass(context, &task, work_limit);
         if let Some(witness) =
             context.shared.get_witness().filter(|witness| witness.is_on_path(&task.path))
         {

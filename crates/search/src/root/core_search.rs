@@ -15,7 +15,7 @@ use shunter_engine::SearchContext;
 use shunter_model::Problem;
 use shunter_tree::Frontier;
 
-use super::RootInput;
+use super::{RootInput, dense::get_engine_memory_bytes};
 use crate::{
     pool::{Heuristic, Shared, ThreadContext},
     restriction::Restriction,
@@ -44,7 +44,7 @@ pub(super) fn register_core_search(shared: &Shared, problem: &Problem, input: &R
         return;
     }
     let heuristic = Arc::new(CoreHeuristic {
-        search: CoreSearch::new(problem),
+        search: CoreSearch::new(problem).with_memory_limit(get_engine_memory_bytes(shared)),
         columns: input.columns.clone(),
         node_work: estimate_node_microseconds(problem),
         is_knapsack: input.presolved.cardinality_column.is_some(),

@@ -14,12 +14,28 @@ use super::{
     model::{RootInput, RootModel},
     special::{Fallback, create_special_formulation},
 };
-use crate::{formulation::Formulation, heuristics, pool::ThreadContext};
+use crate::{
+    formulation::Formulation,
+    heuristics,
+    pool::{Shared, ThreadContext},
+};
 
 /// The work of [`attempt_proof`] in a sub-MIP, ahead of the root LP, and beside it.
 const SUB_MIP_PROOF_WORK: f64 = 3_000.0;
 const SEQUENTIAL_PROOF_WORK: f64 = 20_000.0;
 const CONCURRENT_PROOF_WORK: f64 = 300_000.0;
+
+/// Returns the bytes that the process could still take at the start of the search. They are rounded down
+/// to a power of two, so that small differences leave the search unchanged.
+pub(super) fn get_spare_memory_bytes(shared: &Shared) -> u64 {
+    1 << shared.job.as_ref().map_or(u64::MAX, |job| job.get_spare_memory_bytes()).max(1).ilog2()
+}
+
+/// Each thread has an engine for the tree and one for the core search. Together they get half of the
+/// spare memory.
+pub(super) fn get_engine_memory_bytes(shared: &Shared) -> u64 {
+    get_spare_memory_bytes(shared) / (4 * shared.thread_count as u64)
+}
 
 /// Returns an engine for a problem that gains nothing from the sparse LP and its cuts.
 pub(super) fn select_without_lp(
@@ -51,7 +67,7 @@ pub(super) fn select_without_lp(
     let is_sub_mip = context.shared.settings.sub_mip_depth > 0;
     let work_limit = if is_sub_mip { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
     (attempt_proof(context, problem, work_limit)? == CertifiedBound::INFEASIBLE)
-        .then(|| create_dense_formulation(problem, input, None))
+        .then(|| create_dense_formulation(context.shared, problem, input, None))
 }
 
 /// Times a large coefficient, the tolerance of a continuous bound decides feasibility, and single
@@ -85,7 +101,8 @@ fn attempt_proof(
     work_limit: f64,
 ) -> Option<CertifiedBound> {
     let node_work = estimate_node_microseconds(problem);
-    let mut engine = DenseEngine::new(problem);
+    let mut engine =
+        DenseEngine::new(problem).with_memory_limit(get_engine_memory_bytes(context.shared));
     let bound = engine.search_with_limit(context, (work_limit / node_work) as u64);
     let node_count = engine.get_counters().node_count;
     context.add_work(node_count as f64 * node_work);
@@ -107,13 +124,15 @@ pub(super) fn select_after_lp(
 }
 
 fn create_dense_formulation(
+    shared: &Shared,
     problem: &Problem,
     input: &RootInput,
     root: Option<&Arc<RootModel>>,
 ) -> Formulation {
     let (problem, node_work) = (problem.clone(), estimate_node_microseconds(problem));
+    let byte_count = get_engine_memory_bytes(shared);
     create_special_formulation(Fallback::new(input, root), node_work, move || {
-        DenseEngine::new(&problem)
+        DenseEngine::new(&problem).with_memory_limit(byte_count)
     })
 }
 
@@ -126,5 +145,5 @@ pub(super) fn start_dense_search(
 ) -> Formulation {
     super::dense_guard::register_attempts(context.shared, input);
     super::core_search::register_core_search(context.shared, problem, input);
-    create_dense_formulation(problem, input, root)
+    create_dense_formulation(context.shared, problem, input, root)
 }

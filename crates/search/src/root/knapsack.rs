@@ -8,7 +8,10 @@ use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{Exploration, Statistics};
 
-use super::{dense::start_dense_search, model::RootInput};
+use super::{
+    dense::{get_spare_memory_bytes, start_dense_search},
+    model::RootInput,
+};
 use crate::{formulation::Formulation, pool::ThreadContext};
 
 /// A sub-MIP has a small work budget, which dynamic programming does not observe.
@@ -26,8 +29,7 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
         return None;
     }
     let is_sub_mip = context.shared.settings.sub_mip_depth > 0;
-    let spare_bytes =
-        context.shared.job.as_ref().map_or(u64::MAX, |job| job.get_spare_memory_bytes());
+    let spare_bytes = get_spare_memory_bytes(context.shared);
     let state_limit =
         if is_sub_mip { SUB_MIP_STATE_LIMIT } else { compute_state_limit(spare_bytes) };
     let columns = input.columns.clone();

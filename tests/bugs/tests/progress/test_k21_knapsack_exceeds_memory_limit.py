@@ -1,7 +1,5 @@
 """A worker takes several times its --memory-limit on a knapsack file of 30 kB."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import describe_status
 from support.models import write_grouped_knapsack
@@ -10,7 +8,6 @@ from support.process_cluster import Cluster, read_memory_bytes
 LIMIT_MIB = 100
 
 
-@pytest.mark.xfail(reason="a worker takes 5 times its --memory-limit on a file of 30 kB")
 def test_k21_knapsack_exceeds_memory_limit(directory):
     path = write_grouped_knapsack(directory / "model.txt", 3 if IS_CONTROL else 14, 1200)
     with Cluster(directory) as cluster:
