@@ -14,7 +14,7 @@ Found by the guards tester.
 **Fix.** The writer uses `SI`. Its set names `RHS`, `RNG` and `BND` now also differ from every row or column, since the set name is optional in free MPS.
 
 Converting models with keywords as names showed two more cases. HiGHS drops a column named `NAME` or `OBJSENSE` without a message (45 instead of 13), and SCIP
-takes a name that starts with `$` for a comment. The writer renames those.
+takes a name that starts with `$` for a comment. The writer renames those, which changes one column each in the public files `pang` and `silly-names`.
 
 **Cost.** CPLEX and Xpress refuse a converted model with a semi-integer column. That is better than another optimum without a message.
 

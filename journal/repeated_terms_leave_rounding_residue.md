@@ -15,7 +15,7 @@ The writer tries both sides and the neighbors of the width until the reader's ow
 error of the terms that have over 15 digits.
 
 **Cost.** Reading `generate rail --variables 400000` in the dev profile, three alternating runs on a loaded machine, together with the other changes to the
-readers: LP 1.3 to 1.6 s before and 1.7 to 2.0 s after; MPS 0.7 to 1.2 s before and 0.7 to 0.8 s after. Of 542 public files, `convert` differs for two, in the last digits of their ranges.
+readers: LP 1.3 to 1.6 s before and 1.7 to 2.0 s after; MPS 0.7 to 1.2 s before and 0.7 to 0.8 s after. Of 542 public files, this changes the output of `convert` for two, in the last digits of their ranges.
 
 **Tests.** `ranges_and_constants_are_added_as_decimals` and `repeated_terms_are_added_as_decimals` in `crates/model/tests/dialects.rs`, `conversion.rs`
 beside it, and the regression tests of both names.
