@@ -23,6 +23,10 @@ impl StateMachine for LedgerMachine {
         command.list_blobs().into_iter().map(|hash| hash.0).collect()
     }
 
+    fn releases_blobs(command: &Command) -> bool {
+        command.is_deletion()
+    }
+
     fn list_blobs(&self) -> Vec<BlobId> {
         self.0.list_blobs().into_iter().map(|hash| hash.0).collect()
     }

@@ -5,8 +5,8 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    BlobHash, Incumbent, JobId, JobSpec, JobStatus, Outage, Request, RootPart, StartOutcome,
-    WorkerId,
+    BlobHash, Incumbent, JobId, JobSpec, JobStatus, Operation, Outage, Request, RootPart,
+    StartOutcome, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,6 +164,13 @@ pub enum LedgerError {
 }
 
 impl Command {
+    pub fn is_deletion(&self) -> bool {
+        match &self.action {
+            Action::Request(request) => matches!(request.operation, Operation::Delete(_)),
+            action => matches!(action, Action::Delete(_)),
+        }
+    }
+
     /// Returns the blobs that a replica has to hold before it acknowledges this command.
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         match &self.action {

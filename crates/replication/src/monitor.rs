@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
@@ -25,6 +25,8 @@ const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..750;
 /// Contact times age without any event, so the leadership is also derived this often.
 const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
+/// Lets a series of releases share one snapshot, and followers fetch the entries before their purge.
+const RELEASE_DELAY: Duration = Duration::from_secs(5);
 
 fn create_raft_config() -> Config {
     Config {
@@ -138,9 +140,12 @@ async fn publish_leadership(node: &Node, raft: &Raft) -> io::Error {
 
 /// Takes a snapshot when the log and the new blobs outweigh both `compaction_bytes` and the last
 /// snapshot, which bounds the write amplification by 2. Removes unreferenced blobs.
+///
+/// Snapshots and entries pin blobs, so a command that releases some gets a snapshot and a purge.
 async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io::Result<()> {
     let storage = &node.storage;
     let (mut snapshot_log_id, mut blob_bytes_at_snapshot) = (None, 0);
+    let mut release = None;
     loop {
         sleep(HOUSEKEEPING_INTERVAL).await;
         let blob_bytes = storage.blobs.get_written_bytes();
@@ -153,7 +158,18 @@ async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io:
         let has_new_state =
             *storage.applied_index.borrow() > snapshot_log_id.map_or(0, |id| id.index);
         let threshold_bytes = compaction_bytes.max(storage.snapshot_bytes.load(Ordering::Relaxed));
-        if has_new_state && new_bytes > threshold_bytes {
+        if release.is_none() {
+            let index = storage.release_index.swap(0, Ordering::Relaxed);
+            release = (index > 0).then(|| (index, Instant::now() + RELEASE_DELAY));
+        }
+        let due_index =
+            release.filter(|&(_, due_at)| Instant::now() >= due_at).map(|(index, _)| index);
+        let is_release_unsaved = due_index > snapshot_log_id.map(|id| id.index);
+        if let Some(index) = due_index.filter(|_| !is_release_unsaved) {
+            raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
+            release = None;
+        }
+        if is_release_unsaved || has_new_state && new_bytes > threshold_bytes {
             raft.trigger().snapshot().await.map_err(io::Error::other)?;
         }
         storage.blobs.collect_garbage(storage.log.flush_log()).await?;

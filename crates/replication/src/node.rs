@@ -113,6 +113,7 @@ impl Node {
             blobs: Arc::new(blobs),
             applied_index: Default::default(),
             snapshot_bytes: Default::default(),
+            release_index: Default::default(),
         };
         storage.log.replace_image(log.image);
         let configured_members: BTreeMap<_, _> =

@@ -30,6 +30,11 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
     /// Returns the blobs that every replica must hold before it acknowledges `command`.
     fn list_command_blobs(command: &Self::Command) -> Vec<BlobId>;
 
+    /// Returns whether `command` may free so many blobs that it is worth a snapshot.
+    fn releases_blobs(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
 
@@ -50,15 +55,17 @@ type SerializeState = Box<dyn FnOnce() -> io::Result<(Vec<u8>, Vec<BlobId>)> + S
 
 /// A [`StateMachine`] without its type, so that Raft is compiled once.
 pub(crate) trait ErasedState: Send + Sync {
-    fn apply_command(&self, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>>;
+    /// Returns the reply, and [`StateMachine::releases_blobs`].
+    fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)>;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
 }
 
 impl<M: StateMachine> ErasedState for RwLock<M> {
-    fn apply_command(&self, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
+    fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)> {
         let command = decode_message(command)?;
-        Ok(Box::new(self.write().apply(command)))
+        let releases_blobs = M::releases_blobs(&command);
+        Ok((Box::new(self.write().apply(command)), releases_blobs))
     }
 
     fn capture_state(&self) -> SerializeState {
@@ -84,6 +91,8 @@ pub(crate) struct Storage {
     pub applied_index: watch::Sender<u64>,
     /// The size of the last snapshot built in this boot.
     pub snapshot_bytes: Arc<AtomicU64>,
+    /// The last applied entry that releases blobs, or 0 once the compaction has taken note of it.
+    pub release_index: Arc<AtomicU64>,
 }
 
 pub(crate) struct Applier {
@@ -125,7 +134,12 @@ impl RaftStateMachine<Types> for Applier {
             let reply = match entry.payload {
                 EntryPayload::Blank => None,
                 EntryPayload::Normal(proposal) => {
-                    Some(self.storage.state.apply_command(&proposal.command)?)
+                    let (reply, releases_blobs) =
+                        self.storage.state.apply_command(&proposal.command)?;
+                    if releases_blobs {
+                        self.storage.release_index.store(entry.log_id.index, Ordering::Relaxed);
+                    }
+                    Some(reply)
                 }
                 EntryPayload::Membership(membership) => {
                     self.meta.last_membership =

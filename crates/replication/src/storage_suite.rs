@@ -57,6 +57,7 @@ impl StoreBuilder<Types, LogStore, Applier, Guard> for FileStoreBuilder {
             blobs: self.blobs.clone(),
             applied_index: Default::default(),
             snapshot_bytes: Default::default(),
+            release_index: Default::default(),
         };
         let identity = Identity { cluster_id: ClusterId(1), replica_id: 0 };
         let writer =

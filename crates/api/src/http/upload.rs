@@ -3,24 +3,29 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     error::Error,
-    io,
+    io::{self, Seek, Write},
 };
 
 use axum::{
     extract::{
-        FromRequest, FromRequestParts, Multipart, Query, Request, multipart::MultipartError,
+        FromRequest, FromRequestParts, Multipart, Query, Request,
+        multipart::{Field, MultipartError},
     },
     http::{StatusCode, request::Parts},
 };
 use bytes::Bytes;
 use clap::ValueEnum;
-use futures::channel::{mpsc, oneshot};
+use futures::{
+    SinkExt,
+    channel::{mpsc, oneshot},
+};
 use serde::de::DeserializeOwned;
 use shunter_client::{
     ApiError, JobOptions, MAX_UPLOAD_BYTES, REQUEST_ID_HEADER, Upload, format_error_chain,
 };
 use shunter_model::{Format, parse_model};
 use shunter_transport::run_blocking;
+use tempfile::SpooledTempFile;
 use tokio::sync::Semaphore;
 use tokio_util::{
     io::{StreamReader, SyncIoBridge},
@@ -38,8 +43,13 @@ use crate::Submission;
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
 const FIELD_NAMES: [&str; 5] = ["model", "options", "start", "fix", "decomposition"];
 
-/// The file name of a model, and its content as it arrives.
-type ModelStream = (String, mpsc::UnboundedReceiver<io::Result<Bytes>>);
+/// The chunks of a model that wait for the parser, whose speed then limits the sender's.
+const MAX_QUEUED_CHUNK_COUNT: usize = 16;
+/// The rest of a model that cannot be parsed yet goes to a temporary file.
+const MAX_BUFFERED_MODEL_BYTES: usize = 16 << 20;
+
+/// The file name of a model, and its content, which may still be arriving.
+type ModelStream = (String, Box<dyn io::Read + Send>);
 
 /// Fails every read after `cancellation`.
 struct CancellableReader<R> {
@@ -90,16 +100,15 @@ pub async fn receive_submission(request: Request) -> Result<Submission, ApiError
         let options = parse_json::<JobOptions>(&options.await.unwrap_or_default())?;
         let format = options.format.as_deref().map(parse_format).transpose()?;
         let describe = |_| ApiError::bad_input("the form has no `model` field");
-        let (file_name, chunks) = model.await.map_err(describe)?;
+        let (file_name, input) = model.await.map_err(describe)?;
         // The server drops this future when the client leaves, but a blocking task runs on.
         let cancellation = CancellationToken::new();
         let _guard = cancellation.clone().drop_guard();
-        let input = SyncIoBridge::new(StreamReader::new(chunks));
         let input = CancellableReader { input, cancellation };
         let model = run_blocking(move || (parse_model(input, &file_name, format), permit)).await.0;
         Ok::<_, ApiError>((options, model.map_err(ApiError::bad_file)?))
     };
-    // The body is read to its end even after a parse error, or the client would miss the reply.
+    // A broken body is the better explanation of a parse error, so it is read to its end.
     let (uploads, parsed) =
         tokio::join!(receive_fields(multipart, options_sender, model_sender), parse);
     let (mut uploads, (options, model)) = (uploads?, parsed?);
@@ -129,11 +138,16 @@ async fn receive_fields(
         }
         let file_name = field.file_name().unwrap_or(&name).to_owned();
         if let Some(sender) = model_sender.take_if(|_| name == "model") {
-            // The limit on the body bounds this queue.
-            let (chunk_sender, chunks) = mpsc::unbounded();
-            let _ = sender.send((file_name, chunks));
-            while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
-                let _ = chunk_sender.unbounded_send(Ok(chunk));
+            if options_sender.is_some() {
+                // The options may still follow, and name the format.
+                let _ = sender.send((file_name, Box::new(spool_field(field).await?)));
+            } else {
+                let (mut chunk_sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
+                let input = SyncIoBridge::new(StreamReader::new(chunks));
+                let _ = sender.send((file_name, Box::new(input)));
+                while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
+                    let _ = chunk_sender.send(io::Result::Ok(chunk)).await;
+                }
             }
             continue;
         }
@@ -147,6 +161,21 @@ async fn receive_fields(
         }
     }
     Ok(uploads)
+}
+
+async fn spool_field(mut field: Field<'_>) -> Result<SpooledTempFile, ApiError> {
+    let describe = |error| {
+        ApiError::failed(format!(
+            "cannot store the model in TMPDIR: {error}; send the field `options` before `model`"
+        ))
+    };
+    let mut file = SpooledTempFile::new(MAX_BUFFERED_MODEL_BYTES);
+    while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
+        file =
+            run_blocking(move || file.write_all(&chunk).map(|()| file)).await.map_err(describe)?;
+    }
+    file.rewind().map_err(describe)?;
+    Ok(file)
 }
 
 fn convert_form_error(error: MultipartError) -> ApiError {

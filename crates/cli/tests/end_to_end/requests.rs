@@ -7,7 +7,7 @@ use crate::{
     access::Replica,
     cluster::Cluster,
     models::Knapsack,
-    process::{Sandbox, assert_contains, wait_until},
+    process::{Sandbox, assert_contains},
 };
 
 /// The optimum is 3. Without workers, only starts give its jobs a solution.
@@ -127,12 +127,9 @@ fn long_poll_on_any_replica_ends_with_the_change() {
     let path = format!("/v1/jobs/1?revision={}", job["revision"].as_str().unwrap());
     let polls = Vec::from_iter((0..3).map(|index| {
         let (replica, path) = (Replica::new(&cluster, index), path.clone());
-        // A follower that has not yet applied the submit answers at once.
         std::thread::spawn(move || {
-            wait_until("the start", || {
-                let response = replica.build_request(Method::GET, &path).send().unwrap();
-                response.json::<Value>().unwrap()["objective"].as_f64()
-            })
+            let response = replica.build_request(Method::GET, &path).send().unwrap();
+            response.json::<Value>().unwrap()["objective"].clone()
         })
     }));
     cluster.run_json("update 1 --start old.sol");

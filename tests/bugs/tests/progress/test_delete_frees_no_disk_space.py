@@ -6,8 +6,6 @@ With --control, further submits force a snapshot.
 
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -31,7 +29,6 @@ def submit_and_delete(cluster, seed):
     return paths
 
 
-@pytest.mark.xfail(reason="delete frees no disk space until 64 MiB more are written")
 def test_delete_frees_no_disk_space(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
@@ -47,3 +44,21 @@ def test_delete_frees_no_disk_space(directory, is_control):
         assert bool(is_freed), (
             f"expected 0 bytes of the deleted job, actual {byte_count} after {timeout_seconds} s"
         )
+
+
+def test_every_replica_frees_the_space_without_a_restart(directory):
+    """The restart before the `delete` only ends the retention."""
+    model = directory / "model.mps"
+    require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", model))
+    with Cluster(directory, replica_count=3) as cluster:
+        cluster.bootstrap_cluster()
+        job_id = cluster.submit_job(model)
+        for replica_id in (1, 2, 3):
+            cluster.stop_node(replica_id)
+            cluster.start_coordinator(replica_id)
+            cluster.wait_until_healthy()
+        name = f"blob-{require_success(cluster.run_command('cancel', job_id))['model']['hash']}"
+        paths = [cluster.get_data_directory(replica_id) / name for replica_id in (1, 2, 3)]
+        assert all(path.exists() for path in paths)
+        require_success(cluster.run_command("delete", job_id))
+        assert wait_until(lambda: not any(path.exists() for path in paths), 120)

@@ -5,8 +5,6 @@ import http.client
 import ssl
 import time
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.process_cluster import Cluster, read_memory_bytes
 
@@ -71,7 +69,6 @@ def upload_model(cluster, path):
     return connection.getresponse().status
 
 
-@pytest.mark.xfail(reason="uploads are held whole in the leader's memory")
 def test_k24_uploads_queue_in_leader_memory(directory):
     path = directory / "model.mps"
     write_model(path)
