@@ -397,7 +397,7 @@ pub struct WorkerArguments {
     /// The machine's name in the dashboard [default: the host name]
     #[arg(long)]
     pub name: Option<String>,
-    /// Workers with one cache directory share one copy of the model
+    /// Workers with one cache directory download the model once
     /// [default: ~/.cache/shunter]
     #[arg(long, value_name = "DIR", visible_alias = "data-dir", env = "SHUNTER_CACHE_DIR")]
     pub cache_dir: Option<PathBuf>,

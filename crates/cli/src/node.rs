@@ -119,6 +119,7 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
     let cache_directory = arguments.cache_dir.map_or_else(find_default_cache_directory, Ok)?;
     let config = WorkerConfig {
         name: arguments.name.unwrap_or(host_name),
+        cluster_file: Some(arguments.cluster.path),
         cache_directory: Some(cache_directory),
         peer_listen: arguments.listen,
         peer_advertise,

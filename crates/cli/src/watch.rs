@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use shunter_api::Service;
-use shunter_client::{ApiError, Client, JobConflict, JobSolution, JobStatus, JobViolations};
+use shunter_client::{
+    ApiError, Client, ErrorCode, JobConflict, JobSolution, JobStatus, JobViolations,
+};
 
 use crate::{
-    arguments::ResultArguments, file_commands::write_file, output::Output, progress::SolverLog,
+    arguments::ResultArguments,
+    file_commands::write_file,
+    output::{Output, quote_path},
+    progress::SolverLog,
     row_files::write_row_files,
 };
 
@@ -109,6 +114,7 @@ impl<'a> JobWatcher<'a> {
         let last_status = self.last_status.as_ref();
         let revision = last_status.map_or("", |job| &job.revision);
         let mut job = source.poll_status(&self.job_id, revision).await?;
+        self.check_solution_kept(&job)?;
         // At a gap of 0, a job ends by itself.
         if let Some(limit) = self.result.absolute_gap.filter(|&limit| limit > 0.0)
             && let Some((objective, bound)) = job.objective.zip(job.bound)
@@ -121,6 +127,7 @@ impl<'a> JobWatcher<'a> {
             && job.objective != last_status.and_then(|job| job.objective)
         {
             let solution = source.fetch_solution(&self.job_id).await?;
+            self.check_solution_kept(&solution.job)?;
             // The embedded coordinator shares this thread, and must not wait for the disk.
             let path = path.to_owned();
             shunter_transport::run_blocking(move || write_file(&path, solution.text.as_bytes()))
@@ -133,5 +140,25 @@ impl<'a> JobWatcher<'a> {
             write_row_files(source, &job, self.result).await?;
         }
         Ok(job)
+    }
+
+    /// Fails if the solution file is better than the solution of `job`, which takes a restore.
+    fn check_solution_kept(&self, job: &JobStatus) -> Result<(), ApiError> {
+        let saved_objective = self.last_status.as_ref().and_then(|status| status.objective);
+        let Some((path, saved)) = self.result.solution.as_ref().zip(saved_objective) else {
+            return Ok(());
+        };
+        let sign = if job.model.is_maximization { -1.0 } else { 1.0 };
+        if job.objective.is_some_and(|objective| sign * objective <= sign * saved) {
+            return Ok(());
+        }
+        let (job_id, path) = (&job.job_id, quote_path(path));
+        let command = if job.status.is_finished() { "resume" } else { "update" };
+        let message = format!(
+            "job {job_id} no longer has the solution with objective {saved}, so the cluster was \
+             restored from an earlier state; {path} keeps that solution, and \
+             `shunter {command} {job_id} --start {path}` returns it to the job"
+        );
+        Err(ApiError::new(ErrorCode::Conflict, message))
     }
 }

@@ -18,6 +18,7 @@ use crate::{
     NewReplica, REQUEST_ID_HEADER,
     failover::{LeaderRouter, build_base_url, send_request},
     generate_request_id,
+    identity::{KnownJobs, attach_identity},
 };
 
 /// Covers the options, the file names and the part headers of a submit.
@@ -44,16 +45,20 @@ impl Upload {
 
 /// A client of one cluster. Every call follows failovers, and fails with `no_quorum` or
 /// `outcome_unknown` after less than 10 s without a leader.
+///
+/// A job id denotes the job that the client last submitted or first saw with it. Once a restore has
+/// given that id to another job, calls with it fail with `unknown_job`.
 #[derive(Clone)]
 pub struct Client {
     router: Arc<LeaderRouter>,
+    known_jobs: Arc<KnownJobs>,
 }
 
 impl Client {
     pub fn new(config: &ClusterConfig) -> Result<Self, ApiError> {
         let transport = HttpTransport::new(&config.get_credentials())?;
-        let base_urls = config.replicas.iter().map(build_base_url).collect();
-        Ok(Self { router: Arc::new(LeaderRouter::new(transport, base_urls)) })
+        let router = Arc::new(LeaderRouter::new(transport, config));
+        Ok(Self { router, known_jobs: Arc::default() })
     }
 
     /// Creates a job, and returns when it is durable. `options.request_id` makes the retries safe,
@@ -91,12 +96,17 @@ impl Client {
             request.multipart(form)
         };
         // The attempts have an id of their own, so that `request_id` stays usable after a refusal.
-        let result = self.deliver_write(Method::POST, "/v1/jobs", None, attach_form).await;
-        decode_reply(&result.map_err(|error| error.with_request_id(request_id))?, "/v1/jobs")
+        let start_job = options.start_job.as_deref();
+        let result =
+            self.deliver_write(Method::POST, "/v1/jobs", start_job, None, attach_form).await;
+        let body = result.map_err(|error| error.with_request_id(request_id))?;
+        let job: JobStatus = decode_reply(&body, "/v1/jobs")?;
+        self.known_jobs.record_job(&job.job_id, &job);
+        Ok(job)
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.get_json(&build_job_path(job_id, "")?).await
+        self.read_status(job_id, |request| request).await
     }
 
     /// Returns the status as soon as its `revision` differs from the given one, or after `timeout`.
@@ -106,7 +116,7 @@ impl Client {
         revision: &str,
         timeout: Duration,
     ) -> Result<JobStatus, ApiError> {
-        self.request_json(Method::GET, &build_job_path(job_id, "")?, |request| {
+        self.read_status(job_id, |request| {
             request.query(&[("revision", revision)]).query(&[("timeout", timeout.as_secs_f64())])
         })
         .await
@@ -117,29 +127,29 @@ impl Client {
     }
 
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
-        self.get_json(&build_job_path(job_id, "/solution")?).await
+        self.read_job_json(job_id, "/solution").await
     }
 
     pub async fn get_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
-        self.get_json(&build_job_path(job_id, "/conflict")?).await
+        self.read_job_json(job_id, "/conflict").await
     }
 
     pub async fn get_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {
-        self.get_json(&build_job_path(job_id, "/violations")?).await
+        self.read_job_json(job_id, "/violations").await
     }
 
     pub async fn get_history(&self, job_id: &str) -> Result<JobHistory, ApiError> {
-        self.get_json(&build_job_path(job_id, "/history")?).await
+        self.read_job_json(job_id, "/history").await
     }
 
     /// Returns the HTML report.
     pub async fn get_report(&self, job_id: &str) -> Result<Bytes, ApiError> {
-        self.get_bytes(&build_job_path(job_id, "/report")?).await
+        self.read_job(job_id, "/report", |request| request).await
     }
 
     /// Returns the audit export, in JSON Lines.
     pub async fn get_audit(&self, job_id: &str) -> Result<Bytes, ApiError> {
-        self.get_bytes(&build_job_path(job_id, "/audit")?).await
+        self.read_job(job_id, "/audit", |request| request).await
     }
 
     pub async fn cancel_job(
@@ -148,7 +158,9 @@ impl Client {
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
         let path = build_job_path(job_id, "/cancel")?;
-        let body = self.deliver_write(Method::POST, &path, request_id, |request| request).await?;
+        let body = self
+            .deliver_write(Method::POST, &path, Some(job_id), request_id, |request| request)
+            .await?;
         decode_reply(&body, &path)
     }
 
@@ -158,7 +170,7 @@ impl Client {
         update: &JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        self.change_job(Method::PATCH, &build_job_path(job_id, "")?, update, request_id).await
+        self.change_job(Method::PATCH, job_id, "", update, request_id).await
     }
 
     pub async fn resume_job(
@@ -167,21 +179,25 @@ impl Client {
         update: &JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        self.change_job(Method::POST, &build_job_path(job_id, "/resume")?, update, request_id).await
+        self.change_job(Method::POST, job_id, "/resume", update, request_id).await
     }
 
     pub async fn delete_job(&self, job_id: &str, request_id: Option<&str>) -> Result<(), ApiError> {
         let path = build_job_path(job_id, "")?;
-        self.deliver_write(Method::DELETE, &path, request_id, |request| request).await.map(drop)
+        self.deliver_write(Method::DELETE, &path, Some(job_id), request_id, |request| request)
+            .await
+            .map(drop)
     }
 
     async fn change_job(
         &self,
         method: Method,
-        path: &str,
+        job_id: &str,
+        suffix: &str,
         update: &JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
+        let path = &build_job_path(job_id, suffix)?;
         let body = Bytes::from(serde_json::to_vec(update).map_err(ApiError::bad_input)?);
         // The server's refusal would break the connection, which looks like a lost leader.
         if body.len() > MAX_JSON_BYTES {
@@ -190,22 +206,46 @@ impl Client {
         let attach_body = |request: RequestBuilder| {
             request.header(CONTENT_TYPE, "application/json").body(body.clone())
         };
-        decode_reply(&self.deliver_write(method, path, request_id, attach_body).await?, path)
+        decode_reply(
+            &self.deliver_write(method, path, Some(job_id), request_id, attach_body).await?,
+            path,
+        )
     }
 
-    /// Sends all attempts of a write with one request id, which is random by default.
+    /// Sends all attempts of a write with one request id, which is random by default, and with one
+    /// identity of the job `job_id` that it refers to.
     async fn deliver_write(
         &self,
         method: Method,
         path: &str,
+        job_id: Option<&str>,
         request_id: Option<&str>,
         complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ApiError> {
         let request_id = request_id.map_or_else(generate_request_id, str::to_owned);
-        let attach_id =
-            |request| complete_request(request).header(REQUEST_ID_HEADER, request_id.as_bytes());
+        let identity = match job_id {
+            Some(job_id) => Some(self.fetch_identity(job_id).await?),
+            None => None,
+        };
+        let attach_id = |request| {
+            attach_identity(complete_request(request), identity.as_deref())
+                .header(REQUEST_ID_HEADER, request_id.as_bytes())
+        };
         let result = self.router.deliver_request(method, path, attach_id).await;
         result.map_err(|error| error.with_request_id(&request_id))
+    }
+
+    /// Without such a job, the identity is the id alone, which matches no later job. The write is
+    /// still sent, since it may repeat one that has taken effect.
+    async fn fetch_identity(&self, job_id: &str) -> Result<String, ApiError> {
+        build_job_path(job_id, "")?;
+        if self.known_jobs.get_identity(job_id).is_none()
+            && let Err(error) = self.get_job(job_id).await
+            && error.code != ErrorCode::UnknownJob
+        {
+            return Err(error);
+        }
+        Ok(self.known_jobs.get_identity(job_id).unwrap_or_else(|| job_id.to_owned()))
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
@@ -256,22 +296,42 @@ impl Client {
         }
     }
 
-    async fn get_bytes(&self, path: &str) -> Result<Bytes, ApiError> {
-        self.router.deliver_request(Method::GET, path, |request| request).await
-    }
-
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
-        self.request_json(Method::GET, path, |request| request).await
+        decode_reply(
+            &self.router.deliver_request(Method::GET, path, |request| request).await?,
+            path,
+        )
     }
 
-    async fn request_json<T: DeserializeOwned>(
+    async fn read_status(
         &self,
-        method: Method,
-        path: &str,
+        job_id: &str,
         complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<JobStatus, ApiError> {
+        let body = self.read_job(job_id, "", complete_request).await?;
+        let job = decode_reply(&body, &build_job_path(job_id, "")?)?;
+        self.known_jobs.record_job(job_id, &job);
+        Ok(job)
+    }
+
+    async fn read_job_json<T: DeserializeOwned>(
+        &self,
+        job_id: &str,
+        suffix: &str,
     ) -> Result<T, ApiError> {
-        let body = self.router.deliver_request(method, path, complete_request).await?;
-        decode_reply(&body, path)
+        let body = self.read_job(job_id, suffix, |request| request).await?;
+        decode_reply(&body, &build_job_path(job_id, suffix)?)
+    }
+
+    async fn read_job(
+        &self,
+        job_id: &str,
+        suffix: &str,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, ApiError> {
+        let identity = self.known_jobs.get_identity(job_id);
+        let attach = |request| attach_identity(complete_request(request), identity.as_deref());
+        self.router.deliver_request(Method::GET, &build_job_path(job_id, suffix)?, attach).await
     }
 }
 

@@ -3,17 +3,19 @@
 //! Uploads and long polls have long timeouts, so the client also probes the leader while a request
 //! is in flight.
 
-use std::{collections::BTreeMap, error::Error, io, time::Duration};
+use std::{collections::BTreeMap, error::Error, io, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use reqwest::{Body, Method, RequestBuilder};
-use shunter_transport::{Credentials, Member};
+use shunter_transport::{ClusterConfig, Credentials, Member, run_blocking};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{ApiError, ErrorCode, NO_FORWARD_HEADER, format_error_chain, send_with_timeout};
+use crate::{
+    ApiError, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER, format_error_chain, send_with_timeout,
+};
 
 /// Time without a confirmed leader after which a call fails. Users are promised 10 s.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
@@ -23,6 +25,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Interval of the probes that accompany a slow request.
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(750);
+/// Time without a leader after which a search adds the latest members, and reads `cluster.toml` again.
+const RELOAD_DELAY: Duration = Duration::from_secs(1);
 /// Later attempts do not extend the deadline, so that every call ends.
 const MAX_EXTENDING_ATTEMPT_COUNT: usize = 5;
 
@@ -102,10 +106,22 @@ fn is_certificate_error(error: &(dyn Error + 'static)) -> bool {
 
 /// Sends `request` once, and returns the body of a successful response.
 pub(crate) async fn send_request(request: RequestBuilder) -> Result<Bytes, ApiError> {
+    send_and_report_members(request, |_| ()).await
+}
+
+/// Calls `on_members` with the base URLs of the replicas, if the response lists them.
+async fn send_and_report_members(
+    request: RequestBuilder,
+    on_members: impl FnOnce(Vec<String>),
+) -> Result<Bytes, ApiError> {
     // A streamed body cannot be cloned, and has an unknown size.
     let body_bytes = (request.try_clone().and_then(|request| request.build().ok()))
         .map(|request| request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len) as u64);
     let response = send_with_timeout(request, body_bytes, REQUEST_TIMEOUT).await?;
+    let members = response.headers().get(MEMBERS_HEADER).and_then(|value| value.to_str().ok());
+    if let Some(members) = members.filter(|members| !members.is_empty()) {
+        on_members(members.split(',').map(|address| format!("https://{address}")).collect());
+    }
     let status = response.status();
     let body = (response.into_body().collect().await)
         .map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, format_error_chain(&*error)))?
@@ -121,14 +137,40 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Bytes, ApiEr
 /// Routes requests to the current leader of a cluster.
 pub(crate) struct LeaderRouter {
     pub transport: HttpTransport,
-    /// The configured replicas, and the leaders that those have named since.
+    /// The configured replicas, and those that a response or `cluster_file` has named since.
     base_urls: Mutex<Vec<String>>,
+    /// From the latest response. Only a fallback, since `cluster_file` may prescribe other routes.
+    member_urls: Mutex<Vec<String>>,
+    cluster_file: PathBuf,
     last_leader_url: Mutex<Option<String>>,
 }
 
 impl LeaderRouter {
-    pub fn new(transport: HttpTransport, base_urls: Vec<String>) -> Self {
-        Self { transport, base_urls: Mutex::new(base_urls), last_leader_url: Mutex::new(None) }
+    pub fn new(transport: HttpTransport, config: &ClusterConfig) -> Self {
+        Self {
+            transport,
+            base_urls: Mutex::new(config.replicas.iter().map(build_base_url).collect()),
+            member_urls: Mutex::default(),
+            cluster_file: config.get_path().to_owned(),
+            last_leader_url: Mutex::new(None),
+        }
+    }
+
+    fn add_base_url(&self, url: String) {
+        let mut base_urls = self.base_urls.lock();
+        if !base_urls.contains(&url) {
+            base_urls.push(url);
+        }
+    }
+
+    /// A file that has become unreadable adds no replica.
+    async fn reload_replicas(&self) {
+        let member_urls = self.member_urls.lock().clone();
+        member_urls.into_iter().for_each(|url| self.add_base_url(url));
+        let path = self.cluster_file.clone();
+        if let Ok(config) = run_blocking(move || ClusterConfig::load(&path)).await {
+            config.replicas.iter().for_each(|member| self.add_base_url(build_base_url(member)));
+        }
     }
 
     /// Sends a request until a leader answers it. The request must be safe to repeat.
@@ -197,7 +239,7 @@ impl LeaderRouter {
         };
         let abandoned = || Err(ApiError::new(ErrorCode::OutcomeUnknown, "the leader was lost"));
         let result = tokio::select! {
-            result = send_request(request) => result,
+            result = send_and_report_members(request, |urls| *self.member_urls.lock() = urls) => result,
             () = leader_loss => abandoned(),
             () = expiry => abandoned(),
         };
@@ -219,6 +261,7 @@ impl LeaderRouter {
             base_urls.iter().map(|url| (url.clone(), "no response".to_owned())).collect();
         let mut probes: FuturesUnordered<_> =
             base_urls.into_iter().map(|url| probe_after(url, Duration::ZERO)).collect();
+        let mut reload_at = Some(Instant::now() + RELOAD_DELAY);
         while Instant::now() < deadline
             && let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await
         {
@@ -232,10 +275,15 @@ impl LeaderRouter {
                 }
                 Err(error) => return Err(error),
             };
-            if let Some(leader_url) = error.leader_url.filter(|url| !causes.contains_key(url)) {
-                causes.insert(leader_url.clone(), "no response".to_owned());
-                self.base_urls.lock().push(leader_url.clone());
-                probes.push(probe_after(leader_url, Duration::ZERO));
+            error.leader_url.into_iter().for_each(|url| self.add_base_url(url));
+            if reload_at.take_if(|time| Instant::now() >= *time).is_some() {
+                _ = timeout_at(deadline, self.reload_replicas()).await;
+            }
+            for new_url in self.base_urls.lock().iter() {
+                causes.entry(new_url.clone()).or_insert_with(|| {
+                    probes.push(probe_after(new_url.clone(), Duration::ZERO));
+                    "no response".to_owned()
+                });
             }
             causes.insert(url.clone(), error.message);
             probes.push(probe_after(url, PROBE_RETRY_INTERVAL));

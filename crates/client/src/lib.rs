@@ -11,6 +11,7 @@ mod cluster;
 mod error;
 mod failover;
 mod format;
+mod identity;
 mod job;
 mod plan;
 mod timeouts;
@@ -20,6 +21,7 @@ pub use cluster::{ClusterStatus, MachineStatus, NewReplica, ReplicaStatus, Worke
 pub use error::{ApiError, ErrorCode, format_error_chain};
 pub use failover::{HttpTransport, build_base_url};
 pub use format::{format_count, format_duration, format_gap, format_objective};
+pub use identity::format_job_identity;
 pub use job::{
     JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate, ModelSummary,
     Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
@@ -37,6 +39,13 @@ pub const NO_FORWARD_HEADER: &str = "shunter-no-forward";
 
 /// The attempts of a write with one value of this header take effect at most once, and get one outcome.
 pub const REQUEST_ID_HEADER: &str = "shunter-request-id";
+
+/// A request with this header is refused if the job id in its first word belongs to a job with
+/// another [`format_job_identity`].
+pub const JOB_IDENTITY_HEADER: &str = "shunter-job-identity";
+
+/// This response header lists the addresses of all replicas, separated by commas.
+pub const MEMBERS_HEADER: &str = "shunter-members";
 
 pub fn generate_request_id() -> String {
     format!("{:032x}", rand::random::<u128>())

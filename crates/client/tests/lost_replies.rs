@@ -37,6 +37,7 @@ async fn answer_request(client: ApiClient, replies: &mut Vec<Reply>) -> std::io:
     stream.read_exact(&mut vec![0; length.unwrap_or(0)]).await?;
     let code = match head.starts_with("GET /v1/leader") {
         true => replies.is_empty().then_some(ErrorCode::NoQuorum),
+        false if head.starts_with("GET /v1/jobs/") => Some(ErrorCode::UnknownJob),
         false => match replies.pop().expect("a write followed a failed probe") {
             Reply::Lost => return Ok(()),
             Reply::Error(code) => Some(code),

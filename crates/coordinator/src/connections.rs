@@ -4,8 +4,11 @@
 use std::{io, time::Duration};
 
 use shunter_ledger::{Action, BlobHash, JobId, Preparation, Reply, RootPart};
-use shunter_protocol::{Admission, BlobSource, Request, ToCoordinator, ToWorker, receive_blob};
-use shunter_scheduler::Departure;
+use shunter_protocol::{
+    Admission, AssumedState, BlobSource, LeaderIdentity, Request, ToCoordinator, ToWorker,
+    receive_blob,
+};
+use shunter_scheduler::{Departure, find_state_mismatch};
 use shunter_transport::Connection;
 use shunter_tree::ObjectiveLattice;
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
@@ -42,26 +45,35 @@ pub(crate) async fn accept_workers(coordinator: Coordinator) {
 
 async fn serve_connection(coordinator: Coordinator, mut connection: Connection) -> io::Result<()> {
     match timeout(REQUEST_TIMEOUT, connection.reader.receive()).await?? {
-        Request::Join { avoided_address } => {
+        Request::Join { avoided_address, assumed_state } => {
             let term = wait_for_leader(&coordinator, avoided_address).await;
-            let leadership = coordinator.get_replica().watch_leadership().borrow().clone();
-            let admission = Admission {
-                is_admitted: term.is_some(),
-                leader_address: leadership.leader.map(|leader| leader.address),
-                member_addresses: leadership
-                    .members
-                    .into_iter()
-                    .map(|member| member.address)
-                    .collect(),
+            let leader = coordinator.get_replica().watch_leadership().borrow().leader.clone();
+            let mut admission = Admission {
+                leader_identity: None,
+                state_mismatch: None,
+                member_addresses: coordinator.list_member_addresses(),
+                leader_address: leader.map(|leader| leader.address),
             };
-            connection.writer.send(&admission).await?;
-            match term {
-                Some(term) => serve_worker(&coordinator, &term, connection).await,
-                None => Ok(()),
+            let history_id = coordinator.get_replica().get_history_id();
+            let Some((term, history_id)) = term.zip(history_id.map(|id| id.0)) else {
+                return connection.writer.send(&admission).await;
+            };
+            let boot_id = coordinator.shared.boot_id;
+            admission.leader_identity = Some(LeaderIdentity { history_id, boot_id });
+            if let Some(assumed_state) = assumed_state {
+                let comparison = compare_state(&coordinator, &assumed_state, history_id);
+                admission.state_mismatch = Box::pin(comparison).await.map_err(io::Error::other)?;
             }
+            connection.writer.send(&admission).await?;
+            serve_worker(&coordinator, &term, connection, admission.member_addresses).await
+        }
+        Request::CommitRoot { boot_id, .. } | Request::SubmitPresolve { boot_id, .. }
+            if boot_id != coordinator.shared.boot_id =>
+        {
+            Err(io::Error::other("another process has admitted the sender of this blob"))
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
-        Request::CommitRoot { job_id, kind, version, bound } => {
+        Request::CommitRoot { job_id, kind, version, bound, .. } => {
             let (packed, blob) = receive_blob(&mut connection.reader).await?;
             let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
             coordinator.shared.served_blobs.insert_blob(packed);
@@ -72,11 +84,31 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             };
             connection.writer.send(&is_taken).await
         }
-        Request::SubmitPresolve { job_id, lattice } => {
+        Request::SubmitPresolve { job_id, lattice, .. } => {
             let (_, blob) = receive_blob(&mut connection.reader).await?;
             commit_presolve(&coordinator, job_id, lattice, blob).await.map_err(io::Error::other)?;
             connection.writer.send(&()).await
         }
+    }
+}
+
+/// A quorum confirms a mismatch, so that the stale ledger of a deposed leader discards no work.
+async fn compare_state(
+    coordinator: &Coordinator,
+    assumed_state: &AssumedState,
+    history_id: u64,
+) -> Result<Option<String>, CoordinatorError> {
+    let find_mismatch = |ledger: &_| find_state_mismatch(assumed_state, history_id, ledger);
+    match coordinator.read_local(find_mismatch) {
+        Some(_) => coordinator.read(find_mismatch).await,
+        None => Ok(None),
+    }
+}
+
+impl Coordinator {
+    pub fn list_member_addresses(&self) -> Vec<String> {
+        let leadership = self.get_replica().watch_leadership();
+        leadership.borrow().members.iter().map(|member| member.address.clone()).collect()
     }
 }
 
@@ -125,12 +157,16 @@ async fn serve_worker(
     coordinator: &Coordinator,
     term: &TermHandle,
     mut connection: Connection,
+    mut member_addresses: Vec<String>,
 ) -> io::Result<()> {
     let registration = timeout(REQUEST_TIMEOUT, connection.reader.receive()).await??;
     let id = term.allocate_connection_id();
     let (sender, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
     term.send_event(id, WorkerEvent::Registration(Box::new(registration), sender)).await?;
     let Connection { reader, writer, .. } = &mut connection;
+    let mut leadership = coordinator.get_replica().watch_leadership();
+    // The membership may have changed since the admission.
+    leadership.mark_changed();
     let relay = async {
         loop {
             tokio::select! {
@@ -141,6 +177,14 @@ async fn serve_worker(
                     while let Ok(message) = outgoing.try_recv() {
                         writer.enqueue(&message)?;
                     }
+                }
+                Ok(()) = leadership.changed() => {
+                    let addresses = coordinator.list_member_addresses();
+                    if addresses == member_addresses {
+                        continue;
+                    }
+                    member_addresses.clone_from(&addresses);
+                    writer.enqueue(&ToWorker::SetMembers(addresses))?;
                 }
                 message = reader.receive() => match answer_locally(coordinator, message?).await {
                     Ok(reply) => writer.enqueue(&reply)?,

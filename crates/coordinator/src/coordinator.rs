@@ -63,6 +63,7 @@ impl From<DecodeError> for CoordinatorError {
 }
 
 pub(crate) struct Shared {
+    pub boot_id: u64,
     pub scheduler_config: SchedulerConfig,
     pub wall_clock: WallClock,
     /// The inputs of the scheduler, while this replica leads.
@@ -90,8 +91,10 @@ pub struct Coordinator {
 impl Coordinator {
     /// Starts the replica, and accepts workers on its listener.
     pub async fn start(config: CoordinatorConfig) -> io::Result<Self> {
+        let boot_id = config.replica.seed;
         let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
         let shared = Shared {
+            boot_id,
             scheduler_config: config.scheduler,
             wall_clock: config.wall_clock,
             term: watch::Sender::new(None),

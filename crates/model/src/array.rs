@@ -1,9 +1,7 @@
-//! An immutable array that is either on the heap or inside a memory-mapped file.
+//! An immutable array that owns its elements, or views a part of a shared buffer.
 #![allow(unsafe_code)]
 
-use std::{
-    any::Any, fmt, fs::File, io, ops::Deref, ops::Range, path::Path, ptr::NonNull, sync::Arc,
-};
+use std::{any::Any, fmt, ops::Deref, ops::Range, ptr::NonNull, sync::Arc};
 
 use bytemuck::checked::{CheckedBitPattern, CheckedCastError, try_cast_slice};
 
@@ -20,18 +18,10 @@ unsafe impl<T: Sync> Send for Array<T> {}
 unsafe impl<T: Sync> Sync for Array<T> {}
 
 impl Array<u8> {
-    /// Wraps a byte buffer, such as `Bytes` or a memory map, without copying.
+    /// Wraps a byte buffer, such as `Bytes`, without copying.
     pub fn from_owner(owner: impl AsRef<[u8]> + Send + Sync + 'static) -> Self {
         let owner = Arc::new(owner);
         Self { elements: NonNull::from(owner.as_ref().as_ref()), _owner: owner }
-    }
-
-    /// Maps the file at `path`. The file may be removed or replaced by a rename while it is mapped,
-    /// but must never be written in place.
-    pub fn map_file(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        // SAFETY: blob files are addressed by hash, published by a rename and never modified.
-        Ok(Self::from_owner(unsafe { memmap2::Mmap::map(&file)? }))
     }
 
     /// Views `byte_range` as elements, without copying.

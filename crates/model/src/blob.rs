@@ -1,4 +1,4 @@
-//! Binary encodings whose arrays are used in place, so that processes share one mapped copy.
+//! Binary encodings whose arrays are used in place, so that decoding copies nothing.
 //!
 //! A blob is an 8-byte tag (kind and version) followed by sections. A section is a `u64` byte length
 //! and that many bytes, padded to a multiple of 8. Numbers are little-endian.

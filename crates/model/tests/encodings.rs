@@ -12,14 +12,11 @@ fn generate_model(seed: u64) -> Model {
 }
 
 #[test]
-fn mapped_blob_is_used_in_place_and_outlives_its_file() {
+fn blob_is_used_in_place() {
     let model = generate_model(1);
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(file.path(), model.encode_blob()).unwrap();
-    let bytes = Array::map_file(file.path()).unwrap();
+    let bytes = Array::from_owner(model.encode_blob());
     let address_range = bytes.as_ptr_range();
     let problem = Problem::decode_blob(bytes).unwrap();
-    drop(file);
     assert!(address_range.contains(&problem.objective.as_ptr().cast()));
     assert_eq!(problem, model.problem);
 }

@@ -1,30 +1,52 @@
 //! The messages that open a connection.
 
 use serde::{Deserialize, Serialize};
-use shunter_ledger::{BlobHash, JobId};
-use shunter_policy::TaskKind;
+use shunter_ledger::{BlobHash, JobId, WorkerId};
+use shunter_policy::{ByKind, TaskKind};
 use shunter_tree::{LeafId, ObjectiveLattice};
 
-use crate::{CheckpointReport, Pacing, RunId};
+use crate::{CheckpointReport, JobDescription, Pacing, RunId};
 
 /// The first message of a worker on any connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Opens a control connection. The reply is an [`Admission`], which a follower delays while it
     /// knows no leader other than the one at `avoided_address`.
-    Join { avoided_address: Option<String> },
+    Join { avoided_address: Option<String>, assumed_state: Option<Box<AssumedState>> },
     /// The reply is the blob, or the end of the stream.
     FetchBlob(BlobHash),
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
-    SubmitPresolve { job_id: JobId, lattice: Option<ObjectiveLattice> },
+    SubmitPresolve { boot_id: u64, job_id: JobId, lattice: Option<ObjectiveLattice> },
     /// Followed by a root state as a blob. The reply tells whether it is now the current one.
-    CommitRoot { job_id: JobId, kind: TaskKind, version: u64, bound: f64 },
+    CommitRoot { boot_id: u64, job_id: JobId, kind: TaskKind, version: u64, bound: f64 },
+}
+
+/// The commits that the state of a worker's job depends on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AssumedState {
+    pub history_id: u64,
+    /// With the best objective that the worker was told is committed.
+    pub job: JobDescription,
+    /// The worker's id, and the sequence number of its last acknowledged checkpoint.
+    pub last_checkpoint: Option<(WorkerId, u64)>,
+    /// The latest version of each root state, or 0.
+    pub root_versions: ByKind<u64>,
+}
+
+/// Identifies the process that admits a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderIdentity {
+    pub history_id: u64,
+    /// A request that commits a blob carries it, and any other process refuses that request.
+    pub boot_id: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Admission {
-    /// If true, the worker continues with its [`Registration`].
-    pub is_admitted: bool,
+    /// If present, the worker is admitted, and continues with its [`Registration`].
+    pub leader_identity: Option<LeaderIdentity>,
+    /// How the ledger differs from the [`AssumedState`]. The worker then discards its job first.
+    pub state_mismatch: Option<String>,
     pub leader_address: Option<String>,
     pub member_addresses: Vec<String>,
 }

@@ -7,6 +7,9 @@
 //! - Messages on one connection arrive in order. Only checkpoints survive a reconnection: the worker
 //!   repeats the unacknowledged ones in its [`Registration`].
 //! - A message to a worker refers to the latest [`JobDescription`] on its connection.
+//! - Job ids, epochs and sequence numbers are issued again after a restore, but never within one
+//!   boot of a coordinator. So a worker uses the state of a job only with a boot that has compared
+//!   its [`AssumedState`] with the ledger.
 
 mod connection;
 mod sharing;
@@ -18,7 +21,9 @@ mod transfer;
 use serde::{Deserialize, Serialize};
 use shunter_ledger::JobId;
 
-pub use connection::{Admission, Registration, Request, Resumption, WorkerDescription};
+pub use connection::{
+    Admission, AssumedState, LeaderIdentity, Registration, Request, Resumption, WorkerDescription,
+};
 pub use sharing::{
     MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team, VectorEncoding, VectorUpdate,
 };

@@ -58,6 +58,8 @@ pub enum ToWorker {
     RequestHints,
     Hints(Bytes),
     BlobSource(BlobHash, BlobSource),
+    /// The addresses of all replicas, after a change of the membership.
+    SetMembers(Vec<String>),
 }
 
 /// Open leaves of the ledger, with their common paths stored once.
@@ -77,6 +79,8 @@ impl LeafSet {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobDescription {
     pub run_id: RunId,
+    /// Differs between jobs that have one id because of a restore.
+    pub job_hash: BlobHash,
     pub model_blob: BlobHash,
     pub presolved_blob: Option<BlobHash>,
     pub cutoff_rule: CutoffRule,

@@ -148,7 +148,12 @@ impl BlobStore {
     pub async fn write_blob(self: &Arc<Self>, mut data: Bytes) -> io::Result<BlobReference> {
         let mut reference = BlobReference::new(compute_hash(data.clone()).await);
         if self.pin_blob(&mut reference) {
-            return Ok(reference);
+            let name = get_file_name(&reference.id);
+            let (stored, expected) = (self.disk.read_file(&name).await, data.clone());
+            if run_blocking(move || stored.is_ok_and(|stored| stored == expected)).await {
+                return Ok(reference);
+            }
+            tracing::warn!(name, "replacing a damaged blob with the same upload");
         }
         let mut writer = self.create_writer();
         while data.len() > SYNC_INTERVAL_BYTES {

@@ -15,8 +15,6 @@ use shunter_transport::run_blocking;
 
 /// A replica's files with this prefix are incomplete, and a boot removes them.
 pub(crate) const TEMPORARY_PREFIX: &str = "incomplete-";
-/// Below this size, a copy is cheaper than a mapping.
-const MIN_MAPPED_BYTES: u64 = 1 << 20;
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +30,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Returns the file names in ascending order.
     fn list_files(&self) -> BoxFuture<'_, io::Result<Vec<String>>>;
 
+    /// Returns a copy, so that bytes that have passed a check stay intact whatever happens to the file.
     fn read_file(&self, name: &str) -> BoxFuture<'_, io::Result<Bytes>>;
 
     fn append_to_file(
@@ -162,13 +161,6 @@ fn name_path(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
-#[allow(unsafe_code)]
-fn map_file(file: &File) -> io::Result<Bytes> {
-    // SAFETY: the directory is locked, and this crate only appends to, renames and unlinks its
-    // files, none of which changes the bytes of an existing mapping.
-    Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(file) }?))
-}
-
 impl Disk for FileDisk {
     fn list_files(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
         self.run_operation("", |path, _| {
@@ -184,9 +176,6 @@ impl Disk for FileDisk {
     fn read_file(&self, name: &str) -> BoxFuture<'_, io::Result<Bytes>> {
         self.run_operation(name, |path, _| {
             let mut file = retry_open(|| File::open(path))?;
-            if file.metadata()?.len() >= MIN_MAPPED_BYTES {
-                return map_file(&file);
-            }
             let mut data = Vec::new();
             file.read_to_end(&mut data)?;
             Ok(data.into())
@@ -229,7 +218,7 @@ mod tests {
     async fn files_of_both_sizes_read_back_across_a_deferral() {
         let directory = tempfile::tempdir().unwrap();
         let disk = FileDisk::open(directory.path()).unwrap();
-        let large: Bytes = (0..=MIN_MAPPED_BYTES).map(|index| index as u8).collect();
+        let large: Bytes = (0..=1 << 20).map(|index| index as u8).collect();
         disk.defer_syncs(Duration::from_secs(3600));
         replace_file(&disk, "large", large.clone()).await.unwrap();
         assert!(disk.directory.deferred_until.lock().is_some());
@@ -237,9 +226,11 @@ mod tests {
         replace_file(&disk, "small", large.slice(..9)).await.unwrap();
         assert!(disk.directory.deferred_until.lock().is_none());
 
-        let mapped = disk.read_file("large").await.unwrap();
+        let copy = disk.read_file("large").await.unwrap();
+        let mut file = OpenOptions::new().write(true).open(directory.path().join("large")).unwrap();
+        file.write_all(b"damage").unwrap();
         disk.remove_file("large").await.unwrap();
-        assert!(mapped == large);
+        assert!(copy == large);
         assert_eq!(disk.read_file("small").await.unwrap(), large.slice(..9));
         assert_eq!(disk.list_files().await.unwrap(), ["small"]);
     }

@@ -250,7 +250,7 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Returns a blob of this replica, memory-mapped if it is large. Each call verifies the hash.
+    /// Returns a blob of this replica. Each call verifies the hash.
     pub async fn get_blob(&self, id: BlobId) -> Result<Bytes, ReplicaError> {
         self.node.storage.blobs.read_blob(id).await.map_err(|error| self.convert_error(error))
     }

@@ -9,6 +9,7 @@
 //! - A leaf is assigned only after the ledger has committed it.
 //! - The work per event does not grow with the node rate of the workers.
 
+mod assumed_state;
 mod blobs;
 mod clock;
 mod config;
@@ -24,6 +25,7 @@ mod solutions;
 mod summary;
 mod workers;
 
+pub use assumed_state::find_state_mismatch;
 pub use clock::Time;
 pub use config::{RampUp, SchedulerConfig};
 pub use outbox::Output;

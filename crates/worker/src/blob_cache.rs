@@ -1,6 +1,7 @@
-//! A directory of blobs that the workers of one machine share, and map into memory.
+//! A directory of blobs that the workers of one machine share.
 //!
-//! Nothing is synced: a damaged file fails its hash check, and is fetched again.
+//! Nothing is synced: a damaged file fails its hash check, and is fetched again. A worker uses a copy
+//! of the bytes that it has checked, since a mapping would follow later damage to the file.
 
 use std::{
     cmp::Reverse,
@@ -12,21 +13,12 @@ use std::{
 
 use bytes::Bytes;
 use shunter_ledger::BlobHash;
-use shunter_model::Array;
 use tempfile::NamedTempFile;
 
 const RETAINED_BLOB_COUNT: usize = 16;
 const BLOB_EXTENSION: &str = "blob";
 /// Only files with this prefix are removed as partial, since the directory may hold files of others.
 const PARTIAL_PREFIX: &str = ".shunter-partial-";
-
-struct MappedBlob(Array<u8>);
-
-impl AsRef<[u8]> for MappedBlob {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct BlobCache {
@@ -51,27 +43,21 @@ impl BlobCache {
     }
 
     pub fn load_blob(&self, hash: BlobHash) -> Option<Bytes> {
-        self.map_blob(hash).ok().filter(|blob| BlobHash::hash_bytes(blob) == hash)
+        let blob = fs::read(self.get_path(hash)).ok()?;
+        (BlobHash::hash_bytes(&blob) == hash).then(|| blob.into())
     }
 
-    /// Returns the mapping of the stored file. It evicts the oldest files other than `used_hashes`.
+    /// Also evicts the oldest files other than `used_hashes`.
     pub fn store_blob(
         &self,
         hash: BlobHash,
         blob: &[u8],
         used_hashes: &[BlobHash],
-    ) -> io::Result<Bytes> {
+    ) -> io::Result<()> {
         write_temporary_file(&self.directory, blob)?.persist(self.get_path(hash))?;
-        let mapping = self.map_blob(hash)?;
-        self.evict_blobs(used_hashes)?;
-        Ok(mapping)
+        self.evict_blobs(used_hashes)
     }
 
-    fn map_blob(&self, hash: BlobHash) -> io::Result<Bytes> {
-        Ok(Bytes::from_owner(MappedBlob(Array::map_file(&self.get_path(hash))?)))
-    }
-
-    /// A mapping stays valid after its file is removed.
     fn evict_blobs(&self, used_hashes: &[BlobHash]) -> io::Result<()> {
         remove_partial_files(&self.directory)?;
         let used_paths: Vec<_> = used_hashes.iter().map(|&hash| self.get_path(hash)).collect();
@@ -157,6 +143,18 @@ mod tests {
     }
 
     #[test]
+    fn loaded_blob_does_not_follow_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = BlobCache::open(directory.path(), 1).unwrap();
+        let hash = BlobHash::hash_bytes(b"model");
+        cache.store_blob(hash, b"model", &[]).unwrap();
+        let blob = cache.load_blob(hash).unwrap();
+        let mut file = fs::OpenOptions::new().write(true).open(cache.get_path(hash)).unwrap();
+        file.write_all(b"y").unwrap();
+        assert_eq!(blob, &b"model"[..]);
+    }
+
+    #[test]
     fn eviction_bounds_the_blobs_and_keeps_other_files() {
         let directory = tempfile::tempdir().unwrap();
         let cache = BlobCache::open(directory.path(), 1).unwrap();
@@ -164,10 +162,7 @@ mod tests {
         let used_hash = BlobHash::hash_bytes(b"model");
         cache.store_blob(used_hash, b"model", &[]).unwrap();
         for byte in 0..2 * RETAINED_BLOB_COUNT as u8 {
-            assert_eq!(
-                cache.store_blob(BlobHash::hash_bytes(&[byte]), &[byte], &[used_hash]).unwrap(),
-                &[byte][..]
-            );
+            cache.store_blob(BlobHash::hash_bytes(&[byte]), &[byte], &[used_hash]).unwrap();
         }
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), RETAINED_BLOB_COUNT + 3);
         assert!(cache.load_blob(used_hash).is_some());

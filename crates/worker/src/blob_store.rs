@@ -37,6 +37,8 @@ struct Entry {
 struct State {
     entries: BTreeMap<BlobHash, Entry>,
     leader_address: String,
+    /// The boot that has admitted this worker with its current job.
+    leader_boot_id: u64,
 }
 
 /// Clones share their contents.
@@ -102,9 +104,9 @@ impl BlobStore {
     }
 
     /// Repeats the requests that the previous leader has not answered.
-    pub fn set_leader(&self, leader_address: String) {
+    pub fn set_leader(&self, leader_address: String, boot_id: u64) {
         let mut state = self.state.lock();
-        state.leader_address = leader_address;
+        (state.leader_address, state.leader_boot_id) = (leader_address, boot_id);
         self.new_leader.notify_waiters();
         for (&hash, _) in state.entries.iter().filter(|(_, entry)| entry.source_sender.is_some()) {
             self.send_message(ToCoordinator::LocateBlob(hash));
@@ -120,9 +122,14 @@ impl BlobStore {
         }
     }
 
-    pub async fn connect_to_leader(&self) -> io::Result<Connection> {
-        let address = self.state.lock().leader_address.clone();
-        self.endpoint.connect(&address, Role::Coordinator).await
+    /// Also returns the boot id of the admission. It is read before connecting, so the task of a
+    /// discarded job is aborted before it can use that of the next admission.
+    pub async fn connect_to_leader(&self) -> io::Result<(Connection, u64)> {
+        let (address, boot_id) = {
+            let state = self.state.lock();
+            (state.leader_address.clone(), state.leader_boot_id)
+        };
+        Ok((self.endpoint.connect(&address, Role::Coordinator).await?, boot_id))
     }
 
     pub async fn wait_for_new_leader(&self) {
@@ -196,7 +203,7 @@ impl BlobStore {
             BlobSource::Inline(blob) => {
                 return Ok((BlobHash::hash_bytes(blob) == hash).then(|| blob.clone()));
             }
-            BlobSource::Leader => self.connect_to_leader().await?,
+            BlobSource::Leader => self.connect_to_leader().await?.0,
             BlobSource::Peer(address) => {
                 timeout(PEER_CONNECT_TIMEOUT, self.endpoint.connect(address, Role::Worker))
                     .await??
@@ -214,17 +221,17 @@ impl BlobStore {
         Ok(Some(blob))
     }
 
-    /// Returns the shared mapping, or `blob` itself if the cache cannot take it.
+    /// Stores `blob` for the other workers of the cache, and returns it.
     async fn cache_blob(&self, hash: BlobHash, blob: Bytes) -> Bytes {
         let Some(cache) = self.cache.clone().filter(|_| blob.len() >= MIN_CACHED_BYTES) else {
             return blob;
         };
         let used_hashes = self.list_stored_blobs();
         run_blocking(move || {
-            cache.store_blob(hash, &blob, &used_hashes).unwrap_or_else(|error| {
-                tracing::warn!(%hash, %error, "cannot cache a blob; keeping it in memory");
-                blob
-            })
+            if let Err(error) = cache.store_blob(hash, &blob, &used_hashes) {
+                tracing::warn!(%hash, %error, "cannot cache a blob");
+            }
+            blob
         })
         .await
     }

@@ -6,9 +6,11 @@ use std::{io, path::PathBuf, time::Duration};
 pub struct WorkerConfig {
     /// The node addresses of the replicas. The worker learns later members by itself.
     pub coordinators: Vec<String>,
+    /// The `cluster.toml` that the worker reads again while it finds no leader.
+    pub cluster_file: Option<PathBuf>,
     pub name: String,
     pub thread_count: usize,
-    /// Workers that share this directory fetch and map each blob once. `None` keeps blobs in memory.
+    /// Workers that share this directory fetch each blob once. `None` stores no blob.
     pub cache_directory: Option<PathBuf>,
     /// The address on which the worker serves blobs to other workers.
     pub peer_listen: Option<String>,
@@ -28,6 +30,7 @@ impl WorkerConfig {
     pub fn new(coordinators: Vec<String>, thread_count: usize, seed: u64) -> Self {
         Self {
             coordinators,
+            cluster_file: None,
             name: format!("worker-{:08x}", seed as u32),
             thread_count,
             cache_directory: None,

@@ -70,8 +70,8 @@ async fn submit_presolve(
     lattice: Option<ObjectiveLattice>,
     blob: &PackedBlob,
 ) -> io::Result<()> {
-    let mut connection = blobs.connect_to_leader().await?;
-    connection.writer.enqueue(&Request::SubmitPresolve { job_id, lattice })?;
+    let (mut connection, boot_id) = blobs.connect_to_leader().await?;
+    connection.writer.enqueue(&Request::SubmitPresolve { boot_id, job_id, lattice })?;
     send_blob(&mut connection.writer, blob).await?;
     tokio::select! {
         biased;

@@ -13,6 +13,7 @@ mod blob_store;
 mod config;
 mod job_tasks;
 mod link;
+mod members;
 mod memory;
 mod root_states;
 mod session;

@@ -1,19 +1,23 @@
 //! Finds the leader, and keeps the control connection to it alive.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::Arc,
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_protocol::{Admission, Pacing, Request, ToCoordinator, ToWorker};
+use shunter_protocol::{
+    Admission, AssumedState, LeaderIdentity, Pacing, Request, ToCoordinator, ToWorker,
+};
 use shunter_transport::{Connection, Endpoint, Role, is_refusal};
 use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::members::Members;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -24,7 +28,10 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Link {
     connection: Connection,
     pub leader_address: String,
-    pub member_addresses: Vec<String>,
+    pub leader_identity: LeaderIdentity,
+    /// What the leader has compared with its ledger, and the difference that it found.
+    pub assumed_state: Option<Box<AssumedState>>,
+    pub state_mismatch: Option<String>,
     pub received_at: Instant,
     sent_at: Instant,
     heartbeat_sent_at: Instant,
@@ -92,7 +99,8 @@ pub(crate) type Refusals = Arc<Mutex<BTreeMap<String, io::Error>>>;
 /// One search for the leader.
 pub(crate) struct LeaderSearch {
     pub endpoint: Endpoint,
-    pub addresses: Vec<String>,
+    pub members: Members,
+    pub assumed_state: Option<Box<AssumedState>>,
     pub previous_leader: Option<String>,
     /// Whether the connection to `previous_leader` is still open, but silent.
     pub is_probe: bool,
@@ -106,10 +114,12 @@ impl LeaderSearch {
     ///
     /// Returns `None` if every replica refuses a worker that has never joined. One that has joined
     /// may hold uncommitted work, so it keeps trying.
-    pub async fn find_leader(mut self) -> Option<Link> {
+    pub async fn find_leader(self) -> Option<Link> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
-        self.addresses.shuffle(&mut random);
-        let mut candidates = self.addresses.iter().cycle();
+        let mut addresses = self.members.list_addresses();
+        addresses.shuffle(&mut random);
+        let mut candidates = VecDeque::from(addresses);
+        let mut reloading = std::pin::pin!(self.members.follow_cluster_file().fuse());
         let (mut avoided, mut preferred) = (None, self.previous_leader.clone());
         let mut dialed = BTreeSet::new();
         if self.is_probe {
@@ -133,12 +143,15 @@ impl LeaderSearch {
                 biased;
                 Some((address, result)) = attempts.next() => {
                     dialed.remove(&address);
-                    if Result::is_ok(&result) {
+                    let result: io::Result<(Connection, Admission)> = result;
+                    if let Ok((_, admission)) = &result {
                         self.refusals.lock().remove(&address);
+                        self.members.add_addresses(admission.member_addresses.iter().cloned());
                     }
                     match result {
-                        Ok((connection, Admission { is_admitted: true, member_addresses, .. })) => {
-                            return Some(create_link(connection, address, member_addresses));
+                        Ok((connection, Admission { leader_identity: Some(identity), state_mismatch, .. })) => {
+                            let link = create_link(connection, address, identity, self.assumed_state.clone());
+                            return Some(Link { state_mismatch, ..link });
                         }
                         Ok((_, admission)) => preferred = admission.leader_address,
                         Err(error) => {
@@ -147,7 +160,7 @@ impl LeaderSearch {
                             if is_refusal(&error) {
                                 refusals.insert(address.clone(), error);
                             }
-                            if self.previous_leader.is_none() && refusals.len() == self.addresses.len() {
+                            if self.previous_leader.is_none() && refusals.len() == candidates.len() {
                                 return None;
                             }
                             avoided = Some(address);
@@ -159,22 +172,40 @@ impl LeaderSearch {
                     retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
                 }
                 () = sleep_until_due(dial_at) => {
-                    let others = candidates.by_ref().take(self.addresses.len()).cloned();
-                    let address = preferred.take().into_iter().chain(others).find(|address| !dialed.contains(address));
+                    let address = preferred.take().filter(|address| !dialed.contains(address));
+                    let address = address.or_else(|| choose_candidate(&mut candidates, &self.members, &dialed));
                     if let Some(address) = address {
                         dialed.insert(address.clone());
-                        let (endpoint, avoided) = (&self.endpoint, avoided.clone());
+                        let (endpoint, assumed_state) = (&self.endpoint, self.assumed_state.clone());
+                        let request = Request::Join { avoided_address: avoided.clone(), assumed_state };
                         attempts.push(async move {
-                            let result = request_admission(endpoint, &address, avoided).await;
+                            let result = request_admission(endpoint, &address, &request).await;
                             (address, result)
                         });
                     }
                     dial_at = Instant::now() + hedge_delay;
                     hedge_delay = (2 * hedge_delay).min(MAX_HEDGE_DELAY);
                 }
+                () = &mut reloading => {}
             }
         }
     }
+}
+
+/// Rotates `candidates` past the next address that is not in `dialed`. New `members` come first.
+fn choose_candidate(
+    candidates: &mut VecDeque<String>,
+    members: &Members,
+    dialed: &BTreeSet<String>,
+) -> Option<String> {
+    for address in members.list_addresses() {
+        if !candidates.contains(&address) {
+            candidates.push_front(address);
+        }
+    }
+    let index = candidates.iter().position(|address| !dialed.contains(address))?;
+    candidates.rotate_left(index + 1);
+    candidates.back().cloned()
 }
 
 /// Unlike a timer, it does not round a time that has passed up to the next millisecond.
@@ -187,10 +218,10 @@ pub(crate) async fn sleep_until_due(time: Instant) {
 async fn request_admission(
     endpoint: &Endpoint,
     address: &str,
-    avoided_address: Option<String>,
+    request: &Request,
 ) -> io::Result<(Connection, Admission)> {
     let mut connection = endpoint.connect(address, Role::Coordinator).await?;
-    connection.writer.send(&Request::Join { avoided_address }).await?;
+    connection.writer.send(request).await?;
     let admission = timeout(ADMISSION_TIMEOUT, connection.reader.receive()).await??;
     Ok((connection, admission))
 }
@@ -198,13 +229,16 @@ async fn request_admission(
 fn create_link(
     connection: Connection,
     leader_address: String,
-    member_addresses: Vec<String>,
+    leader_identity: LeaderIdentity,
+    assumed_state: Option<Box<AssumedState>>,
 ) -> Link {
     let now = Instant::now();
     Link {
         connection,
         leader_address,
-        member_addresses,
+        leader_identity,
+        assumed_state,
+        state_mismatch: None,
         received_at: now,
         sent_at: now,
         heartbeat_sent_at: now,

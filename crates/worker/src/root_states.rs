@@ -49,6 +49,13 @@ impl RootStates {
         Self { job_id, blobs, parts: ByKind::default(), transfers: JoinSet::new(), team: None }
     }
 
+    pub fn get_versions(&self) -> ByKind<u64> {
+        ByKind::from_fn(|kind| {
+            let PartState { version, download, .. } = &self.parts[kind];
+            download.as_ref().map_or(0, |(part, _)| part.version).max(*version)
+        })
+    }
+
     /// Only the combiner of `kind` publishes.
     pub fn publish_state(&mut self, kind: TaskKind, bound: f64, payload: Bytes) {
         self.parts[kind].queued = Some((bound, payload));
@@ -61,10 +68,12 @@ impl RootStates {
         let Some((bound, payload)) = queued.filter(|_| part.is_combiner) else { return };
         part.is_uploading = true;
         let (blobs, version) = (self.blobs.clone(), part.version + 1);
-        let request = Request::CommitRoot { job_id: self.job_id, kind, version, bound };
+        let job_id = self.job_id;
+        let create_request =
+            move |boot_id| Request::CommitRoot { boot_id, job_id, kind, version, bound };
         self.transfers.spawn(async move {
             let is_taken = loop {
-                match upload_state(&blobs, &request, payload.clone()).await {
+                match upload_state(&blobs, create_request, payload.clone()).await {
                     Ok(is_taken) => break is_taken,
                     Err(error) => tracing::debug!(%error, "cannot commit a root state; retrying"),
                 }
@@ -132,11 +141,15 @@ impl RootStates {
     }
 }
 
-async fn upload_state(blobs: &BlobStore, request: &Request, payload: Bytes) -> io::Result<bool> {
+async fn upload_state(
+    blobs: &BlobStore,
+    create_request: impl Fn(u64) -> Request,
+    payload: Bytes,
+) -> io::Result<bool> {
     let (hash, payload) = run_blocking(move || (BlobHash::hash_bytes(&payload), payload)).await;
     let blob = PackedBlob::compress_blob(hash, payload).await?;
-    let mut connection = blobs.connect_to_leader().await?;
-    connection.writer.enqueue(request)?;
+    let (mut connection, boot_id) = blobs.connect_to_leader().await?;
+    connection.writer.enqueue(&create_request(boot_id))?;
     send_blob(&mut connection.writer, &blob).await?;
     tokio::select! {
         biased;

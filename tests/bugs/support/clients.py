@@ -52,7 +52,8 @@ class Proxy:
     """A TCP proxy between clients and the only replica of `cluster_file`.
 
     The attribute `cluster_file` is a copy with the proxy's address. After `arm(mode, byte_count)`,
-    one reply is dropped: the next job status on a connection that has sent over `byte_count` bytes.
+    one reply is dropped: the next job status on a connection that has sent over `byte_count` bytes,
+    once `is_due()` is true.
     In the mode "close", the connection is closed once `on_reply` has returned. In the mode
     "silence", it stays open. All other connections are forwarded unchanged.
     """
@@ -73,9 +74,9 @@ class Proxy:
         self.cluster_file.write_text(text.replace(f':{port}"', f':{proxy_port}"'))
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
-    def arm(self, mode, byte_count=0, on_reply=lambda: None):
+    def arm(self, mode, byte_count=0, on_reply=lambda: None, is_due=lambda: True):
         self.has_dropped_reply = False
-        self._fault = (mode, byte_count, on_reply)
+        self._fault = (mode, byte_count, on_reply, is_due)
 
     def _accept_connections(self):
         while True:
@@ -100,8 +101,9 @@ class Proxy:
     def _take_fault(self, data, state):
         is_status = state["is_established"] and len(data) > self.MIN_STATUS_BYTES
         with self._lock:
-            if is_status and self._fault and state["byte_count"] > self._fault[1]:
-                fault, self._fault = self._fault, None
+            fault = self._fault
+            if is_status and fault and state["byte_count"] > fault[1] and fault[3]():
+                self._fault = None
                 return fault
         return None
 
@@ -110,7 +112,7 @@ class Proxy:
             while data := server.recv(65536):
                 state["has_server_hello"] = True
                 if fault := self._take_fault(data, state):
-                    mode, _, on_reply = fault
+                    mode, _, on_reply, _ = fault
                     self.has_dropped_reply = True
                     on_reply()
                     if mode == "silence":

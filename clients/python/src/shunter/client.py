@@ -2,13 +2,14 @@
 
 import base64
 import contextlib
+import copy
 import dataclasses
 import json
 import os
 import uuid
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, Unpack
+from typing import Any, Self, Unpack
 from urllib.parse import quote, urlencode
 
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError
@@ -37,6 +38,9 @@ class Client:
     `watch_job`, `wait_for_job` and `stream_incumbents` also continue through a loss of quorum;
     the other methods raise `NoQuorumError` or `OutcomeUnknownError` within 10 s.
     Calls with one `request_id` take effect once.
+
+    A job id denotes the job that this client last submitted or first saw with it. Once a restore
+    has given that id to another job, calls with it raise `unknown_job`.
     """
 
     def __init__(self, cluster: StrPath | None = None) -> None:
@@ -44,6 +48,7 @@ class Client:
         if not cluster:
             raise ShunterError("bad_input", "pass the path of cluster.toml, or set SHUNTER_CLUSTER")
         self._router = LeaderRouter(Path(cluster))
+        self._job_identities: dict[str, str] = {}
 
     def submit_job(self, model: StrPath, **options: Unpack[JobOptions]) -> JobStatus:
         """Create a job for the model file `model`, and return when the job is durable."""
@@ -70,11 +75,15 @@ class Client:
         request = dataclasses.replace(
             build_multipart_request("/v1/jobs", parts), request_id=uuid.uuid4().hex
         )
+        if isinstance(start_job := fields.get("start_job"), str):
+            request = dataclasses.replace(request, job_identity=self._fetch_identity(start_job))
         with name_request_id(options["request_id"]):
-            return self._request_status(request)
+            job = JobStatus.parse_json(self._request_json(request))
+        self._job_identities[job.job_id] = format_job_identity(job)
+        return job
 
     def get_status(self, job_id: str) -> JobStatus:
-        return self._request_status(Request("GET", build_job_path(job_id)))
+        return self._read_status(job_id, "")
 
     def list_jobs(self) -> list[JobStatus]:
         body = self._request_json(Request("GET", "/v1/jobs"))
@@ -82,19 +91,16 @@ class Client:
 
     def get_solution(self, job_id: str) -> Result:
         """Return the best solution so far, or raise `NoSolutionError`."""
-        body = self._request_json(Request("GET", build_job_path(job_id) + "/solution"))
-        return Result(JobStatus.parse_json(body["job"]), parse_solution(body["text"]))
+        body = self._read_job(job_id, "/solution")
+        return Result(self._record_job(job_id, body["job"]), parse_solution(body["text"]))
 
     def get_conflict(self, job_id: str) -> list[str]:
         """Return the names of rows of an infeasible job that have no common solution."""
-        return list(
-            self._request_json(Request("GET", build_job_path(job_id) + "/conflict"))["rows"]
-        )
+        return list(self._read_job(job_id, "/conflict")["rows"])
 
     def get_violations(self, job_id: str) -> list[ViolatedRow]:
         """Return all relaxed rows that the best solution violates, or raise `NoSolutionError`."""
-        request = Request("GET", build_job_path(job_id) + "/violations")
-        return list(self._request_json(request)["rows"])
+        return list(self._read_job(job_id, "/violations")["rows"])
 
     def write_row_files(
         self, job: JobStatus, conflict: StrPath | None, violations: StrPath | None
@@ -110,24 +116,24 @@ class Client:
 
     def cancel_job(self, job_id: str, *, request_id: str | None = None) -> JobStatus:
         request = Request("POST", build_job_path(job_id) + "/cancel")
-        return JobStatus.parse_json(json.loads(self._deliver_write(request, request_id)))
+        return JobStatus.parse_json(json.loads(self._deliver_write(job_id, request, request_id)))
 
     def update_job(
         self, job_id: str, *, request_id: str | None = None, **update: Unpack[JobUpdate]
     ) -> JobStatus:
         """Change the gap or the limits, or add a solution. A limit of None is removed."""
         request = Request("PATCH", build_job_path(job_id), [encode_update(update)])
-        return JobStatus.parse_json(json.loads(self._deliver_write(request, request_id)))
+        return JobStatus.parse_json(json.loads(self._deliver_write(job_id, request, request_id)))
 
     def resume_job(
         self, job_id: str, *, request_id: str | None = None, **update: Unpack[JobUpdate]
     ) -> JobStatus:
         """Continue a stopped job, with the changes of `update_job`."""
         request = Request("POST", build_job_path(job_id) + "/resume", [encode_update(update)])
-        return JobStatus.parse_json(json.loads(self._deliver_write(request, request_id)))
+        return JobStatus.parse_json(json.loads(self._deliver_write(job_id, request, request_id)))
 
     def delete_job(self, job_id: str, *, request_id: str | None = None) -> None:
-        self._deliver_write(Request("DELETE", build_job_path(job_id)), request_id)
+        self._deliver_write(job_id, Request("DELETE", build_job_path(job_id)), request_id)
 
     def get_cluster(self) -> dict[str, Any]:
         """Return the replicas, the workers by machine and the running job."""
@@ -135,11 +141,14 @@ class Client:
 
     def watch_job(self, job_id: str) -> Iterator[JobStatus]:
         """Yield the status after each improvement, at least once a second, and at the end."""
+        return self._copy_client()._poll_job(job_id)
+
+    def _poll_job(self, job_id: str) -> Iterator[JobStatus]:
         revision = ""
         while True:
             query = urlencode({"revision": revision, "timeout": POLL_TIMEOUT_SECONDS})
             try:
-                job = self._request_status(Request("GET", f"{build_job_path(job_id)}?{query}"))
+                job = self._read_status(job_id, f"?{query}")
             except NoQuorumError:
                 continue
             yield job
@@ -149,17 +158,26 @@ class Client:
 
     def stream_incumbents(self, job_id: str) -> Iterator[Result]:
         """Yield ever better committed solutions until the job ends. The last one is the best."""
-        last_objective = None
-        for job in self.watch_job(job_id):
-            if job.objective is not None and job.objective != last_objective:
-                result = self._wait_for_solution(job_id)
-                last_objective = result.job.objective
-                yield result
+        client, last_objective = self._copy_client(), None
+        for job in client._poll_job(job_id):
+            # After a restore, the job may have a worse solution than one that was yielded.
+            if is_improvement(job, last_objective):
+                result = client._wait_for_solution(job_id)
+                if is_improvement(result.job, last_objective):
+                    last_objective = result.job.objective
+                    yield result
 
     def wait_for_job(self, job_id: str) -> Result:
         """Return the final status and the best solution when the job ends."""
-        job = next(job for job in self.watch_job(job_id) if job.is_finished)
-        return Result(job, None) if job.objective is None else self._wait_for_solution(job_id)
+        client = self._copy_client()
+        job = next(job for job in client._poll_job(job_id) if job.is_finished)
+        return Result(job, None) if job.objective is None else client._wait_for_solution(job_id)
+
+    def _copy_client(self) -> Self:
+        """Return a client whose job ids keep their meaning if this one submits another job."""
+        client = copy.copy(self)
+        client._job_identities = self._job_identities.copy()
+        return client
 
     def _wait_for_solution(self, job_id: str) -> Result:
         while True:
@@ -168,8 +186,9 @@ class Client:
             except NoQuorumError:
                 continue
 
-    def _deliver_write(self, request: Request, request_id: str | None) -> bytes:
-        """Send all attempts of `request` with one request id, which is random by default."""
+    def _deliver_write(self, job_id: str, request: Request, request_id: str | None) -> bytes:
+        """Send all attempts with one job identity and one request id, by default a random one."""
+        request = dataclasses.replace(request, job_identity=self._fetch_identity(job_id))
         request_id = uuid.uuid4().hex if request_id is None else request_id
         with name_request_id(request_id):
             return self._router.deliver_request(dataclasses.replace(request, request_id=request_id))
@@ -178,8 +197,41 @@ class Client:
         body: dict[str, Any] = json.loads(self._router.deliver_request(request))
         return body
 
-    def _request_status(self, request: Request) -> JobStatus:
-        return JobStatus.parse_json(self._request_json(request))
+    def _fetch_identity(self, job_id: str) -> str:
+        """Without such a job, return the id alone, which matches no later job.
+
+        The write is still sent, since it may repeat one that has taken effect.
+        """
+        try:
+            if job_id not in self._job_identities:
+                self.get_status(job_id)
+        except ShunterError as error:
+            if error.code != "unknown_job":
+                raise
+        return self._job_identities.get(job_id, quote(job_id))
+
+    def _read_job(self, job_id: str, suffix: str) -> dict[str, Any]:
+        path, identity = build_job_path(job_id) + suffix, self._job_identities.get(job_id)
+        return self._request_json(Request("GET", path, job_identity=identity))
+
+    def _read_status(self, job_id: str, query: str) -> JobStatus:
+        return self._record_job(job_id, self._read_job(job_id, query))
+
+    def _record_job(self, job_id: str, body: Mapping[str, Any]) -> JobStatus:
+        job = JobStatus.parse_json(body)
+        self._job_identities.setdefault(job_id, format_job_identity(job))
+        return job
+
+
+def format_job_identity(job: JobStatus) -> str:
+    return f"{job.job_id} {job.fields['submitted_at']} {job.fields['model']['hash']}"
+
+
+def is_improvement(job: JobStatus, last_objective: float | None) -> bool:
+    if job.objective is None or last_objective is None:
+        return job.objective is not None
+    sign = -1 if job.fields["model"]["is_maximization"] else 1
+    return sign * job.objective < sign * last_objective
 
 
 @contextlib.contextmanager

@@ -25,6 +25,8 @@ QUORUM_TIMEOUT_SECONDS = 8.0
 PROBE_TIMEOUT_SECONDS = 3.0
 PROBE_RETRY_SECONDS = 0.1
 LIVENESS_INTERVAL_SECONDS = 0.75
+# Time without a leader after which a search adds the latest members, and reloads `cluster.toml`.
+RELOAD_DELAY_SECONDS = 1.0
 # Later attempts do not extend the deadline, so that every call ends.
 MAX_EXTENDING_ATTEMPT_COUNT = 5
 CONFIG_FORMAT_VERSION = 1
@@ -40,6 +42,7 @@ class Request:
     body_chunks: Sequence[bytes] = ()
     content_type: str = JSON_CONTENT_TYPE
     request_id: str | None = None
+    job_identity: str | None = None
 
 
 def run_in_background(function: Callable[[], bytes]) -> Future[bytes]:
@@ -56,18 +59,26 @@ def run_in_background(function: Callable[[], bytes]) -> Future[bytes]:
     return future
 
 
+def read_addresses(cluster_file: Path) -> list[str]:
+    try:
+        config = tomllib.loads(read_file(cluster_file).decode())
+        if (version := config["format_version"]) != CONFIG_FORMAT_VERSION:
+            raise ValueError(f"format_version is {version}, expected {CONFIG_FORMAT_VERSION}")
+        return [replica["address"] for replica in config["replicas"]]
+    except (KeyError, ValueError) as error:
+        message = f"{cluster_file} is not a cluster.toml of this version: {error}"
+        raise ShunterError("bad_input", message) from error
+
+
 class LeaderRouter:
     """Routes requests to the current leader of the cluster that `cluster_file` describes."""
 
     def __init__(self, cluster_file: Path) -> None:
-        try:
-            config = tomllib.loads(read_file(cluster_file).decode())
-            if (version := config["format_version"]) != CONFIG_FORMAT_VERSION:
-                raise ValueError(f"format_version is {version}, expected {CONFIG_FORMAT_VERSION}")
-            self._addresses: list[str] = [replica["address"] for replica in config["replicas"]]
-        except (KeyError, ValueError) as error:
-            message = f"{cluster_file} is not a cluster.toml of this version: {error}"
-            raise ShunterError("bad_input", message) from error
+        self._cluster_file = cluster_file.absolute()
+        # The configured replicas, and those that a response or the file has named since.
+        self._addresses = read_addresses(cluster_file)
+        # From the latest response. Only a fallback, since the file may prescribe other routes.
+        self._member_addresses: list[str] = []
         credentials = cluster_file.parent / "credentials"
         self._token = read_file(credentials / "api.token").decode().strip()
         self._tls = ssl.create_default_context(cadata=read_file(credentials / "ca.pem").decode())
@@ -139,7 +150,14 @@ class LeaderRouter:
             probe = run_in_background(probe_after_delay)
             probe.add_done_callback(lambda probe: completed.put((address, probe)))
 
+        reload_time = time.monotonic() + RELOAD_DELAY_SECONDS
         while (remaining_seconds := deadline - time.monotonic()) > 0:
+            if time.monotonic() >= reload_time:
+                reload_time = deadline
+                self._add_addresses(self._member_addresses)
+                # A file that has become unreadable adds no replica.
+                with contextlib.suppress(ShunterError):
+                    self._add_addresses(read_addresses(self._cluster_file))
             for address in set(self._addresses) - causes.keys():
                 causes[address] = "no response"
                 start_probe(address, 0)
@@ -165,6 +183,9 @@ class LeaderRouter:
             f" s; start or reconnect the missing coordinators{details}",
         )
 
+    def _add_addresses(self, addresses: Sequence[str]) -> None:
+        self._addresses.extend(set(addresses) - {"", *self._addresses})
+
     def _probe_leader(self, address: str) -> bytes:
         request = Request("GET", "/v1/leader")
         return self._send_request(self._create_connection(address), request, PROBE_TIMEOUT_SECONDS)
@@ -186,6 +207,8 @@ class LeaderRouter:
         }
         if request.request_id is not None:
             headers["Shunter-Request-Id"] = request.request_id.encode()
+        if request.job_identity is not None:
+            headers["Shunter-Job-Identity"] = request.job_identity
         with contextlib.closing(connection):
             try:
                 connection.connect()
@@ -201,10 +224,10 @@ class LeaderRouter:
                 body = response.read()
             except (OSError, http.client.HTTPException) as error:
                 raise OutcomeUnknownError("outcome_unknown", str(error)) from error
+        if members := response.getheader("Shunter-Members"):
+            self._member_addresses = members.split(",")
         if response.status < http.HTTPStatus.MULTIPLE_CHOICES:
             return body
         error_body = json.loads(body)
-        leader_address = error_body.get("leader_url", "").removeprefix("https://")
-        if leader_address and leader_address not in self._addresses:
-            self._addresses.append(leader_address)
+        self._add_addresses([error_body.get("leader_url", "").removeprefix("https://")])
         raise create_error(error_body)

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod draining;
+mod identity;
 mod jobs;
 mod middleware;
 mod polling;
@@ -14,7 +15,7 @@ use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
     http::{Method, StatusCode, Uri, header},
-    middleware::{from_fn_with_state, map_request, map_response},
+    middleware::{from_fn_with_state, map_request, map_response, map_response_with_state},
     response::{Html, IntoResponse, Response},
     routing::get,
 };
@@ -44,8 +45,10 @@ type JsonResult<T> = Result<Json<T>, ErrorResponse>;
 struct ApiDocument;
 
 fn build_router(service: Service, transport: HttpTransport, token: String) -> Router {
-    let forwarding =
-        from_fn_with_state((service.clone(), transport), middleware::forward_to_leader);
+    let forwarding = (
+        from_fn_with_state((service.clone(), transport), middleware::forward_to_leader),
+        from_fn_with_state(service.clone(), identity::check_job_identity),
+    );
     let authentication = from_fn_with_state(Arc::<str>::from(token), middleware::require_token);
     let polling = from_fn_with_state(service.clone(), polling::wait_on_follower);
     let job_routes =
@@ -73,6 +76,7 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .routes(routes!(cluster::confirm_leader))
         .routes(routes!(cluster::bootstrap_cluster))
         .routes(routes!(cluster::get_metrics))
+        .route_layer(map_response_with_state(service.clone(), identity::add_members))
         .route_layer(authentication)
         .routes(routes!(cluster::check_liveness))
         .routes(routes!(cluster::check_readiness))

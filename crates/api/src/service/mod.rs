@@ -72,6 +72,15 @@ impl Service {
         self.read_status(parse_job_id(job_id)?).await
     }
 
+    /// Returns the status without the plan and the leader's soft state.
+    pub(crate) async fn describe_committed_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
+        describe_job(&self.read_record(parse_job_id(job_id)?).await?)
+    }
+
+    pub(crate) fn list_member_addresses(&self) -> Vec<String> {
+        self.coordinator.list_member_addresses()
+    }
+
     /// Returns the status as soon as its revision differs from `revision`, or after `timeout`.
     pub async fn poll_job(
         &self,

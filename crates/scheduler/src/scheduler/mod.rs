@@ -267,9 +267,11 @@ impl Scheduler {
     }
 }
 
-fn describe_job(Job { record, .. }: &Job) -> JobDescription {
+pub(crate) fn describe_job(Job { record, .. }: &Job) -> JobDescription {
+    let submission = [&record.submitted_unix_ms.to_le_bytes(), record.spec.request_id.as_bytes()];
     JobDescription {
         run_id: RunId { job_id: record.id, epoch: record.epoch },
+        job_hash: BlobHash::hash_bytes(&submission.concat()),
         model_blob: record.spec.model,
         presolved_blob: record.presolved_blob,
         cutoff_rule: record.get_cutoff_rule(),

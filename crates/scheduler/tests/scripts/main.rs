@@ -1,5 +1,6 @@
 //! Fault scripts against the scheduler and a real ledger, with scripted workers and no I/O.
 
+mod assumed_state;
 mod crashes;
 mod fixture;
 mod holdings;

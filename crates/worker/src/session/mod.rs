@@ -155,6 +155,17 @@ impl<S: Search> Session<S> {
         }
     }
 
+    /// Returns the best objective that is known to be committed.
+    pub fn get_objective(&self) -> Option<f64> {
+        self.job.objective
+    }
+
+    /// Returns the worker's id and the sequence number of its last acknowledged checkpoint.
+    pub fn get_last_checkpoint(&self) -> Option<(WorkerId, u64)> {
+        let acknowledged_count = self.next_sequence - self.unacknowledged.len() as u64;
+        Some((self.worker_id, acknowledged_count.checked_sub(1)?))
+    }
+
     pub fn handle_disconnection(&mut self) {
         self.is_connected = false;
     }

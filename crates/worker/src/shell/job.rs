@@ -2,7 +2,7 @@
 
 use futures::future::OptionFuture;
 use rand::Rng;
-use shunter_protocol::{JobDescription, SharingUpdate, ToCoordinator, ToWorker};
+use shunter_protocol::{AssumedState, JobDescription, SharingUpdate, ToCoordinator, ToWorker};
 use shunter_task::{JobEvent as TaskEvent, PublishedState, TaskKind};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -45,6 +45,7 @@ impl<B: SearchBackend> Shell<B> {
         }
         match (message, &mut self.job) {
             (ToWorker::SetJob(description), _) => self.set_job(description.map(|boxed| *boxed)),
+            (ToWorker::SetMembers(addresses), _) => self.members.add_addresses(addresses),
             (ToWorker::BlobSource(hash, source), _) => self.blobs.handle_source(hash, source),
             (ToWorker::Presolve { is_minimal }, Some(job)) if job.presolve_task.is_none() => {
                 let (backend, blobs) = (self.backend.clone(), self.blobs.clone());
@@ -66,6 +67,18 @@ impl<B: SearchBackend> Shell<B> {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn build_assumed_state(&self) -> Option<Box<AssumedState>> {
+        let JobState { description, session, root_states, .. } = self.job.as_ref()?;
+        let objectives = [description.objective, session.as_ref().and_then(Session::get_objective)];
+        let objective = objectives.into_iter().flatten().reduce(f64::min);
+        Some(Box::new(AssumedState {
+            history_id: self.history_id,
+            job: JobDescription { objective, ..description.clone() },
+            last_checkpoint: session.as_ref().and_then(Session::get_last_checkpoint),
+            root_versions: root_states.get_versions(),
+        }))
     }
 
     fn set_job(&mut self, description: Option<JobDescription>) {

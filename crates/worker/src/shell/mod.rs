@@ -24,6 +24,7 @@ use crate::{
     blob_cache::BlobCache,
     blob_store::BlobStore,
     link::{LeaderSearch, Link, Refusals, sleep_until_due},
+    members::Members,
     session::Session,
 };
 use job::{JobEvent, JobState};
@@ -41,8 +42,11 @@ struct Shell<B: SearchBackend> {
     blobs: BlobStore,
     link: Option<Link>,
     leader_search: Option<BoxFuture<'static, Option<Link>>>,
+    members: Members,
     refusals: Refusals,
     last_leader: Option<String>,
+    /// The history of `last_leader`, which `job` belongs to.
+    history_id: u64,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
     /// Until then, a worker whose threads are all busy does not look for the next leader.
@@ -87,6 +91,7 @@ pub async fn run_worker(
     let _peer_server = acceptor
         .map(|acceptor| AbortOnDropHandle::new(tokio::spawn(blobs.clone().serve_peers(acceptor))));
     let shell = Shell {
+        members: Members::new(config.coordinators.clone(), config.cluster_file.clone()),
         config,
         description,
         endpoint,
@@ -97,6 +102,7 @@ pub async fn run_worker(
         leader_search: None,
         refusals: Refusals::default(),
         last_leader: None,
+        history_id: 0,
         pacing: Pacing::default(),
         job: None,
         reconnect_at: None,
@@ -213,7 +219,8 @@ impl<B: SearchBackend> Shell<B> {
         } else if self.leader_search.is_none() {
             let search = LeaderSearch {
                 endpoint: self.endpoint.clone(),
-                addresses: self.config.coordinators.clone(),
+                members: self.members.clone(),
+                assumed_state: self.build_assumed_state(),
                 previous_leader: self.last_leader.clone(),
                 is_probe: self.link.is_some(),
                 pacing,
@@ -228,13 +235,18 @@ impl<B: SearchBackend> Shell<B> {
     }
 
     fn open_link(&mut self, mut link: Link) {
-        tracing::info!(leader = link.leader_address, "joined the leader");
-        for address in std::mem::take(&mut link.member_addresses) {
-            if !self.config.coordinators.contains(&address) {
-                self.config.coordinators.push(address);
-            }
+        if link.assumed_state != self.build_assumed_state() {
+            // The leader has compared an earlier state. The next search sends the current one.
+            self.leader_search = None;
+            return;
         }
-        self.blobs.set_leader(link.leader_address.clone());
+        tracing::info!(leader = link.leader_address, "joined the leader");
+        if let Some(reason) = link.state_mismatch.take() {
+            tracing::info!(reason, "discarding the state of the job");
+            self.job = None;
+        }
+        self.history_id = link.leader_identity.history_id;
+        self.blobs.set_leader(link.leader_address.clone(), link.leader_identity.boot_id);
         self.last_leader = Some(link.leader_address.clone());
         (self.link, self.leader_search, self.suspend_at) = (Some(link), None, None);
         self.refusals.lock().clear();

@@ -12,16 +12,21 @@ def test_repeated_resume_or_update_reports_an_error(directory):
     with run_cluster(directory) as cluster_file:
         client, proxy = shunter.Client(cluster_file), Proxy(cluster_file, directory)
 
-        def lose_next_reply(job_id):
+        def lose_next_reply(job_id, option, value):
+            """Drops the first status after the write has set `option` to `value`."""
+
+            def is_applied():
+                return client.get_status(job_id).fields["options"][option] == value
+
             def wait_for_end():
                 wait_until(lambda: client.get_status(job_id).is_finished, 30, "the end of the job")
 
             if not IS_CONTROL:
-                proxy.arm("close", on_reply=wait_for_end)
+                proxy.arm("close", on_reply=wait_for_end, is_due=is_applied)
 
         job_id = client.submit_job(model).job_id
         wait_until(lambda: client.get_status(job_id).gap is not None, 30, "a gap")
-        lose_next_reply(job_id)
+        lose_next_reply(job_id, "gap", 10)
         try:
             outcomes["update_job"] = (
                 shunter.Client(proxy.cluster_file).update_job(job_id, gap=10).status
@@ -30,8 +35,8 @@ def test_repeated_resume_or_update_reports_an_error(directory):
             outcomes["update_job"] = f"error {error.code}"
 
         job_id = client.submit_job(model, time_limit=1).job_id
-        time_limit = client.wait_for_job(job_id).job.elapsed_seconds + 1
-        lose_next_reply(job_id)
+        time_limit = round(client.wait_for_job(job_id).job.elapsed_seconds * 8) / 8 + 1
+        lose_next_reply(job_id, "time_limit", time_limit)
         job = run_shunter(
             "resume", job_id, "--time-limit", time_limit, "--cluster", proxy.cluster_file
         )

@@ -62,12 +62,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A blob that is corrupted while the leader runs is not detected: wrong optimum, or a "
-    "job that never starts",
-    strict=True,
-    raises=AssertionError,
-)
 @pytest.mark.parametrize("has_new_worker", [False, True])
 def test_corrupt_mapped_blob_gives_wrong_optimum(cluster, is_control, has_new_worker):
     cluster.bootstrap_cluster()

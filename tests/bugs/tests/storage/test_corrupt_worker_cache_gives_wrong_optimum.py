@@ -7,8 +7,6 @@ import struct
 import time
 from pathlib import Path
 
-import pytest
-
 from support.base import get_binary
 from support.up_cluster import Cluster, run_json
 
@@ -68,7 +66,6 @@ def flip_cost_bit(path, costs):
         file.write(bytes([contents[offset] ^ 0x80]))
 
 
-@pytest.mark.xfail(reason="One flipped bit in a running worker's cache file gives a wrong optimum")
 def test_corrupt_worker_cache_gives_wrong_optimum(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "optimum.sol"
     costs = write_model(model_path)

@@ -6,8 +6,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster, require_success
 
@@ -19,9 +17,6 @@ def write_model(path, name, optimum):
     return path
 
 
-@pytest.mark.xfail(
-    reason="After a restore, solve --cluster returns another model's optimum with exit code 0"
-)
 def test_solve_prints_other_models_result_after_restore(directory, is_control):
     own_model = write_model(directory / "own.lp", "own", 100)
     other_model = write_model(directory / "other.lp", "other", 7)

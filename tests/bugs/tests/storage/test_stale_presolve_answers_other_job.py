@@ -6,18 +6,12 @@ With --control, the paused worker is killed instead of continued.
 import signal
 import time
 
-import pytest
-
 from support.base import SetupError, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 OPTIMUM = 7
 
 
-@pytest.mark.xfail(
-    reason="After recover --force or a restore, a cut-off worker gives a new job the presolved "
-    "model of a lost one"
-)
 def test_stale_presolve_answers_other_job(directory, is_control):
     lost_model, new_model = directory / "lost.mps", directory / "new.lp"
     require_success(run_shunter("generate", "rail", "--variables", 40000, "--output", lost_model))

@@ -19,10 +19,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(
-    reason="A worker with a job that recover --force lost ends another model as optimal with a "
-    "false bound"
-)
 def test_stale_worker_ends_reused_job_id_as_optimal(cluster, is_control):
     lost_model, new_model = cluster.directory / "lost.mps", cluster.directory / "new.mps"
     cluster.run_command(

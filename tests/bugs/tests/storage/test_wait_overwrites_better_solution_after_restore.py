@@ -7,8 +7,6 @@ import shutil
 import signal
 import time
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster, require_success
 
@@ -20,10 +18,6 @@ def read_objective(path):
     return next((float(line.split()[1]) for line in lines if line.startswith("=obj=")), None)
 
 
-@pytest.mark.xfail(
-    reason="A wait --solution FILE that runs through a restore overwrites FILE with the backup's"
-    " worse solution"
-)
 def test_wait_overwrites_better_solution_after_restore(directory, is_control):
     model, start, plan = (directory / name for name in ("model.lp", "start.sol", "plan.sol"))
     model.write_text(MODEL)

@@ -5,18 +5,12 @@ With --control, the worker is restarted after the override.
 
 import signal
 
-import pytest
-
 from support.base import wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 PROGRESS_TIMEOUT_SECONDS = 25
 
 
-@pytest.mark.xfail(
-    reason="After recover --force, a worker that kept running reconnects for ever, and the job "
-    "never advances"
-)
 def test_worker_livelock_after_override(directory, is_control):
     model = directory / "model.mps"
     require_success(run_shunter("generate", "knapsack", "--preset", "hour", "--output", model))

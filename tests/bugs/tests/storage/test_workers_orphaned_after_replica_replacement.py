@@ -5,8 +5,6 @@ With --control, only one follower is replaced.
 
 import signal
 
-import pytest
-
 from support.base import SetupError, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -22,10 +20,6 @@ def replace_replica(cluster, old_id, new_id):
     cluster.stop_node(old_id)
 
 
-@pytest.mark.xfail(
-    reason="After the followers are replaced, one leader crash stops the solve for good: workers"
-    " and wait know only old addresses"
-)
 def test_workers_orphaned_after_replica_replacement(directory, is_control):
     model = directory / "model.mps"
     require_success(run_shunter("generate", "knapsack", "--preset", "hour", "--output", model))

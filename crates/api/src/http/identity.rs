@@ -1,0 +1,48 @@
+//! The headers with which a client follows its job and the replicas through restores and replacements.
+
+use axum::{
+    extract::{Request, State},
+    http::HeaderValue,
+    middleware::Next,
+    response::Response,
+};
+use shunter_client::{
+    ApiError, ErrorCode, JOB_IDENTITY_HEADER, MEMBERS_HEADER, format_job_identity,
+};
+
+use super::ErrorResponse;
+use crate::Service;
+
+/// Refuses a request for a job whose id now belongs to another one. The handler answers for a job
+/// that does not exist, because the request may repeat the one that deleted it.
+pub async fn check_job_identity(
+    State(service): State<Service>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorResponse> {
+    if let Some(value) = request.headers().get(JOB_IDENTITY_HEADER) {
+        let expected = String::from_utf8_lossy(value.as_bytes()).into_owned();
+        let job_id = expected.split(' ').next().unwrap_or_default();
+        match service.describe_committed_job(job_id).await {
+            Ok(job) if format_job_identity(&job) != expected => {
+                let message = format!(
+                    "job {job_id} is not the job that this client knows by that id, but one that \
+                     was submitted at {}; a restore loses the jobs after its backup, and issues \
+                     their ids again",
+                    job.submitted_at
+                );
+                return Err(ApiError::new(ErrorCode::UnknownJob, message).into());
+            }
+            Err(error) if error.code != ErrorCode::UnknownJob => return Err(error.into()),
+            _ => {}
+        }
+    }
+    Ok(next.run(request).await)
+}
+
+pub async fn add_members(State(service): State<Service>, mut response: Response) -> Response {
+    if let Ok(value) = HeaderValue::try_from(service.list_member_addresses().join(",")) {
+        response.headers_mut().insert(MEMBERS_HEADER, value);
+    }
+    response
+}

@@ -1,0 +1,31 @@
+//! Keeps a client from taking two jobs for one, since a restore issues job ids again.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use reqwest::RequestBuilder;
+
+use crate::{JOB_IDENTITY_HEADER, JobStatus};
+
+/// Returns the value of [`JOB_IDENTITY_HEADER`] that matches `job`.
+pub fn format_job_identity(job: &JobStatus) -> String {
+    format!("{} {} {}", job.job_id, job.submitted_at, job.model.hash)
+}
+
+/// The identity of each job id that a client has used.
+#[derive(Default)]
+pub(crate) struct KnownJobs(Mutex<BTreeMap<String, String>>);
+
+impl KnownJobs {
+    pub fn record_job(&self, job_id: &str, job: &JobStatus) {
+        self.0.lock().insert(job_id.to_owned(), format_job_identity(job));
+    }
+
+    pub fn get_identity(&self, job_id: &str) -> Option<String> {
+        self.0.lock().get(job_id).cloned()
+    }
+}
+
+pub(crate) fn attach_identity(request: RequestBuilder, identity: Option<&str>) -> RequestBuilder {
+    identity.into_iter().fold(request, |request, value| request.header(JOB_IDENTITY_HEADER, value))
+}

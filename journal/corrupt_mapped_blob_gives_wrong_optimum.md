@@ -1,0 +1,15 @@
+# A blob that changed under the running leader gave a wrong optimum
+
+Found by the replication tester.
+
+**Symptom.** One bit of a cost flipped in the leader's model blob. Solutions were then priced against the damaged model, and the job ended as
+`optimal` at about 114460 instead of 9447. A new worker refused the blob's hash for ever.
+
+**Cause.** Files from 1 MiB on were mapped and hashed once, and the coordinator's caches kept the mapping, which follows the file. A new upload
+of the same model was discarded, because its hash was in the index.
+
+**Fix.** `read_file` copies, so every cache holds bytes that were checked. An upload of a stored blob is compared with the file, and replaces it if they differ.
+
+**Cost.** The blobs in a coordinator's caches are now anonymous memory, which the kernel cannot evict.
+
+**Tests.** `files_of_both_sizes_read_back_across_a_deferral`, and the regression test of this name.
