@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{
-    Action, BlobHash, Command, Incumbent, JobId, JobSpec, Ledger, OpenTree, Preparation,
-    RefinementBatch, WorkerId,
+    Action, BlobHash, Command, Incumbent, JobId, JobSpec, Ledger, NewJob, OpenTree, Operation,
+    Preparation, RefinementBatch, WorkerId,
 };
 use shunter_tree::{Branch, Leaf, LeafId, Refinement, Subtree, SubtreeNode};
 
@@ -26,7 +26,7 @@ fn start_job() -> Ledger {
         options: Default::default(),
         metadata: Default::default(),
     };
-    apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
+    apply_action(&mut ledger, Operation::Submit(NewJob::from_spec(spec)).into());
     apply_action(&mut ledger, Action::Prepare(JOB, Preparation::Presolved { blob, lattice: None }));
     ledger
 }

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use shunter_coordinator::{Coordinator, CoordinatorConfig, RampUp, SchedulerConfig};
 use shunter_emulate::EmulatedBackend;
 use shunter_ledger::{
-    Action, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger, Reply,
+    Action, ChangeKind, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger,
+    NewJob, Operation, Reply,
 };
 use shunter_policy::TaskKind;
 use shunter_transport::{Role, decode_message};
@@ -232,10 +233,12 @@ impl SolveWorkload {
         }
         let may_cancel = record.status == JobStatus::Running && !self.history.lock().is_finishing;
         if record.status == JobStatus::Cancelled {
-            coordinator.propose(Action::Resume(record.id, JobChange::default())).await.ok()?;
+            let (kind, change) = (ChangeKind::Resume, JobChange::default());
+            let operation = Operation::Change { job: record.id, kind, change, start: None };
+            coordinator.propose(operation.into()).await.ok()?;
         } else if may_cancel && self.context.draw_bool(0.02) {
             self.context.count_event("job cancelled and resumed");
-            coordinator.propose(Action::Cancel(record.id)).await.ok()?;
+            coordinator.propose(Operation::Cancel(record.id).into()).await.ok()?;
         }
         Some(())
     }
@@ -248,7 +251,7 @@ impl SolveWorkload {
             options: job.options,
             metadata: Default::default(),
         };
-        let action = Action::Submit { spec, starts: Vec::new(), replaced_job: None };
+        let action = Operation::Submit(NewJob::from_spec(spec)).into();
         if let Reply::Submitted(_) = coordinator.propose(action).await.ok()? {
             self.context.count_event("submission acknowledged");
             self.acknowledge_progress(job, Progress::SUBMITTED);

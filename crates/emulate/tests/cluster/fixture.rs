@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use shunter_coordinator::{ClusterSummary, Coordinator, CoordinatorConfig, SchedulerConfig};
 use shunter_emulate::{EmulatedBackend, SyntheticTree, TreeParameters};
-use shunter_ledger::{Action, BlobHash, JobId, JobOptions, JobRecord, JobSpec, Reply};
+use shunter_ledger::{BlobHash, JobId, JobOptions, JobRecord, JobSpec, NewJob, Operation, Reply};
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role};
 use shunter_worker::{WorkerConfig, run_worker};
@@ -149,8 +149,7 @@ impl Cluster {
             options,
             metadata: Default::default(),
         };
-        match leader.propose(Action::Submit { spec, starts: Vec::new(), replaced_job: None }).await
-        {
+        match leader.propose(Operation::Submit(NewJob::from_spec(spec)).into()).await {
             Ok(Reply::Submitted(job_id)) => (job_id, tree),
             reply => panic!("submit returned {reply:?}"),
         }

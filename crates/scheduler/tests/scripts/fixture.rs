@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shunter_ledger::{
-    Action, BlobHash, Command, JobId, JobOptions, JobSpec, Ledger, Preparation, RefinementBatch,
-    Reply, WorkerId,
+    Action, BlobHash, Command, JobId, JobOptions, JobSpec, Ledger, NewJob, Operation, Preparation,
+    RefinementBatch, Reply, WorkerId,
 };
 use shunter_protocol::{
     CheckpointReport, Load, Pacing, Registration, Resumption, RunId, ToCoordinator, ToWorker,
@@ -95,7 +95,7 @@ impl Fixture {
         let scheduler = Scheduler::new(SchedulerConfig::default(), &ledger, time);
         let (request_id, name, model) = (String::new(), String::new(), get_model_hash());
         let spec = JobSpec { request_id, name, model, options, metadata: Default::default() };
-        apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
+        apply_action(&mut ledger, Operation::Submit(NewJob::from_spec(spec)).into());
         let root = LeafId::derive_root(&[]);
         let mut fixture = Self {
             ledger,
