@@ -22,6 +22,9 @@ verifies the points near it one by one.
 The terms of continuous columns keep an allowance of 1e-9 of their magnitude, up to 1e-6. Without it, an LP value such as 1/3 would put an
 optimum one ulp beyond a cutoff that equals it.
 
+The first version changed the last digit of `=obj=` in the solution files of stored jobs, so that it no longer agreed with their status.
+The file now has the committed objective.
+
 ## Tests
 
 The tests of these names in `tests/bugs`, and `crates/search/tests/tolerance_rule`.

@@ -31,7 +31,8 @@ The work has two steps. Sides move outward, by less than 1e-6, before the reform
 |---|---|
 | Change the verifier, and each copy of the rule | Not built. There are over 20 copies, and a new verifier would disagree with the presolve result of a stored job. |
 | Move all sides before the reformulation | Not built. A relaxed `x <= 2.5` would be charged 1 instead of 0.5 at `x = 3`. |
-| Move a side with over 5 decimal places to the last admitted multiple of 1e-5, in two steps | Chosen |
+| Round every integer bound, and every long side to a multiple of 1e-5 | Tried. It changed the hash of models that were solved correctly, so their stored local jobs no longer resumed. |
+| Move a number only if an attainable value is within 1e-5, in two steps | Chosen |
 
 A margin in a coefficient, as in `0.150001 y <= 0.15`, cannot be separated by moving the side. Such a row is multiplied by 10.
 

@@ -36,6 +36,9 @@ refused, and the engines closed its leaf on that refusal.
 A side that is 1e-6 from a short number by chance makes its row strict. That refused the planted point of 5 of 20,000 planted
 models; each needed the tolerance.
 
+The first version left every refused leaf open that presolve considered exactly feasible. Planted seed 9167 then ended as `failed`, because
+presolve widens rows with sides of 1e11. That caution now applies to a point below the bound, and to leaves without continuous columns.
+
 ## Cost
 
 A start with any violation whose re-solve takes over 2 s is `pending` until a worker has solved it again.

@@ -103,7 +103,7 @@ async fn extract_solution(
         None => None,
     };
     let values = decode_incumbent(incumbent, base.as_deref()).map_err(ApiError::failed)?;
-    write_file(path, format_solution(&model, &values)?.as_bytes())?;
+    write_file(path, format_solution(&model, record, &values)?.as_bytes())?;
     let job = describe_job(record)?;
     let text = format!(
         "Wrote {}: job {}, objective {} (possibly not the latest)",

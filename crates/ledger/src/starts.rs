@@ -20,6 +20,11 @@ impl CheckedStart {
         Self { start: Start { blob, outcome: StartOutcome::Pending, message }, solution: None }
     }
 
+    pub fn create_beyond_cutoff(blob: BlobHash) -> Self {
+        let (outcome, message) = (StartOutcome::Ignored, BEYOND_CUTOFF_MESSAGE.into());
+        Self { start: Start { blob, outcome, message }, solution: None }
+    }
+
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
         self.solution.iter().flat_map(Incumbent::list_blobs).chain([self.start.blob]).collect()
     }

@@ -2,7 +2,7 @@
 //!
 //! The verifier, presolve and the engines each apply the feasibility tolerance in their own
 //! arithmetic. After this normalization no integer point is near the edge of that tolerance, so they
-//! agree on every point.
+//! agree on every point. Other numbers stay as they are, and with them the hash of the model.
 
 use crate::{
     Digits, Logic, Problem, SparseMatrix, Violation, ViolationKind, is_integer, is_short_decimal,
@@ -33,8 +33,14 @@ impl ValueGrid {
         } else if entries.values.iter().all(|value| value.fract() == 0.0) {
             return Some(Self { step: SHORT_SCALE, is_exact: true });
         }
-        let is_short = |&value: &f64| Digits::classify_number(value) == Digits::Short;
-        entries.values.iter().all(is_short).then_some(Self { step: 1.0, is_exact: false })
+        let include_value = |mut divisor: f64, &value: &f64| {
+            let mut remainder = (value.abs() * SHORT_SCALE).round();
+            while remainder > 0.0 {
+                (divisor, remainder) = (remainder, divisor % remainder);
+            }
+            (Digits::classify_number(value) == Digits::Short).then_some(divisor)
+        };
+        Some(Self { step: entries.values.iter().try_fold(0.0, include_value)?, is_exact: false })
     }
 
     /// Returns the lowest value of the grid that is not below `upper`, times `SHORT_SCALE`.
@@ -75,12 +81,13 @@ impl ValueGrid {
 
 /// Applies `move_upper` to both ends of a range.
 fn move_range((lower, upper): (f64, f64), move_upper: impl Fn(f64) -> f64) -> (f64, f64) {
-    (0.0 - move_upper(-lower), move_upper(upper))
+    let moved_lower = 0.0 - move_upper(-lower);
+    (if moved_lower == lower { lower } else { moved_lower }, move_upper(upper))
 }
 
-/// Returns the first and the last integer that the bounds of an integer column admit.
+/// Moves each bound of an integer column that is within 1e-5 of an integer to the last one that it admits.
 pub(crate) fn round_integer_bounds(bounds: (f64, f64)) -> (f64, f64) {
-    move_range(bounds, |upper| ValueGrid::COLUMN.snap_side(upper).floor() + 0.0)
+    move_range(bounds, |upper| ValueGrid::COLUMN.separate_side(ValueGrid::COLUMN.snap_side(upper)))
 }
 
 fn move_sides(
@@ -95,7 +102,7 @@ fn move_sides(
 }
 
 impl Problem {
-    /// Rounds the bounds of integer columns, and moves each side of an all-integer row onto the
+    /// Rounds the near-integer bounds of integer columns, and moves each side of an all-integer row onto the
     /// activity that it admits by the tolerance. It keeps the amount of any violation above 1e-6, so
     /// rows can be relaxed afterwards.
     pub fn snap_integer_parts(&mut self, logic: &mut Logic) {
@@ -222,6 +229,15 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn numbers_away_from_the_edge_are_unchanged() {
+        let mut builder = ProblemBuilder::default();
+        let column = builder.add_column(0.0, -2.5, 7.66666667, true);
+        builder.add_row(-0.33333333, 2.66666667, [(column, 0.5)]);
+        let problem = builder.build();
+        assert_eq!(problem.normalize_integer_parts(), problem);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! A propagator bounds the slack of a row from above, as [`Slack`] does, with that tolerance and the
 //! rounding of the decimal data and of the arithmetic. [`derive_bound`] turns it into a column bound.
 
+mod components;
 mod domain;
 mod implied_bounds;
 mod slack;

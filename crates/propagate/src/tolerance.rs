@@ -4,6 +4,8 @@ use shunter_model::{
     EXACT_INTEGER_LIMIT, FEASIBILITY_TOLERANCE, Problem, is_integer, is_short_decimal,
 };
 
+use crate::components::{MAX_AMPLIFICATION, mark_sensitive_components};
+
 /// Returns whether `value` may be the rounding of a visibly different number. 1.5e-7 has too few digits
 /// for that, and a number with full precision too many.
 pub fn is_rounded_number(value: f64) -> bool {
@@ -45,11 +47,8 @@ pub fn get_side_error(lower: f64, upper: f64) -> f64 {
 ///
 /// A column is sensitive if it has a rounded bound, lies in a row with a rounded side, or has
 /// data that can amplify a tolerance 500 times. Integer data count only if a row with a continuous
-/// column has a rounded side. A small problem does not miss the reductions,
-/// so there any fraction or large continuous coefficient makes all continuous columns sensitive.
+/// column has a rounded side. It is also sensitive if [`mark_sensitive_components`] marks it.
 pub fn find_sensitive_columns(problem: &Problem) -> Vec<bool> {
-    const MAX_AMPLIFICATION: f64 = 500.0;
-    const SMALL_NONZERO_COUNT: usize = 5000;
     let Problem { row_lower, row_upper, column_lower, column_upper, .. } = problem;
     let is_fraction = |value: &f64| value.is_finite() && !is_integer(*value);
     let has_rounded_continuous_row = (0..problem.row_count()).any(|row| {
@@ -71,16 +70,9 @@ pub fn find_sensitive_columns(problem: &Problem) -> Vec<bool> {
             || has_rounded_digits(column_upper[column])
     };
     let columns = problem.is_integer.iter().enumerate();
-    let flags: Vec<bool> =
+    let mut flags: Vec<bool> =
         columns.map(|(column, is_integer)| !is_integer && is_sensitive(column)).collect();
-    let data = [&problem.rows.values, row_lower, row_upper, column_lower, column_upper];
-    let is_large = |(_, tolerance)| tolerance > get_bound_tolerance(MAX_AMPLIFICATION);
-    if problem.nonzero_count() <= SMALL_NONZERO_COUNT
-        && (iterate_bound_tolerances(problem).any(is_large)
-            || data.iter().any(|values| values.iter().any(is_fraction)))
-    {
-        return problem.is_integer.iter().map(|is_integer| !is_integer).collect();
-    }
+    mark_sensitive_components(problem, &mut flags);
     flags
 }
 
@@ -153,19 +145,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn large_problem_carries_only_the_tolerance_of_rounded_data() {
+    fn rows_carry_the_same_tolerance_at_every_problem_size() {
         let mut builder = ProblemBuilder::default();
         let count = builder.add_column(0.0, 0.0, 9.0, true);
         let share = builder.add_column(0.0, 0.0, 0.333333333, false);
-        let derived = builder.add_column(0.0, 0.0, 1.0 / 3.0, false);
-        builder.add_row(0.0, 13_769_064.25, [(count, 68_845.32), (derived, 0.01013)]);
+        let [amount, reserve] = [(); 2].map(|()| builder.add_column(0.0, 0.0, 7.0, false));
+        builder.add_row(0.0, 13_769_064.25, [(count, 68_845.32), (amount, 0.1)]);
         builder.add_row(f64::NEG_INFINITY, 8.0, [(count, 2.66666667)]);
         builder.add_row(2.0000003, f64::INFINITY, [(count, 0.5)]);
         builder.add_row(1.0, 1.0, [(share, 3.0)]);
-        assert!(RowTolerance::compute_all(&builder.clone().build())[0].has_rounded_data);
-        (0..5000).for_each(|_| _ = builder.add_row(0.0, 9.0, [(count, 1.0)]));
-        let tolerances = RowTolerance::compute_all(&builder.build());
-        let carried: Vec<f64> = tolerances.iter().map(|row| row.get_carried_value()).collect();
-        assert_eq!(carried[..4], [0.0, 1e-6, 1e-6, 4e-6]);
+        builder.add_row(f64::NEG_INFINITY, 2.99999, [(count, 3.0), (reserve, 63.0)]);
+        for padding_row_count in [0, 5000] {
+            (0..padding_row_count).for_each(|_| _ = builder.add_row(0.0, 9.0, [(count, 1.0)]));
+            let tolerances = RowTolerance::compute_all(&builder.clone().build());
+            let carried: Vec<f64> = tolerances.iter().map(|row| row.get_carried_value()).collect();
+            assert_eq!(carried[..5], [0.0, 1e-6, 1e-6, 4e-6, 64e-6]);
+        }
     }
 }

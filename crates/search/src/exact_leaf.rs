@@ -50,21 +50,28 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
         }
         result = solve_within_tolerance(&problem, &should_stop);
     }
-    let submit_solution =
-        |values| matches!(shared.submit_original_solution(values), Submission::Feasible { .. });
+    // Presolve widens rows with continuous columns by their rounding error, so that they may admit
+    // integer values that the verifier refuses.
+    let may_be_empty = !may_replace_others || leaf.is_integer.contains(&false);
     match result {
-        ExactResult::Optimal(values) => {
-            // Without an incumbent, a refused point would leave a feasible job infeasible.
-            let has_incumbent = || shared.lock_state().incumbent_objective.is_some();
-            !shared.is_within_limit(&values)
-                || submit_solution(values)
-                || is_exactly_infeasible && !may_replace_others && has_incumbent()
-        }
+        ExactResult::Optimal(values) if !shared.is_within_limit(&values) => true,
+        ExactResult::Optimal(values) => match shared.submit_original_solution(values) {
+            Submission::Feasible { .. } => true,
+            Submission::Rejected => is_exactly_infeasible && may_be_empty,
+            // Without an incumbent, the job would end as infeasible.
+            Submission::BelowBound => {
+                is_exactly_infeasible
+                    && !may_replace_others
+                    && shared.lock_state().incumbent_objective.is_some()
+            }
+        },
         ExactResult::Unbounded(values) => {
-            shared.emit_event(SearchEvent::Unbounded { is_feasible: submit_solution(values) });
+            let submission = shared.submit_original_solution(values);
+            let is_feasible = matches!(submission, Submission::Feasible { .. });
+            shared.emit_event(SearchEvent::Unbounded { is_feasible });
             false
         }
-        ExactResult::Infeasible => !may_replace_others,
+        ExactResult::Infeasible => may_be_empty,
         ExactResult::Interrupted => false,
     }
 }

@@ -7,6 +7,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shunter_model::{Digits, FEASIBILITY_TOLERANCE, Problem, Violation};
+use shunter_propagate::has_rounded_digits;
 use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
@@ -21,8 +22,9 @@ const MAX_UNRESOLVED_VIOLATION: f64 = 1e-12;
 pub(crate) struct StrictRule {
     /// The model with the tolerance added to each row and bound that has a long number.
     pub widened: Problem,
-    /// If not, only integer values with an exactly feasible completion are accepted.
-    pub has_long_numbers: bool,
+    /// If not, the long numbers have full precision, so that the intended points are exactly feasible
+    /// up to rounding error.
+    pub has_rounded_numbers: bool,
 }
 
 impl StrictRule {
@@ -52,6 +54,11 @@ impl StrictRule {
             let get_shift = |class| f64::from(class == Digits::Long) * sign * FEASIBILITY_TOLERANCE;
             limits.iter().zip(classes).map(|(limit, &class)| limit + get_shift(class)).collect()
         };
+        let is_rounded_row = |row: usize| {
+            let sides = [problem.row_lower[row], problem.row_upper[row]];
+            let mut numbers = problem.get_row(row).values.iter().chain(&sides);
+            rows[row] == Digits::Long && numbers.any(|&value| has_rounded_digits(value))
+        };
         Some(Self {
             widened: Problem {
                 column_lower: widen_limits(&problem.column_lower, &lower, -1.0),
@@ -60,7 +67,9 @@ impl StrictRule {
                 row_upper: widen_limits(&problem.row_upper, &rows, 1.0),
                 ..problem.clone()
             },
-            has_long_numbers: [lower, upper, rows].iter().any(|list| list.contains(&Digits::Long)),
+            // A bound may be a value of another solver that `--fix` gives, with any number of digits.
+            has_rounded_numbers: lower.iter().chain(&upper).any(|&class| class == Digits::Long)
+                || (0..rows.len()).any(is_rounded_row),
         })
     }
 

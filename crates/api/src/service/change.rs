@@ -113,7 +113,7 @@ impl Service {
             move || parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named));
         let start = run_preparation(prepare).await?;
         let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
-        let checked = self.check_start(record.spec.model, start).await?;
+        let checked = self.check_start(&record.spec, start).await?;
         let blob = checked.start.blob;
         Ok((checked, StartFindings { blob, name_match, warnings }))
     }

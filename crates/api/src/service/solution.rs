@@ -9,8 +9,8 @@ use std::{
 };
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
-use shunter_ledger::{BlobHash, CheckedStart, JobId, JobRecord, Start, StartOutcome};
-use shunter_model::{Array, FEASIBILITY_TOLERANCE, decode_solution};
+use shunter_ledger::{CheckedStart, Incumbent, JobId, JobRecord, JobSpec, Start, StartOutcome};
+use shunter_model::{Array, FEASIBILITY_TOLERANCE, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
 use shunter_search::{StartAccuracy, check_start_accuracy};
 use shunter_transport::run_blocking;
@@ -32,9 +32,21 @@ pub struct PlanChanges {
     pub examples: Vec<(String, f64, f64)>,
 }
 
-/// Returns the text of a solution file.
-pub fn format_solution(model: &JobModel, values: &[f64]) -> Result<String, ApiError> {
-    format_text(|text| model.write_solution(values, text))
+/// Returns the text of a solution file for the `values` of the incumbent of `record`.
+pub fn format_solution(
+    model: &JobModel,
+    record: &JobRecord,
+    values: &[f64],
+) -> Result<String, ApiError> {
+    let (linear, true_cost) = (&model.linear, model.evaluate_solution(values).true_cost);
+    // Earlier versions summed the costs in binary, and the file has to agree with the status.
+    let objective = (record.get_objective())
+        .filter(|_| {
+            linear.sense.convert_objective(linear.problem.compute_objective(values)) == true_cost
+        })
+        .map_or(true_cost, |objective| linear.sense.convert_objective(objective));
+    let names = &linear.column_names[..model.get_user_column_count()];
+    format_text(|text| write_named_values(objective, names.iter().zip(values), text))
 }
 
 pub(super) fn format_text(
@@ -49,7 +61,10 @@ impl Service {
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
         let (record, model, values) = self.load_solution(parse_job_id(job_id)?).await?;
         let job = self.build_status(&record).await?;
-        Ok(JobSolution { job, text: run_blocking(move || format_solution(&model, &values)).await? })
+        Ok(JobSolution {
+            job,
+            text: run_blocking(move || format_solution(&model, &record, &values)).await?,
+        })
     }
 
     /// Returns `None` for a job without a start or without a solution.
@@ -79,7 +94,7 @@ impl Service {
     /// from the feasibility tolerance. One for which that takes too long is left to a worker.
     pub(super) async fn check_start(
         &self,
-        model: BlobHash,
+        spec: &JobSpec,
         start: PreparedStart,
     ) -> Result<CheckedStart, ApiError> {
         let PreparedStart { blob, feasible_values, problem, .. } = start;
@@ -95,8 +110,9 @@ impl Service {
                 stop.store(true, Relaxed);
             }
         });
-        let (accuracy, values) =
-            run_blocking(move || (check_start_accuracy(&problem, &values, &stop), values)).await;
+        let (accuracy, values, problem) =
+            run_blocking(move || (check_start_accuracy(&problem, &values, &stop), values, problem))
+                .await;
         timer.abort();
         let (values, (outcome, message)) = match accuracy {
             StartAccuracy::Accurate => {
@@ -112,13 +128,22 @@ impl Service {
                 return Ok(CheckedStart::create_pending(blob, message));
             }
         };
-        let verdict = self.coordinator.build_incumbent(model, None, values).await;
-        Ok(match verdict.map_err(convert_error)? {
-            Ok(solution) => {
-                CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) }
-            }
-            Err(_) => CheckedStart::create_pending(blob, String::new()),
-        })
+        let verdict = self.coordinator.build_incumbent(spec.model, None, values).await;
+        let Ok(solution) = verdict.map_err(convert_error)? else {
+            return Ok(CheckedStart::create_pending(blob, String::new()));
+        };
+        // The ledger's own test includes the tolerances of pruning.
+        if let Some(limit) = spec.options.objective_limit
+            && solution.objective > limit
+            && !problem.is_objective_within(&self.load_incumbent(&solution).await?, limit)
+        {
+            return Ok(CheckedStart::create_beyond_cutoff(blob));
+        }
+        Ok(CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) })
+    }
+
+    async fn load_incumbent(&self, incumbent: &Incumbent) -> Result<Vec<f64>, ApiError> {
+        self.coordinator.get_solution_values(incumbent).await.map_err(convert_error)
     }
 
     pub(super) async fn load_solution(
@@ -143,7 +168,7 @@ impl Service {
         record: &JobRecord,
     ) -> Result<Option<Vec<f64>>, ApiError> {
         let Some(incumbent) = &record.incumbent else { return Ok(None) };
-        self.coordinator.get_solution_values(incumbent).await.map(Some).map_err(convert_error)
+        self.load_incumbent(incumbent).await.map(Some)
     }
 
     pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {

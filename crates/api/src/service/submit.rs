@@ -169,7 +169,8 @@ impl Service {
         (job.submission_hash, job.replaced_job) =
             (submission_hash, start_job.filter(|_| options.replace));
         for start in starts {
-            job.starts.push(self.check_start(model, start).await?);
+            let checked = self.check_start(&job.spec, start).await?;
+            job.starts.push(checked);
         }
         Ok(Operation::Submit(job))
     }

@@ -389,6 +389,14 @@ impl Simplex {
         &self.unbounded_ray
     }
 
+    /// Multiplies the violation that each variable may have by `factor`, from the next solve on.
+    pub fn scale_primal_tolerances(&mut self, factor: f64) {
+        for index in 0..self.variables.len() {
+            self.variables[index].tolerance *= factor;
+            self.pending.set(index, true);
+        }
+    }
+
     /// Returns the iterations of all solves so far.
     pub fn get_iteration_count(&self) -> u64 {
         self.iteration_count

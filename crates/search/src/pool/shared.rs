@@ -261,7 +261,7 @@ impl Shared {
         let is_job = config.settings.sub_mip_depth == 0;
         let strict_rule = is_job.then(|| StrictRule::from_problem(&config.original)).flatten();
         config.settings.refuses_inexact_points |=
-            strict_rule.as_ref().is_some_and(|rule| !rule.has_long_numbers);
+            strict_rule.as_ref().is_some_and(|rule| !rule.has_rounded_numbers);
         let create_thread = |_| ThreadState {
             task: None,
             must_yield: false,

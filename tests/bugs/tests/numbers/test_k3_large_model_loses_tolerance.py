@@ -2,8 +2,6 @@
 
 from fractions import Fraction
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import (
     Model,
@@ -15,11 +13,6 @@ from support.exact_models import (
 )
 
 
-@pytest.mark.xfail(
-    reason="an unrelated block above 5,000 nonzeros makes a solvable model infeasible",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k3_large_model_loses_tolerance(directory):
     model = Model()
     model.add_column("wagons", 41, 0, 100, True)

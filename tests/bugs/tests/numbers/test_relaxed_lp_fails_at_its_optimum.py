@@ -5,8 +5,6 @@
 
 import random
 
-import pytest
-
 from support.solves import solve_model
 
 SEED, COLUMN_COUNT, SHORTAGE = 2, 100, 1
@@ -33,7 +31,6 @@ def write_model(path, digit_count):
     return {f"x{column}": value for column, value in enumerate(point)}
 
 
-@pytest.mark.xfail(reason="--relax-rows on an LP with 6 decimals ends as failed")
 def test_relaxed_lp_fails_at_its_optimum(directory, is_control):
     write_model(directory / "model.lp", 3 if is_control else 6)
     status = solve_model(directory, directory / "model.lp", "--relax-rows", "*")

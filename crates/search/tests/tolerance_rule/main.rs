@@ -1,0 +1,149 @@
+//! A model has one set of solutions, whatever its size, the cutoff, the start and the thread count.
+//!
+//! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed.
+
+mod model;
+mod oracle;
+#[path = "../seeds/mod.rs"]
+mod seeds;
+
+use std::time::Duration;
+
+use model::{Feature, FixedModel};
+use oracle::{Assignment, Completion};
+use shunter_model::ProblemBuilder;
+use shunter_search::{SolveOptions, SolveResult, SolveStatus, solve};
+use shunter_tree::get_optimality_tolerance;
+
+/// Above the nonzero counts at which presolve and the exact solves change their method.
+const PADDING_NONZERO_COUNT: usize = 5_200;
+/// Above that for sub-MIPs. An infeasible model of this size may search 10 s for its conflict.
+const LARGE_PADDING_NONZERO_COUNT: usize = 21_000;
+/// The objective of a point that needs the tolerance depends on how it spreads its violations.
+const MAX_TOLERANCE_GAIN: f64 = 0.01;
+
+#[derive(Clone, Copy, Debug)]
+enum Variant {
+    Plain,
+    Padding,
+    DistantCutoff,
+    CutoffAtOptimum,
+    Start,
+    FourThreads,
+}
+
+/// Adds redundant rows on the first column and on further ones without a cost.
+fn add_padding(builder: &mut ProblemBuilder, nonzero_count: usize) {
+    let columns = Vec::from_iter((0..9).map(|_| builder.add_column(0.0, 0.0, 1.0, true)));
+    for _ in 0..nonzero_count / 10 {
+        builder.add_row(-99.0, 99.0, columns.iter().chain([&0]).map(|&column| (column, 1.0)));
+    }
+}
+
+fn find_lowest_objective<'a>(completions: impl Iterator<Item = &'a Completion>) -> f64 {
+    completions.fold(f64::INFINITY, |lowest, completion| lowest.min(completion.objective))
+}
+
+fn solve_variant(
+    model: &FixedModel,
+    assignments: &[Assignment],
+    variant: Variant,
+    seed: u64,
+) -> SolveResult {
+    let (mut builder, time_limit) = (model.create_builder(), Some(Duration::from_secs(60)));
+    let mut options = SolveOptions { seed, time_limit, ..SolveOptions::default() };
+    let mut exact_points = assignments.iter().filter_map(|assignment| assignment.exact.as_ref());
+    match variant {
+        Variant::Plain => {}
+        Variant::Padding if seed.is_multiple_of(7) && exact_points.next().is_some() => {
+            add_padding(&mut builder, LARGE_PADDING_NONZERO_COUNT);
+        }
+        Variant::Padding => add_padding(&mut builder, PADDING_NONZERO_COUNT),
+        Variant::DistantCutoff => options.objective_limit = Some(1e10),
+        Variant::CutoffAtOptimum => {
+            let optimum = Some(find_lowest_objective(exact_points)).filter(|x| x.is_finite());
+            options.objective_limit = optimum.map(|value| (value * 1e9 + 0.01).ceil() / 1e9);
+        }
+        Variant::Start => {
+            let start = exact_points.next_back().or(assignments.last().map(|last| &last.loose));
+            options.start_solution =
+                start.map(|start| start.values.iter().copied().map(Some).collect());
+        }
+        Variant::FourThreads => options.thread_count = 4,
+    }
+    solve(&builder.build(), &options)
+}
+
+fn check_result(
+    model: &FixedModel,
+    assignments: &[Assignment],
+    result: &SolveResult,
+) -> Result<(), String> {
+    let exact = find_lowest_objective(assignments.iter().filter_map(|one| one.exact.as_ref()));
+    let inexact = assignments.iter().filter(|one| one.exact.is_none());
+    let covered = find_lowest_objective(inexact.filter_map(|one| one.covered.as_ref()));
+    let (objective, values) = match (result.status, result.objective, &result.values) {
+        (SolveStatus::Infeasible, ..) if exact.min(covered).is_infinite() => return Ok(()),
+        (SolveStatus::Optimal, Some(objective), Some(values)) => (objective, values),
+        (status, ..) => return Err(format!("{status:?}; exact {exact}, covered {covered}")),
+    };
+    let has_same_integers = |assignment: &&Assignment| {
+        let mut columns = model.columns.iter().zip(&assignment.loose.values).zip(&**values);
+        columns.all(|((column, expected), value)| !column.is_integer || expected == value)
+    };
+    let own = assignments.iter().find(has_same_integers).ok_or(format!("refused {values:?}"))?;
+    let lowest = own.exact.as_ref().unwrap_or(&own.loose).objective;
+    let tolerance = 1.01 * get_optimality_tolerance(objective);
+    // Nearly parallel rows turn the tolerance into any gain.
+    let is_gain_bounded = !model.features.contains(&Feature::NearlyParallelRows);
+    if objective < lowest - tolerance {
+        Err(format!("objective {objective} gains from the tolerance; expected {lowest}"))
+    } else if objective > exact + tolerance || result.bound > objective.min(exact + tolerance) {
+        Err(format!("objective {objective}, bound {}; exact {exact}", result.bound))
+    } else if is_gain_bounded && objective > covered + MAX_TOLERANCE_GAIN {
+        Err(format!("objective {objective}; covered {covered}"))
+    } else {
+        Ok(())
+    }
+}
+
+#[test]
+fn every_variant_has_the_optimum_of_the_rule() {
+    use Variant::*;
+    let mut failures = Vec::new();
+    for seed in seeds::list_seeds(600) {
+        let model = FixedModel::generate_from_seed(seed);
+        let assignments = model.enumerate_assignments();
+        for variant in [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, FourThreads] {
+            let result = solve_variant(&model, &assignments, variant, seed);
+            if let Err(message) = check_result(&model, &assignments, &result) {
+                failures.push(format!("seed {seed} {:?} {variant:?}: {message}", model.features));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn count_is_that_of_the_rule() {
+    for seed in seeds::list_seeds(600) {
+        let model = FixedModel::generate_from_seed(seed);
+        if model.columns.iter().any(|column| !column.is_integer) {
+            continue;
+        }
+        let assignments = model.enumerate_assignments();
+        let objectives = Vec::from_iter(assignments.iter().map(|one| one.loose.objective));
+        let middle = objectives.get(objectives.len() / 2).copied().unwrap_or(0.0);
+        for objective_limit in [None, Some(middle), Some(middle - 3e-7 - 1e-14 * middle.abs())] {
+            let options = SolveOptions { is_counting: true, objective_limit, ..Default::default() };
+            let result = solve(&model.create_builder().build(), &options);
+            let limit = objective_limit.unwrap_or(f64::INFINITY);
+            let expected = objectives.iter().filter(|&&objective| objective <= limit).count();
+            assert_eq!(
+                (result.status, result.solution_count),
+                (SolveStatus::Counted, expected as u128),
+                "seed {seed}, limit {limit}"
+            );
+        }
+    }
+}
