@@ -9,7 +9,7 @@ dynamic program about 1 GB, the stack of a dense engine 1,000 levels of a tablea
 engine and the core search's paths get a quarter of it, divided by the threads. Deeper nodes return to the queue, and the worst paths are dropped.
 
 **Wrong guess.** The dynamic program was taken for the only cause. With its limit alone, the peak was 357 MiB; a profile of the page faults
-showed the other two. With all three, it is 53 MiB.
+showed the other two. With all three, it is 56 MiB.
 
 **Test.** `test_k21_knapsack_exceeds_memory_limit.py`.
 

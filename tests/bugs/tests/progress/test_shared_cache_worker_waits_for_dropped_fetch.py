@@ -19,14 +19,16 @@ def run_trial(directory, is_control):
     name = model.read_text().split("'INTORG'")[1].split()[0]
     start.write_text(f"{name} 1\n")
     with Cluster(directory, replica_count=1) as cluster:
-        cluster.bootstrap_cluster()
-        proxy_port = find_free_ports(1)[0]
-        proxy = DelayProxy(proxy_port, cluster.ports[1])
-        proxy_config = cluster.config_path.with_name("proxy.toml")
-        proxy_config.write_text(
-            cluster.config_path.read_text().replace(
-                cluster.get_address(1), f"127.0.0.1:{proxy_port}"
-            )
+        # The member address is the proxy's, so the first worker cannot learn a faster one.
+        direct_port = find_free_ports(1)[0]
+        proxy = DelayProxy(cluster.ports[1], direct_port)
+        cluster.start_coordinator(1, "--listen", f"127.0.0.1:{direct_port}")
+        require_success(cluster.run_command("bootstrap"))
+        cluster.wait_until_healthy()
+        proxy_config = cluster.config_path
+        cluster.config_path = proxy_config.with_name("direct.toml")
+        cluster.config_path.write_text(
+            proxy_config.read_text().replace(cluster.get_address(1), f"127.0.0.1:{direct_port}")
         )
         worker = ["worker", "--threads", 1, "--cache-dir"]
         cluster.start_node("first", *worker, directory / "cache", config_path=proxy_config)
@@ -35,7 +37,7 @@ def run_trial(directory, is_control):
             lambda: cluster.run_command("status", job_id)["bound"] is not None, 120, "a bound"
         )
         time.sleep(2)
-        # After a sudden silence, the worker would find the leader's address behind the proxy.
+        # A sudden silence would make the worker look for another leader.
         for step in range(1, 15):
             proxy.delay_seconds = DELAY_SECONDS * step / 14
             time.sleep(0.5)
