@@ -81,4 +81,6 @@ pub struct Resumption {
     pub checkpoints: Vec<CheckpointReport>,
     /// The leaves that the worker holds after `checkpoints`.
     pub held_leaves: Vec<LeafId>,
+    /// Why the root is infeasible. It has to commit before the checkpoint that ends the job.
+    pub conflict: Option<String>,
 }

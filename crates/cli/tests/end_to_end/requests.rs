@@ -168,3 +168,12 @@ fn repeated_solve_may_omit_audit_but_not_add_it() {
     assert_eq!(sandbox.run_json("solve model.lp --data-dir audited")["status"], "optimal");
     sandbox.run_json("audit 1 --data-dir audited --output proof.jsonl");
 }
+
+#[test]
+fn count_that_ends_with_its_first_checkpoint_has_a_solution() {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("model.lp", &Knapsack::generate(12).format_lp());
+    for _ in 0..30 {
+        sandbox.run_json("solve model.lp --count --threads 1 --require-solution");
+    }
+}

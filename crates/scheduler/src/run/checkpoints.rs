@@ -10,7 +10,7 @@ use std::{
 };
 
 use rustc_hash::FxHashSet;
-use shunter_ledger::{Action, RefinementBatch, RefinementOutcome};
+use shunter_ledger::{Action, Preparation, RefinementBatch, RefinementOutcome};
 use shunter_protocol::{CheckpointReport, Load, Resumption, ToWorker};
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
 
@@ -90,6 +90,10 @@ impl Run {
         context: &mut Context,
     ) {
         self.reconciliation.extend_reclaim_period(context.now);
+        if let Some(message) = resumption.conflict {
+            let preparation = Preparation::Infeasible { message };
+            context.outbox.propose_action(Action::Prepare(self.id.job_id, preparation));
+        }
         let has_checkpoints = !resumption.checkpoints.is_empty();
         for report in resumption.checkpoints {
             let report = CheckpointReport { inventory: None, ..report };

@@ -26,7 +26,7 @@ fn paused_worker_loses_its_leaf_and_its_late_result_counts_once() {
     fixture.register_worker(
         3,
         1,
-        Some(Resumption { run_id: RUN, checkpoints, held_leaves: Vec::new() }),
+        Some(Resumption { run_id: RUN, checkpoints, held_leaves: Vec::new(), conflict: None }),
     );
     assert!(fixture.inboxes[&3].contains(&ToWorker::Acknowledge { sequence: 0 }));
     let record = &fixture.ledger.get_running_job().unwrap().record;
@@ -39,8 +39,12 @@ fn returning_holder_of_a_reassigned_leaf_is_revoked() {
     fixture.add_idle_worker(1, 1);
     fixture.crash_worker(1);
     fixture.add_idle_worker(2, 2);
-    let resumption =
-        Resumption { run_id: RUN, checkpoints: Vec::new(), held_leaves: vec![fixture.root] };
+    let resumption = Resumption {
+        run_id: RUN,
+        checkpoints: Vec::new(),
+        held_leaves: vec![fixture.root],
+        conflict: None,
+    };
     fixture.register_worker(3, 1, Some(resumption));
     let revocation = ToWorker::Revoke(vec![fixture.root]);
     assert!(
@@ -147,4 +151,20 @@ fn finished_transfer_adds_a_source_and_a_failed_source_is_dropped() {
     fixture.crash_worker(1);
     fixture.send_message(7, ToCoordinator::LocateBlob(hash));
     assert_eq!(get_source(&fixture, 7), Some(BlobSource::Leader));
+}
+
+#[test]
+fn conflict_of_a_returning_worker_commits_before_its_checkpoint_ends_the_job() {
+    let mut fixture = Fixture::new();
+    let checkpoints = vec![create_report(1, 0, fixture.root, Subtree::closed(0))];
+    let conflict = Some("demand contradicts capacity".to_owned());
+    let resumption = Resumption {
+        run_id: RUN,
+        checkpoints,
+        held_leaves: Vec::new(),
+        conflict: conflict.clone(),
+    };
+    fixture.register_worker(1, 1, Some(resumption));
+    let record = &fixture.ledger.get_job(RUN.job_id).unwrap().record;
+    assert_eq!((record.status.is_active(), &record.message), (false, &conflict));
 }

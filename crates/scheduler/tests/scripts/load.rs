@@ -60,7 +60,8 @@ fn ledger_far_over_its_budget_gets_releases_only_for_idle_workers() {
         let config = SchedulerConfig { open_node_budget, ..SchedulerConfig::default() };
         fixture.scheduler = Scheduler::new(config, &fixture.ledger, Time::default());
         let held_leaves = vec![fixture.root];
-        let resumption = Resumption { run_id: RUN, checkpoints: Vec::new(), held_leaves };
+        let resumption =
+            Resumption { run_id: RUN, checkpoints: Vec::new(), held_leaves, conflict: None };
         fixture.register_worker(1, 1, Some(resumption));
         fixture.send_message(1, ToCoordinator::Load(RUN, create_load(0, 2)));
         fixture.advance_time(1, &[1]);

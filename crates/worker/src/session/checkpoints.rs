@@ -45,6 +45,11 @@ impl<S: Search> Session<S> {
     pub(super) fn inspect_frontier(&mut self, now: Instant) {
         self.flush_for_release(now);
         let inspection = self.search.with_frontier(|frontier| self.take_inspection(frontier, now));
+        let Some(inspection) = inspection else {
+            self.drained_assignment_count = Some(self.demand.assignment_count);
+            self.inspect_at = now;
+            return;
+        };
         let Inspection { checkpoint, is_complete, mut load, is_blocked, has_only_running_nodes } =
             inspection;
         let has_released =
@@ -96,9 +101,18 @@ impl<S: Search> Session<S> {
         self.inspected_at = now;
     }
 
-    fn take_inspection(&self, frontier: &mut Frontier, now: Instant) -> Inspection {
+    /// Returns `None` when it first sees the frontier drained, in a job without a solution. That
+    /// checkpoint may end the job, and the event with its solution or conflict may still be unread.
+    fn take_inspection(&self, frontier: &mut Frontier, now: Instant) -> Option<Inspection> {
         let justified_cutoff = self.job.cutoff_rule.get_cutoff(self.job.objective);
         let is_drained = frontier.queued_count() + frontier.running_count() == 0;
+        if is_drained
+            && frontier.has_changes()
+            && self.job.objective.is_none()
+            && self.drained_assignment_count != Some(self.demand.assignment_count)
+        {
+            return None;
+        }
         // A counting job can end with any checkpoint, and its best solution has to commit first.
         let awaits_solution = frontier.get_cutoff().value < justified_cutoff.value
             || (is_drained && self.findings.has_candidate());
@@ -130,7 +144,7 @@ impl<S: Search> Session<S> {
             load.lowest_depth = depths.min().unwrap_or(load.lowest_depth);
         }
         let has_only_running_nodes = frontier.queued_count() == 0 && !is_drained;
-        Inspection { checkpoint, is_complete, load, is_blocked, has_only_running_nodes }
+        Some(Inspection { checkpoint, is_complete, load, is_blocked, has_only_running_nodes })
     }
 
     fn is_final_checkpoint_due(&self, frontier: &Frontier, now: Instant) -> bool {

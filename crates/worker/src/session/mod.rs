@@ -57,6 +57,10 @@ pub(crate) struct Session<S> {
     messages: VecDeque<ToCoordinator>,
     is_connected: bool,
     findings: Findings,
+    /// Why the root is infeasible. Each new leader gets it.
+    conflict: Option<String>,
+    /// The assignment count at which the frontier was last seen drained.
+    drained_assignment_count: Option<u32>,
     sharing: SharingState,
     demand: DemandTracker,
     release_request: Option<ReleaseRequest>,
@@ -112,6 +116,8 @@ impl<S: Search> Session<S> {
             messages: VecDeque::new(),
             is_connected: false,
             findings: Findings::default(),
+            conflict: None,
+            drained_assignment_count: None,
             sharing: SharingState::new(now),
             demand: DemandTracker::new(now),
             release_request: None,
@@ -142,12 +148,14 @@ impl<S: Search> Session<S> {
         self.findings.repeat_reports();
         self.sharing.reset_connection(now);
         self.demand.reset_connection();
+        self.drained_assignment_count = None;
         (self.release_request, self.release_serial, self.raced_leaf) = (None, 0, None);
         self.leaves_to_split.clear();
         self.inspect_at = now;
         self.search.set_suspended(self.shutdown_flush_limit.is_some());
         Resumption {
             run_id: self.job.run_id,
+            conflict: self.conflict.clone(),
             checkpoints: self.unacknowledged.iter().cloned().collect(),
             held_leaves: self
                 .search
@@ -293,6 +301,7 @@ impl<S: Search> Session<S> {
             SearchEvent::RootBoundRaised | SearchEvent::Task(JobEvent::PublishState { .. }) => {}
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
             SearchEvent::Conflict(message) => {
+                self.conflict = Some(message.clone());
                 let job_id = self.job.run_id.job_id;
                 self.messages.push_back(ToCoordinator::PresolveInfeasible { job_id, message });
             }

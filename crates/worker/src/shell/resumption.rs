@@ -43,7 +43,12 @@ mod tests {
             pacing: Default::default(),
             stored_blobs: Vec::new(),
             presolving_run: None,
-            resumption: Some(Resumption { run_id, checkpoints: vec![checkpoint], held_leaves }),
+            resumption: Some(Resumption {
+                run_id,
+                checkpoints: vec![checkpoint],
+                held_leaves,
+                conflict: None,
+            }),
         }
     }
 

@@ -16,7 +16,6 @@ def cluster(directory):
         yield cluster
 
 
-@pytest.mark.xfail(reason="A failover loses the explanation of an infeasible job for good")
 def test_failover_loses_conflict_rows(cluster, is_control):
     cluster.start_workers(1, thread_count=2)
     model = cluster.directory / "rail.mps"
