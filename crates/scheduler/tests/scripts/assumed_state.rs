@@ -1,8 +1,8 @@
 //! The state of a returning worker against ledgers from earlier times and of other jobs.
 
 use shunter_ledger::{
-    Action, BlobHash, Incumbent, JobChange, JobOptions, JobSpec, Ledger, Preparation, RootPart,
-    WorkerId,
+    Action, BlobHash, Incumbent, JobChange, JobOptions, JobSpec, Ledger, NewJob, Operation,
+    Preparation, RootPart, WorkerId,
 };
 use shunter_policy::{ByKind, TaskKind};
 use shunter_protocol::{AssumedState, ToWorker};
@@ -80,7 +80,7 @@ fn state_is_invalid_for_another_run_with_its_job_id_and_epoch() {
         (JobSpec { options: other_gap, ..own_spec.clone() }, own_blob, false),
     ] {
         let mut ledger = Ledger::default();
-        apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
+        apply_action(&mut ledger, Operation::Submit(NewJob::from_spec(spec)).into());
         assert!(!is_valid(&assumed, &ledger));
         let preparation = Preparation::Presolved { blob, lattice: None };
         apply_action(&mut ledger, Action::Prepare(RUN.job_id, preparation));
