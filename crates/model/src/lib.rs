@@ -49,6 +49,6 @@ pub use verify::{
 };
 pub use write::{
     file::write_file_atomically,
-    mps::{write_mps, write_mps_file, write_mps_with_logic},
+    mps::{list_mps_column_names, write_mps, write_mps_file, write_mps_with_logic},
     solution::{write_named_values, write_solution},
 };

@@ -43,8 +43,11 @@ def check_empty_region(export: Export, model: Model, claim: Claim, time_limit: f
 
 def check_counted_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:
     threshold = export.round_up(claim.threshold)
-    if export.header["objective_lattice"]:
+    if export.get_lattice_at(threshold):
         threshold -= export.get_tolerance(threshold)
+    else:
+        limit = export.get_value("objective_limit", math.inf)
+        threshold = min(threshold, math.nextafter(limit, math.inf))
     box, step_limit = create_box(model.box, claim.region), time_limit * COUNTING_STEPS_PER_SECOND
     count = count_points(model, box, threshold, int(step_limit))
     if count is None:

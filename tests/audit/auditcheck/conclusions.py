@@ -1,10 +1,16 @@
 """Checks that the reported status, objective, bound and count follow from the tree's claims."""
 
 import math
+import sys
 
 from .export import Export, parse_value, require
 from .model import FEASIBILITY_TOLERANCE, Model
 from .replay import Tree
+
+#: Presolve ends a job with one of these if it finds no feasible point.
+EMPTY_STATUSES = ("infeasible", "cutoff", "counted")
+#: A job fails when its count reaches this value.
+SATURATED_COUNT = 2**128 - 1
 
 
 def check_solution(export: Export, original: Model) -> None:
@@ -31,36 +37,63 @@ def check_user_values(export: Export, original: Model) -> None:
     }
     for name, user_value in pairs.items():
         value = export.get_value(name, math.inf)
+        if name == "bound" and user_value is not None:
+            # Earlier versions capped the bound at the objective only in the status.
+            value = min(value, export.get_value("objective", math.inf))
         is_equal = math.isinf(value) if user_value is None else original.sign * user_value == value
         require(is_equal, f"the job's {name} is {user_value}, but the header's is {value}")
 
 
 def check_lattice(export: Export, model: Model) -> bool:
     """Returns False if the lattice rests on continuous columns, which only a solve can confirm."""
-    lattice = export.header["objective_lattice"]
-    if not lattice:
+    if not (lattice := export.lattice):
         return True
-    constant, multiples = model.offset - lattice["offset"], []
+    costs, constants = {}, [model.offset, -lattice.offset]
     for index, cost in enumerate(model.costs):
         if model.box.lower[index] == model.box.upper[index]:
-            constant += cost * model.box.lower[index]
-        elif cost != 0 and not model.is_integer[index]:
-            return False
-        else:
-            multiples.append(cost)
-    for value in [constant, *multiples]:
-        ratio = value / lattice["step"]
-        is_multiple = abs(ratio - round(ratio)) <= max(1e-6, 1e-12 * abs(ratio))
+            constants.append(cost * model.box.lower[index])
+        elif cost != 0:
+            costs[index] = cost
+    continuous_columns = {index for index in costs if not model.is_integer[index]}
+    # Each of these is an implied integer, or an equality moves its cost to the row's columns.
+    for row in model.list_rows() if continuous_columns else []:
+        if row.lower == row.upper and not continuous_columns.isdisjoint(row.entries):
+            for index in row.entries:
+                costs.pop(index, None)
+
+    def check_multiple(value: float, tolerance: float) -> None:
+        is_multiple = abs(math.remainder(value, lattice.step)) <= tolerance
         require(is_multiple, f"the objective term {value} is off the lattice {lattice}")
-    return True
+
+    for cost in costs.values():
+        rounding_error = 4 * sys.float_info.epsilon * abs(cost)
+        check_multiple(cost, max(rounding_error, min(1e-9 * abs(cost), 1e-6 * lattice.step)))
+    if not continuous_columns:
+        check_multiple(math.fsum(constants), lattice.get_slack(math.fsum(map(abs, constants))))
+    return not continuous_columns
 
 
 def compute_limit_cutoff(export: Export) -> float:
     """Returns the lowest cutoff that keeps every point at or below `--cutoff`."""
     limit = export.get_value("objective_limit", math.inf)
-    if export.header["objective_lattice"]:
-        return export.round_up(limit + 2 * export.get_tolerance(limit))
-    return limit
+    return export.get_limit_cutoff() if export.get_lattice_at(limit) else limit
+
+
+def compute_highest_limit_cutoff(export: Export) -> float:
+    """Returns the cutoff that also keeps a point within the lattice's slack of `--cutoff`."""
+    limit = export.get_value("objective_limit", math.inf)
+    if lattice := export.get_lattice_at(limit):
+        return lattice.find_next_point(limit, min(2 * lattice.get_slack(limit), lattice.step / 2))
+    return export.get_limit_cutoff()
+
+
+def check_result_without_tree(export: Export) -> None:
+    """Checks that a job without a tree reports no bound, unless presolve found it infeasible."""
+    status, bound = export.job["status"], export.get_value("bound", -math.inf)
+    is_empty = status in EMPTY_STATUSES and export.header["objective"] is None
+    require(is_empty or bound == -math.inf, f"the bound is {bound}, but no tree proves it")
+    count = export.job["solution_count"]
+    require(not count, f"solution_count is {count}, but no tree holds these points")
 
 
 def check_cutoffs(export: Export) -> None:
@@ -69,6 +102,7 @@ def check_cutoffs(export: Export) -> None:
     if math.isfinite(objective) and not export.is_counting:
         gap_width = export.job["options"]["gap"] * max(abs(objective), 1e-10)
         justified = min(justified, objective - gap_width)
+    highest_cutoff = compute_highest_limit_cutoff(export)
     for number, refinement in enumerate(export.refinements, start=1):
         cutoff = parse_value(refinement["cutoff"])
         has_closed_node = any(node["kind"] == "closed" for node in refinement["nodes"])
@@ -78,7 +112,7 @@ def check_cutoffs(export: Export) -> None:
         )
         require(
             not (has_closed_node and export.is_counting)
-            or is_at_least(export, justified, export.round_up(cutoff)),
+            or is_at_least(export, highest_cutoff, export.round_up(cutoff)),
             f"refinement {number} counts points up to {cutoff}, beyond the limit {justified}",
         )
 
@@ -102,6 +136,8 @@ def check_bound(export: Export, tree: Tree) -> None:
 def check_count(export: Export, tree: Tree) -> None:
     total = sum(claim.point_count for claim in tree.closed_claims)
     reported = export.job["solution_count"] or 0
+    if export.job["status"] == "failed":
+        total = min(total, SATURATED_COUNT)
     require(total == reported, f"solution_count is {reported}, but the leaves hold {total}")
     is_complete = export.job["status"] != "counted" or not tree.open_leaves
     require(is_complete, f"the status is counted, but {len(tree.open_leaves)} leaves are open")

@@ -3,6 +3,7 @@
 import gzip
 import json
 import math
+import sys
 from dataclasses import dataclass, field
 from fractions import Fraction
 from pathlib import Path
@@ -10,6 +11,9 @@ from typing import Any
 
 JsonObject = dict[str, Any]
 FORMAT_VERSIONS = (1, 2)
+MAX_EXACT_INTEGER = 2**53
+#: Two errors of this many steps cannot merge two lattice points.
+MAX_SLACK_STEPS = 0.45
 
 
 class AuditError(Exception):
@@ -26,6 +30,40 @@ def parse_value(value: float | str) -> float:
     number = float(value)
     require(not math.isnan(number), "a bound or cutoff is NaN")
     return number
+
+
+@dataclass(frozen=True)
+class Lattice:
+    """The attainable objective values `offset + k * step`, for integer `k`."""
+
+    step: float
+    offset: float
+
+    def is_exact(self, value: float) -> bool:
+        """Returns whether the points around `value` are integers without a rounding error."""
+        magnitude = max(abs(value), abs(self.offset)) + self.step
+        return self.step % 1 == self.offset % 1 == 0 and magnitude <= MAX_EXACT_INTEGER
+
+    def get_rounding_error(self, value: float) -> float:
+        return 2 * sys.float_info.epsilon * (abs(value) + abs(self.offset))
+
+    def get_slack(self, value: float) -> float:
+        """Returns the distance within which a computed `value` may denote a point."""
+        return 1e-6 * min(self.step, 1) + self.get_rounding_error(value)
+
+    def round_up(self, value: float) -> float:
+        slack = 0 if self.is_exact(value) else self.get_slack(value)
+        return self._get_point(math.ceil(self._count_steps(value, -slack)))
+
+    def find_next_point(self, value: float, slack: float) -> float:
+        """Returns the lowest point above `value + slack`."""
+        return self._get_point(math.floor(self._count_steps(value, slack)) + 1)
+
+    def _count_steps(self, value: float, shift: float) -> Fraction:
+        return (Fraction(value) + Fraction(shift) - Fraction(self.offset)) / Fraction(self.step)
+
+    def _get_point(self, step_count: int) -> float:
+        return float(Fraction(self.offset) + step_count * Fraction(self.step))
 
 
 @dataclass(frozen=True)
@@ -48,22 +86,44 @@ class Export:
         """Returns the header's `objective`, `bound` or `objective_limit`, or `default` for null."""
         return default if self.header[name] is None else parse_value(self.header[name])
 
+    @property
+    def lattice(self) -> Lattice | None:
+        if not (record := self.header["objective_lattice"]):
+            return None
+        step, offset = parse_value(record["step"]), parse_value(record["offset"])
+        require(0 < step < math.inf and math.isfinite(offset), f"the lattice {record} is invalid")
+        return Lattice(step, offset)
+
+    def get_lattice_at(self, value: float) -> Lattice | None:
+        """Returns the lattice, unless floating-point numbers merge its points around `value`."""
+        lattice = self.lattice
+        if lattice is None or not math.isfinite(value):
+            return None
+        is_resolvable = lattice.get_slack(value) < MAX_SLACK_STEPS * lattice.step
+        return lattice if is_resolvable or lattice.is_exact(value) else None
+
     def get_tolerance(self, value: float) -> float:
         """Returns the documented optimality tolerance. Lattice values are never merged by it."""
         tolerance = max(1e-6, 1e-9 * abs(value)) if math.isfinite(value) else 0.0
-        lattice = self.header["objective_lattice"]
-        return min(tolerance, lattice["step"] / 4) if lattice else tolerance
+        if not (lattice := self.get_lattice_at(value)):
+            return tolerance
+        # A reported bound is below its point by the slack, and has a rounding error of its own.
+        error = lattice.get_slack(value) + lattice.get_rounding_error(value)
+        error = 0 if lattice.is_exact(value) else min(error, MAX_SLACK_STEPS * lattice.step)
+        return max(min(tolerance, lattice.step / 4), error)
 
     def round_up(self, value: float) -> float:
         """Returns the lowest attainable objective value that is at least `value`."""
-        lattice = self.header["objective_lattice"]
-        if not lattice or not math.isfinite(value):
-            return value
-        step, offset = Fraction(lattice["step"]), Fraction(lattice["offset"])
-        # Only a lattice with fractional points has rounding errors to allow for.
-        is_exact = step.denominator == offset.denominator == 1
-        slack = Fraction(0 if is_exact else 1e-12 * max(abs(value), abs(lattice["offset"]), 1))
-        return float(offset + math.ceil((Fraction(value) - slack - offset) / step) * step)
+        lattice = self.get_lattice_at(value)
+        return lattice.round_up(value) if lattice else value
+
+    def get_limit_cutoff(self) -> float:
+        """Returns the threshold of the claim that no point is at or below `--cutoff`."""
+        limit = self.get_value("objective_limit", math.inf)
+        if not (lattice := self.get_lattice_at(limit)):
+            return limit + self.get_tolerance(limit)
+        slack = 0 if lattice.is_exact(limit) else lattice.get_rounding_error(limit)
+        return lattice.find_next_point(limit, slack)
 
 
 def read_export(path: Path) -> Export:

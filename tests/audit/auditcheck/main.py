@@ -5,13 +5,14 @@ import math
 import random
 import sys
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
 from . import conclusions
 from .block_claims import list_block_checks
 from .claims import Check, check_counted_region, check_empty_region, check_unboundedness
+from .conclusions import EMPTY_STATUSES
 from .decomposition import Decomposition
 from .export import AuditError, Export, read_export, require
 from .model import Model, read_model, read_presolved_model
@@ -32,14 +33,20 @@ class Options:
 def check_export(export: Export, options: Options) -> Counter[str]:
     """Returns how many claims were confirmed, undecided and not sampled. Raises AuditError."""
     counts = Counter({"exports": 1, "refinements": len(export.refinements)})
-    original = read_model(export.header["original_mps"])
+    original, status = read_model(export.header["original_mps"]), export.job["status"]
     conclusions.check_user_values(export, original)
     conclusions.check_solution(export, original)
     conclusions.check_status(export)
     if export.header["presolved_mps"] is None:
         require(not export.refinements and not export.open_leaves, "a tree has no presolved model")
-    elif export.job["status"] not in UNBOUNDED_STATUSES:
+    if export.header["presolved_mps"] is not None and status not in UNBOUNDED_STATUSES:
         counts += check_tree(export, options)
+    else:
+        conclusions.check_result_without_tree(export)
+        # No lattice has been checked, so none may strengthen or weaken a claim.
+        export = replace(export, header={**export.header, "objective_lattice": None})
+        if options.is_original_skipped and status in (*UNBOUNDED_STATUSES, *EMPTY_STATUSES):
+            counts["original models undecided"] += 1
     if not options.is_original_skipped:
         is_decided = check_original(export, original, options.time_limit_seconds)
         counts["original models confirmed" if is_decided else "original models undecided"] += 1
@@ -91,14 +98,13 @@ def run_sample(checks: list[Check], options: Options) -> Counter[str]:
 
 def check_original(export: Export, original: Model, time_limit_seconds: float) -> bool:
     """Checks the result on the user's model, which covers presolve as the tree cannot."""
-    status, limit = export.job["status"], export.get_value("objective_limit", math.inf)
-    limit_threshold = limit + 2 * export.get_tolerance(limit)
+    status, limit_threshold = export.job["status"], export.get_limit_cutoff()
     if status == "counted":
         claim = Claim("the job", None, limit_threshold, export.job["solution_count"])
         return check_counted_region(export, original, claim, time_limit_seconds)
     if status in UNBOUNDED_STATUSES:
         return check_unboundedness(original, status, time_limit_seconds)
-    threshold = export.get_value("bound", -math.inf)
+    threshold = min(export.get_value("bound", -math.inf), export.get_value("objective", math.inf))
     if status in ("infeasible", "cutoff"):
         threshold = limit_threshold
     claim = Claim("the job", None, threshold)

@@ -1,9 +1,11 @@
 """A model as HiGHS reads it, with an independent feasibility check and a MIP solve of one box."""
 
 import math
+import re
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
+from fractions import Fraction
 from pathlib import Path
 
 import highspy
@@ -105,8 +107,12 @@ class Model:
         return Model(highs.getLp())
 
     def compute_objective(self, values: Sequence[float]) -> float:
-        terms = (cost * value for cost, value in zip(self.costs, values, strict=True))
-        return math.fsum([self.offset, *terms])
+        """Returns the objective of the decimal data, in which large costs cancel exactly."""
+        pairs = [(self.offset, 1.0), *zip(self.costs, values, strict=True)]
+        terms = (
+            Fraction(str(cost)) * Fraction(str(value)) for cost, value in pairs if cost * value
+        )
+        return float(sum(terms))
 
     def find_violation(self, values: Sequence[float], tolerance: float) -> str | None:
         """Describes a violated bound, integrality or row, if there is one."""
@@ -128,13 +134,14 @@ class Model:
     def parse_solution(self, text: str) -> list[float]:
         indices = {name: index for index, name in enumerate(self.names)}
         values = [0.0] * len(self.names)
-        for line in text.splitlines():
-            if not line.strip() or line.startswith(("#", "=obj=")):
-                continue
-            name, value = line.rsplit(maxsplit=1)
-            if name not in indices:
+        for line in text.split("\n"):
+            name, _, value = line.rpartition(" ")
+            # Earlier versions replaced the spaces of a name only in the MPS text.
+            name = re.sub("[\0- ]", "_", name)
+            if name in indices:
+                values[indices[name]] = float(value)
+            elif line.strip() and not line.startswith(("#", "=obj=")):
                 raise AuditError(f"the solution names the unknown variable {name}")
-            values[indices[name]] = float(value)
         return values
 
     def solve_box(self, box: Box, cutoff: float, time_limit_seconds: float) -> SolveResult:

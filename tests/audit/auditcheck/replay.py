@@ -69,7 +69,11 @@ def replay_refinements(export: Export, model: Model) -> Tree:
     root_id = export.header["root_leaf_id"]
     tree = Tree({root_id: OpenLeaf(None, -math.inf)}, known_ids={root_id})
     for number, refinement in enumerate(export.refinements, start=1):
-        apply_refinement(tree, model, refinement, f"refinement {number}")
+        cutoff = parse_value(refinement["cutoff"])
+        # The search may prune one point beyond `--cutoff`, but does not keep or count that point.
+        if export.get_lattice_at(cutoff):
+            cutoff = min(cutoff, export.get_limit_cutoff())
+        apply_refinement(tree, model, refinement, cutoff, f"refinement {number}")
     listed_ids = [leaf["leaf_id"] for leaf in export.open_leaves]
     require(len(set(listed_ids)) == len(listed_ids), "an open leaf is listed twice")
     lost_ids = sorted(tree.open_leaves.keys() - listed_ids)
@@ -85,10 +89,12 @@ def replay_refinements(export: Export, model: Model) -> Tree:
     return tree
 
 
-def apply_refinement(tree: Tree, model: Model, refinement: JsonObject, name: str) -> None:
+def apply_refinement(
+    tree: Tree, model: Model, refinement: JsonObject, cutoff: float, name: str
+) -> None:
     leaf_id, nodes = refinement["leaf_id"], refinement["nodes"]
     require(leaf_id in tree.open_leaves, f"{name} replaces leaf {leaf_id}, which is not open")
-    leaf, cutoff = tree.open_leaves.pop(leaf_id), parse_value(refinement["cutoff"])
+    leaf = tree.open_leaves.pop(leaf_id)
     pending_regions = [leaf.region]
     for index, node in enumerate(nodes):
         require(bool(pending_regions), f"{name} has nodes after the end of its tree")

@@ -73,6 +73,20 @@ def test_random_model_is_confirmed(run_command, tmp_path, seed):
     assert counts["original models confirmed"] == 1
 
 
+def test_solution_has_the_names_of_the_exported_model(run_command, tmp_path):
+    """MPS cannot hold the first two names, and the third collides with that of the slack."""
+    model_path, export_path = tmp_path / "model.lp", tmp_path / "audit.jsonl"
+    model_path.write_text(
+        "Minimize\n name + 2 objsense + 3 demand_(shortfall)\nSubject To\n"
+        " demand: name + objsense + demand_(shortfall) >= 9\n"
+        "Bounds\n name <= 1\n objsense <= 2\n demand_(shortfall) <= 1\nEnd\n"
+    )
+    job = run_command("solve", model_path, "--audit", "--relax-rows", "demand=10")
+    assert job["objective"] == 58
+    run_command("audit", job["job_id"], "--output", export_path)
+    assert check_export(read_export(export_path), Options())["original models confirmed"] == 1
+
+
 @pytest.mark.parametrize("is_linked", [False, True])
 def test_block_bound_is_confirmed(run_command, tmp_path, is_linked):
     model_path, blocks_path = tmp_path / "model.lp", tmp_path / "model.dec"

@@ -125,6 +125,21 @@ def move_count(proof):
     proof.get_nodes(1)[1] = create_closed(3)
 
 
+def remove_tree(proof):
+    proof.set_fields(presolved_mps=None, refinements=[], open_leaves=[])
+
+
+def widen_lattice(proof):
+    proof.set_fields(status="optimal", bound=-8, lattice={"step": 1e13, "offset": -8})
+
+
+def widen_lattice_with_continuous_cost(proof):
+    widen_lattice(proof)
+    proof.presolved_mps = MPS.replace("FX bound c3 0", "UP bound c3 1").replace(
+        "c3 c", "c3 obj 1 c"
+    )
+
+
 #: The kind of proof, the change, and the expected message.
 TAMPERINGS = [
     ("optimal", lambda p: p.refinements.pop(), "neither refined nor open"),
@@ -143,8 +158,20 @@ TAMPERINGS = [
     ("optimal", lambda p: p.set_fields(solution=None), "is null"),
     ("optimal", lambda p: p.set_fields(bound=-9), "the status is optimal"),
     ("optimal", lambda p: p.set_fields(status="infeasible"), "there is a solution"),
-    ("optimal", lambda p: p.set_fields(status="unbounded"), "HiGHS proves the bound -8"),
+    ("optimal", lambda p: p.set_fields(status="unbounded"), "no tree proves it"),
+    (
+        "optimal",
+        lambda p: p.set_fields(status="unbounded", bound=None),
+        "HiGHS proves the bound -8",
+    ),
     ("optimal", lambda p: p.lattice.update(step=2.0), "off the lattice"),
+    ("optimal", lambda p: p.lattice.update(offset=0.001), "off the lattice"),
+    ("optimal", lambda p: p.lattice.update(step=-1.0), "is invalid"),
+    ("optimal", remove_tree, "no tree proves it"),
+    ("running", remove_tree, "no tree proves it"),
+    ("counted", remove_tree, "no tree holds"),
+    ("running", widen_lattice, "off the lattice"),
+    ("running", widen_lattice_with_continuous_cost, "off the lattice"),
     ("optimal", lambda p: p.options.update(cutoff=-9), "exceeds the limit"),
     ("optimal", hide_optimum, "closed node 1 of refinement 2 .* objective -8"),
     ("optimal", hide_optimum_in_presolve, "the job claims .* objective -8"),
@@ -198,3 +225,40 @@ def test_compressed_export_is_read(tmp_path):
     compressed_path = tmp_path / "audit.jsonl.gz"
     compressed_path.write_bytes(gzip.compress(path.read_bytes()))
     assert read_export(compressed_path) == read_export(path)
+
+
+def test_infeasibility_without_a_tree_is_undecided_without_the_original(tmp_path):
+    proof = Proof("optimal")
+    remove_tree(proof)
+    proof.set_fields(status="infeasible", objective=None, bound=None, solution=None)
+    export = read_export(proof.write(tmp_path / "audit.jsonl"))
+    assert check_export(export, Options(is_original_skipped=True))["original models undecided"] == 1
+    with pytest.raises(AuditError, match="HiGHS found one"):
+        check_export(export, Options())
+
+
+def test_header_of_an_earlier_version_is_confirmed(tmp_path):
+    """Its solution has spaces in names, and its bound is not capped at the objective."""
+    proof = Proof("optimal")
+    proof.original_mps = MPS.replace("c0", "c0_(excess)")
+    proof.solution = proof.solution.replace("c0", "c0 (excess)")
+    export = read_export(proof.write(tmp_path / "audit.jsonl"))
+    export.header["bound"] = -7.999999999999999
+    assert check_export(export, Options())["original models confirmed"] == 1
+
+
+@pytest.mark.parametrize("step, offset", [(0.01, 3e10), (0.01, 4e12), (1.0, 8e15)])
+def test_one_step_is_detected_in_a_large_objective(tmp_path, step, offset):
+    proof = Proof("optimal")
+    text = MPS.replace("rhs capacity 4", f"rhs capacity 4 obj {-offset}")
+    for cost in (5, 4, 3):
+        text = text.replace(f"obj -{cost} ", f"obj {-cost * step} ")
+    optimum = offset - 8 * step
+    proof.set_fields(original_mps=text, presolved_mps=text, objective=optimum, bound=optimum)
+    proof.lattice, proof.get_nodes(0)[2]["bound"] = {"step": step, "offset": offset}, "-inf"
+    options = Options(sample_size=0, is_original_skipped=True)
+    proof.set_cutoffs(optimum)
+    check_export(read_export(proof.write(tmp_path / "audit.jsonl")), options)
+    proof.set_cutoffs(optimum - step)
+    with pytest.raises(AuditError, match="is justified"):
+        check_export(read_export(proof.write(tmp_path / "audit.jsonl")), options)

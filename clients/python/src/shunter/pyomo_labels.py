@@ -85,7 +85,7 @@ def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
             references["start_job"] = set(values or ())
         except ShunterError as error:
             # The submit reports these, unless its `request_id` names an earlier job.
-            if error.code not in ("no_solution", "not_found"):
+            if error.code not in ("no_solution", "unknown_job"):
                 raise
     return references
 

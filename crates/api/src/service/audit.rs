@@ -5,7 +5,9 @@ use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
 use shunter_decompose::read_certificate;
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
-use shunter_model::{Array, Model, Problem, Sense, write_mps, write_solution};
+use shunter_model::{
+    Array, Model, Problem, Sense, list_mps_column_names, write_mps, write_solution,
+};
 use shunter_search::{Prepared, presolve_proof};
 use shunter_transport::run_blocking;
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
@@ -94,6 +96,9 @@ impl Service {
             let decomposition = certificate
                 .map(|certificate| convert_certificate(certificate, &implied_integers))
                 .transpose()?;
+            // The solution needs the names of `original_mps`.
+            let column_names = list_mps_column_names(&model.linear).into_iter().collect();
+            let original = Model { column_names, ..model.linear.clone() };
             let header = AuditLine::Header {
                 format_version: AUDIT_FORMAT_VERSION,
                 job: job.into(),
@@ -105,10 +110,10 @@ impl Service {
                 objective_limit: snapshot.record.spec.options.objective_limit,
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
-                original_mps: format_mps(&model.linear)?,
+                original_mps: format_mps(&original)?,
                 presolved_mps: presolved.map(format_presolved_mps).transpose()?,
                 solution: values
-                    .map(|values| format_text(|text| write_solution(&model.linear, &values, text)))
+                    .map(|values| format_text(|text| write_solution(&original, &values, text)))
                     .transpose()?,
             };
             encode_lines(header, &snapshot, decomposition).map_err(ApiError::failed)

@@ -35,6 +35,11 @@ pub fn write_mps_with_logic(model: &Model, logic: &Logic, output: impl Write) ->
     MpsWriter { model, logic, output, objective_name, row_names, column_names }.write_sections()
 }
 
+/// Returns the column names that [`write_mps`] writes.
+pub fn list_mps_column_names(model: &Model) -> Vec<String> {
+    list_column_names(model, &Logic::default()).into_iter().map(Cow::into_owned).collect()
+}
+
 /// As [`write_mps`], replacing `path` atomically; compressed if `path` ends in `.gz`.
 pub fn write_mps_file(model: &Model, path: &Path) -> io::Result<()> {
     write_file_atomically(path, |output| write_mps(model, output))

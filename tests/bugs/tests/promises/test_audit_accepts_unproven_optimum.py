@@ -6,8 +6,6 @@ status and the bound are edited. Needs `highspy`.
 
 import json
 
-import pytest
-
 from support.audits import export_audit, run_audit_checker
 from support.base import SetupError
 from support.command_cluster import require_success, run_shunter
@@ -33,11 +31,6 @@ def widen_lattice(records):
     return [{**records[0], "objective_lattice": lattice}, *records[1:]]
 
 
-@pytest.mark.xfail(
-    reason="Steps 1 to 4 of the audit checker accept optimal without a proof",
-    strict=True,
-    raises=AssertionError,
-)
 def test_audit_accepts_unproven_optimum(directory, is_control):
     model = directory / "model.mps"
     require_success(run_shunter("generate", "knapsack", "--preset", "hour", "--output", model))

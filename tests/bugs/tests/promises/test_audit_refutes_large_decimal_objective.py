@@ -3,17 +3,9 @@
 With --control, the costs are 10,000 times smaller. Needs `highspy`.
 """
 
-import pytest
-
 from support.audits import export_audit, run_audit_checker
 
 
-@pytest.mark.xfail(
-    reason="The audit checker refutes correct results whose objective has cents and exceeds "
-    "about 1e10",
-    strict=True,
-    raises=AssertionError,
-)
 def test_audit_refutes_large_decimal_objective(directory, is_control):
     scale = 10**6 if is_control else 10**10
     model = directory / "model.lp"

@@ -3,8 +3,6 @@
 With --control, the same model is solved without these. Needs `highspy`.
 """
 
-import pytest
-
 from support.audits import export_audit, run_audit_checker
 
 MODEL = """Minimize
@@ -19,12 +17,6 @@ General
 """
 
 
-@pytest.mark.xfail(
-    reason="The audit checker refutes correct jobs with --relax-rows, --change-penalty or SOS "
-    "constraints",
-    strict=True,
-    raises=AssertionError,
-)
 def test_audit_refutes_penalty_and_sos_jobs(directory, is_control):
     model, sos_model, start = (directory / name for name in ("model.lp", "sos.lp", "start.sol"))
     model.write_text(MODEL + "End\n")
