@@ -1,6 +1,7 @@
 import shutil
 import signal
 from datetime import datetime, timedelta
+from decimal import Decimal
 
 import pytest
 
@@ -123,3 +124,40 @@ def test_lost_reply_names_the_request_id_of_the_job(cluster, small_model, monkey
         cluster.client.submit_job(small_model)
     cluster.signal_nodes(follower_indices, signal.SIGCONT)
     assert cluster.client.submit_job(small_model, request_id=raised.value.request_id).job_id == "1"
+
+
+def test_output_paths_are_checked_before_the_solve(small_model, tmp_path, location):
+    start, rows = tmp_path / "start.sol", tmp_path / "rows.txt"
+    start.write_text("express 1\n")
+    for options, expected in [
+        ({"log_file": small_model}, "is the model file"),
+        ({"violations": start}, "is the start file"),
+        ({"conflict": rows, "violations": rows}, "is the conflict file"),
+        ({"conflict": tmp_path}, "is a directory"),
+        ({"log_file": tmp_path / "absent/solve.log"}, "does not exist"),
+    ]:
+        with pytest.raises(shunter.ShunterError, match=expected) as raised:
+            shunter.solve(small_model, start=start, **options, **location)
+        assert raised.value.code == "bad_input"
+    assert start.read_text() and small_model.read_text() and not rows.exists()
+
+
+def test_options_take_numpy_values(small_model, location):
+    numpy = pytest.importorskip("numpy")
+    options = {"seed": numpy.int64(3), "gap": numpy.float32(0.5), "audit": numpy.True_}
+    job = shunter.solve(small_model, time_limit=Decimal(600), **options, **location).job
+    assert [job.fields["options"][key] for key in [*options, "time_limit"]] == [3, 0.5, True, 600]
+
+
+def test_upload_moves_to_the_next_leader_if_its_own_is_paused(cluster, small_model, monkeypatch):
+    send_request, leader_indices = LeaderRouter._send_request, [cluster.find_leader_index()]
+
+    def pause_leader_once(router, connection, request, timeout):
+        if request.method == "POST" and leader_indices:
+            connection.connect()
+            cluster.signal_nodes([leader_indices.pop()], signal.SIGSTOP)
+        return send_request(router, connection, request, timeout)
+
+    monkeypatch.setattr(LeaderRouter, "_send_request", pause_leader_once)
+    small_model.write_text(("\\" + "c" * 98 + "\n") * 200_000 + small_model.read_text())
+    assert cluster.client.submit_job(small_model).job_id == "1"

@@ -23,3 +23,9 @@ def test_wheel_solves_in_an_empty_environment(tmp_path, small_model):
     assert run_without_path(python, "-c", code, small_model) == "18.0\n"
     command = python.with_name("shunter")
     assert "optimal" in run_without_path(command, "solve", small_model, "--threads=1")
+
+    target = tmp_path / "target"
+    subprocess.run([*pip, "install", "--no-index", "--target", target, wheel], check=True)
+    # With -S, the interpreter does not see the first installation.
+    code = f"import sys; sys.path.insert(0, {str(target)!r}); {code}"
+    assert run_without_path(python, "-S", "-c", code, small_model) == "18.0\n"

@@ -3,7 +3,9 @@
 //! Uploads and long polls have long timeouts, so the client also probes the leader while a request
 //! is in flight.
 
-use std::{collections::BTreeMap, error::Error, io, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap, error::Error, io, path::PathBuf, pin::pin, sync::Arc, time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -11,10 +13,11 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use reqwest::{Body, Method, RequestBuilder};
 use shunter_transport::{ClusterConfig, Credentials, Member, run_blocking};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     ApiError, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER, format_error_chain, send_with_timeout,
+    timeouts::{MAX_SHORT_BODY_BYTES, report_progress},
 };
 
 /// Time without a confirmed leader after which a call fails. Users are promised 10 s.
@@ -22,6 +25,8 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
 /// Only ends a request to a leader that still answers its probes, so it allows for a busy one.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Below the connect timeout, so that a slow handshake does not count as a refusal.
+const SILENT_PROBE_DELAY: Duration = Duration::from_millis(2500);
 const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Interval of the probes that accompany a slow request.
 const LIVENESS_INTERVAL: Duration = Duration::from_millis(750);
@@ -34,21 +39,42 @@ const MAX_EXTENDING_ATTEMPT_COUNT: usize = 5;
 #[derive(Clone)]
 pub struct HttpTransport {
     http: reqwest::Client,
+    /// Leaves the open connections of `http` to the probes, since an upload delays each round trip.
+    upload_http: reqwest::Client,
     token: String,
 }
 
 impl HttpTransport {
     pub fn new(credentials: &Credentials) -> Result<Self, ApiError> {
         let token = credentials.read_api_token()?;
-        let tls = credentials.create_api_client_config()?;
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls)
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(PROBE_TIMEOUT)
-            .build()
-            .map_err(|error| ApiError::failed(format_error_chain(&error)))?;
-        Ok(Self { http, token })
+        let create_client = || {
+            reqwest::Client::builder()
+                .tls_backend_preconfigured(credentials.create_api_client_config()?)
+                .no_proxy()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(PROBE_TIMEOUT)
+                .build()
+                .map_err(|error| ApiError::failed(format_error_chain(&error)))
+        };
+        Ok(Self { http: create_client()?, upload_http: create_client()?, token })
+    }
+
+    /// Moves a request with a large body to its own connection, and reports its progress.
+    fn watch_upload(
+        &self,
+        request: RequestBuilder,
+        on_progress: impl Fn() + Send + 'static,
+    ) -> Result<RequestBuilder, ApiError> {
+        let (mut client, request) = request.build_split();
+        let mut request = request.map_err(convert_transport_error)?;
+        let is_large = |body: &mut Body| {
+            body.as_bytes().is_none_or(|bytes| bytes.len() as u64 > MAX_SHORT_BODY_BYTES)
+        };
+        if let Some(body) = request.body_mut().take_if(is_large) {
+            *request.body_mut() = Some(report_progress(body, on_progress));
+            client = self.upload_http.clone();
+        }
+        Ok(RequestBuilder::from_parts(client, request))
     }
 
     /// Starts a request that the replica at `base_url` must answer itself.
@@ -65,14 +91,13 @@ impl HttpTransport {
         send_request(request.timeout(PROBE_TIMEOUT)).await.map(drop)
     }
 
-    /// Returns when the replica at `base_url` fails a probe. Calls `on_confirmed` after the others.
-    pub async fn wait_for_leader_loss(&self, base_url: &str, mut on_confirmed: impl FnMut()) {
+    /// Returns when the replica at `base_url` fails a probe.
+    pub async fn wait_for_leader_loss(&self, base_url: &str) {
         loop {
             sleep(LIVENESS_INTERVAL).await;
             if self.probe_leader(base_url).await.is_err() {
                 return;
             }
-            on_confirmed();
         }
     }
 }
@@ -227,13 +252,25 @@ impl LeaderRouter {
         may_extend_deadline: bool,
     ) -> Result<Bytes, ApiError> {
         let shared_deadline = Mutex::new(*deadline);
-        let leader_loss = self.transport.wait_for_leader_loss(leader_url, || {
-            if may_extend_deadline {
-                *shared_deadline.lock() = Instant::now() + QUORUM_TIMEOUT;
+        let upload_deadline = Arc::new(Mutex::new(Instant::now()));
+        let request = self.transport.watch_upload(request, {
+            let upload_deadline = upload_deadline.clone();
+            move || *upload_deadline.lock() = Instant::now() + QUORUM_TIMEOUT
+        })?;
+        let leader_loss = async {
+            loop {
+                sleep(LIVENESS_INTERVAL).await;
+                let Some(confirmed_url) = self.confirm_leader(leader_url).await else { break };
+                if may_extend_deadline {
+                    *shared_deadline.lock() = Instant::now() + QUORUM_TIMEOUT;
+                }
+                if confirmed_url != leader_url {
+                    break;
+                }
             }
-        });
+        };
         let expiry = async {
-            while Instant::now() < *shared_deadline.lock() {
+            while Instant::now() < (*shared_deadline.lock()).max(*upload_deadline.lock()) {
                 sleep(PROBE_RETRY_INTERVAL).await;
             }
         };
@@ -245,6 +282,20 @@ impl LeaderRouter {
         };
         *deadline = *shared_deadline.lock();
         result
+    }
+
+    /// Returns the URL of the current leader, or `None` if the replica at `leader_url` refuses.
+    /// A silent probe may only be queued behind an upload, so it stays pending during the search.
+    async fn confirm_leader(&self, leader_url: &str) -> Option<String> {
+        let mut probe =
+            pin!(send_request(self.transport.build_request(Method::GET, leader_url, "/v1/leader")));
+        if let Ok(result) = timeout(SILENT_PROBE_DELAY, &mut probe).await {
+            return result.ok().map(|_| leader_url.to_owned());
+        }
+        tokio::select! {
+            Ok(_) = probe => Some(leader_url.to_owned()),
+            result = self.find_leader(Instant::now() + REQUEST_TIMEOUT) => result.ok(),
+        }
     }
 
     /// Probes all replicas concurrently, so that an unresponsive one delays nothing.

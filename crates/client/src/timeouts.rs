@@ -21,7 +21,7 @@ pub const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers the parsing and replication of the largest model, the encoding of an audit export, and
 /// the 120 s in which a new replica has to catch up.
 const LONG_OPERATION_TIME: Duration = Duration::from_secs(300);
-const MAX_SHORT_BODY_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_SHORT_BODY_BYTES: u64 = 1 << 20;
 /// Progress is counted in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
 
@@ -38,7 +38,8 @@ pub async fn send_with_timeout(
     let limit = base_timeout + get_operation_time(request.url(), is_large);
     let progress = Arc::new(Notify::new());
     if let Some(body) = request.body_mut().take_if(|_| is_large) {
-        *request.body_mut() = Some(report_progress(body, progress.clone()));
+        let progress = progress.clone();
+        *request.body_mut() = Some(report_progress(body, move || progress.notify_one()));
     }
     let stall = async { while timeout(limit, progress.notified()).await.is_ok() {} };
     let response = tokio::select! {
@@ -65,8 +66,8 @@ fn get_operation_time(url: &Url, has_large_body: bool) -> Duration {
     }
 }
 
-/// Notifies `progress` whenever the connection takes another chunk of `body`.
-fn report_progress(body: Body, progress: Arc<Notify>) -> Body {
+/// Calls `on_progress` whenever the connection takes another chunk of `body`.
+pub(crate) fn report_progress(body: Body, on_progress: impl Fn() + Send + 'static) -> Body {
     let split_frame = |mut frame: Bytes| {
         stream::iter(std::iter::from_fn(move || {
             let length = frame.len().min(CHUNK_BYTES);
@@ -74,5 +75,5 @@ fn report_progress(body: Body, progress: Arc<Notify>) -> Body {
         }))
     };
     let chunks = BodyDataStream::new(body).map_ok(split_frame).try_flatten();
-    Body::wrap_stream(chunks.inspect_ok(move |_| progress.notify_one()))
+    Body::wrap_stream(chunks.inspect_ok(move |_| on_progress()))
 }

@@ -7,13 +7,14 @@ import dataclasses
 import json
 import os
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, Self, Unpack
+from typing import Any, Self, TypeVar, Unpack
 from urllib.parse import quote, urlencode
 
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError
 from .failover import LeaderRouter, Request
+from .output_files import write_file
 from .types import (
     JobOptions,
     JobStatus,
@@ -21,6 +22,7 @@ from .types import (
     Result,
     StrPath,
     ViolatedRow,
+    convert_numpy_values,
     encode_assignment,
     format_deadline,
     parse_solution,
@@ -29,6 +31,8 @@ from .types import (
 )
 
 POLL_TIMEOUT_SECONDS = 1.0
+
+T = TypeVar("T")
 
 
 class Client:
@@ -70,7 +74,7 @@ class Client:
         if isinstance(fields.get("relax_rows"), str):
             fields["relax_rows"] = [fields["relax_rows"]]
         # With the options first, the coordinator parses the model while it arrives.
-        parts = {"options": ("options.json", json.dumps(fields).encode()), **parts}
+        parts = {"options": ("options.json", encode_json(fields)), **parts}
         # The attempts have an id of their own, so that `request_id` stays usable after a refusal.
         request = dataclasses.replace(
             build_multipart_request("/v1/jobs", parts), request_id=uuid.uuid4().hex
@@ -105,14 +109,19 @@ class Client:
     def write_row_files(
         self, job: JobStatus, conflict: StrPath | None, violations: StrPath | None
     ) -> None:
-        """Write the files of `--conflict` and `--violations` for the finished `job`."""
+        """Write the files of `--conflict` and `--violations` for the finished `job`.
+
+        It continues through a loss of quorum.
+        """
         if conflict is not None:
-            names = self.get_conflict(job.job_id) if job.status == "infeasible" else []
-            Path(conflict).write_text("".join(f"{name}\n" for name in names), encoding="utf-8")
+            has_conflict = job.status == "infeasible"
+            names = retry_without_quorum(self.get_conflict, job.job_id) if has_conflict else []
+            write_file(conflict, "".join(f"{name}\n" for name in names))
         if violations is not None:
-            rows = [] if job.objective is None else self.get_violations(job.job_id)
+            has_solution = job.objective is not None
+            rows = retry_without_quorum(self.get_violations, job.job_id) if has_solution else []
             lines = (f"{row['name']} {row['activity'] - row['limit']:.15g}\n" for row in rows)
-            Path(violations).write_text("".join(lines), encoding="utf-8")
+            write_file(violations, "".join(lines))
 
     def cancel_job(self, job_id: str, *, request_id: str | None = None) -> JobStatus:
         request = Request("POST", build_job_path(job_id) + "/cancel")
@@ -180,11 +189,7 @@ class Client:
         return client
 
     def _wait_for_solution(self, job_id: str) -> Result:
-        while True:
-            try:
-                return self.get_solution(job_id)
-            except NoQuorumError:
-                continue
+        return retry_without_quorum(self.get_solution, job_id)
 
     def _deliver_write(self, job_id: str, request: Request, request_id: str | None) -> bytes:
         """Send all attempts with one job identity and one request id, by default a random one."""
@@ -221,6 +226,17 @@ class Client:
         job = JobStatus.parse_json(body)
         self._job_identities.setdefault(job_id, format_job_identity(job))
         return job
+
+
+def retry_without_quorum(read_job: Callable[[str], T], job_id: str) -> T:
+    while True:
+        with contextlib.suppress(NoQuorumError):
+            return read_job(job_id)
+
+
+def encode_json(fields: Mapping[str, Any]) -> bytes:
+    """Encode `fields`, with numbers of any type, such as NumPy's and `Decimal`."""
+    return json.dumps(convert_numpy_values(fields), default=float).encode()
 
 
 def format_job_identity(job: JobStatus) -> str:
@@ -267,7 +283,7 @@ def encode_update(update: JobUpdate) -> bytes:
             body["start"] = content.decode()
         except UnicodeDecodeError:
             body["start_base64"] = base64.b64encode(content).decode()
-    return json.dumps(body).encode()
+    return encode_json(body)
 
 
 def build_multipart_request(path: str, parts: Mapping[str, tuple[str, bytes]]) -> Request:

@@ -1,7 +1,6 @@
 """Leader discovery and retries, with the same rules as the command line.
 
-A request has no timeout of its own, because uploads and long polls take any amount of time.
-Instead, the leader is probed while the request is in flight.
+Uploads and long polls have long timeouts, so the leader is also probed during a request.
 """
 
 import contextlib
@@ -9,19 +8,26 @@ import dataclasses
 import http.client
 import json
 import queue
-import socket
 import ssl
 import threading
 import time
 import tomllib
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from functools import partial
 from pathlib import Path
+from typing import Any, TypeVar
 
+from .connection import ReplicaConnection
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
 from .types import read_file
 
 QUORUM_TIMEOUT_SECONDS = 8.0
+# Only ends a request whose own connection is silent, so it allows for a busy leader.
+REQUEST_TIMEOUT_SECONDS = 30.0
+# Also covers the parsing and replication of the largest model.
+UPLOAD_TIMEOUT_SECONDS = 330.0
+MAX_SHORT_BODY_BYTES = 1 << 20
 PROBE_TIMEOUT_SECONDS = 3.0
 PROBE_RETRY_SECONDS = 0.1
 LIVENESS_INTERVAL_SECONDS = 0.75
@@ -34,6 +40,8 @@ MAX_UPLOAD_BYTES = 2 << 30
 MAX_JSON_BYTES = 256 << 20
 JSON_CONTENT_TYPE = "application/json"
 
+T = TypeVar("T")
+
 
 @dataclasses.dataclass(frozen=True)
 class Request:
@@ -45,9 +53,9 @@ class Request:
     job_identity: str | None = None
 
 
-def run_in_background(function: Callable[[], bytes]) -> Future[bytes]:
+def run_in_background(function: Callable[[], T]) -> Future[T]:
     """Run `function` on a daemon thread, which cannot delay the exit of the interpreter."""
-    future: Future[bytes] = Future()
+    future: Future[T] = Future()
 
     def complete_future() -> None:
         try:
@@ -88,7 +96,10 @@ class LeaderRouter:
         # The server's refusal would break the connection, which looks like a lost leader.
         is_json = request.content_type == JSON_CONTENT_TYPE
         limit_bytes = MAX_JSON_BYTES if is_json else MAX_UPLOAD_BYTES
-        if sum(map(len, request.body_chunks)) > limit_bytes:
+        body_bytes = sum(map(len, request.body_chunks))
+        is_short = is_json and body_bytes <= MAX_SHORT_BODY_BYTES
+        timeout = REQUEST_TIMEOUT_SECONDS if is_short else UPLOAD_TIMEOUT_SECONDS
+        if body_bytes > limit_bytes:
             message = f"the request exceeds {limit_bytes >> 20} MiB; compress its files with gzip"
             raise ShunterError("too_large", message)
         if request.request_id is not None and not request.request_id.isprintable():
@@ -99,7 +110,7 @@ class LeaderRouter:
         attempt_count = 0
         while True:
             try:
-                address = self._find_leader(deadline)
+                leader = self._find_leader(deadline)
             except NoQuorumError as error:
                 if not has_unknown_attempt:
                     raise
@@ -107,7 +118,9 @@ class LeaderRouter:
                 raise OutcomeUnknownError("outcome_unknown", message) from error
             attempt_count += 1
             may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT
-            reply, deadline = self._send_while_leader(address, request, deadline, may_extend)
+            reply, deadline = self._send_while_leader(
+                leader, request, timeout, deadline, may_extend
+            )
             try:
                 return reply.result(timeout=0)
             except (OutcomeUnknownError, TimeoutError):
@@ -117,35 +130,79 @@ class LeaderRouter:
             time.sleep(PROBE_RETRY_SECONDS)
 
     def _send_while_leader(
-        self, address: str, request: Request, deadline: float, may_extend_deadline: bool
+        self,
+        leader: ReplicaConnection,
+        request: Request,
+        timeout: float,
+        deadline: float,
+        may_extend_deadline: bool,
     ) -> tuple[Future[bytes], float]:
-        """Return the reply, which is pending if the request was abandoned, and the new deadline."""
-        connection = self._create_connection(address)
-        reply = run_in_background(lambda: self._send_request(connection, request, timeout=None))
-        while not wait([reply], LIVENESS_INTERVAL_SECONDS).done:
-            probe = run_in_background(lambda: self._probe_leader(address))
-            wait([reply, probe], deadline - time.monotonic(), return_when="FIRST_COMPLETED")
-            if reply.done():
-                break
-            if not probe.done() or probe.exception():
-                if open_socket := connection.sock:
-                    with contextlib.suppress(OSError):
-                        open_socket.shutdown(socket.SHUT_RDWR)
-                break
-            if may_extend_deadline:
-                deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+        """Return the reply, which is pending if the request was abandoned, and the new deadline.
+
+        The probes use the open connection `leader`, since an upload delays each round trip.
+        """
+        connection = self._create_connection(leader.address)
+
+        def send_and_close() -> bytes:
+            with contextlib.closing(connection):
+                return self._send_request(connection, request, timeout)
+
+        def get_remaining_seconds() -> float:
+            upload_deadline = connection.progress_time + QUORUM_TIMEOUT_SECONDS
+            return max(deadline, upload_deadline) - time.monotonic()
+
+        reply = run_in_background(send_and_close)
+        try:
+            while not wait([reply], LIVENESS_INTERVAL_SECONDS).done:
+                if not (confirmed := self._confirm_leader(leader, reply, get_remaining_seconds)):
+                    break
+                leader = confirmed
+                if may_extend_deadline:
+                    deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+                if leader.address != connection.address:
+                    break
+        finally:
+            connection.abort()
+            leader.abort()
+            leader.close()
         return reply, deadline
 
-    def _find_leader(self, deadline: float) -> str:
+    def _confirm_leader(
+        self,
+        leader: ReplicaConnection,
+        reply: Future[bytes],
+        get_remaining_seconds: Callable[[], float],
+    ) -> ReplicaConnection | None:
+        """Return a connection to the current leader, or None after a refusal, `reply` or the time.
+
+        A silent probe may only be queued behind an upload, so it stays pending during the search.
+        """
+        probe = run_in_background(lambda: self._probe_leader(leader, REQUEST_TIMEOUT_SECONDS))
+        futures: list[Future[Any]] = [reply, probe]
+        delay_seconds = PROBE_TIMEOUT_SECONDS
+        while not wait(futures, min(delay_seconds, get_remaining_seconds()), FIRST_COMPLETED).done:
+            if (search_seconds := min(PROBE_TIMEOUT_SECONDS, get_remaining_seconds())) <= 0:
+                return None
+            search = run_in_background(
+                partial(self._find_leader, time.monotonic() + search_seconds)
+            )
+            wait([*futures, search], return_when=FIRST_COMPLETED)
+            if search.done() and not search.exception():
+                leader.abort()
+                return search.result()
+            delay_seconds = PROBE_RETRY_SECONDS
+        return leader if probe.done() and not probe.exception() else None
+
+    def _find_leader(self, deadline: float) -> ReplicaConnection:
         """Probe all replicas concurrently, so that an unresponsive one delays nothing."""
-        completed: queue.SimpleQueue[tuple[str, Future[bytes]]] = queue.SimpleQueue()
+        completed: queue.SimpleQueue[tuple[str, Future[ReplicaConnection]]] = queue.SimpleQueue()
         causes: dict[str, str] = {}
         foreign_addresses: set[str] = set()
 
         def start_probe(address: str, delay_seconds: float) -> None:
-            def probe_after_delay() -> bytes:
+            def probe_after_delay() -> ReplicaConnection:
                 time.sleep(delay_seconds)
-                return self._probe_leader(address)
+                return self._probe_leader(self._create_connection(address), PROBE_TIMEOUT_SECONDS)
 
             probe = run_in_background(probe_after_delay)
             probe.add_done_callback(lambda probe: completed.put((address, probe)))
@@ -163,8 +220,7 @@ class LeaderRouter:
                 start_probe(address, 0)
             try:
                 address, probe = completed.get(timeout=remaining_seconds)
-                probe.result()
-                return address
+                return probe.result()
             except queue.Empty:
                 break
             except (NoQuorumError, OutcomeUnknownError) as error:
@@ -186,19 +242,25 @@ class LeaderRouter:
     def _add_addresses(self, addresses: Sequence[str]) -> None:
         self._addresses.extend(set(addresses) - {"", *self._addresses})
 
-    def _probe_leader(self, address: str) -> bytes:
-        request = Request("GET", "/v1/leader")
-        return self._send_request(self._create_connection(address), request, PROBE_TIMEOUT_SECONDS)
+    def _probe_leader(self, connection: ReplicaConnection, timeout: float) -> ReplicaConnection:
+        """Return `connection` if it leads to the leader. Otherwise close it, and raise."""
+        try:
+            self._send_request(connection, Request("GET", "/v1/leader"), timeout)
+        except Exception:
+            connection.close()
+            raise
+        return connection
 
-    def _create_connection(self, address: str) -> http.client.HTTPSConnection:
-        return http.client.HTTPSConnection(
-            address, timeout=PROBE_TIMEOUT_SECONDS, context=self._tls
-        )
+    def _create_connection(self, address: str) -> ReplicaConnection:
+        return ReplicaConnection(address, PROBE_TIMEOUT_SECONDS, self._tls)
 
     def _send_request(
-        self, connection: http.client.HTTPSConnection, request: Request, timeout: float | None
+        self, connection: ReplicaConnection, request: Request, timeout: float
     ) -> bytes:
-        """Send `request` once, and return the body of a successful response."""
+        """Send `request` once, and return the body of a successful response.
+
+        `timeout` limits the time without progress.
+        """
         headers: dict[str, str | bytes] = {
             "Authorization": f"Bearer {self._token}",
             "Shunter-No-Forward": "1",
@@ -209,21 +271,21 @@ class LeaderRouter:
             headers["Shunter-Request-Id"] = request.request_id.encode()
         if request.job_identity is not None:
             headers["Shunter-Job-Identity"] = request.job_identity
-        with contextlib.closing(connection):
-            try:
+        try:
+            if connection.sock is None:
                 connection.connect()
-            except ssl.SSLCertVerificationError as error:
-                remedy = "use the cluster.toml and credentials/ that the coordinators use"
-                raise ShunterError("bad_input", f"{error}; {remedy}") from error
-            except OSError as error:
-                raise NoQuorumError("no_quorum", str(error)) from error
-            try:
-                connection.sock.settimeout(timeout)
-                connection.request(request.method, request.path, request.body_chunks, headers)
-                response = connection.getresponse()
-                body = response.read()
-            except (OSError, http.client.HTTPException) as error:
-                raise OutcomeUnknownError("outcome_unknown", str(error)) from error
+        except ssl.SSLCertVerificationError as error:
+            remedy = "use the cluster.toml and credentials/ that the coordinators use"
+            raise ShunterError("bad_input", f"{error}; {remedy}") from error
+        except OSError as error:
+            raise NoQuorumError("no_quorum", str(error)) from error
+        try:
+            connection.sock.settimeout(timeout)
+            connection.request(request.method, request.path, request.body_chunks, headers)
+            response = connection.getresponse()
+            body = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise OutcomeUnknownError("outcome_unknown", str(error)) from error
         if members := response.getheader("Shunter-Members"):
             self._member_addresses = members.split(",")
         if response.status < http.HTTPStatus.MULTIPLE_CHOICES:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+from .output_files import write_file
 from .solver import solve
 from .types import Result
 
@@ -20,7 +21,9 @@ def has_explicit_start(options: Mapping[str, Any]) -> bool:
 
 
 def list_relaxations(options: Mapping[str, Any]) -> list[str]:
-    relaxations = options.get("relax_rows") or []
+    relaxations = options.get("relax_rows")
+    if relaxations is None:
+        return []
     return [relaxations] if isinstance(relaxations, str) else list(relaxations)
 
 
@@ -34,5 +37,5 @@ def solve_with_row_names(
     for path in map(Path, filter(None, [options.get("conflict"), options.get("violations")])):
         text = path.read_text(encoding="utf-8")
         text = re.sub(r"(?m)^\S+", lambda label: row_names.get(label[0], label[0]), text)
-        path.write_text(text, encoding="utf-8", errors="backslashreplace")
+        write_file(path, text)
     return result

@@ -16,6 +16,7 @@ from typing import Any, Unpack
 
 from .client import Client
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
+from .output_files import check_output_paths
 from .progress import SolverLog, open_log
 from .types import (
     JobOptions,
@@ -23,6 +24,7 @@ from .types import (
     JobStatus,
     Result,
     StrPath,
+    convert_numpy_values,
     encode_assignment,
     format_deadline,
     parse_solution,
@@ -57,6 +59,9 @@ def solve(
         raise ShunterError("bad_input", f"absolute_gap is {absolute_gap}; expected at least 0")
     if cluster is not None and (threads is not None or data_dir is not None):
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
+    inputs = {key: options.get(key) for key in ("start", "fix", "decomposition")}
+    outputs = {"conflict": conflict, "violations": violations, "log_file": log_file}
+    check_output_paths(outputs, {"model": model, "cluster": cluster, **inputs})
     with open_log(verbose, log_file) as log:
         if cluster is None:
             paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
@@ -102,10 +107,13 @@ def find_binary(executable: StrPath | None = None) -> str | None:
 
 def find_wheel_binary() -> str | None:
     """Find the installed script, which is not in `PATH` unless its environment is activated."""
-    files = (file for package in distributions(name="shunter") for file in package.files or [])
-    return next(
-        (shutil.which(str(file.locate())) for file in files if file.name == "shunter"), None
-    )
+    for package in distributions(name="shunter"):
+        for file in package.files or []:
+            if file.name == "shunter":
+                # `pip install --target` moves the script, and leaves its old path in RECORD.
+                moved_script = shutil.which(str(package.locate_file("bin/shunter")))
+                return moved_script or shutil.which(str(file.locate()))
+    return None
 
 
 def solve_locally(
@@ -132,7 +140,7 @@ def solve_locally(
 def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[str]:
     """Return command-line options. A mapping is written to a file in `scratch_directory`."""
     arguments = []
-    for key, value in options.items():
+    for key, value in convert_numpy_values(options).items():
         flag = "--" + key.replace("_", "-")
         if isinstance(value, Mapping):
             (scratch_directory / key).write_bytes(encode_assignment(value))

@@ -143,6 +143,13 @@ def encode_assignment(assignment: Assignment) -> bytes:
     return read_file(assignment)
 
 
+def convert_numpy_values(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Replace NumPy's scalars and arrays by the built-in types."""
+    return {
+        key: value.tolist() if hasattr(value, "tolist") else value for key, value in options.items()
+    }
+
+
 def format_deadline(deadline: datetime) -> str:
     """Format `deadline` as RFC 3339. A naive value is local time, as everywhere in Python."""
     return deadline.astimezone().isoformat()

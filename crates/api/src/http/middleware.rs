@@ -109,7 +109,7 @@ pub async fn forward_to_leader(
     }
     let result = tokio::select! {
         result = send_with_timeout(forwarded, body_bytes, FORWARD_TIMEOUT) => result,
-        () = transport.wait_for_leader_loss(&leader_url, || ()) => {
+        () = transport.wait_for_leader_loss(&leader_url) => {
             Err(ApiError::new(ErrorCode::OutcomeUnknown, "it has no quorum or does not respond"))
         }
     };

@@ -3,8 +3,6 @@
 import threading
 import time
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, wait_until
 from support.clients import Proxy, run_cluster, run_shunter
 
@@ -12,7 +10,6 @@ from support.clients import Proxy, run_cluster, run_shunter
 TIMEOUT_SECONDS = 50
 
 
-@pytest.mark.xfail(reason="The Python client waits for ever on one silent connection")
 def test_python_client_hangs_on_silent_connection(directory):
     import shunter
 

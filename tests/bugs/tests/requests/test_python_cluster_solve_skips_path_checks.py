@@ -1,13 +1,10 @@
 """On a cluster, `shunter.solve` checks no output path: it empties the model, or fails after the solve."""
 
-import pytest
-
 from support.command_cluster import Cluster
 
 MODEL = "Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
 
 
-@pytest.mark.xfail(reason="On a cluster, shunter.solve checks no output path")
 def test_python_cluster_solve_skips_path_checks(directory, is_control):
     import shunter
 

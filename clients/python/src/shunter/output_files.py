@@ -1,0 +1,51 @@
+"""The files that `solve` writes."""
+
+import os
+import uuid
+from collections.abc import Mapping
+from pathlib import Path
+
+from .errors import ShunterError
+from .types import StrPath
+
+
+def check_output_paths(outputs: Mapping[str, StrPath | None], inputs: Mapping[str, object]) -> None:
+    """Refuse a path of `outputs` that cannot be written, or that another option has."""
+    owners = {
+        Path(path).resolve(): option
+        for option, path in inputs.items()
+        if isinstance(path, str | os.PathLike)
+    }
+    for option, path in outputs.items():
+        if path is None:
+            continue
+        resolved_path = Path(path).resolve()
+        if resolved_path.is_dir():
+            cause = "it is a directory; give a file name"
+        elif not resolved_path.parent.is_dir():
+            cause = "its directory does not exist; create it first"
+        elif not os.access(path if Path(path).exists() else resolved_path.parent, os.W_OK):
+            cause = "permission denied"
+        elif (owner := owners.setdefault(resolved_path, option)) != option:
+            cause = f"it is the {owner} file; give another path"
+        else:
+            continue
+        raise ShunterError("bad_input", f"cannot write {option} {path}: {cause}")
+
+
+def write_file(path: StrPath, text: str) -> None:
+    """Replace the file at `path` atomically. A device or a pipe is written directly."""
+    content, target = text.encode(errors="backslashreplace"), Path(path)
+    try:
+        if target.exists() and not target.is_file():
+            target.write_bytes(content)
+            return
+        target = target.resolve()
+        temporary_path = target.with_name(f".shunter-{uuid.uuid4().hex}")
+        try:
+            temporary_path.write_bytes(content)
+            temporary_path.replace(target)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+    except OSError as error:
+        raise ShunterError("failed", f"cannot write {path}: {error.strerror}") from error
