@@ -1,8 +1,12 @@
 """The dashboard, the report and the OpenAPI document, in headless Chromium."""
 
+import contextlib
 import re
 import shutil
 import signal
+import subprocess
+import time
+from datetime import UTC, datetime
 
 import pytest
 from conftest import TIMEOUT_SECONDS, Cluster
@@ -10,12 +14,15 @@ from openapi_spec_validator import validate
 from playwright.sync_api import Error, expect, sync_playwright
 from test_replanning import SHORT_MODEL
 
+from shunter.solver import find_binary
+
 MARKUP_NAME = '<img src=x onerror="document.title=1">&amp;'
 COUNT_LINES_SCRIPT = """elements => elements.map(element => {
   const range = new Range();
   range.selectNodeContents(element);
   return new Set([...range.getClientRects()].map(rectangle => rectangle.top)).size;
 })"""
+IS_CLIPPED_SCRIPT = "items => items.map(item => item.scrollWidth > item.clientWidth)"
 
 expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
 
@@ -235,3 +242,140 @@ def test_plan_with_penalties_is_legible_in_a_narrow_window(page, cluster, tmp_pa
         for label in numbers.or_(page.locator("svg text")).all():
             box = label.bounding_box()
             assert box["height"] >= 12 and 0 <= box["x"] <= 390 - box["width"]
+
+
+def open_report(page, cluster, job_id):
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    url = f"{cluster.urls[cluster.find_leader_index()]}/v1/jobs/{job_id}/report"
+    page.set_content(page.request.get(url, headers=headers).text())
+
+
+@contextlib.contextmanager
+def run_node(cluster, *arguments):
+    with subprocess.Popen([find_binary(), *arguments, f"--cluster={cluster.file}"]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_download_has_the_watched_job_after_the_next_one_starts(
+    page, cluster, endless_model, tmp_path
+):
+    cluster.wait_for_solution(cluster.client.submit_job(endless_model, name="watched").job_id)
+    cluster.client.submit_job(endless_model, name="next", fix={"item_0": 1})
+    open_dashboard(page, cluster)
+    objective = cluster.client.cancel_job("1").objective
+    cluster.wait_for_solution("2")
+    expect(page.locator("#job-row-2 .running")).to_be_visible()
+    with page.expect_download() as download:
+        page.click("text=Download solution")
+    assert download.value.suggested_filename == "job-1.sol"
+    assert download.value.path().read_text().startswith(f"=obj= {objective:g}\n")
+    page.click("#running-job a")
+    expect(page.locator("#job-name")).to_have_text("next")
+
+
+def test_report_keeps_the_first_solution_of_a_long_history(page, cluster, tmp_path):
+    """Each start is an improvement, so the history overflows without a long run."""
+    model = tmp_path / "hours.lp"
+    model.write_text("Minimize\n hours\nSubject To\n cover: hours >= 1\nGeneral\n hours\nEnd\n")
+    cluster.signal_nodes([3], signal.SIGKILL)
+    job_id = cluster.client.submit_job(model).job_id
+    for hours in range(5000, 3900, -1):
+        cluster.client.update_job(job_id, start={"hours": hours})
+        time.sleep(0.02 * (hours < 4990))
+    open_report(page, cluster, job_id)
+    expect(page.locator("figure").first).to_contain_text("First solution: 5000 at", timeout=1000)
+
+
+def test_restarted_worker_is_not_lost(page, tmp_path):
+    with Cluster(tmp_path / "cluster", worker_count=0) as cluster:
+        open_dashboard(page, cluster)
+        for _ in range(3):
+            with run_node(cluster, "worker", "--threads=1", f"--cache-dir={tmp_path}"):
+                expect(page.locator("#workers")).to_contain_text("Processes: 1")
+                assert page.locator("#worker-loss").count() == 0
+            expect(page.locator("#worker-loss")).to_contain_text("last hour: 1 ")
+
+
+def test_banner_has_the_reason_of_the_recovery_barrier(page, cluster):
+    open_dashboard(page, cluster)
+    cluster.signal_nodes([1, 2], signal.SIGKILL)
+    expect(page.locator("#banner")).to_be_visible()
+    data_directory = cluster.file.with_name("coordinator-3")
+    with run_node(cluster, "coordinator", "--id=3", f"--data-dir={data_directory}"):
+        host = re.escape(cluster.urls[2].removeprefix("https://"))
+        expect(page.locator("#banner")).to_contain_text(re.compile(rf"{host}: .*\(.*replica.*2"))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_download_continues_after_its_replica_fails(
+    page, cluster, small_model, tmp_path, signal_number
+):
+    solve_job(cluster, small_model)
+    leader_index = cluster.find_leader_index()
+    open_dashboard(page, cluster, leader_index)
+    cluster.signal_nodes([leader_index], signal_number)
+    assert download_file(page, "solution", tmp_path / "best.sol").read_text().startswith("=obj= 18")
+    expect(page.locator("#download-status")).to_be_hidden()
+
+
+def test_page_without_a_quorum_shows_no_outdated_state(page, cluster, small_model):
+    solve_job(cluster, small_model)
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_dashboard(page, cluster, cluster.find_leader_index())
+    cluster.signal_nodes({0, 1, 2} - {cluster.find_leader_index()}, signal.SIGKILL)
+    page.click("text=Download solution")
+    expect(page.locator("#download-status")).to_contain_text("job-1.sol failed: no quorum")
+    page.locator("#jobs").scroll_into_view_if_needed()
+    expect(page.locator("#banner")).to_be_in_viewport()
+    expect(page.locator("#replicas .badge:visible")).to_have_text(["unknown"] * 3)
+    page.reload()
+    expect(page.locator("#banner")).to_contain_text("no quorum")
+    assert "figures below" not in page.inner_text("#banner")
+
+
+def test_report_has_its_date_and_the_time_without_workers(page, cluster, small_model):
+    cluster.signal_nodes([3], signal.SIGKILL)
+    job_id = cluster.client.submit_job(small_model).job_id
+    time.sleep(3)
+    start_time = datetime.now(UTC).replace(microsecond=0)
+    open_report(page, cluster, job_id)
+    assert start_time <= datetime.fromisoformat(page.inner_text("#written-at")) <= datetime.now(UTC)
+    expect(page.locator("#unfinished")).to_be_visible()
+    running_seconds = cluster.client.get_status(job_id).elapsed_seconds
+    assert float(page.inner_text("#idle-time").removesuffix(" s")) + running_seconds >= 2.9
+
+
+def test_report_lists_all_changes_in_a_narrow_window(page, cluster, tmp_path):
+    names = [f"duty_of_the_week_{index}" for index in range(1500)]
+    model, bounds = tmp_path / "week.lp", "".join(f" 1234567 <= {name}\n" for name in names)
+    objective, integers = "\n + ".join(names), "\n ".join(names[1:])
+    model.write_text(
+        f"Minimize\n {objective}\nSubject To\n cover: 3 {names[0]} >= 4000000\n"
+        f"Bounds\n{bounds}General\n {integers}\nEnd\n"
+    )
+    start = dict.fromkeys(names, 1234569) | {names[0]: 1333334.0123456789}
+    solve_job(cluster, model, start=start, change_penalty=0)
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_report(page, cluster, "1")
+    assert page.inner_text("#change-count") == "2,998"
+    assert page.inner_text("#changed-variable-count") == "1,499"
+    assert page.locator("#changes td.name").all_inner_texts() == names
+    page.click("summary")
+    assert not any(page.locator("section").evaluate_all(IS_CLIPPED_SCRIPT))
+
+
+def test_selected_job_scrolls_into_view_with_a_legible_axis(page, cluster, tmp_path):
+    model = tmp_path / "short.lp"
+    model.write_text(SHORT_MODEL.replace("<= 1", "<= 2"))
+    solve_job(cluster, model, relax_rows="cover_*", start={"early": 0, "late": 0})
+    solve_job(cluster, model)
+    page.set_viewport_size({"width": 390, "height": 500})
+    open_dashboard(page, cluster)
+    page.click("#job-row-1 a")
+    expect(page.locator("#job-1 h2")).to_be_in_viewport()
+    progress = page.locator("figure").first
+    expect(progress).to_contain_text("First solution: 2000000 at")
+    assert max(map(float, progress.locator(".axis-spacer div").all_text_contents())) <= 20

@@ -140,7 +140,7 @@ def test_conflict_relaxed_rows_and_change_penalty(location, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "name", ["a\tb", "a\nb", "a\xa0b", "a\u200bb", "$a", "#a", "*a", "'MARKER'", "a@2Db"]
+    "name", ["a\tb", "a\nb", "a\xa0b", "a\u200bb", "$a", "#a", "*a", "'MARKER'", "a@2Db", 'a,"b']
 )
 def test_any_name_is_solved(location, name, tmp_path):
     problem = pulp.LpProblem(name)

@@ -3,16 +3,28 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+// A download also ends when a refresh from its replica fails, so this is for a silent connection.
+const DOWNLOAD_TIMEOUT_MS = 300_000;
+// Covers an election.
+const DOWNLOAD_RETRY_MS = 15_000;
 
 const getElement = (id) => document.getElementById(id);
 const parseFragment = () => new URLSearchParams(location.hash.slice(1));
 const listReplicaLinks = () => [...document.querySelectorAll("#replicas a.replica")];
 const isQuorumError = (error) => ["no_quorum", "not_leader"].includes(error.error);
+const isTransientError = (error) => !error.error || isQuorumError(error);
+const sleep = (duration) => new Promise((resolve) => setTimeout(resolve, duration));
 
 // The replica that answered last.
 let activeOrigin = location.origin;
 // Aborts the refresh in progress, so that a late response cannot replace a newer one.
 let refreshController = new AbortController();
+// Aborts the downloads from a replica, by origin.
+const downloadControllers = new Map();
+// Whether the user has selected a job that is not shown yet.
+let isScrollPending = false;
+// Why each replica that answers has no quorum, by host.
+const quorumMessages = new Map();
 
 // Makes the children of `target` equal to those of `source`, and keeps the nodes that both have,
 // with their focus, selection and scroll position. An id identifies a node among its siblings.
@@ -57,36 +69,51 @@ function showMessage(id, ...parts) {
 function showError(error) {
   getElement("content").classList.add("stale");
   showMessage("failover");
+  const note = getElement("content").hasChildNodes() ? " The figures below are the last ones received." : "";
   if (isQuorumError(error)) {
-    showMessage("banner", "Paused: the cluster has no quorum. The solve resumes when a majority " +
-      "of the coordinators is back. The figures below are the last ones received.");
+    const causes = [...quorumMessages].map(([host, message]) => `\n${host}: ${message}`).sort();
+    showMessage("banner", "Paused: the cluster has no quorum. The solve resumes when a majority of the " +
+      "coordinators is connected and past the recovery barrier; `shunter status` shows what each " +
+      `waits for.${note}${causes.join("")}`);
   } else if (error.error) {
     showMessage("banner", error.message);
   } else {
     const links = listReplicaLinks().flatMap((link) => [" ", link.cloneNode(true)]);
-    showMessage("banner", "No coordinator with a certificate that this browser accepts answers. " +
-      "The figures below are the last ones received. The solve continues if a majority is up. " +
-      "Open one, and accept its certificate:", ...links);
+    showMessage("banner", `No coordinator with a certificate that this browser accepts answers.${note} ` +
+      "The solve continues if a majority is up." +
+      (links.length ? " Open one, and accept its certificate:" : ""), ...links);
   }
 }
 
-// Tries each replica until one answers with a quorum.
+function getDownloadSignal(origin) {
+  if (!downloadControllers.has(origin)) downloadControllers.set(origin, new AbortController());
+  return downloadControllers.get(origin).signal;
+}
+
+// Tries each replica until one answers with a quorum. Without `signal`, it is a download.
 async function requestResource(path, signal) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
   const origins = listReplicaLinks().map((link) => link.origin);
   let failure;
   for (const origin of new Set([activeOrigin, location.origin, ...origins])) {
     try {
-      // A download has no signal, and no timeout.
-      const attemptSignal = signal && AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
+      const timeout = AbortSignal.timeout(signal ? REQUEST_TIMEOUT_MS : DOWNLOAD_TIMEOUT_MS);
+      const attemptSignal = AbortSignal.any([signal ?? getDownloadSignal(origin), timeout]);
       const response = await fetch(origin + path, { headers, signal: attemptSignal });
       if (!response.ok) throw await response.json();
       const body = await response.blob();
       activeOrigin = origin;
+      quorumMessages.clear();
       return body;
     } catch (error) {
-      if (signal?.aborted || (error.error && !isQuorumError(error))) throw error;
+      if (signal?.aborted || !isTransientError(error)) throw error;
       if (!failure?.error) failure = error;
+      if (!signal) continue;
+      downloadControllers.get(origin)?.abort();
+      downloadControllers.delete(origin);
+      const { host } = new URL(origin);
+      if (error.error) quorumMessages.set(host, error.message);
+      else quorumMessages.delete(host);
       // Each of the other replicas may take a whole timeout.
       if (error.error) showError(error);
       getElement("content").classList.add("stale");
@@ -109,6 +136,11 @@ async function refreshContent() {
     template.innerHTML = await (await requestResource(`/v1/dashboard?${query}`, signal)).text();
     signal.throwIfAborted();
     patchChildren(getElement("content"), template.content);
+    // The page keeps its job, so that the buttons never change to another job under the pointer.
+    const shownJobId = document.querySelector("[data-job]")?.dataset.job;
+    if (shownJobId && !fragment.get("job")) history.replaceState(null, "", extendFragment("job", shownJobId));
+    if (isScrollPending) scrollTo(0, 0);
+    isScrollPending = false;
     getElement("content").classList.remove("stale");
     getElement("updated-at").textContent = `updated ${new Date().toLocaleTimeString()}`;
     showMessage("banner");
@@ -122,9 +154,22 @@ async function refreshContent() {
 }
 
 async function downloadFile({ path, file }) {
-  const url = URL.createObjectURL(await requestResource(path));
-  Object.assign(document.createElement("a"), { href: url, download: file }).click();
-  URL.revokeObjectURL(url);
+  showMessage("download-status", `Downloading ${file}…`);
+  const deadline = performance.now() + DOWNLOAD_RETRY_MS;
+  for (;;) {
+    try {
+      const url = URL.createObjectURL(await requestResource(path));
+      Object.assign(document.createElement("a"), { href: url, download: file }).click();
+      URL.revokeObjectURL(url);
+      return showMessage("download-status");
+    } catch (error) {
+      if (!isTransientError(error) || performance.now() > deadline) {
+        const cause = error.error ? error.message : "no coordinator answers";
+        return showMessage("download-status", `The download of ${file} failed: ${cause}`);
+      }
+      await sleep(REFRESH_INTERVAL_MS);
+    }
+  }
 }
 
 // A header value is limited to ASCII, and so is every valid token.
@@ -155,7 +200,8 @@ getElement("login").addEventListener("submit", (event) => {
 });
 document.body.addEventListener("click", (event) => {
   const { target } = event;
-  if (target.dataset.path) downloadFile(target.dataset).catch(showError);
+  if (target.dataset.path) downloadFile(target.dataset);
+  if (target.matches("a[href^='#job=']")) isScrollPending = true;
   if (target.dataset.page) location.hash = extendFragment("page", target.dataset.page);
   if (target.matches("a.replica") && target.origin === location.origin) {
     // Only a reload offers the new certificate of a replica that has restarted.
@@ -172,6 +218,6 @@ addEventListener("hashchange", applyFragment);
 
 await applyFragment();
 for (;;) {
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  await sleep(REFRESH_INTERVAL_MS);
   if (!document.hidden) await refreshContent();
 }

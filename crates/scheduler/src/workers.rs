@@ -52,8 +52,8 @@ impl Worker {
 pub(crate) struct Workers {
     by_connection: BTreeMap<ConnectionId, Worker>,
     by_process_id: BTreeMap<u64, ConnectionId>,
-    /// The description and the departure time of each lost worker, by process id.
-    losses: BTreeMap<u64, (WorkerDescription, Duration)>,
+    /// The description and the departure time of each lost worker, by name and process id.
+    losses: BTreeMap<(String, u64), (WorkerDescription, Duration)>,
     thread_count: u64,
     /// When the latest message of any worker arrived.
     pub last_message_at: Duration,
@@ -63,7 +63,7 @@ impl Workers {
     pub fn insert_worker(&mut self, connection: ConnectionId, worker: Worker) {
         self.thread_count += u64::from(worker.description.thread_count);
         self.last_message_at = worker.last_message_at;
-        self.losses.remove(&worker.description.process_id);
+        self.remove_loss(&worker.description);
         self.by_process_id.insert(worker.description.process_id, connection);
         self.by_connection.insert(connection, worker);
     }
@@ -77,7 +77,16 @@ impl Workers {
 
     pub fn record_loss(&mut self, description: &WorkerDescription, now: Duration) {
         if self.losses.len() < MAX_LOSS_COUNT {
-            self.losses.insert(description.process_id, (description.clone(), now));
+            let key = (description.name.clone(), description.process_id);
+            self.losses.insert(key, (description.clone(), now));
+        }
+    }
+
+    /// Removes the loss of this process or, as a restart gives a new process id, one of its machine.
+    fn remove_loss(&mut self, description: &WorkerDescription) {
+        let create_key = |process_id| (description.name.clone(), process_id);
+        if self.losses.remove(&create_key(description.process_id)).is_none() {
+            self.losses.extract_if(create_key(0)..=create_key(u64::MAX), |_, _| true).next();
         }
     }
 

@@ -12,6 +12,8 @@ use crate::service::compute_gap;
 const TICK_INTERVAL_COUNT: f64 = 5.0;
 /// Gaps in percent are clamped to these powers of ten. An objective of 0 gives a gap near 1e12%.
 const GAP_EXPONENT_RANGE: (f64, f64) = (-4.0, 4.0);
+/// With relaxed rows, the axis covers objectives up to this multiple of the best one.
+const MAX_PENALIZED_RATIO: f64 = 3.0;
 
 /// A value that holds from one time, in seconds, until the next sample.
 type Sample = (f64, f64);
@@ -86,9 +88,17 @@ impl Chart {
             format!("First solution: {objective} at {}", format_duration(seconds))
         });
         // A bound from before the first solution is often so weak that it would flatten the rest.
+        // So would the penalties of an early solution that violates relaxed rows.
+        let max_magnitude = match objectives.last() {
+            Some(&(_, last)) if !job.options.relax_rows.is_empty() => {
+                MAX_PENALIZED_RATIO * last.abs().max(1.0)
+            }
+            _ => f64::INFINITY,
+        };
+        let is_plotted = |objective: f64| objective.abs() <= max_magnitude;
         let points = history.progress.iter();
         let values = points
-            .filter(|point| point.objective.is_some() || objectives.is_empty())
+            .filter(|point| point.objective.is_some_and(is_plotted) || objectives.is_empty())
             .flat_map(|point| point.objective.into_iter().chain(point.bound));
         let axis = Axis::enclose_values(values, 2e-7);
         let bounds = select_progress(history, |point| point.bound);

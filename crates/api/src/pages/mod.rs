@@ -3,9 +3,10 @@
 mod chart;
 
 use askama::Template;
+use jiff::Timestamp;
 use shunter_client::{
-    ApiError, ClusterStatus, ErrorCode, JobHistory, JobStatus, format_count, format_duration,
-    format_gap, format_objective,
+    ApiError, ClusterStatus, ErrorCode, JobHistory, JobStatus, ProgressPoint, format_count,
+    format_duration, format_gap, format_objective,
 };
 
 use self::chart::Chart;
@@ -38,6 +39,7 @@ struct Dashboard {
 #[template(path = "report.html")]
 struct Report<'a> {
     version: &'static str,
+    written_at: Timestamp,
     job: &'a JobStatus,
     history: &'a JobHistory,
     tables: [Table; 2],
@@ -55,8 +57,8 @@ pub async fn render_dashboard(
     });
     let page = service.list_job_page(page_number, JOBS_PER_PAGE).await?;
     let mut selected_job = find_history(service, job_id.as_deref()).await?;
-    let missing_job_id = job_id.filter(|_| selected_job.is_none());
-    if selected_job.is_none() {
+    let missing_job_id = job_id.clone().filter(|_| selected_job.is_none());
+    if job_id.is_none() {
         let first_job = service.list_job_page(1, 1).await?.jobs.pop();
         selected_job = find_history(service, first_job.as_ref().map(|job| &*job.job_id)).await?;
     }
@@ -88,12 +90,31 @@ pub async fn render_report(service: &Service, job_id: &str) -> Result<String, Ap
     let (job, history) = service.get_history(job_id).await?;
     let report = Report {
         version: env!("CARGO_PKG_VERSION"),
+        written_at: Timestamp::now(),
         job: &job,
         history: &history,
         tables: [tabulate_run(&job), tabulate_options(&job)],
         changes: service.compare_with_start(job_id).await?,
     };
     report.render().map_err(ApiError::failed)
+}
+
+impl Report<'_> {
+    /// Returns the time since the submit in which the job did not run, up to its end.
+    fn compute_idle_seconds(&self) -> f64 {
+        let end = self.job.finished_at.unwrap_or(self.written_at);
+        (end.duration_since(self.job.submitted_at).as_secs_f64() - self.job.elapsed_seconds)
+            .max(0.0)
+    }
+
+    /// Returns the points at which the objective or the bound changed, and the last one.
+    fn list_progress_changes(&self) -> Vec<&ProgressPoint> {
+        let Some((last, earlier)) = self.history.progress.split_last() else { return Vec::new() };
+        let mut points = Vec::from_iter(earlier);
+        points.dedup_by_key(|point| (point.objective, point.bound));
+        points.push(last);
+        points
+    }
 }
 
 fn format_optional(value: Option<impl ToString>) -> String {

@@ -19,17 +19,14 @@ use super::{
     Service, error::convert_error, parse_job_id, start::PreparedStart, status::convert_state,
 };
 
-/// The report lists this many changed variables.
-const MAX_CHANGE_COUNT: usize = 1000;
 const START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How the best solution differs from the first starting solution.
 pub struct PlanChanges {
     /// The variables that the start decides.
     pub compared_count: usize,
-    pub changed_count: usize,
     /// The name, the value in the start and the value in the solution.
-    pub examples: Vec<(String, f64, f64)>,
+    pub variables: Vec<(String, f64, f64)>,
 }
 
 /// Returns the text of a solution file for the `values` of the incumbent of `record`.
@@ -85,8 +82,7 @@ impl Service {
         };
         Ok(Some(PlanChanges {
             compared_count: decided.count(),
-            changed_count: changed.clone().count(),
-            examples: changed.take(MAX_CHANGE_COUNT).map(describe_change).collect(),
+            variables: changed.map(describe_change).collect(),
         }))
     }
 
