@@ -7,6 +7,16 @@ use crate::read::{
     text::{is_keyword, parse_number, quote_text},
 };
 
+const TAB_WIDTH: usize = 8;
+
+pub(super) fn measure_indentation(line: &[u8]) -> usize {
+    let advance = |width: usize, &byte: &u8| match byte {
+        b'\t' => (width + 1).next_multiple_of(TAB_WIDTH),
+        _ => width + 1,
+    };
+    line.iter().take_while(|byte| byte.is_ascii_whitespace()).fold(0, advance)
+}
+
 /// The indentation of the last header and of the last member in a section of sets.
 #[derive(Default)]
 pub(super) struct SetIndentation {
@@ -25,6 +35,14 @@ impl SetIndentation {
             (_, Some(member)) => (indentation >= member).then_some(false),
         }
     }
+}
+
+fn describe_ambiguous_line(fields: &[&[u8]]) -> ParseError {
+    ParseError::new(format!(
+        "{} is either a set header or a member; indent members further than headers, and write a \
+         header as S1 SOS SET or S2 SOS SET",
+        quote_text(&fields.join(&b' '))
+    ))
 }
 
 impl MpsParser {
@@ -104,11 +122,12 @@ impl MpsParser {
             _ => false,
         };
         match self.set_indentation.is_header(self.indentation) {
+            // `s1 y 2` names an earlier set and a column, whatever its indentation suggests.
+            Some(true) if fields.len() == 3 && self.resolve_member(fields).is_ok() => {
+                Err(describe_ambiguous_line(fields))
+            }
             Some(is_header) => Ok(is_header),
-            None if may_be_member && fields.len() == 2 => bail!(
-                "{} is either a set header or a member; indent members further than headers",
-                quote_text(&fields.join(&b' '))
-            ),
+            None if may_be_member && fields.len() == 2 => Err(describe_ambiguous_line(fields)),
             None => Ok(!may_be_member),
         }
     }

@@ -154,7 +154,7 @@ impl MpsParser {
         } else if let Some(section) = Section::parse_header(line, fields, self.section) {
             return self.start_section(section, line, fields);
         }
-        self.indentation = line.len() - line.trim_ascii_start().len();
+        self.indentation = logic::measure_indentation(line);
         if self.is_fixed
             && let Some(result) = self.handle_fixed_line(line, fields)
         {

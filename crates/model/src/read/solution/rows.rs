@@ -138,7 +138,11 @@ impl SolutionParser<'_> {
             }
         } else if !is_column && !has_value && is_header(record) && !starts_with_comment(record) {
             return Header::parse_record(record).map(Row::Header);
-        } else if self.is_comment_row(record) && name_index > 0 && !has_value {
+        } else if self.is_comment_row(record)
+            && name_index > 0
+            && !has_value
+            && (!is_column || starts_with_comment(record))
+        {
             return Ok(Row::Skipped);
         }
         let end = find_comment_cell(record, name_index.max(value_index));
@@ -184,7 +188,10 @@ impl SolutionParser<'_> {
         let is_numeric =
             |value: &str| value.starts_with(|c: char| c.is_ascii_digit() || "+-.".contains(c));
         match value {
-            None | Some("") if !is_column && is_value(name) => Err(describe_bad_row(record)),
+            // Above the table it is a title, such as the `,0` of a pandas series.
+            None | Some("") if !is_column && is_value(name) && !self.values.is_empty() => {
+                Err(describe_bad_row(record))
+            }
             Some("") if is_column || !name.contains(' ') => self.classify_entry(record, name, ""),
             Some(value) if is_value(value) || is_numeric(value) => {
                 self.classify_entry(record, name, value)

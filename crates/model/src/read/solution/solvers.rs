@@ -80,6 +80,8 @@ impl SolutionParser<'_> {
         lines: impl Iterator<Item = (u64, &'a str)>,
     ) -> ParseResult {
         let (mut lines, mut has_values) = (lines.peekable(), false);
+        // The first line is the status. Its words, as in "Time limit reached", are no names.
+        lines.next_if(|(_, line)| line.chars().all(|c| c.is_alphabetic() || c == ' '));
         while let Some((line_number, line)) = lines.next() {
             self.line_number = line_number;
             let column_count = strip_keyword(line, "# Columns");
