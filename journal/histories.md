@@ -48,6 +48,14 @@ it wins; if it returns later, it now refuses to be overwritten. Two overrides of
 
 The tests of these names in `tests/bugs`, and `crates/replication/tests/cluster/histories.rs`.
 
+`barrier_model/cluster_changes.rs` checks the product's decision with bootstraps, overrides, restores, membership changes and a backup that returns at any time.
+With histories, or the members of `cluster.toml`, left out of the reports, it finds a lost commit. The simulator's scenario `history` does the same on the
+real code: without histories 61 of 150 seeds failed, and without the configured members 11 of 150.
+
+That scenario found three faults in the first version of this fix, all of progress. Repeated bootstraps fenced the recovering replicas for ever, so a poll now comes first.
+Five concurrent bootstraps kept backing off from each other, so the lowest id now keeps its lock. After an interrupted second override, the majority was split
+between a history and its child, and paused against a sibling; both parts now count.
+
 ## Cost
 
 An override restarts the replicas that were running, and takes two more poll rounds. A disk of an unrelated history has to be emptied by

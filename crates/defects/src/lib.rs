@@ -14,6 +14,8 @@ pub enum Defect {
     AcceptUncommittedCutoff,
     AcknowledgeWithoutBlob,
     SkipRecoveryBarrier,
+    IgnoreHistories,
+    IgnoreConfiguredMembers,
     SkipFsync,
     AnswerFromDeposedLeader,
     IgnorePresolveRounding,

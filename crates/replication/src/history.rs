@@ -6,6 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use shunter_defects::{Defect, is_enabled};
 
 use crate::types::LogId;
 
@@ -37,13 +38,18 @@ pub(crate) struct History {
 
 impl History {
     pub fn new(bootstrap_id: HistoryId) -> Self {
+        if is_enabled(Defect::IgnoreHistories) {
+            return Self::default();
+        }
         Self { bootstrap_id, forks: Vec::new() }
     }
 
     /// Returns the history `id`, which continues this one after `last_log_id`.
     pub fn create_child(&self, id: HistoryId, last_log_id: Option<LogId>) -> Self {
         let mut child = self.clone();
-        child.forks.push(Fork { id, last_log_id });
+        child
+            .forks
+            .extend((!is_enabled(Defect::IgnoreHistories)).then_some(Fork { id, last_log_id }));
         child
     }
 

@@ -27,14 +27,15 @@ impl Group<'_> {
         self.newest.history.includes_log(&other.newest.history, other.newest.last_log_id)
     }
 
-    fn is_majority_of(&self, other: &Self) -> bool {
-        other.newest.voter_sets.iter().all(|voters| is_majority(&self.ids, voters))
-    }
-
-    fn takes_precedence_over(&self, other: &Self) -> bool {
+    fn takes_precedence_over(&self, other: &Self, groups: &[Self]) -> bool {
+        // After an interrupted override, some of its majority still hold the parent history.
+        let is_supporter =
+            |group: &&Self| self.includes_group(group) && !other.includes_group(group);
+        let ids: Vec<_> = groups.iter().filter(is_supporter).flat_map(|g| g.ids.clone()).collect();
+        let mut voter_sets = self.newest.voter_sets.iter().chain(&other.newest.voter_sets);
         let is_ancestor = other.newest.history.is_descendant_of(&self.newest.history);
         self.includes_group(other)
-            || (!is_ancestor && self.is_majority_of(self) && self.is_majority_of(other))
+            || (!is_ancestor && voter_sets.all(|voters| is_majority(&ids, voters)))
     }
 }
 
@@ -51,7 +52,7 @@ pub(crate) fn select_newest_log(
         groups.retain(is_related);
     }
     let is_selected =
-        |group: &&Group| groups.iter().all(|other| group.takes_precedence_over(other));
+        |group: &&Group| groups.iter().all(|other| group.takes_precedence_over(other, &groups));
     let create_conflict = |left: &Group, right: &Group| {
         Obstacle::HistoryConflict([left.describe_holders(), right.describe_holders()])
     };

@@ -20,6 +20,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SLOW_QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// An acknowledgement this old says that the quorum is gone, not slow. It then elects by itself.
 const SILENT_QUORUM_AGE: Duration = Duration::from_secs(4);
+/// Well below the shortest election timeout.
+const ELECTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// This many terms without a leader are ordinary split votes.
 const UNDELAYED_TERM_COUNT: u32 = 2;
 const MAX_ELECTION_DELAY: Duration = Duration::from_secs(128);
@@ -76,8 +78,9 @@ async fn hand_over_if_dispensable(node: &Arc<Node>, raft: &Raft) {
     }
 }
 
-/// Doubles the wait before the next campaign with each term that ends without a leader. A vote
-/// needs an fsync, and openraft's election timeout is fixed. Never returns.
+/// Starts no campaign while the last one awaits replies, and doubles the wait with each term that
+/// ends without a leader. openraft's election timeout is fixed, but a vote needs a new connection
+/// and an fsync. Never returns.
 pub(crate) async fn back_off_elections(node: &Node, raft: &Raft) {
     let (mut leadership, metrics) = (node.leadership.subscribe(), raft.metrics());
     let mut term = leadership.borrow().term;
@@ -86,7 +89,7 @@ pub(crate) async fn back_off_elections(node: &Node, raft: &Raft) {
         tokio::select! {
             biased;
             _ = leadership.changed() => {}
-            () = sleep(CHECK_INTERVAL) => {}
+            () = sleep(ELECTION_CHECK_INTERVAL) => {}
         }
         let current_term = leadership.borrow_and_update().term;
         if std::mem::replace(&mut term, current_term) != current_term {
@@ -102,6 +105,7 @@ pub(crate) async fn back_off_elections(node: &Node, raft: &Raft) {
         if latest >= Some(term) {
             (failed_term_count, resume_time) = (0, Instant::now());
         }
-        raft.runtime_config().elect(Instant::now() >= resume_time);
+        let is_campaigning = Arc::strong_count(&node.pending_votes) > 1;
+        raft.runtime_config().elect(Instant::now() >= resume_time && !is_campaigning);
     }
 }

@@ -103,7 +103,11 @@ pub(crate) fn decode_log_end(mut file: &[u8]) -> io::Result<Option<LogId>> {
 pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     let Some((version, identity)) = decode_header(file) else {
         // The magic and every length contain a zero byte, so a damaged log has some left.
-        if !file.contains(&0) && !MAGIC.starts_with(file) && str::from_utf8(file).is_ok() {
+        if file.len() >= MAGIC.len()
+            && !file.starts_with(&MAGIC[..7])
+            && !file.contains(&0)
+            && str::from_utf8(file).is_ok()
+        {
             let message = format!("the file `{LOG_FILE_NAME}` is text, not the log of a replica");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::{ChangeMembers, EntryPayload, Precondition};
 use shunter_transport::{Member, ReplicaId};
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::{Report, is_majority};
@@ -28,7 +29,6 @@ const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LEARNER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A learner that answers no poll for this long is removed: the barrier would wait for it.
 const LEARNER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Times the position of the replica among the members, so that the first one wins a collision.
 const BOOTSTRAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A joint membership that lasts this long was left behind by an interrupted change.
 const JOINT_MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(2);
@@ -40,48 +40,57 @@ pub(crate) async fn bootstrap_cluster(
 ) -> Result<(), ReplicaError> {
     let members: BTreeMap<_, _> = members.into_iter().map(|member| (member.id, member)).collect();
     check_empty(node.id, &node.create_report())?;
-    let Some(position) = members.keys().position(|id| *id == node.id) else {
+    if !members.contains_key(&node.id) {
         return Err(Rejected(format!("replica {} is not among the initial members", node.id)));
-    };
-    while !write_first_entry(node, &members).await? {
-        sleep(BOOTSTRAP_RETRY_DELAY * position as u32).await;
     }
+    let bootstrapping = exclude_other_bootstraps(node, &members).await?;
+    let membership = Membership::new(vec![members.keys().copied().collect()], members)
+        .map_err(|error| Rejected(error.to_string()))?;
+    let mut image = LogImage { history: History::new(HistoryId(node.seed)), ..Default::default() };
+    let payload = EntryPayload::Membership(membership);
+    image.append_entry(Entry { log_id: create_log_id(0, 0, 0), payload });
+    {
+        let _exclusive = node.image_lock.lock().await;
+        check_empty(node.id, &node.create_report())?;
+        node.storage.log.replace_image(image);
+    }
+    drop(bootstrapping);
     // The entry now spreads through the ordinary recovery barrier.
     node.contacts.send_modify(|_| {});
     wait_for_leader(node, |_| true).await.map(drop).ok_or(ReplicaError::OutcomeUnknown)
 }
 
-/// Returns false, and writes nothing, if another member is bootstrapping. Each holds its lock before
-/// it polls, so of two concurrent bootstraps at least one sees the other.
-async fn write_first_entry(
-    node: &Arc<Node>,
+/// Returns this replica's bootstrap lock, once all other members were empty and without theirs while
+/// it was held. Of two concurrent bootstraps at least one sees the other, and the lower id goes first.
+async fn exclude_other_bootstraps<'a>(
+    node: &'a Arc<Node>,
     members: &BTreeMap<ReplicaId, Member>,
-) -> Result<bool, ReplicaError> {
-    let _bootstrapping = node.bootstrap_lock.lock().await;
-    // A member that is empty may still be copying the entry of an interrupted bootstrap.
-    let request = Request::Fence { overridden_history: None };
-    let checks = members.values().filter(|member| member.id != node.id).map(async |member| {
-        let report = poll_member(node, member, &request).await?;
-        check_empty(member.id, &report).map(|()| report.is_bootstrapping)
-    });
-    let results = join_all(checks).await;
-    let errors = results.iter().filter_map(|result| result.clone().err());
-    if let Some(error) = errors.max_by_key(|error| *error == ReplicaError::AlreadyBootstrapped) {
-        return Err(error);
+) -> Result<MutexGuard<'a, ()>, ReplicaError> {
+    let mut guard = None;
+    loop {
+        // An empty member may still be copying the entry of an interrupted bootstrap, hence the
+        // fence. A poll comes first, so that a refused bootstrap disturbs no recovery.
+        let fence = Request::Fence { overridden_history: None };
+        let request = if guard.is_some() { fence } else { Request::Poll };
+        let checks = members.values().filter(|member| member.id != node.id).map(async |member| {
+            let report = poll_member(node, member, &request).await?;
+            check_empty(member.id, &report).map(|()| report.is_bootstrapping.then_some(member.id))
+        });
+        let results = join_all(checks).await;
+        let errors = results.iter().filter_map(|result| result.clone().err());
+        if let Some(error) = errors.max_by_key(|error| *error == ReplicaError::AlreadyBootstrapped)
+        {
+            return Err(error);
+        }
+        match (results.into_iter().flatten().flatten().min(), guard.take()) {
+            (None, Some(held)) => return Ok(held),
+            (Some(id), held) if id < node.id || held.is_some() => {
+                guard = held.filter(|_| id > node.id);
+                sleep(BOOTSTRAP_RETRY_DELAY).await;
+            }
+            _ => guard = Some(node.bootstrap_lock.lock().await),
+        }
     }
-    if results.contains(&Ok(true)) {
-        return Ok(false);
-    }
-
-    let membership = Membership::new(vec![members.keys().copied().collect()], members.clone())
-        .map_err(|error| Rejected(error.to_string()))?;
-    let mut image = LogImage { history: History::new(HistoryId(node.seed)), ..Default::default() };
-    let payload = EntryPayload::Membership(membership);
-    image.append_entry(Entry { log_id: create_log_id(0, 0, 0), payload });
-    let _exclusive = node.image_lock.lock().await;
-    check_empty(node.id, &node.create_report())?;
-    node.storage.log.replace_image(image);
-    Ok(true)
 }
 
 fn check_empty(id: ReplicaId, report: &Report) -> Result<(), ReplicaError> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use shunter_defects::{Defect, is_enabled};
 use shunter_transport::{Endpoint, Member, ReplicaId, run_blocking};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
@@ -61,6 +62,8 @@ pub(crate) struct Node {
     pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
     /// Why the recovery barrier has not been passed, or why the leader is refused.
     pub obstacle: Mutex<Option<Obstacle>>,
+    /// Each vote request in progress holds a clone.
+    pub pending_votes: Arc<()>,
     pub impairment: Mutex<Option<Impairment>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
     pub image_lock: tokio::sync::Mutex<()>,
@@ -133,6 +136,7 @@ impl Node {
             peer_boot_ids: Default::default(),
             peer_response_times: Default::default(),
             obstacle: Default::default(),
+            pending_votes: Default::default(),
             impairment: Default::default(),
             image_lock: Default::default(),
             bootstrap_lock: Default::default(),
@@ -252,7 +256,9 @@ impl Node {
             members: image.list_members(),
             admissions: image.admissions.clone(),
             known_member_ids: image.known_member_ids.clone(),
-            configured_members: match has_passed_barrier {
+            configured_members: match has_passed_barrier
+                || is_enabled(Defect::IgnoreConfiguredMembers)
+            {
                 true => BTreeMap::new(),
                 false => self.configured_members.clone(),
             },

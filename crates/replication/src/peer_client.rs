@@ -28,7 +28,7 @@ use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
 /// on which TCP would back off for minutes.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit of the adaptive timeout.
-const MAX_DATA_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MAX_DATA_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connection to one replica, opened on demand.
 pub(crate) struct PeerClient {
@@ -175,6 +175,7 @@ impl PeerClient {
         if !self.node.is_voter() {
             return Err(Unreachable::new(&io::Error::other("this replica was removed")).into());
         }
+        let _pending = self.node.pending_votes.clone();
         match self.call_with_deadline(request, option).await? {
             Reply::Vote(response) => Ok(response),
             _ => Err(create_unavailable_error().into()),

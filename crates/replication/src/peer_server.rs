@@ -18,7 +18,7 @@ use crate::identity::{may_admit_sender, restart_replaced_boot, verify_sender};
 use crate::log_image::LogImage;
 use crate::messages::{Claim, Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
-use crate::peer_client::CONTROL_TIMEOUT;
+use crate::peer_client::MAX_DATA_TIMEOUT;
 use crate::types::{LogId, Raft, list_entry_blobs_mut};
 
 /// Frees the connections of peers that vanished without closing them.
@@ -119,6 +119,10 @@ impl PeerSession {
             Ok(raft) if check_sender_history(&node, hello, &request) => raft,
             _ => return Ok(Reply::Unavailable),
         };
+        // An answer to a heartbeat would count this replica for a quorum that cannot commit.
+        if matches!(request, RaftRequest::Append(_)) && *node.disk.is_stalled.borrow() {
+            return Ok(Reply::Unavailable);
+        }
         node.storage.log.merge_admissions(admissions);
         if let Some(refusal) = check_admissions(&node, hello) {
             return Ok(refusal);
@@ -247,6 +251,6 @@ async fn commit_barrier(
     admissions.merge_from(&node.storage.log.get_admissions());
     admissions.admit_boot(history.get_id(), hello.sender_id, hello.sender_boot_id);
     node.storage.log.merge_admissions(&admissions);
-    let response = timeout(CONTROL_TIMEOUT, raft.write_blank()).await;
+    let response = timeout(MAX_DATA_TIMEOUT, raft.write_blank()).await;
     Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id))
 }

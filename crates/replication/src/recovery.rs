@@ -19,7 +19,7 @@ use crate::log_copy::{CopyError, copy_log};
 use crate::log_image::LogImage;
 use crate::messages::{Claim, Reply, Request};
 use crate::node::Node;
-use crate::peer_client::{CONTROL_TIMEOUT, PeerClient};
+use crate::peer_client::{CONTROL_TIMEOUT, MAX_DATA_TIMEOUT, PeerClient};
 use crate::types::Vote;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -129,9 +129,13 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<R
         let own = Report { restarted_ids: restarted_ids.clone(), ..node.create_report() };
         round.insert(node.id, own);
         if is_enabled(Defect::SkipRecoveryBarrier)
-            && round.values().any(|report| report.vote.is_some())
+            && let Some(report) = round.values().find(|report| report.vote.is_some())
+            && let Some(claim) = create_claim(node, &round)
         {
-            let (source, history) = (node.id, node.get_history());
+            node.storage.log.merge_admissions(&claim.admissions);
+            let (source, history) = (node.id, report.history.clone());
+            let own = node.storage.log.with_image(LogImage::clone);
+            node.storage.log.replace_image(LogImage { history: history.clone(), ..own });
             return Plan {
                 source,
                 history,
@@ -213,9 +217,13 @@ async fn obtain_plan_from_leader(node: &Arc<Node>) -> Plan {
 
 async fn request_barrier(node: &Arc<Node>, source: ReplicaId, address: String) -> Plan {
     let mut client = PeerClient::new(node.clone(), source, address);
+    let mut reply_timeout = 2 * CONTROL_TIMEOUT;
     loop {
         let request = Request::CommitBarrier(node.storage.log.get_admissions());
-        let reply = client.call_peer(&request, 2 * CONTROL_TIMEOUT).await;
+        let start = Instant::now();
+        let reply = client.call_peer(&request, reply_timeout).await;
+        // The entry waits for the fsync of a quorum, which may be slow.
+        reply_timeout = (2 * start.elapsed()).clamp(2 * CONTROL_TIMEOUT, MAX_DATA_TIMEOUT);
         if let Ok(Reply::BarrierCommitted(history, log_id)) = reply {
             let leader = log_id.leader_id;
             let min_vote = Some(Vote::new_committed(leader.term, leader.node_id));

@@ -12,6 +12,7 @@ mod cluster;
 mod context;
 mod disk;
 mod faults;
+mod history_scenario;
 mod instance;
 mod ledger_checker;
 mod log_workload;
@@ -31,11 +32,14 @@ pub enum Scenario {
     Log,
     /// Coordinators, emulated workers and clients that solve and count.
     Solve,
+    /// Replication through bootstraps, overrides, restores and resizes, with old disks.
+    History,
 }
 
 pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
     match scenario {
         Scenario::Log => scenario::run_scenario::<log_workload::LogWorkload>(seed),
         Scenario::Solve => scenario::run_scenario::<solve_workload::SolveWorkload>(seed),
+        Scenario::History => history_scenario::run_scenario(seed),
     }
 }

@@ -30,6 +30,15 @@ fn solve_scenario_has_no_violation() {
 }
 
 #[test]
+fn history_scenario_has_no_violation() {
+    let events = assert_no_violation(Scenario::History, 60);
+    let procedures = ["second bootstrap", "override", "restore", "cluster resized"];
+    for expected in procedures.into_iter().chain(["disk of another history emptied"]) {
+        assert!(events.contains(expected), "no seed has the event {expected:?}");
+    }
+}
+
+#[test]
 fn seed_replays_exactly_on_any_thread() {
     for &scenario in Scenario::value_variants() {
         let outcomes: Vec<_> = (100..105).map(|seed| run_simulation(scenario, seed)).collect();

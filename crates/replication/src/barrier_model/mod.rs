@@ -4,6 +4,7 @@
 //! empty or rolled back. At most a minority has lost data and not yet recovered. A replica that is
 //! down or cut off is one that takes no step.
 
+mod cluster_changes;
 mod raft;
 mod system;
 

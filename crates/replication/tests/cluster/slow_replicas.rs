@@ -111,3 +111,40 @@ async fn majority_with_slow_disks_elects_a_leader() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn majority_with_a_slow_link_elects_a_leader() {
+    let (mut cluster, leader) = create_cluster().await;
+    let leader_id = leader.get_id();
+    drop(leader);
+    slow_down_links(&cluster, &[leader_id % 3 + 1], 500).await;
+    cluster.stop_replica(leader_id).await;
+    timeout(Duration::from_secs(20), retry_proposal(&cluster, 2)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_with_a_stalled_disk_counts_for_no_quorum() {
+    let (mut cluster, leader) = create_cluster().await;
+    let (stalled_id, stopped_id) = (leader.get_id() % 3 + 1, (leader.get_id() + 1) % 3 + 1);
+    cluster.stop_replica(stopped_id).await;
+    cluster.faults.lock().write_delays.insert(stalled_id, Duration::MAX);
+    let result = timeout(Duration::from_secs(15), leader.propose((2, None))).await;
+    assert_eq!(result, Ok(Err(ReplicaError::OutcomeUnknown)));
+    cluster.wait_for_reason(stalled_id, "has not returned").await;
+    cluster.faults.lock().write_delays.clear();
+    retry_proposal(&cluster, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_passes_the_barrier_through_a_quorum_with_slow_disks() {
+    let mut cluster = Cluster::new().bootstrap_replicas(5).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    let leader_id = cluster.wait_for_leader().await.get_id();
+    let follower_ids: Vec<_> = (1..=5).filter(|id| *id != leader_id).collect();
+    cluster.faults.lock().write_delays.insert(follower_ids[0], Duration::from_secs(5));
+    cluster.stop_replica(follower_ids[1]).await;
+    cluster.stop_replica(follower_ids[2]).await;
+    cluster.start_replica(follower_ids[2]).await;
+    cluster.assert_converges(&[1], None).await;
+}
