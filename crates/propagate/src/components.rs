@@ -13,14 +13,17 @@ const MAX_CHAINED_NONZERO_COUNT: usize = 5000;
 /// The allowance in that comparison for the tolerance of neighbouring rows.
 const ROW_SAFETY_FACTOR: f64 = 100.0;
 
-/// Returns the largest power of ten from 1e-5 to 1 that divides `value`, or 0 if there is none.
+/// Returns the largest power of ten from 1e-5 to 1 that divides `value` up to floating-point noise, or
+/// 0 if there is none.
 fn find_resolution(value: f64) -> f64 {
     if is_integer(value) || value.abs() > 1e11 {
         return 1.0;
     }
-    let is_multiple =
-        |scale: &f64| (value.abs() * scale + 0.5) as i64 as f64 / scale == value.abs();
-    [1e1, 1e2, 1e3, 1e4, 1e5].into_iter().find(is_multiple).map_or(0.0, f64::recip)
+    let is_multiple = |scale: &f64| {
+        let multiple = value.abs() * scale;
+        ((multiple + 0.5) as i64 as f64 - multiple).abs() <= 4.0 * f64::EPSILON * multiple
+    };
+    [1.0, 1e1, 1e2, 1e3, 1e4, 1e5].into_iter().find(is_multiple).map_or(0.0, f64::recip)
 }
 
 /// The data of a component, with each row scaled to integer coefficients on its continuous columns.
@@ -52,49 +55,64 @@ impl Component {
     };
 
     fn add_row(&mut self, problem: &Problem, row: usize) {
-        let mut side_resolution =
-            find_resolution(problem.row_lower[row]).min(find_resolution(problem.row_upper[row]));
-        let (mut unit, mut bound_resolution) = (1.0f64, 1.0f64);
-        let (mut largest, mut weight) = (0.0f64, 1.0);
-        for (column, value) in problem.get_row(row).iter() {
-            if problem.is_integer[column] {
-                side_resolution = side_resolution.min(find_resolution(value));
-                continue;
-            }
-            unit = unit.min(find_resolution(value));
-            (largest, weight) = (largest.max(value.abs()), weight + value.abs());
+        let entries = problem.get_row(row).iter();
+        let continuous = entries.clone().filter(|entry| !problem.is_integer[entry.0]);
+        let (mut smallest, mut largest, mut weight) = (f64::INFINITY, 0.0f64, 1.0);
+        let (mut decimal_unit, mut bound_resolution) = (1.0f64, 1.0f64);
+        for (column, value) in continuous {
+            (smallest, largest) = (smallest.min(value.abs()), largest.max(value.abs()));
+            (weight, decimal_unit) =
+                (weight + value.abs(), decimal_unit.min(find_resolution(value)));
             bound_resolution = bound_resolution
                 .min(find_resolution(problem.column_lower[column]))
                 .min(find_resolution(problem.column_upper[column]));
             self.nonzero_count += 1;
         }
-        let (tolerance, factor) = (FEASIBILITY_TOLERANCE * weight, largest / unit);
-        let resolution = side_resolution.min(unit * bound_resolution);
+        let find_side_resolution = |unit: f64| {
+            let coefficients = entries.clone().filter(|entry| problem.is_integer[entry.0]);
+            let sides = [problem.row_lower[row], problem.row_upper[row]];
+            let values = coefficients.map(|entry| entry.1).chain(sides);
+            values.map(|value| find_resolution(value / unit)).fold(1.0, f64::min)
+        };
+        let (tolerance, side_resolution) =
+            (FEASIBILITY_TOLERANCE * weight, find_side_resolution(1.0));
+        let resolution = side_resolution.min(decimal_unit * bound_resolution);
         self.has_fraction |= resolution < 1.0;
         self.has_large_coefficient |= largest > MAX_AMPLIFICATION;
         // A row with longer numbers carries its tolerance anyway.
         let safety_factor = if side_resolution < 1.0 { ROW_SAFETY_FACTOR } else { 1.0 };
         self.has_fine_row |= resolution > 0.0 && side_resolution <= safety_factor * tolerance;
-        self.resolution = if unit > 0.0 { self.resolution.min(resolution / unit) } else { 0.0 };
+        let (unit, scaled_resolution) = if decimal_unit == 0.0 {
+            (1.0, 0.0)
+        } else if smallest == largest && find_side_resolution(largest) == 1.0 {
+            (largest, bound_resolution)
+        } else {
+            (decimal_unit, resolution / decimal_unit)
+        };
+        self.resolution = self.resolution.min(scaled_resolution);
         self.total_tolerance += tolerance / unit;
-        self.coefficient_product *= factor;
-        self.smallest_factor = self.smallest_factor.min(factor);
+        self.coefficient_product *= largest / unit;
+        self.smallest_factor = self.smallest_factor.min(largest / unit);
+    }
+
+    /// Returns whether the tolerances cannot add up to the resolution.
+    fn is_separated(&self) -> bool {
+        // Estimates the largest multiplier of an integer combination of the rows.
+        let amplification = self.coefficient_product / self.smallest_factor;
+        self.nonzero_count > 0 && self.resolution > 2.0 * amplification * self.total_tolerance
     }
 
     fn is_sensitive(&self, problem: &Problem) -> bool {
-        // Estimates the largest multiplier of an integer combination of the rows.
-        let amplification = self.coefficient_product / self.smallest_factor;
-        let is_separated = self.resolution > 2.0 * amplification * self.total_tolerance;
         // Many large models have such integer data, and need the reductions.
         let is_small = problem.nonzero_count() <= MAX_CHAINED_NONZERO_COUNT;
-        !is_separated
-            && (self.has_fine_row
-                || self.has_large_coefficient && is_small
-                || self.has_fraction && self.nonzero_count <= MAX_CHAINED_NONZERO_COUNT)
+        self.has_fine_row
+            || self.has_large_coefficient && is_small
+            || self.has_fraction && self.nonzero_count <= MAX_CHAINED_NONZERO_COUNT
     }
 }
 
-/// Sets `flags` for the columns of each component in which the tolerance can matter.
+/// Sets `flags` for the columns of each component in which the tolerance can matter, and clears them
+/// where it cannot.
 pub(crate) fn mark_sensitive_components(problem: &Problem, flags: &mut [bool]) {
     let mut is_visited = problem.is_integer.to_vec();
     let (mut is_row_visited, mut columns) = (vec![false; problem.row_count()], Vec::new());
@@ -119,8 +137,9 @@ pub(crate) fn mark_sensitive_components(problem: &Problem, flags: &mut [bool]) {
                 }
             }
         }
-        if component.is_sensitive(problem) {
-            columns.iter().for_each(|&column| flags[column] = true);
+        let is_separated = component.is_separated();
+        if is_separated || component.is_sensitive(problem) {
+            columns.iter().for_each(|&column| flags[column] = !is_separated);
         }
     }
 }
