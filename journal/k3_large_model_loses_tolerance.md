@@ -24,6 +24,9 @@ as in that network. It is sensitive at every size if one row's tolerance comes n
 | Repeat a job that ends without a solution, with all of them sensitive | Not built. It leaves the worse optima, and needs a second presolve in the ledger. |
 | Judge components with integer data and coefficients above 500 like those with fractions | `radiationm18-12-05` kept 26,179 rows instead of 4,247, and had 19,200 instead of 17,572 after 15 s on one thread. `traininstance6` kept 8,162 instead of 3,244. |
 
+The first version scaled rows only by powers of ten, and left the network sensitive: its rows also have factors of 3 and 1,000, and a side of
+0.6000000000000001. Its test passed all the same, through a change to the pruning threshold. The count of its sensitive columns showed that.
+
 Two cases still depend on size, and can lose only points that need the tolerance through a chain of rows. One is a component with over
 5,000 nonzeros. The other has only integer data with continuous coefficients from 500 to 1e6, in a model with over 5,000 nonzeros.
 

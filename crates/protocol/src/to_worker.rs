@@ -86,6 +86,8 @@ pub struct JobDescription {
     pub cutoff_rule: CutoffRule,
     /// The objective of the committed incumbent.
     pub objective: Option<f64>,
+    /// The committed bound. The leader refuses a solution that needs the tolerance to lie below it.
+    pub bound: f64,
     /// The job's seed, offset for each worker.
     pub seed: u64,
 }

@@ -148,12 +148,15 @@ pub(crate) fn iterate_rounded_numbers(problem: &Problem) -> impl Iterator<Item =
 }
 
 /// Returns the bound of the root and that of this pool's leaves. The job's bound lies between them,
-/// unless the pool has no leaf.
+/// unless the pool has no leaf. Neither is below the bound that the job had when the pool started.
 fn get_bounds(shared: &Shared) -> (f64, f64) {
+    let committed_bound =
+        shared.job.as_ref().map_or(f64::NEG_INFINITY, |job| job.get_committed_bound());
     let state = shared.lock_state();
     let cutoff = state.frontier.get_cutoff().value;
     let leaf_bound = Some(state.frontier.get_lowest_open_bound()).filter(|bound| bound.is_finite());
-    let get_reported_bound = |bound: f64| state.cutoff_rule.round_bound(bound.min(cutoff));
+    let get_reported_bound =
+        |bound: f64| state.cutoff_rule.round_bound(bound.min(cutoff)).max(committed_bound);
     (
         get_reported_bound(state.root_bound),
         get_reported_bound(leaf_bound.unwrap_or(state.root_bound)),

@@ -201,6 +201,39 @@ fn start_solutions_are_accepted_repaired_or_ignored() {
 }
 
 #[test]
+fn new_pool_refuses_a_start_that_needs_the_tolerance_to_beat_the_committed_bound() {
+    let mut builder = ProblemBuilder::default();
+    let count = builder.add_column(1.0, 0.0, 9.0, true);
+    builder.add_row(1.0, f64::INFINITY, [(count, 0.3333333)]);
+    let problem = builder.build();
+    for (committed_bound, expected) in [(3.0, Some(3.0)), (4.0, None)] {
+        let job = Arc::new(shunter_task::Job::new(1, true, |_| {}));
+        job.set_committed_bound(committed_bound);
+        let config = PoolConfig {
+            job: Some(job),
+            original: problem.clone(),
+            cutoff_rule: CutoffRule::default(),
+            prepared: prepare(&problem, &PrepareOptions::default(), &true.into()).into(),
+            thread_count: 3,
+            seed: 1,
+            settings: Settings::default(),
+            max_open_node_count: 50,
+        };
+        let (sender, events) = mpsc::channel();
+        let pool = SearchPool::start(config, move |event| _ = sender.send(event));
+        pool.repair_start_solution(vec![Some(3.0)]);
+        let events = std::iter::repeat_with(|| events.recv_timeout(TIMEOUT).expect("no event"));
+        let objectives = events
+            .take_while(|event| !matches!(event, SearchEvent::StartSolutionProcessed { .. }))
+            .filter_map(|event| match event {
+                SearchEvent::Solution { objective, .. } => Some(objective),
+                _ => None,
+            });
+        assert_eq!(objectives.filter(|&objective| objective < 4.0).last(), expected);
+    }
+}
+
+#[test]
 fn gap_limit_reports_a_bound_that_is_valid_and_within_the_gap() {
     let problem = generate_problem("crew --duties 1000 --seed 2");
     let optimum = solve(&problem, &SolveOptions::default());

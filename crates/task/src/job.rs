@@ -75,6 +75,7 @@ struct JobState {
     minimum_shares: ByKind<f32>,
     incumbent: Option<Solution>,
     bound: f64,
+    committed_bound: f64,
     committed_threshold: f64,
     relaxation: Option<Arc<RootRelaxation>>,
     gap_columns: Arc<[u32]>,
@@ -131,6 +132,11 @@ impl Job {
     /// Returns the best known root bound, for decisions that prove nothing.
     pub fn get_bound(&self) -> f64 {
         self.state.lock().bound
+    }
+
+    /// Returns the job's bound at the time when this process joined it.
+    pub fn get_committed_bound(&self) -> f64 {
+        self.state.lock().committed_bound
     }
 
     /// Returns the highest objective of interest according to the committed incumbent, or `f64::MAX`.
@@ -254,6 +260,7 @@ impl Job {
             minimum_shares: ByKind::default(),
             incumbent: None,
             bound: f64::NEG_INFINITY,
+            committed_bound: f64::NEG_INFINITY,
             committed_threshold: f64::MAX,
             relaxation: None,
             gap_columns: Arc::default(),
@@ -281,6 +288,10 @@ impl Job {
 
     pub fn set_audited_bounds(&self, bounds: ByKind<f64>) {
         self.state.lock().audited_bounds = Some(bounds);
+    }
+
+    pub fn set_committed_bound(&self, bound: f64) {
+        self.state.lock().committed_bound = bound;
     }
 
     pub fn set_bound(&self, bound: f64) {

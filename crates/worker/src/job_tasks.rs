@@ -16,7 +16,7 @@ use shunter_transport::run_blocking;
 use shunter_tree::ObjectiveLattice;
 use tokio::time::{sleep, timeout};
 
-use crate::{EventSender, PreparedJob, SearchBackend, SearchSetup, blob_store::BlobStore};
+use crate::{EventSender, PreparedJob, Search, SearchBackend, SearchSetup, blob_store::BlobStore};
 
 const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Covers copying a large blob to the replicas.
@@ -91,7 +91,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
     let (model, presolved) = (model.await, presolved.await);
     tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
-    let JobDescription { cutoff_rule, seed, .. } = job;
+    let JobDescription { cutoff_rule, seed, bound, .. } = job;
     let setup = SearchSetup {
         model,
         presolved,
@@ -101,5 +101,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
         seed,
         events,
     };
-    TaskResult::SearchStarted(backend.start_search(setup).await)
+    let search = backend.start_search(setup).await;
+    search.iter().filter_map(Search::get_job).for_each(|job| job.set_committed_bound(bound));
+    TaskResult::SearchStarted(search)
 }

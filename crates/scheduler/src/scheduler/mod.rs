@@ -276,6 +276,7 @@ pub(crate) fn describe_job(Job { record, .. }: &Job) -> JobDescription {
         presolved_blob: record.presolved_blob,
         cutoff_rule: record.get_cutoff_rule(),
         objective: record.get_objective(),
+        bound: record.bound,
         seed: record.spec.options.seed,
     }
 }

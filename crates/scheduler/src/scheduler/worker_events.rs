@@ -38,6 +38,7 @@ impl Scheduler {
         self.workers.insert_worker(connection, worker);
         if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
             active.description.objective = job.record.get_objective();
+            active.description.bound = job.record.bound;
             active.presolve.withdraw_crash(process_id);
             active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
             if presolving_run == Some(active.description.run_id) {

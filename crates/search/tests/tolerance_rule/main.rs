@@ -117,6 +117,7 @@ fn every_variant_has_the_optimum_of_the_rule() {
         for variant in [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, FourThreads] {
             let result = solve_variant(&model, &assignments, variant, seed);
             if let Err(message) = check_result(&model, &assignments, &result) {
+                eprintln!("{model:?} gives {:?}", result.values);
                 failures.push(format!("seed {seed} {:?} {variant:?}: {message}", model.features));
             }
         }

@@ -5,7 +5,6 @@
 
 import os
 import signal
-import time
 
 from support.models import write_rounded_model
 from support.up_cluster import Cluster, run_json
@@ -20,14 +19,8 @@ def test_start_below_bound_fails_resumed_job(directory, is_control):
         job_id = cluster.run_command(
             "submit", directory / "model.lp", "--decomposition", directory / "model.dec"
         )["job_id"]
-        status = cluster.wait_until(
-            job_id, lambda status: (status["bound"] or 0) > objective + 0.01, 20
-        )
-        if (status["bound"] or 0) <= objective + 0.01:
-            assert not (False), (
-                f"expected a job that does not fail; the bound {status['bound']} does not pass the start's {objective:.2f}, so there is no trigger"
-            )
-            return
+        # A valid bound never passes the start, which then has to be accepted.
+        cluster.wait_until(job_id, lambda status: (status["bound"] or 0) > objective + 0.01, 10)
         worker = next(node for node in cluster.nodes if node["role"] == "worker")
         if not is_control:
             os.kill(worker["pid"], signal.SIGTERM)
@@ -35,14 +28,11 @@ def test_start_below_bound_fails_resumed_job(directory, is_control):
         cluster.run_command("update", job_id, "--start", directory / "planted.sol")
         if not is_control:
             cluster.start_process(worker["argv"], worker["log_file"])
-        statuses = [cluster.wait_until(job_id, lambda status: status["status"] != "running", 8)]
-        if statuses[0]["status"] == "failed":
-            cluster.run_command("resume", job_id)
-            time.sleep(1)
-            statuses.append(
-                cluster.wait_until(job_id, lambda status: status["status"] == "failed", 5)
-            )
-    names = [status["status"] for status in statuses]
-    assert "failed" not in names, (
-        f"expected a job that goes on, actual {' and after resume '.join(names)}; detail: {statuses[-1]['detail']}; start: {statuses[-1]['start']}"
+        cluster.wait_until(
+            job_id, lambda status: status["status"] != "running" or status["worker_count"] > 0, 60
+        )
+        status = cluster.wait_until(job_id, lambda status: status["status"] != "running", 8)
+    assert status["status"] != "failed" and status["objective"] is not None, (
+        f"expected a job that goes on with the start, actual {status['status']}; "
+        f"detail: {status['detail']}; start: {status['start']}"
     )
