@@ -4,7 +4,10 @@ mod common;
 
 use std::sync::atomic::AtomicBool;
 
-use common::{generate_assignment_problem, generate_structured_problem};
+use common::{
+    generate_assignment_problem, generate_structured_problem,
+    near_structure::generate_near_structure,
+};
 use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
@@ -30,6 +33,10 @@ fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, P
             (
                 format!("assignment seed {seed}"),
                 generate_assignment_problem(seed, allows_continuous),
+            ),
+            (
+                format!("near structure seed {seed}"),
+                generate_near_structure(seed, allows_continuous),
             ),
         ]
     })
