@@ -24,6 +24,16 @@ pub struct ImpliedBounds {
 impl ImpliedBounds {
     /// Propagates the rows of `problem`, and its objective if `objective_limit` is finite.
     pub fn compute(problem: &Problem, objective_limit: f64) -> Self {
+        Self::compute_with_trace(problem, objective_limit, |_, _, _| {})
+    }
+
+    /// Calls `record_step(row, column, is_upper)` for each tightened bound, in order. The objective
+    /// is the row `problem.row_count()`.
+    pub fn compute_with_trace(
+        problem: &Problem,
+        objective_limit: f64,
+        mut record_step: impl FnMut(usize, usize, bool),
+    ) -> Self {
         let (lower, upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
         let mut bounds = Self { lower, upper, objective_limit };
         let (indices, values): (Vec<u32>, Vec<f64>) =
@@ -52,7 +62,8 @@ impl ImpliedBounds {
             };
             bounds.propagate_inequality(problem, entries, 1.0, upper, &mut changed_columns);
             bounds.propagate_inequality(problem, entries, -1.0, -lower, &mut changed_columns);
-            for column in changed_columns.drain(..) {
+            for (column, is_upper) in changed_columns.drain(..) {
+                record_step(row, column, is_upper);
                 let rows = problem.get_column(column).iter().map(|(row, _)| row);
                 for row in rows.chain((problem.objective[column] != 0.0).then_some(objective_row)) {
                     if !std::mem::replace(&mut is_queued[row], true) {
@@ -75,7 +86,7 @@ impl ImpliedBounds {
         entries: SparseVector,
         sign: f64,
         side: f64,
-        changed_columns: &mut Vec<usize>,
+        changed_columns: &mut Vec<(usize, bool)>,
     ) {
         if !side.is_finite() {
             return;
@@ -102,7 +113,7 @@ impl ImpliedBounds {
             let minimum_improvement = MINIMUM_RELATIVE_IMPROVEMENT * limit.abs().max(1.0);
             if original.is_infinite() && direction * (*implied - limit) > minimum_improvement {
                 *implied = limit;
-                changed_columns.push(column);
+                changed_columns.push((column, direction > 0.0));
             }
         }
     }

@@ -1,9 +1,11 @@
 //! Bounds on columns and row activities that hold for every feasible point.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use shunter_model::{Logic, Problem, is_integer};
 use shunter_propagate::{ImpliedBounds, Slack, derive_bound};
+
+use crate::derivations::{BoundId, BoundStep, PairBound};
 
 /// Propagation also tries to replace a stated bound beyond this magnitude.
 const LARGE_BOUND: f64 = 1e4;
@@ -23,8 +25,8 @@ impl ColumnBounds {
         Self { lower: problem.column_lower.to_vec(), upper: problem.column_upper.to_vec() }
     }
 
-    /// Propagates the rows of `problem`.
-    pub fn derive_bounds(problem: &Problem) -> Self {
+    /// Propagates the rows of `problem`, and appends what each row has tightened to `steps`.
+    pub fn derive_bounds(problem: &Problem, steps: &mut Vec<BoundStep>) -> Self {
         let mut bounds = Self::copy_bounds(problem);
         // Propagation replaces only infinite bounds.
         for limit in [LARGE_BOUND, f64::INFINITY] {
@@ -36,7 +38,9 @@ impl ColumnBounds {
             let (column_lower, column_upper) =
                 (drop_large(&bounds.lower, -1.0), drop_large(&bounds.upper, 1.0));
             let widened = Problem { column_lower, column_upper, ..problem.clone() };
-            let implied = ImpliedBounds::compute(&widened, f64::INFINITY);
+            let record_step =
+                |row, column, is_upper| steps.push(BoundStep { row, bound: (column, is_upper) });
+            let implied = ImpliedBounds::compute_with_trace(&widened, f64::INFINITY, record_step);
             for column in 0..problem.column_count() {
                 bounds.tighten_bound(problem, column, -1.0, -implied.lower[column]);
                 bounds.tighten_bound(problem, column, 1.0, implied.upper[column]);
@@ -60,8 +64,12 @@ impl ColumnBounds {
     }
 
     /// Derives `x <= 9` from `z = 0 -> x <= 0` and `z = 1 -> x <= 9`.
-    pub fn apply_indicator_pairs(&mut self, problem: &Problem, logic: &Logic) {
-        let mut extents = HashMap::new();
+    pub fn apply_indicator_pairs(
+        &mut self,
+        problem: &Problem,
+        logic: &Logic,
+    ) -> BTreeMap<BoundId, PairBound> {
+        let (mut extents, mut pair_bounds) = (HashMap::new(), BTreeMap::new());
         for indicator in &logic.indicators {
             let row = problem.get_row(indicator.row);
             let Some((column, value)) = row.iter().next().filter(|_| row.len() == 1) else {
@@ -71,12 +79,23 @@ impl ColumnBounds {
             for (coefficient, side) in sides.into_iter().filter(|(_, side)| side.is_finite()) {
                 let slack = Slack::compute(side, std::iter::empty()).get_upper_bound(0.0);
                 let key = (indicator.condition.column, column, coefficient > 0.0);
-                let pair = extents.entry(key).or_insert([f64::INFINITY; 2]);
-                let extent = &mut pair[usize::from(indicator.condition.value)];
-                *extent = extent.min(derive_bound(0.0, coefficient.abs(), slack, false));
-                self.tighten_bound(problem, column, coefficient.signum(), pair[0].max(pair[1]));
+                let pair = extents.entry(key).or_insert([(f64::INFINITY, indicator.row); 2]);
+                let entry = &mut pair[usize::from(indicator.condition.value)];
+                let extent = derive_bound(0.0, coefficient.abs(), slack, false);
+                if extent < entry.0 {
+                    *entry = (extent, indicator.row);
+                }
+                let previous_extent = self.get_extent(column, coefficient);
+                self.tighten_bound(problem, column, coefficient.signum(), pair[0].0.max(pair[1].0));
+                if self.get_extent(column, coefficient) < previous_extent {
+                    let stated = if key.2 { &problem.column_upper } else { &problem.column_lower };
+                    let bound =
+                        PairBound { rows: pair.map(|entry| entry.1), stated_value: stated[column] };
+                    pair_bounds.insert((column, key.2), bound);
+                }
             }
         }
+        pair_bounds
     }
 
     /// Returns an upper bound on `coefficient * x`.

@@ -1,12 +1,12 @@
 //! The stored form of a job's model, and the mapping of solutions to and from the user's model.
 
-use std::io::{self, Write};
-
 use serde::{Deserialize, Serialize};
 use shunter_model::{
     Array, Condition, DecodeError, FEASIBILITY_TOLERANCE, Model, NamedSolution, OrderedSet,
-    Problem, add_attachment, decode_attachment, is_nonzero, write_named_values,
+    Problem, add_attachment, decode_attachment, is_nonzero,
 };
+
+use crate::derivations::Derivations;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct JobModel {
@@ -54,6 +54,8 @@ pub(crate) enum Definition {
     Segments(OrderedSet),
     /// The amount by which `column` is below `reference`.
     Decrease { column: usize, reference: f64 },
+    /// Defines no column, and is the last element.
+    Derivations(Derivations),
 }
 
 /// A solution in the user's terms.
@@ -118,6 +120,7 @@ impl JobModel {
                         amount.map(|(x, _)| if x <= FEASIBILITY_TOLERANCE { 0.0 } else { x }),
                     );
                 }
+                Definition::Derivations(_) => {}
                 Definition::NonzeroFlag(column) => {
                     let value = user_values[column];
                     values.push(keep_undecided(value, is_nonzero(value).into()));
@@ -169,11 +172,5 @@ impl JobModel {
     pub fn name_solution(&self, values: &[f64]) -> NamedSolution {
         let solution = self.linear.name_solution(&values[..self.get_user_column_count()]);
         NamedSolution { objective: Some(self.compute_true_cost(values)), ..solution }
-    }
-
-    /// Writes a solution file of the user's model: its columns, and the objective without penalties.
-    pub fn write_solution(&self, values: &[f64], output: impl Write) -> io::Result<()> {
-        let names = &self.linear.column_names[..self.get_user_column_count()];
-        write_named_values(self.compute_true_cost(values), names.iter().zip(values), output)
     }
 }

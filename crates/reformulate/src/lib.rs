@@ -11,6 +11,9 @@
 
 mod bounds;
 mod changes;
+mod cost_range;
+mod default_penalty;
+mod derivations;
 mod draft;
 mod job_model;
 mod logic;
@@ -48,6 +51,24 @@ pub fn reformulate_model(
     logic: &Logic,
     options: &Options,
 ) -> Result<JobModel, String> {
+    build_job_model(model, logic, options, false)
+}
+
+/// Returns the model that a stored job of rule version 0 has, to compare a submission with that job.
+pub fn reformulate_version_0_model(
+    model: Model,
+    logic: &Logic,
+    options: &Options,
+) -> Result<JobModel, String> {
+    build_job_model(model, logic, options, true)
+}
+
+fn build_job_model(
+    model: Model,
+    logic: &Logic,
+    options: &Options,
+    is_version_0: bool,
+) -> Result<JobModel, String> {
     let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
     if logic.is_empty() && !has_penalties {
         return Ok(JobModel { linear: model, mapping: None });
@@ -57,10 +78,14 @@ pub fn reformulate_model(
     }
     let mut draft = draft::Draft::new(model);
     if let Some(change_penalty) = &options.change_penalty {
-        draft.charge_changes(change_penalty)?;
+        draft.charge_changes(change_penalty, is_version_0)?;
     }
-    draft.relax_rows(&options.relaxed_rows, logic)?;
-    // This is the last step, because a relaxed row implies no bound.
-    draft.linearize_logic(logic, options.is_counting)?;
+    let slacks = draft.relax_rows(&options.relaxed_rows, logic)?;
+    // This follows the relaxation, because a relaxed row implies no bound.
+    let derivations = draft.linearize_logic(logic, options.is_counting)?;
+    if !is_version_0 {
+        draft.raise_default_penalty(&slacks);
+        draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
+    }
     Ok(draft.into_job_model())
 }

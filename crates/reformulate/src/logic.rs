@@ -6,6 +6,7 @@ use shunter_model::{Indicator, Logic, OrderedSet, Semicontinuous};
 
 use crate::{
     bounds::{ColumnBounds, round_side},
+    derivations::{BoundId, Derivations, LogicalRow},
     draft::{Draft, Row},
     job_model::Definition,
 };
@@ -18,32 +19,57 @@ fn name_side(direction: f64) -> &'static str {
 }
 
 impl Draft {
-    pub fn linearize_logic(&mut self, logic: &Logic, is_counting: bool) -> Result<(), String> {
+    pub fn linearize_logic(
+        &mut self,
+        logic: &Logic,
+        is_counting: bool,
+    ) -> Result<Option<Derivations>, String> {
         if logic.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         // A big-M row relies on these bounds and so cannot imply them: they become column bounds.
         let mut problem = self.build_problem();
         let mut bounds = ColumnBounds::copy_bounds(&problem);
-        bounds.apply_indicator_pairs(&problem, logic);
+        let stated_bounds = ColumnBounds::copy_bounds(&problem);
+        let pair_bounds = bounds.apply_indicator_pairs(&problem, logic);
+        let mut derivations = Derivations { pair_bounds, ..Derivations::default() };
         self.columns.column_lower.clone_from(&bounds.lower);
         self.columns.column_upper.clone_from(&bounds.upper);
         (problem.column_lower, problem.column_upper) = (bounds.lower.into(), bounds.upper.into());
-        let bounds = ColumnBounds::derive_bounds(&problem);
-        let mut linearizer = Linearizer { draft: self, bounds, is_counting };
+        let bounds = ColumnBounds::derive_bounds(&problem, &mut derivations.steps);
+        let mut linearizer =
+            Linearizer { draft: self, bounds, stated_bounds, derivations, is_counting };
         logic.indicators.iter().try_for_each(|indicator| linearizer.add_indicator(indicator))?;
         logic.semicontinuous.iter().try_for_each(|domain| linearizer.add_semicontinuous(domain))?;
-        (1..).zip(&logic.sets).try_for_each(|(number, set)| linearizer.add_set(number, set))
+        (1..).zip(&logic.sets).try_for_each(|(number, set)| linearizer.add_set(number, set))?;
+        linearizer.derivations.remove_unused_steps(&problem);
+        Ok(Some(linearizer.derivations))
     }
 }
 
 struct Linearizer<'a> {
     draft: &'a mut Draft,
     bounds: ColumnBounds,
+    stated_bounds: ColumnBounds,
+    derivations: Derivations,
     is_counting: bool,
 }
 
 impl Linearizer<'_> {
+    fn get_row_count(&self) -> usize {
+        self.draft.model.row_names.len()
+    }
+
+    /// Records that `row` follows from `constraint` and from `bounds`.
+    fn record_row(&mut self, row: usize, constraint: usize, mut bounds: Vec<BoundId>) {
+        bounds.retain(|&(column, is_upper)| {
+            let direction = if is_upper { 1.0 } else { -1.0 };
+            self.bounds.get_extent(column, direction)
+                != self.stated_bounds.get_extent(column, direction)
+        });
+        self.derivations.logical_rows.insert(row, LogicalRow { constraint, bounds });
+    }
+
     fn describe_missing_bound(&self, subject: &str, column: usize, direction: f64) -> String {
         let (name, side) = (&self.draft.model.column_names[column], name_side(direction));
         let bound = direction.signum() * self.bounds.get_extent(column, direction);
@@ -72,6 +98,7 @@ impl Linearizer<'_> {
         }
         if !is_possible[usize::from(!condition.value)] {
             self.draft.rows.insert(row, Row { lower, upper, entries });
+            self.record_row(row, row, vec![(condition.column, !condition.value)]);
             return Ok(());
         }
         let (name, mut is_first_side) = (self.draft.model.row_names[row].clone(), true);
@@ -86,6 +113,9 @@ impl Linearizer<'_> {
             } else if big_m <= 0.0 {
                 continue;
             }
+            let bounds = entries.iter().map(|&(column, value)| (column, direction * value > 0.0));
+            let index = if is_first_side { row } else { self.get_row_count() };
+            self.record_row(index, row, bounds.collect());
             let (coefficient, side) = match condition.value {
                 true => (direction * big_m, side + direction * big_m),
                 false => (-direction * big_m, side),
@@ -132,6 +162,11 @@ impl Linearizer<'_> {
             if extent > MAX_BIG_M {
                 return Err(self.describe_missing_bound(subject, column, direction));
             } else if extent > 0.0 {
+                self.record_row(
+                    self.get_row_count(),
+                    self.get_row_count(),
+                    vec![(column, direction > 0.0)],
+                );
                 let label = format!("{subject}, {} bound", name_side(direction));
                 self.add_variable_bound(
                     &label,
@@ -189,10 +224,18 @@ impl Linearizer<'_> {
                 && self.bounds.get_extent(column, -1.0) <= 0.0
                 && self.bounds.get_extent(column, 1.0) <= 1.0
         };
-        let flags = match *order == 1 && columns.iter().all(is_binary) {
-            true => columns.clone(),
-            false => self.add_segments(&subject, set)?.collect(),
+        let first_row = self.get_row_count();
+        let (flags, bounds) = match *order == 1 && columns.iter().all(is_binary) {
+            true => {
+                (columns.clone(), columns.iter().flat_map(|&j| [(j, false), (j, true)]).collect())
+            }
+            false => (self.add_segments(&subject, set)?.collect(), Vec::new()),
         };
+        let set_row = self.get_row_count();
+        self.record_row(set_row, set_row, bounds);
+        for (_, row) in self.derivations.logical_rows.range_mut(first_row..) {
+            row.constraint = set_row;
+        }
         let entries = flags.into_iter().map(|flag| (flag, 1.0)).collect();
         self.draft.add_row(subject, Row::from_side(entries, 1.0, 1.0));
         Ok(())
@@ -221,6 +264,11 @@ impl Linearizer<'_> {
                     "{subject}: count supports only SOS1 sets whose variables cannot change sign"
                 ));
             };
+            self.record_row(
+                self.get_row_count(),
+                self.get_row_count(),
+                vec![(column, direction > 0.0)],
+            );
             self.add_variable_bound(
                 &format!("{subject}, count"),
                 column,

@@ -52,6 +52,7 @@ impl Mapping {
             let column = *next_column;
             *next_column += match definition {
                 Definition::Segments(set) => set.columns.len() + 1 - set.order,
+                Definition::Derivations(_) => 0,
                 _ => 1,
             };
             Some((column, definition))
@@ -74,7 +75,9 @@ impl Mapping {
                     self.relaxed_sides[index].measure_violation(problem, user_values);
                 (violation.amount, error)
             }
-            Definition::NonzeroFlag(_) | Definition::Segments(_) => return None,
+            Definition::NonzeroFlag(_) | Definition::Segments(_) | Definition::Derivations(_) => {
+                return None;
+            }
         };
         Some((if amount <= 0.0 { 0.0 } else { amount }, error))
     }

@@ -8,12 +8,13 @@ use wildmatch::WildMatch;
 use crate::{
     MAX_PENALTY,
     bounds::{ColumnBounds, round_side},
+    default_penalty::SlackColumn,
     draft::Draft,
     job_model::{Definition, RelaxedSide},
 };
 
-/// The default penalty over the largest cost (`journal/reformulation.md`).
-const DEFAULT_PENALTY_FACTOR: f64 = 1e3;
+/// The base of the default penalty over the largest cost (`journal/reformulation.md`).
+pub(crate) const DEFAULT_PENALTY_FACTOR: f64 = 1e3;
 /// Covers small costs on columns with large values.
 const MIN_DEFAULT_PENALTY: f64 = 1e6;
 /// Each pattern is compared with each row.
@@ -46,13 +47,19 @@ impl FromStr for RowPattern {
 
 impl Draft {
     /// Adds a slack column to each side of a matching row that some point violates.
-    pub fn relax_rows(&mut self, patterns: &[RowPattern], logic: &Logic) -> Result<(), String> {
+    pub fn relax_rows(
+        &mut self,
+        patterns: &[RowPattern],
+        logic: &Logic,
+    ) -> Result<Vec<SlackColumn>, String> {
         let matches = self.match_rows(patterns)?;
         let default_penalty = self.compute_default_penalty(&matches);
         let indicators: HashMap<_, _> =
             logic.indicators.iter().map(|indicator| (indicator.row, indicator)).collect();
         let bounds = ColumnBounds::copy_bounds(&self.model.problem);
+        let mut slack_columns = Vec::new();
         for (row, penalty) in matches {
+            let has_default_penalty = penalty.is_none();
             let (mut relaxed, penalty) = (self.copy_row(row), penalty.unwrap_or(default_penalty));
             let (lower, upper, condition) = match indicators.get(&row) {
                 Some(indicator) => (indicator.lower, indicator.upper, Some(indicator.condition)),
@@ -71,6 +78,7 @@ impl Draft {
                     let is_integer = has_integer_activity && is_integer(limit);
                     let slack = self.add_column(name, penalty, largest_excess, is_integer);
                     slacks.push((slack, -direction));
+                    slack_columns.push(SlackColumn { column: slack, has_default_penalty });
                     let sides = &mut self.mapping.relaxed_sides;
                     self.mapping.definitions.push(Definition::Slack(sides.len()));
                     sides.push(RelaxedSide {
@@ -86,7 +94,7 @@ impl Draft {
             relaxed.entries.extend(slacks);
             self.rows.insert(row, relaxed);
         }
-        Ok(())
+        Ok(slack_columns)
     }
 
     /// Returns the user's rows that match, each with its stated penalty.

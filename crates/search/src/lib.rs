@@ -7,6 +7,7 @@
 //! - A solution prunes only after it passed the verifier in the original columns and was reported.
 
 mod atomic_float;
+mod conflict_message;
 mod count;
 mod exact_leaf;
 mod formulation;
@@ -35,6 +36,7 @@ mod task_context;
 mod undercut;
 mod witness;
 
+pub use conflict_message::explain_conflict;
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
 pub use search_pool::SearchPool;

@@ -9,10 +9,11 @@ use std::{
 
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
-use shunter_model::{Array, DecodeError, Model, Problem, decode_solution};
+use shunter_model::{Array, DecodeError, Problem, decode_solution};
 use shunter_protocol::{MemberStatus, Team};
 use shunter_search::{
-    PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, prepare_with_blocks,
+    PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, explain_conflict,
+    prepare_with_blocks,
 };
 use shunter_task::Job;
 use shunter_transport::run_blocking;
@@ -53,7 +54,7 @@ impl SearchBackend for SolverBackend {
                 prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop);
             Ok(match prepared.get_conflicting_rows() {
                 Some(rows) => {
-                    PreparedJob::Infeasible { message: describe_conflict("presolve", model, rows) }
+                    PreparedJob::Infeasible { message: explain_conflict("presolve", model, rows) }
                 }
                 None => PreparedJob::Presolved {
                     blob: prepared.encode().into(),
@@ -211,7 +212,7 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
         Event::RootBoundRaised => SearchEvent::RootBoundRaised,
         Event::ImprovingRay | Event::Unbounded { .. } => SearchEvent::UnboundedRay,
         Event::Conflict { rows } => {
-            SearchEvent::Conflict(describe_conflict("the LP relaxation", model.clone(), &rows))
+            SearchEvent::Conflict(explain_conflict("the LP relaxation", model.clone(), &rows))
         }
         Event::StartSolutionProcessed { outcome } => SearchEvent::StartProcessed(match outcome {
             Outcome::Accepted => StartOutcome::Accepted,
@@ -220,11 +221,6 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
         }),
         Event::Failed { message } => SearchEvent::Failed(message),
     }
-}
-
-fn describe_conflict(method: &str, model: Array<u8>, rows: &[usize]) -> String {
-    let row_names = Model::decode_blob(model).map(|model| model.row_names).unwrap_or_default();
-    shunter_model::describe_conflict(method, &row_names, rows)
 }
 
 /// A defect in the solver fails one job, and must not take the worker with it.

@@ -79,10 +79,12 @@ impl Service {
                 format!("job {job_id} has the status {state}; a conflict needs infeasible");
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
-        let names = &self.load_model(&record).await?.linear.row_names;
+        let model = self.load_model(&record).await?;
+        let names = &model.linear.row_names;
         let (_, indices) = split_conflict(record.message.as_deref().unwrap_or_default());
         let rows = Vec::from_iter(indices.filter_map(|row| names.get(row).cloned()));
         let is_reduced = !rows.is_empty();
-        Ok(JobConflict { rows: if is_reduced { rows } else { names.clone() }, is_reduced })
+        let list_all = || model.list_constraints().iter().map(|&row| names[row].clone()).collect();
+        Ok(JobConflict { rows: if is_reduced { rows } else { list_all() }, is_reduced })
     }
 }

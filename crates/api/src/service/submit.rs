@@ -8,7 +8,7 @@ use shunter_ledger::{
     self as ledger, BlobHash, Job, JobId, JobSpec, Ledger, NewJob, Operation, Reply,
 };
 use shunter_model::{Model, NamedSolution, ParsedModel};
-use shunter_reformulate::{ChangePenalty, Options, reformulate_model};
+use shunter_reformulate::{ChangePenalty, Options, reformulate_model, reformulate_version_0_model};
 use shunter_transport::run_blocking;
 
 use super::{
@@ -144,7 +144,7 @@ impl Service {
             ledger
                 .find_job_by_request_id(request_id)
                 .filter(|job| is_comparable(job))
-                .map(|job| job.record.id)
+                .map(|job| (job.record.id, job.record.rule_version))
         };
         let earlier_job = self.coordinator.read(find_job).await.map_err(convert_error)?;
         let job_solution = match (start_job, earlier_job) {
@@ -154,9 +154,10 @@ impl Service {
         if earlier_job.is_some() && submission_hash.is_some() {
             submission.options.change_penalty = None;
         }
+        let is_version_0 = matches!(earlier_job, Some((_, 0)));
         let PreparedJob { model_blob, mut metadata, starts } =
-            run_preparation(move || prepare_job(submission, job_solution)).await?;
-        if let Some(id) = earlier_job {
+            run_preparation(move || prepare_job(submission, job_solution, is_version_0)).await?;
+        if let Some((id, _)) = earlier_job {
             let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
             let spec = build_spec(model, &metadata)?;
             let result =
@@ -197,12 +198,16 @@ impl Service {
     }
 }
 
+/// With `is_version_0`, the blob is that of a stored job of rule version 0, for a comparison.
 fn prepare_job(
     submission: Submission,
     job_solution: Option<NamedSolution>,
+    is_version_0: bool,
 ) -> Result<PreparedJob, ApiError> {
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
-    model.problem.snap_integer_parts(&mut logic);
+    if !is_version_0 {
+        model.problem.snap_integer_parts(&mut logic);
+    }
     let (fixed_count, fix_warnings) = match &submission.fix {
         Some(fix) => apply_fixings(&mut model, fix)?,
         None => (0, Vec::new()),
@@ -232,8 +237,11 @@ fn prepare_job(
             .map_err(ApiError::bad_file)
     };
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
-    let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
-    model.linear.problem = model.linear.problem.normalize_integer_parts();
+    let reformulate = if is_version_0 { reformulate_version_0_model } else { reformulate_model };
+    let mut model = reformulate(model, &logic, &options).map_err(ApiError::bad_input)?;
+    if !is_version_0 {
+        model.linear.problem = model.linear.problem.normalize_integer_parts();
+    }
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let solutions = job_solution.iter().chain(&file_solution);
     let mut starts = Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution)));

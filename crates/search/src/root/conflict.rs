@@ -12,11 +12,11 @@ use std::{
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{
-    CertifiedBound, Certifier, ExactResult, FARKAS_TOLERANCE, ImpliedBounds, Limits, LpStatus,
-    Precision, Simplex, solve_exactly, widen_problem,
+    CertifiedBound, Certifier, ExactResult, FARKAS_TOLERANCE, ImpliedBounds, Precision,
+    solve_exactly, widen_problem,
 };
 
-use crate::{SearchEvent, pool::ThreadContext};
+use crate::{SearchEvent, conflict_message::solve_for_ray, pool::ThreadContext};
 
 /// The search returns its best set after this long, plus `DURATION_PER_NONZERO` on `THREAD_LIMIT` threads.
 const BASE_DURATION: Duration = Duration::from_secs(10);
@@ -222,15 +222,8 @@ impl ConflictSearch<'_> {
             return None;
         }
         let Problem { column_lower, column_upper, .. } = self.problem;
-        let mut simplex =
-            Simplex::new(&self.problem.extract_subsystem(rows, column_lower, column_upper));
-        let limits = Limits { should_stop: Some(self.should_stop), ..Limits::default() };
-        if simplex.solve(&limits) != LpStatus::Infeasible
-            || !simplex.certify(f64::INFINITY).bound.reaches(f64::INFINITY)
-        {
-            return None;
-        }
-        let entries = rows.iter().copied().zip(simplex.get_farkas_ray().iter().copied());
+        let subsystem = self.problem.extract_subsystem(rows, column_lower, column_upper);
+        let entries = rows.iter().copied().zip(solve_for_ray(&subsystem, self.should_stop)?);
         Some(entries.filter(|entry| entry.1 != 0.0).collect())
     }
 }

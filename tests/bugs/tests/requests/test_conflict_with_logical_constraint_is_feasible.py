@@ -1,7 +1,5 @@
 """The rows that --conflict lists must have no common solution within the column bounds."""
 
-import pytest
-
 from support.base import IS_CONTROL, SetupError, describe_result
 from support.clients import run_shunter
 
@@ -20,12 +18,6 @@ def write_model(path, row_names):
     path.write_text(f"{objective}Subject To\n{rows}{bounds}Binaries\n is_night\nEnd\n")
 
 
-@pytest.mark.xfail(
-    reason="--conflict lists rows that have a common solution, and omits the limiting row, if "
-    "the model has a logical constraint",
-    strict=True,
-    raises=AssertionError,
-)
 def test_conflict_with_logical_constraint_is_feasible(directory):
     model, conflict, point = (directory / name for name in ["m.lp", "conflict.txt", "point.sol"])
     write_model(model, ROWS)

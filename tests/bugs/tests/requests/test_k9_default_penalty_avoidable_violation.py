@@ -1,16 +1,9 @@
 """--relax-rows with the default penalty violates a row of a feasible model."""
 
-import pytest
-
 from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status, solve_model
 
 
-@pytest.mark.xfail(
-    reason="--relax-rows with its default penalty drops all demand of a feasible model",
-    strict=True,
-    raises=AssertionError,
-)
 def test_k9_default_penalty_avoidable_violation(directory):
     litres_per_service = 900_000 if IS_CONTROL else 1_200_000
     model = Model()

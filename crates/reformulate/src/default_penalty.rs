@@ -1,0 +1,111 @@
+//! Raises the default penalty until a violation costs more than its removal.
+//!
+//! If violations are multiples of `step`, and their removal adds at most `width` to the cost, a penalty
+//! above `width / step` makes every optimum a plan of least violation. A linear program needs only a
+//! penalty above a dual value (`journal/k9_default_penalty_avoidable_violation.md`).
+
+use shunter_model::Problem;
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+use crate::{
+    MAX_PENALTY, cost_range::compute_cost_range, draft::Draft, relaxation::DEFAULT_PENALTY_FACTOR,
+};
+
+/// The smallest step that is assumed for a row of integer columns: the feasibility tolerance.
+const MIN_INTEGER_STEP: f64 = 1e-6;
+/// The same for another row, whose violation has no step. It is relative to coefficients below 1.
+const MIN_CONTINUOUS_STEP: f64 = 1e-3;
+/// The simplex iterations of all solves, times the nonzeros.
+const LP_WORK_LIMIT: usize = 1_000_000_000;
+
+/// The slack column of an element of `relaxed_sides`.
+pub(crate) struct SlackColumn {
+    pub column: usize,
+    pub has_default_penalty: bool,
+}
+
+impl Draft {
+    /// `slacks` is parallel to `relaxed_sides`.
+    pub fn raise_default_penalty(&mut self, slacks: &[SlackColumn]) {
+        let indices = Vec::from_iter((0..slacks.len()).filter(|&i| slacks[i].has_default_penalty));
+        let Some(&first) = indices.first() else { return };
+        let base_penalty = self.mapping.relaxed_sides[first].penalty;
+        let problem = self.build_problem();
+        let mut is_slack = vec![false; problem.column_count()];
+        slacks.iter().for_each(|slack| is_slack[slack.column] = true);
+        let range = compute_cost_range(&problem, &is_slack);
+        let (mut step, mut is_discrete) = (1.0f64, true);
+        for side in indices.iter().map(|&index| &self.mapping.relaxed_sides[index]) {
+            let row = self.model.problem.get_row(side.row);
+            let is_integer_row = row.iter().all(|(column, _)| problem.is_integer[column]);
+            let scale = row.values.iter().fold(0.0f64, |scale, value| scale.max(value.abs()));
+            let min_step = match is_integer_row {
+                true => MIN_INTEGER_STEP,
+                false => MIN_INTEGER_STEP.max(MIN_CONTINUOUS_STEP * scale.min(1.0)),
+            };
+            let values = row.values.iter().chain([&side.limit]);
+            step = values.fold(step, |step, &value| step.min(find_decimal_step(value, min_step)));
+            is_discrete &= is_integer_row;
+        }
+        let range_penalty = range.width / step;
+        let lp_penalty = (!is_discrete || !range.is_complete)
+            .then(|| find_lp_penalty(&problem, slacks, base_penalty))
+            .flatten();
+        let threshold = match lp_penalty {
+            Some(penalty) if !problem.is_integer.contains(&true) => penalty,
+            Some(penalty) => range_penalty.max(0.1 * DEFAULT_PENALTY_FACTOR * penalty),
+            None => range_penalty,
+        };
+        let mut penalty = base_penalty;
+        // The factor 2 keeps a step of violation well above the optimality tolerance.
+        while penalty < 2.0 * threshold && penalty < MAX_PENALTY {
+            penalty *= 10.0;
+        }
+        for index in indices {
+            self.mapping.relaxed_sides[index].penalty = penalty;
+            self.columns.objective[slacks[index].column] = penalty;
+        }
+    }
+}
+
+/// Returns the largest power of ten from 1 down to about `min_step` of which `value` is a multiple.
+fn find_decimal_step(value: f64, min_step: f64) -> f64 {
+    let mut factor = 1.0;
+    let is_integral = |x: f64| (x - x.round()).abs() <= 4.0 * f64::EPSILON * x.abs();
+    while !is_integral(value * factor) && factor * min_step < 0.5 {
+        factor *= 10.0;
+    }
+    1.0 / factor
+}
+
+/// Returns a power of ten at which the optimum of the LP relaxation has its least violation, or `None`
+/// if the LP has no optimum or exceeds the work limit.
+fn find_lp_penalty(problem: &Problem, slacks: &[SlackColumn], base_penalty: f64) -> Option<f64> {
+    let iteration_limit = (LP_WORK_LIMIT / problem.nonzero_count()) as u64;
+    if iteration_limit < problem.row_count() as u64 {
+        return None;
+    }
+    let columns = slacks.iter().filter(|slack| slack.has_default_penalty).map(|slack| slack.column);
+    let mut simplex = Simplex::new(problem);
+    let mut solve_for_violation = |costs: &mut [f64], penalty: f64| {
+        columns.clone().for_each(|column| costs[column] = penalty);
+        simplex.set_objective(costs, 0.0);
+        let iteration_limit = iteration_limit.saturating_sub(simplex.get_iteration_count());
+        let status = simplex.solve(&Limits { iteration_limit, ..Limits::default() });
+        let values = simplex.get_column_values();
+        (status == LpStatus::Optimal).then(|| columns.clone().map(|j| values[j]).sum::<f64>())
+    };
+    let least_violation = solve_for_violation(&mut vec![0.0; problem.column_count()], 1.0)?;
+    let mut costs = problem.objective.to_vec();
+    // A stated penalty above the default ranks its rows first, so it must not raise the default.
+    for slack in slacks.iter().filter(|slack| problem.objective[slack.column] >= base_penalty) {
+        costs[slack.column] = 0.0;
+    }
+    let penalties = std::iter::successors(Some(base_penalty / DEFAULT_PENALTY_FACTOR), |penalty| {
+        Some(10.0 * penalty).filter(|&next| next <= MAX_PENALTY)
+    });
+    let violation_limit = least_violation + 1e-9 * least_violation.max(1.0);
+    penalties.into_iter().find(|&penalty| {
+        solve_for_violation(&mut costs, penalty).is_some_and(|amount| amount <= violation_limit)
+    })
+}

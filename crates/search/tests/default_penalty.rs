@@ -1,0 +1,128 @@
+//! With the default penalty, the optimum has the least violation, and the least cost for it.
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::{ParsedModel, parse_model};
+use shunter_reformulate::{JobModel, Options, reformulate_model};
+use shunter_search::{SolveOptions, SolveStatus, solve};
+
+fn relax_demands(text: &str) -> JobModel {
+    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
+    let options = Options { relaxed_rows: vec!["demand*".parse().unwrap()], ..Options::default() };
+    reformulate_model(model, &logic, &options).unwrap()
+}
+
+/// The cost may differ from `expected_cost` by the optimality tolerance of the penalized objective.
+fn assert_plan(text: &str, expected_violation: f64, expected_cost: f64) {
+    let job = relax_demands(text);
+    let result = solve(&job.linear.problem, &SolveOptions::default());
+    assert_eq!(result.status, SolveStatus::Optimal, "{text}");
+    let plan = job.evaluate_solution(&result.values.unwrap());
+    let violation: f64 = plan.violations.iter().map(|row| row.amount).sum();
+    assert!(
+        (violation - expected_violation).abs() <= 1e-6,
+        "{plan:?}, {expected_violation}\n{text}"
+    );
+    let tolerance = 1e-6 + 1e-9 * result.objective.unwrap().abs();
+    assert!(
+        (plan.true_cost - expected_cost).abs() <= tolerance,
+        "{plan:?}, {expected_cost}\n{text}"
+    );
+}
+
+#[test]
+fn cost_of_a_chain_of_unbounded_columns_is_paid() {
+    for relation in [">=", "="] {
+        for integers in ["", "service", "service tonnes litres"] {
+            for (demand, limit) in [(3.0, 10.0), (3.0, 2.0), (0.25, 10.0), (40.0, f64::INFINITY)] {
+                let text = format!(
+                    "min\n litres\nst\n fuel: litres - 3000 tonnes {relation} 0\n \
+                     load: tonnes - 4000 service {relation} 0\n demand: service >= {demand}\n\
+                     bounds\n service <= {limit}\ngenerals\n {integers}\nend\n"
+                );
+                let service = limit.min(if integers.is_empty() { demand } else { demand.ceil() });
+                assert_plan(&text, (demand - service).max(0.0), 1.2e7 * service);
+            }
+        }
+    }
+}
+
+#[test]
+fn small_coefficient_and_small_remainder_are_served() {
+    let text = "min\n 900 x + y\nst\n demand: 0.00001 x + y >= 2\nbounds\n y <= 1\nend\n";
+    assert_plan(text, 0.0, 9e7 + 1.0);
+    let text = "min\n fee\nst\n rent: fee - 500000 trucks >= 0\n room: load - 100 trucks <= 0\n \
+                demand: load >= 100.01\ngenerals\n trucks\nend\n";
+    assert_plan(text, 0.0, 1e6);
+}
+
+#[test]
+fn cost_that_is_spread_over_many_columns_is_paid() {
+    for column_count in [3000, 6000] {
+        let (mut costs, mut rows) = (String::new(), String::new());
+        for column in 0..column_count {
+            costs += &format!(" + 900 y{column}\n");
+            rows += &format!(" need{column}: y{column} - x >= 0\n");
+        }
+        let text = format!("min\n{costs}st\n{rows} demand: x >= 1\nbinaries\n x\nend\n");
+        assert_plan(&text, 0.0, 900.0 * f64::from(column_count));
+    }
+}
+
+#[test]
+fn violation_does_not_make_a_bounded_model_unbounded() {
+    let text =
+        "max\n profit\nst\n sales: profit - 50000000 output <= 0\n demand: output <= 4\nend\n";
+    assert_plan(text, 0.0, 2e8);
+}
+
+#[test]
+fn indicator_that_switches_a_large_cost_on_is_met() {
+    let text = "min\n fee\nst\n rent: open = 1 -> fee >= 70000000\n shut: open = 0 -> x <= 0\n \
+                demand: x >= 2\nbounds\n x <= 5\nbinaries\n open\nend\n";
+    assert_plan(text, 0.0, 7e7);
+}
+
+#[test]
+fn integer_models_have_the_lexicographic_optimum() {
+    for seed in 0..300 {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let scale: i64 = *[1, 1000, 1_000_000].choose(rng).unwrap();
+        let mut draw_row = |lower: i64, upper: i64| [0; 4].map(|_| rng.random_range(lower..=upper));
+        // The last element is the side. Those of the demands, and their coefficients, are tenths.
+        let (mut usage, capacity) = (draw_row(-2, 9), draw_row(0, 4));
+        let demands = [draw_row(-9, 25), draw_row(-9, 25)];
+        usage.iter_mut().for_each(|value| *value *= scale);
+        let format_terms = |row: &[i64; 4], divisor: f64| {
+            String::from_iter((0..3).map(|j| format!(" {:+} x{j}", row[j] as f64 / divisor)))
+        };
+        let mut text =
+            format!("min\n fuel\nst\n usage:{} - fuel <= 0\n", format_terms(&usage, 1.0));
+        text += &format!(" capacity:{} <= {}\n", format_terms(&capacity, 1.0), 3 * capacity[3]);
+        for (row, (name, relation)) in demands.iter().zip([("demand_a", ">="), ("demand_b", "=")]) {
+            let (terms, side) = (format_terms(row, 10.0), (3 * row[3]) as f64 / 10.0);
+            text += &format!(" {name}:{terms} {relation} {side}\n");
+        }
+        text += "bounds\n x0 <= 3\n x1 <= 3\n x2 <= 3\ngenerals\n x0 x1 x2\nend\n";
+        let evaluate_point = |code: i64| {
+            let activity =
+                |row: &[i64; 4]| (0..3).map(|j| row[j] * (code >> (2 * j) & 3)).sum::<i64>();
+            let [first, second] = demands.map(|row| 3 * row[3] - activity(&row));
+            (activity(&capacity) <= 3 * capacity[3])
+                .then_some((first.max(0) + second.abs(), activity(&usage).max(0)))
+        };
+        let (violation, cost) = (0..64).filter_map(evaluate_point).min().unwrap();
+        assert_plan(&text, violation as f64 / 10.0, cost as f64);
+    }
+}
+
+/// A continuous violation has no smallest step, so a fixed charge can outweigh any finite penalty.
+#[test]
+#[should_panic(expected = "expected failure")]
+fn tiny_continuous_violation_is_avoided() {
+    let text = "min\n fee\nst\n rent: fee - 500000 trucks >= 0\n room: load - 99.99999 trucks <= 0\n \
+                demand: load >= 100\ngenerals\n trucks\nend\n";
+    let job = relax_demands(text);
+    let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
+    assert!(job.evaluate_solution(&values).violations.is_empty(), "expected failure");
+}

@@ -1,0 +1,42 @@
+# The default penalty left violations that the model can avoid
+
+**Found by** the tester of the known issues.
+
+**Symptom.** Three services were required, and each burned 1,200,000 litres at a cost of 1. `--relax-rows demand` ended as
+`optimal` with no service.
+
+**Cause.** The default came from the largest cost coefficient, which says nothing about the cost that other rows pass on.
+
+**Fix.** The former default is now the floor. Two arguments raise it.
+
+1. *Cost range.* `cost_range.rs` finds a box into which every feasible point can be moved without more cost or more violation.
+   It uses the bounds that the hard rows imply, and lowers a column whose cost does not object to the most that any row can need.
+   That bounds the litres, although no row limits them. Let W be the highest minus the lowest cost in the box, and let all
+   violations be multiples of a step s, as in rows of integer columns with decimal data. If the penalty exceeds W / s, a plan
+   with more than the least violation pays more than W for it, and saves at most W. So every optimum has the least violation.
+2. *LP.* If the violation is continuous or the box is unbounded, the LP relaxation is solved for its least violation, and then with
+   rising penalties until its optimum has that violation. For a model without integer columns this is exact. For others, the
+   result times 100 is combined with argument 1, whose step is then an assumption.
+
+The job still has one fixed objective, so the order of its plans and its bound keep their meaning. Rows with a stated penalty
+are left out of W: a penalty of 1e9 says that those rows come first, and must not raise the default above it.
+
+**What remains.** With integer columns and a continuous violation no finite penalty suffices, since a fixed charge can be saved by an
+arbitrarily small violation. `tiny_continuous_violation_is_avoided` shows it, and is expected to fail. The penalty is also only
+an estimate with over 5,000 cost columns, with an unbounded box, and beyond 1e15. A complete fix needs two searches in one job, with
+a change of the objective between them, which the ledger cannot express.
+
+**Tried.** W over all columns at every size. The infeasible week at 20,000 variables then got 1e8 in place of 1e7. With `--gap 0.03`
+on 2 threads and five seeds, the violation was alike (15,605 to 15,685 against 15,586 to 15,647), but the true cost was 1.65e6 to
+1.66e6 against 0.75e6 to 0.98e6: the heuristics left the crews to the agency. The sum over the 1,000 widest columns was still
+2.7e7. So a large model uses its widest column, and that week keeps 1e7. At 5,000 variables it gets 1e8, and a true cost of 110,178
+against 106,478, with a violation of 2,134 against 2,159 (one run each).
+
+**Wrong guess.** `cplex1` with every row relaxed ends as `unbounded`, which looked like a penalty that is too small. Its own rows
+have an improving ray (HiGHS finds the cost -1000 in the recession cone, within the unit box). So it is unbounded at every penalty.
+
+**Tests.** `crates/search/tests/default_penalty.rs` and `test_k9_default_penalty_avoidable_violation.py`.
+
+**Cost.** A submit with a default penalty runs the propagation and, within a work limit, the LP. In single runs of a build with
+assertions, the time outside the search was 2.0 s at 10,000 variables and 4.6 s at 400,000, against 0.1 s and 1.8 s for the
+release build of the last version. A larger penalty widens the optimality tolerance of a plan with violations, which is 1e-9 of its objective.
