@@ -13,6 +13,7 @@ mod cuts;
 mod dense;
 mod dense_guard;
 mod diophantine;
+mod early_conflict;
 mod exchange;
 mod knapsack;
 mod large;
@@ -84,6 +85,7 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         return publish_result(shared, Err(RootEnd::Closed));
     };
     let problem = &presolved.problem;
+    early_conflict::check_relaxation(context, problem);
     if diophantine::are_equalities_infeasible(problem) {
         return publish_result(shared, Err(RootEnd::Closed));
     }

@@ -7,8 +7,6 @@ import json
 import random
 import subprocess
 
-import pytest
-
 from support.base import IS_CONTROL, get_binary
 
 NODE_COUNT, SHORT_COUNT = 30, 5
@@ -41,8 +39,5 @@ def count_conflict_rows(directory, thread_count):
     return len(conflict.read_text().split())
 
 
-@pytest.mark.xfail(
-    reason="A small integer model with an infeasible LP relaxation names no conflict"
-)
 def test_small_integer_model_names_no_conflict(directory):
     assert [count_conflict_rows(directory, count) for count in (1, 4)] == [2 * SHORT_COUNT] * 2
