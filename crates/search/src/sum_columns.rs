@@ -42,6 +42,7 @@ pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
     let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
     let (rows, sums): (Vec<_>, Vec<_>) = (0..problem.row_count()).filter_map(find_sum).unzip();
     if cardinality_column.is_none() && (1..=MAX_UNBOUNDED_SUM_COUNT).contains(&sums.len()) {
+        tracing::debug!(sum_count = sums.len(), "added columns for unbounded sums");
         if !row_blocks.is_empty() {
             rows.into_iter().for_each(|row| row_blocks.push(row_blocks[row]));
         }

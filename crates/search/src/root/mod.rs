@@ -102,8 +102,11 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         })
     } else {
         match build_formulation(context, input) {
+            // A sub-MIP ends by itself, and its root may be kept for a later attempt.
             Err(RootEnd::Abandoned)
-                if !context.should_stop() && shared.lock_state().formulation.is_none() =>
+                if shared.settings.sub_mip_depth == 0
+                    && !context.should_stop()
+                    && shared.lock_state().formulation.is_none() =>
             {
                 Ok(abandoned::create_formulation(columns))
             }
