@@ -52,7 +52,9 @@ The tests of these names in `tests/bugs`, and `crates/replication/tests/cluster/
 With histories, or the members of `cluster.toml`, left out of the reports, it finds a lost commit. The simulator's scenario `history` does the same on the
 real code: without histories 61 of 150 seeds failed, and without the configured members 11 of 150.
 
-That scenario found three faults in the first version of this fix, all of progress. Repeated bootstraps fenced the recovering replicas for ever, so a poll now comes first.
+`stored_cluster.rs` upgrades three replicas of formats 2 and 3, one of which missed an override, with every subset of the directories already rewritten.
+
+The scenario found three faults in the first version of this fix, all of progress. Repeated bootstraps fenced the recovering replicas for ever, so a poll now comes first.
 Five concurrent bootstraps kept backing off from each other, so the lowest id now keeps its lock. After an interrupted second override, the majority was split
 between a history and its child, and paused against a sibling; both parts now count.
 

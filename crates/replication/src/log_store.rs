@@ -48,15 +48,14 @@ struct LogMemory {
 
 impl LogMemory {
     fn add_record(&mut self, record: Record) {
+        let mut may_change_voters = matches!(record, Record::TruncateAfter(_));
         if let Record::Append(entry) = &record {
             self.bytes_since_snapshot += estimate_entry_bytes(entry) as u64;
             if matches!(entry.payload, EntryPayload::Membership(_)) {
-                self.uncommitted_membership = Some(entry.log_id);
+                (self.uncommitted_membership, may_change_voters) = (Some(entry.log_id), true);
             }
         }
         self.pending.records.push(record.clone());
-        let may_change_voters =
-            self.uncommitted_membership.is_some() || matches!(record, Record::TruncateAfter(_));
         self.image.apply_record(record);
         if may_change_voters {
             self.has_single_voter = self.image.has_single_voter();
@@ -243,6 +242,7 @@ impl RaftLogStorage<Types> for LogStore {
         // The record normally waits for the next append. But until a membership is known to be
         // committed, the recovery barrier also waits for the replicas that it removed.
         if memory.uncommitted_membership.take_if(|log_id| Some(*log_id) <= committed).is_some() {
+            memory.has_single_voter = memory.image.has_single_voter();
             self.write_request.notify_one();
         }
         Ok(())

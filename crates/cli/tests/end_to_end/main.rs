@@ -16,5 +16,6 @@ mod plans;
 mod process;
 mod replanning;
 mod requests;
+mod stored_cluster;
 mod stored_job;
 mod workers;

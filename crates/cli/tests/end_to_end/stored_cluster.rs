@@ -1,0 +1,60 @@
+//! The three data directories and the `cluster.toml` of clusters of earlier versions.
+//!
+//! Each acknowledged `week_1`. Replica 3 then missed an override that discarded a second job, and
+//! replicas 1 and 2 acknowledged `week_2`. Never regenerate a fixture.
+
+use std::{path::Path, process::Command, sync::Arc};
+
+use shunter_coordinator::LedgerMachine;
+use shunter_replication::{FileDisk, Replica, ReplicaOptions};
+use shunter_transport::{ClusterConfig, Endpoint, MemoryNetwork, Role};
+
+use crate::process::wait_until;
+
+fn copy_directory(source: &Path, destination: &Path) {
+    assert!(Command::new("cp").arg("-rT").args([source, destination]).status().unwrap().success());
+}
+
+/// Runs the replicas in `directory` until each has the acknowledged jobs and no others.
+fn run_cluster(directory: &Path) {
+    let config = ClusterConfig::load(&directory.join("cluster.toml")).unwrap();
+    let (runtime, network) = (tokio::runtime::Runtime::new().unwrap(), MemoryNetwork::default());
+    let endpoint =
+        Endpoint::new_in_process(Arc::new(network), config.cluster_id, Role::Coordinator);
+    let replicas = config.replicas.iter().map(|member| {
+        let disk = FileDisk::open(directory.join(format!("replica-{}", member.id))).unwrap();
+        let mut options =
+            ReplicaOptions::new(member.id, &member.address, endpoint.clone(), Arc::new(disk));
+        options.configured_members = config.replicas.clone();
+        runtime.block_on(Replica::start(options, LedgerMachine::default())).unwrap()
+    });
+    let replicas: Vec<_> = replicas.collect();
+    for replica in &replicas {
+        wait_until("the acknowledged jobs", || {
+            let names = replica.with_state(|state| {
+                let jobs = state.0.iter_jobs().map(|job| shunter_api::describe_job(&job.record));
+                Vec::from_iter(jobs.filter_map(|job| job.unwrap().name))
+            });
+            replica.get_health().leader_id.filter(|_| names == ["week_1", "week_2"])
+        });
+    }
+    replicas.iter().for_each(|replica| runtime.block_on(replica.shutdown()));
+}
+
+#[test]
+fn cluster_upgrades_whichever_directories_an_interrupted_upgrade_has_rewritten() {
+    for name in ["cluster-format-2", "cluster-format-3"] {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name);
+        let upgraded = tempfile::tempdir().unwrap();
+        copy_directory(&fixture, upgraded.path());
+        run_cluster(upgraded.path());
+        for upgraded_ids in [&[1][..], &[2], &[3], &[1, 2], &[1, 3], &[2, 3], &[1, 2, 3]] {
+            let directory = tempfile::tempdir().unwrap();
+            copy_directory(&fixture, directory.path());
+            for name in upgraded_ids.iter().map(|id| format!("replica-{id}")) {
+                copy_directory(&upgraded.path().join(&name), &directory.path().join(&name));
+            }
+            run_cluster(directory.path());
+        }
+    }
+}
