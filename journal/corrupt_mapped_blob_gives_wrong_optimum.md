@@ -10,6 +10,7 @@ of the same model was discarded, because its hash was in the index.
 
 **Fix.** `read_file` copies, so every cache holds bytes that were checked. An upload of a stored blob is compared with the file, and replaces it if they differ.
 
-**Cost.** The blobs in a coordinator's caches are now anonymous memory, which the kernel cannot evict.
+**Cost.** The blobs in a coordinator's caches are now anonymous memory, which the kernel cannot evict. In one run with a rail model of 400,000 variables,
+the leader had 360 MiB of it once its workers had the model, against 241 MiB before. Its proportional set size was 370 MiB, against 332 MiB.
 
 **Tests.** `files_of_both_sizes_read_back_across_a_deferral`, and the regression test of this name.

@@ -20,8 +20,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LedgerMachine, LedgerReplica, blob_cells::BlobCells, connections, served_blobs::ServedBlobs,
-    term,
+    LedgerMachine, LedgerReplica, audit_archives, blob_cells::BlobCells, connections,
+    served_blobs::ServedBlobs, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
@@ -109,6 +109,7 @@ impl Coordinator {
         };
         let coordinator = Self { replica, shared: Arc::new(shared) };
         coordinator.spawn_task(connections::accept_workers(coordinator.clone()));
+        coordinator.spawn_task(audit_archives::archive_audit_logs(coordinator.clone()));
         coordinator.spawn_task(term::run_terms(coordinator.clone()));
         coordinator.spawn_task(coordinator.clone().publish_changes());
         Ok(coordinator)

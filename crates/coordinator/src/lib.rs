@@ -6,6 +6,7 @@
 //!   every worker connection is closed, so workers hear only from a leader that has a quorum.
 //! - Every queue between a connection and the scheduler is bounded.
 
+mod audit_archives;
 mod blob_cells;
 mod connections;
 mod coordinator;

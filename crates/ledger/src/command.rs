@@ -5,8 +5,8 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    BlobHash, Incumbent, JobId, JobSpec, JobStatus, Operation, Outage, Request, RootPart,
-    StartOutcome, WorkerId,
+    AuditArchive, BlobHash, Incumbent, JobId, JobSpec, JobStatus, Operation, Outage, Request,
+    RootPart, StartOutcome, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +71,12 @@ pub enum Action {
     /// As [`Self::CommitSolution`], unless the solution undercuts the bound.
     CommitInexactSolution(JobId, Incumbent),
     Request(Box<Request>),
+    /// Applies only to the audit log of the tree of `tree_epoch`.
+    ArchiveAudit {
+        job: JobId,
+        tree_epoch: u64,
+        archive: AuditArchive,
+    },
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -182,6 +188,7 @@ impl Command {
                 incumbent.list_blobs()
             }
             Action::CommitRoot(_, _, part) => vec![part.blob],
+            Action::ArchiveAudit { archive, .. } => vec![archive.blob],
             _ => Vec::new(),
         }
     }

@@ -50,7 +50,8 @@ impl Ledger {
 
     /// Returns the blobs that the state refers to.
     pub fn list_blobs(&self) -> BTreeSet<BlobHash> {
-        self.iter_jobs().flat_map(|job| job.list_blobs()).collect()
+        let audit_blobs = self.iter_jobs().flat_map(|job| job.audit_log.iter_blobs());
+        self.iter_jobs().flat_map(|job| job.list_blobs()).chain(audit_blobs).collect()
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply, LedgerError> {
@@ -104,6 +105,12 @@ impl Ledger {
             Action::Resume(id, change) => self.resume_job(id, change)?,
             Action::Delete(id) => self.delete_job(id)?,
             Action::Tick => {}
+            Action::ArchiveAudit { job, tree_epoch, archive } => {
+                let job = self.get_job_mut(job, |_| true)?;
+                let is_taken =
+                    job.root.tree_epoch == tree_epoch && job.audit_log.commit_archive(archive);
+                return Ok(if is_taken { Reply::Done } else { Reply::Ignored });
+            }
             Action::Quarantine(id, leaves) => {
                 self.get_running_job_mut(id)?.quarantine_leaves(leaves)
             }

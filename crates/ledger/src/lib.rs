@@ -24,7 +24,7 @@ mod root_state;
 mod snapshot;
 mod starts;
 
-pub use audit_log::AuditLog;
+pub use audit_log::{AuditArchive, AuditLog};
 pub use command::{
     Action, Command, JobChange, JobClock, LedgerError, Preparation, RefinementBatch,
     RefinementOutcome, Reply,

@@ -51,6 +51,7 @@ impl Ledger {
         let mut sections = Sections::default();
         sections.put_job_field("rule_version", self, |job| &job.record.rule_version);
         sections.put_job_field("submission_hash", self, |job| &job.submission_hash);
+        sections.put_job_field("audit_archives", self, |job| &job.audit_log.archives);
         sections.put_value("requests", &self.requests);
         postcard::to_stdvec(&(self, roots, sections.0)).expect("plain data")
     }
@@ -63,6 +64,8 @@ impl Ledger {
         let mut sections = Sections(take_optional_part(rest)?.0);
         sections.take_job_field("rule_version", &mut ledger, |job| &mut job.record.rule_version)?;
         sections.take_job_field("submission_hash", &mut ledger, |job| &mut job.submission_hash)?;
+        sections
+            .take_job_field("audit_archives", &mut ledger, |job| &mut job.audit_log.archives)?;
         ledger.requests = sections.take_value("requests")?;
         if sections.0.is_empty() {
             Ok(ledger)

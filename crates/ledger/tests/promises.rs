@@ -294,3 +294,25 @@ fn an_unsolvable_root_with_a_ray_is_infeasible_or_unbounded() {
     fixture.apply(Action::Quarantine(JOB, vec![fixture.get_best_leaf()])).unwrap();
     assert_eq!(fixture.get_record().status, JobStatus::InfeasibleOrUnbounded);
 }
+
+#[test]
+fn audit_archive_is_kept_with_its_tree_and_applies_to_no_other() {
+    let mut fixture = Fixture::start_job(JobOptions { is_audited: true, ..JobOptions::default() });
+    let get_log = |fixture: &Fixture| fixture.0.get_job(JOB).unwrap().audit_log.clone();
+    fixture.apply(Action::RaiseBound(JOB, 1.0)).unwrap();
+    let (archive, _) = get_log(&fixture).encode_archive();
+    fixture.apply(Action::RaiseBound(JOB, 2.0)).unwrap();
+    let action = Action::ArchiveAudit { job: JOB, tree_epoch: 0, archive };
+    let command = Command { unix_ms: 0, clock: None, action: action.clone() };
+    assert_eq!(command.list_blobs(), [archive.blob]);
+    assert_eq!(fixture.apply(action.clone()), Ok(Reply::Done));
+    assert_eq!(fixture.apply(action.clone()), Ok(Reply::Ignored));
+    let log = get_log(&fixture);
+    assert_eq!((log.refinement_count(), log.iter_refinements().count()), (2, 1));
+    assert!(fixture.0.list_blobs().contains(&archive.blob));
+
+    fixture.apply(Action::RestartTree { job: JOB, tree_epoch: 0 }).unwrap();
+    assert_eq!(fixture.apply(action), Ok(Reply::Ignored));
+    assert_eq!(get_log(&fixture).iter_refinements().count(), 1);
+    assert!(!fixture.0.list_blobs().contains(&archive.blob));
+}

@@ -1,5 +1,6 @@
 //! The audit export: JSON Lines that a checker can replay without the cluster. See `docs/audit.md`.
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
@@ -90,6 +91,10 @@ impl Service {
         if let Some(hash) = snapshot.decomposition_blob {
             decomposition_state = Some(self.get_blob(hash).await?);
         }
+        let mut archives = Vec::new();
+        for hash in snapshot.refinements.iter_blobs() {
+            archives.push(self.get_blob(hash).await?);
+        }
         run_blocking(move || {
             let certificate = (decomposition_state.zip(presolved.as_ref()))
                 .and_then(|(state, problem)| read_certificate(&state, problem, presolve_proof));
@@ -116,7 +121,7 @@ impl Service {
                     .map(|values| format_text(|text| write_solution(&original, &values, text)))
                     .transpose()?,
             };
-            encode_lines(header, &snapshot, decomposition).map_err(ApiError::failed)
+            encode_lines(header, archives, &snapshot, decomposition)
         })
         .await
     }
@@ -135,9 +140,10 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
 
 fn encode_lines(
     header: AuditLine,
+    archives: Vec<Bytes>,
     snapshot: &AuditSnapshot,
     decomposition: Option<Value>,
-) -> serde_json::Result<Vec<u8>> {
+) -> Result<Vec<u8>, ApiError> {
     let open_leaves = snapshot.open_leaves.iter().map(convert_open_leaf);
     let end = AuditLine::End {
         decomposition_count: decomposition.iter().count(),
@@ -146,11 +152,18 @@ fn encode_lines(
     };
     let refinements = snapshot.refinements.iter_refinements().map(convert_refinement);
     let mut export = Vec::new();
-    let lines = [header].into_iter().chain(refinements).chain(open_leaves);
-    for line in lines.chain(decomposition.map(AuditLine::Decomposition)).chain([end]) {
-        serde_json::to_writer(&mut export, &line)?;
+    let mut write_line = |line: AuditLine| {
+        serde_json::to_writer(&mut export, &line).map_err(ApiError::failed)?;
         export.push(b'\n');
+        Ok::<_, ApiError>(())
+    };
+    write_line(header)?;
+    for archive in archives {
+        let archived = AuditLog::decode_archive(&archive).map_err(ApiError::failed)?;
+        archived.iter().map(convert_refinement).try_for_each(&mut write_line)?;
     }
+    let lines = refinements.chain(open_leaves).chain(decomposition.map(AuditLine::Decomposition));
+    lines.chain([end]).try_for_each(write_line)?;
     Ok(export)
 }
 

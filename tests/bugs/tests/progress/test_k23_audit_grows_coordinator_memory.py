@@ -1,60 +1,55 @@
-"""With --audit the coordinator's memory grows with the running time, although the open tree stays small."""
+"""The refinements of an audited job move from memory to blobs, and stay in its export."""
 
-import random
-import time
+import json
+import re
+import signal
 
-import pytest
+from support.base import wait_until
+from support.command_cluster import Cluster, require_success, run_shunter
 
-from support.base import IS_CONTROL, describe_result, require
-from support.exact_models import Model, describe_status
-from support.process_cluster import Cluster, read_memory_bytes
-
-WORKER_COUNT, THREAD_COUNT, WARM_UP_SECONDS, MEASURED_SECONDS = 16, 32, 8, 45
+MAX_RESIDENT_NODE_COUNT = 4096
 
 
-def build_model():
-    """Returns a market split model, which is searched depth-first and does not end."""
-    generator, model = random.Random(1), Model()
-    names = [f"select_{index}" for index in range(60)]
-    for name in names:
-        model.add_binary(name)
-    for row in range(7):
-        terms = {name: generator.randint(1, 99) for name in names}
-        model.add_column(f"shortage_{row}", 1)
-        model.add_column(f"surplus_{row}", 1)
-        model.add_row(
-            f"quota_{row}",
-            {**terms, f"shortage_{row}": 1, f"surplus_{row}": -1},
-            "=",
-            sum(terms.values()) // 2,
-        )
-    return model
+def export_refinements(cluster, job_id):
+    """Returns the refinements, after checking that they lead from the root to the open leaves."""
+    path = cluster.directory / "audit.jsonl"
+    require_success(cluster.run_command("audit", job_id, "--output", path))
+    header, *lines, end = map(json.loads, path.read_text().splitlines())
+    refinements = [line for line in lines if line["type"] == "refinement"]
+    open_ids = {header["root_leaf_id"]}
+    for refinement in refinements:
+        open_ids.remove(refinement["leaf_id"])
+        open_ids.update(node["leaf_id"] for node in refinement["nodes"] if node["kind"] == "open")
+    assert open_ids == {line["leaf_id"] for line in lines if line["type"] == "open_leaf"}
+    assert end["refinement_count"] == len(refinements)
+    return refinements
 
 
-def measure_growth(directory, *options):
-    """Returns the growth of the coordinator's heap in KiB, and the final count of open nodes."""
-    directory.mkdir()
+def test_k23_audit_grows_coordinator_memory(directory, monkeypatch):
+    monkeypatch.setenv("SHUNTER_LOG", "info,shunter_coordinator::audit_archives=debug")
+    model = directory / "model.mps"
+    require_success(run_shunter("generate", "knapsack", "--preset", "hour", "--output", model))
     with Cluster(directory) as cluster:
-        (coordinator,) = cluster.bootstrap_replicas()
-        for _ in range(WORKER_COUNT):
-            cluster.start_worker("--threads", THREAD_COUNT)
-        cluster.run_client("submit", build_model().write_lp(directory / "model.lp"), *options)
-        time.sleep(WARM_UP_SECONDS)
-        initial_bytes = read_memory_bytes(coordinator, "RssAnon")
-        time.sleep(MEASURED_SECONDS)
-        growth_kib = (read_memory_bytes(coordinator, "RssAnon") - initial_bytes) >> 10
-        status = cluster.run_client("status", 1)
-    require(status.get("status") == "running", describe_status(status))
-    return growth_kib, status["open_node_count"]
+        cluster.bootstrap_cluster()
+        cluster.start_worker(thread_count=8)
+        job_id = cluster.submit_job(model, "--audit")
 
+        def list_archived_counts():
+            """Returns the number of refinements in blobs after each commit of an archive."""
+            logs = (cluster.get_log_path(index).read_text() for index in cluster.replica_ids)
+            return [int(count) for count in re.findall(r"archived_count=(\d+)", "".join(logs))]
 
-@pytest.mark.xfail(reason="--audit grows the coordinator's memory with the running time")
-def test_k23_audit_grows_coordinator_memory(directory):
-    plain_kib, plain_count = measure_growth(directory / "plain")
-    audited_kib, audited_count = measure_growth(
-        directory / "audited", *([] if IS_CONTROL else ["--audit"])
-    )
-    expected = f"about the growth without --audit ({plain_kib} KiB in {MEASURED_SECONDS} s, {plain_count} open nodes)"
-    assert not (audited_kib > 1.4 * plain_kib + 256), describe_result(
-        expected, f"{audited_kib} KiB, {audited_count} open nodes"
-    )
+        assert wait_until(lambda: len(list_archived_counts()) >= 3, 300, interval_seconds=0.5)
+        require_success(cluster.run_command("cancel", job_id))
+        expected = export_refinements(cluster, job_id)
+
+        def count_resident_nodes():
+            return sum(len(line["nodes"]) for line in expected[max(list_archived_counts()) :])
+
+        assert wait_until(lambda: count_resident_nodes() < MAX_RESIDENT_NODE_COUNT, 60)
+        leader_id = cluster.wait_until_healthy()["leader_id"]
+        cluster.stop_node(leader_id, signal.SIGKILL)
+        cluster.erase_disk(leader_id)
+        cluster.start_coordinator(leader_id)
+        cluster.wait_until_healthy()
+        assert export_refinements(cluster, job_id) == expected

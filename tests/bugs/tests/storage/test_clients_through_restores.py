@@ -2,11 +2,13 @@
 
 import shutil
 import signal
+import threading
 
 import pytest
 import shunter
 
 from support.base import wait_until
+from support.clients import Proxy
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
@@ -117,7 +119,10 @@ def test_nodes_follow_the_replacement_of_every_known_replica(cluster, directory,
     cluster.start_coordinator(2, "--advertise", address)
     require_success(cluster.run_command("replica", "add", "--id", 2, "--address", address))
     if not is_paused:
-        client.get_status(job_id)
+        # The worker stops after 4 unacknowledged checkpoints, so it reads messages during 6.
+        for _ in range(6):
+            count = client.get_status(job_id).node_count
+            wait_until(lambda: client.get_status(job_id).node_count > count, 60, "a checkpoint")
     require_success(cluster.run_command("replica", "remove", "--id", 1))
     cluster.stop_node(1, signal.SIGKILL)
     for name in paused_names:
@@ -125,3 +130,26 @@ def test_nodes_follow_the_replacement_of_every_known_replica(cluster, directory,
     assert wait_until(lambda: cluster.run_command("status").get("worker_count") == 1, 60)
     assert client.cancel_job(job_id).status == "cancelled"
     assert waiter.wait(60) == 0
+
+
+def test_cancel_that_is_retried_after_a_restore_stops_no_other_job(cluster, directory):
+    back_up_replica(cluster)
+    job_id = cluster.submit_job(write_model(directory, "own"))
+    proxy, is_paused = Proxy(cluster.config_path, directory), threading.Event()
+
+    def pause_client():
+        wait_until(lambda: "cancel" in cluster.processes, 60, "the start of the client")
+        cluster.send_signal("cancel", signal.SIGSTOP)
+        is_paused.set()
+
+    def is_cancelled():
+        return cluster.run_command("status", job_id).get("status") == "cancelled"
+
+    proxy.arm("close", on_reply=pause_client, is_due=is_cancelled)
+    client = cluster.start_node("cancel", "cancel", job_id, config_path=proxy.cluster_file)
+    wait_until(is_paused.is_set, 60, "the lost reply")
+    restore_replica(cluster, has_override=True)
+    assert cluster.submit_job(write_model(directory, "other")) == job_id
+    client.send_signal(signal.SIGCONT)
+    exit_code = client.wait(60)
+    assert not is_cancelled() and exit_code != 0
