@@ -21,10 +21,9 @@ use crate::Service;
 
 /// Keeps clients from using the file descriptors that workers need.
 const MAX_CONNECTION_COUNT: usize = 1024;
-/// Further connections, which only probes and followers can use at once. Without them, a replica at
-/// its limit would look dead.
+/// Further connections, which only leader probes and followers can use at once. Without them, a leader
+/// at its limit would look lost to the whole cluster.
 const RESERVED_CONNECTION_COUNT: usize = 1024;
-const PROBE_PATHS: [&str; 4] = ["/v1/leader", "/healthz", "/readyz", "/metrics"];
 /// Also closes an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -90,7 +89,7 @@ fn limit_clients(
     service_fn(move |request: Request<Incoming>| {
         let (router, permits, permit) = (router.clone(), permits.clone(), permit.clone());
         async move {
-            if !PROBE_PATHS.contains(&request.uri().path())
+            if request.uri().path() != "/v1/leader"
                 && !request.headers().contains_key(FORWARDED_HEADER)
             {
                 permit.get_or_init(|| permits.acquire_owned()).await;
