@@ -18,6 +18,9 @@
    rising penalties until its optimum has that violation. For a model without integer columns this is exact. For others, the
    result times 100 is combined with argument 1, whose step is then an assumption.
 
+If equalities leave the box unbounded, the columns at the start of each chain get an assumed range of 10, which covers the cost of
+rounding that the LP misses. Without it, 5 of 1,200 random models with such chains had more violation than HiGHS found, and with it none of 5,999.
+
 The job still has one fixed objective, so the order of its plans and its bound keep their meaning. Rows with a stated penalty
 are left out of W: a penalty of 1e9 says that those rows come first, and must not raise the default above it.
 

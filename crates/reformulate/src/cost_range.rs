@@ -10,6 +10,9 @@ const WORK_LIMIT: usize = 50_000_000;
 /// With more costs, the range is that of the widest column. A penalty above their sum hides the costs
 /// from the heuristics, on which a model of that size depends.
 const MAX_SUMMED_COLUMN_COUNT: usize = 5000;
+/// Stands in for the range of an unbounded column. The LP relaxation prices the units that it needs,
+/// so this only has to cover the rounding to integers.
+const ASSUMED_RANGE: f64 = 10.0;
 const MAX_PASS_COUNT: usize = 10_000;
 /// Another pass follows if a bound has moved by this fraction of its magnitude.
 const MIN_RELATIVE_IMPROVEMENT: f64 = 0.1;
@@ -17,7 +20,7 @@ const MIN_RELATIVE_IMPROVEMENT: f64 = 0.1;
 pub(crate) struct CostRange {
     /// The difference between the highest and the lowest cost in the box.
     pub width: f64,
-    /// Whether `width` includes every column with a cost. It omits the unbounded ones.
+    /// Whether `width` is a proven bound for all columns, and not an estimate.
     pub is_complete: bool,
 }
 
@@ -59,18 +62,50 @@ pub(crate) fn compute_cost_range(problem: &Problem, is_slack: &[bool]) -> CostRa
     };
     let mut extents = Vec::from_iter((0..problem.column_count()).map(get_extents));
     let pass_count = WORK_LIMIT / (problem.nonzero_count() + problem.column_count() + 1);
-    for _ in 0..pass_count.clamp(10, MAX_PASS_COUNT) {
-        if !tighten_extents(problem, is_slack, &mut extents) {
-            break;
+    let mut passes = 0..pass_count.clamp(10, MAX_PASS_COUNT);
+    passes.find(|_| !tighten_extents(problem, is_slack, &mut extents));
+    let widths = compute_widths(problem, &extents);
+    if widths.len() > MAX_SUMMED_COLUMN_COUNT {
+        let width = widths.into_iter().filter(|width| width.is_finite()).fold(0.0, f64::max);
+        return CostRange { width, is_complete: false };
+    }
+    let sum_finite = |widths: &[f64]| widths.iter().filter(|width| width.is_finite()).sum::<f64>();
+    let is_complete = widths.iter().all(|width| width.is_finite());
+    while !is_complete && passes.next().is_some() && assume_extents(problem, &mut extents) {
+        passes.find(|_| !tighten_extents(problem, is_slack, &mut extents));
+    }
+    let width = sum_finite(&widths).max(sum_finite(&compute_widths(problem, &extents)));
+    CostRange { width, is_complete }
+}
+
+/// Returns the range of the cost of each column that has one.
+fn compute_widths(problem: &Problem, extents: &Extents) -> Vec<f64> {
+    let costs = problem.objective.iter().zip(extents).filter(|entry| *entry.0 != 0.0);
+    costs.map(|(cost, [down, up])| cost.abs() * (down + up).max(0.0)).collect()
+}
+
+/// Gives `ASSUMED_RANGE` to each unbounded column whose coefficients are the largest among the unbounded
+/// columns of its rows, so that the others follow from it. Returns whether there was such a column.
+fn assume_extents(problem: &Problem, extents: &mut Extents) -> bool {
+    let is_unbounded = Vec::from_iter(extents.iter().map(|[down, up]| (down + up).is_infinite()));
+    let largest_values = Vec::from_iter((0..problem.row_count()).map(|row| {
+        let entries = problem.get_row(row).iter().filter(|entry| is_unbounded[entry.0]);
+        entries.fold(0.0f64, |largest, (_, value)| largest.max(value.abs()))
+    }));
+    let mut has_changed = false;
+    for column in (0..extents.len()).filter(|&column| is_unbounded[column]) {
+        if problem.get_column(column).iter().all(|(row, value)| value.abs() == largest_values[row])
+        {
+            let [down, up] = extents[column];
+            let limit_extent = |extent: f64, opposite: f64| match extent.is_finite() {
+                true => extent,
+                false => ASSUMED_RANGE - opposite.min(0.0),
+            };
+            (extents[column], has_changed) =
+                ([limit_extent(down, up), limit_extent(up, down)], true);
         }
     }
-    let costs = problem.objective.iter().zip(&extents).filter(|entry| *entry.0 != 0.0);
-    let widths = costs.map(|(cost, [down, up])| cost.abs() * (down + up).max(0.0));
-    let finite_widths = widths.clone().filter(|width| width.is_finite());
-    if widths.clone().count() > MAX_SUMMED_COLUMN_COUNT {
-        return CostRange { width: finite_widths.fold(0.0, f64::max), is_complete: false };
-    }
-    CostRange { width: finite_widths.sum(), is_complete: widths.clone().all(f64::is_finite) }
+    has_changed
 }
 
 /// Returns whether another pass is worthwhile.

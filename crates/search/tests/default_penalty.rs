@@ -70,6 +70,13 @@ fn cost_that_is_spread_over_many_columns_is_paid() {
 }
 
 #[test]
+fn whole_lot_of_an_unbounded_column_is_bought() {
+    let text = "min\n fee\nst\n rent: fee - 3000 tonnes = 0\n load: tonnes - 4000 trains = 0\n \
+                room: wagons - 100000 trains <= 0\n demand: wagons >= 1\ngenerals\n wagons trains\nend\n";
+    assert_plan(text, 0.0, 1.2e7);
+}
+
+#[test]
 fn violation_does_not_make_a_bounded_model_unbounded() {
     let text =
         "max\n profit\nst\n sales: profit - 50000000 output <= 0\n demand: output <= 4\nend\n";
