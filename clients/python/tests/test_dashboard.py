@@ -277,16 +277,22 @@ def test_download_has_the_watched_job_after_the_next_one_starts(
 
 
 def test_report_keeps_the_first_solution_of_a_long_history(page, cluster, tmp_path):
-    """Each start is an improvement, so the history overflows without a long run."""
+    """Each stop adds a point, so the history overflows without a long run."""
     model = tmp_path / "hours.lp"
     model.write_text("Minimize\n hours\nSubject To\n cover: hours >= 1\nGeneral\n hours\nEnd\n")
     cluster.signal_nodes([3], signal.SIGKILL)
     job_id = cluster.client.submit_job(model).job_id
-    for hours in range(5000, 3900, -1):
+    for hours in range(5000, 4980, -1):
         cluster.client.update_job(job_id, start={"hours": hours})
-        time.sleep(0.02 * (hours < 4990))
+    for _ in range(1100):
+        cluster.client.cancel_job(job_id)
+        cluster.client.resume_job(job_id)
     open_report(page, cluster, job_id)
-    expect(page.locator("figure").first).to_contain_text("First solution: 5000 at", timeout=1000)
+    objectives = page.locator("details td:nth-child(2)").all_text_contents()
+    assert [value for value in dict.fromkeys(objectives) if value != "-"] == [
+        str(hours) for hours in range(5000, 4980, -1)
+    ]
+    assert "First solution: 5000 at" in page.locator("figure").first.inner_text()
 
 
 def test_restarted_worker_is_not_lost(page, tmp_path):

@@ -182,3 +182,11 @@ def test_explicit_start_overrides_the_warm_start():
     start = {"express_train": 2, "local": 0}
     problem.solve(Shunter(msg=False, threads=1, warmStart=True, start=start, change_penalty=50))
     assert [variable.value() for variable in variables[:2]] == [2, 0]
+
+
+def test_fix_takes_numbers_and_variables_as_keys():
+    problem = pulp.LpProblem("keys")
+    first, second = add_variable(problem, "2", 0, 9), add_variable(problem, "crews", 0, 9)
+    problem += first + second
+    problem.solve(Shunter(msg=False, threads=1, fix={2: 3, second: 4}))
+    assert (first.value(), second.value()) == (3, 4)

@@ -139,7 +139,7 @@ def solve_file(
     options = {**options, "relax_rows": list(map(encode_name, list_relaxations(options))) or None}
     for option in ("start", "fix"):
         if isinstance(assignment := options.get(option), Mapping):
-            options[option] = {encode_name(name): value for name, value in assignment.items()}
+            options[option] = {encode_name(str(key)): value for key, value in assignment.items()}
     result = solve_with_row_names(model_file, options, map_labels(list(get_constraints(problem))))
     if result.values is None:
         return result
