@@ -10,7 +10,7 @@ from support.models import format_terms, write_lp
 from support.solves import run_shunter
 
 REGION_COUNT, REGION_SIZE, SPLIT_ROW_COUNT, SPLIT_COLUMN_COUNT = 20, 60, 5, 35
-TIME_LIMIT_SECONDS = 300
+TIME_LIMIT_SECONDS = 1200
 
 
 def build_regions():

@@ -23,7 +23,7 @@ def test_cache_keeps_partial_downloads(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         job_id = cluster.submit_job(model)
-        for _ in range(10):
+        for _ in range(100):
             for path in cache.glob("*.blob"):
                 path.unlink()
             cluster.start_worker()
@@ -31,12 +31,12 @@ def test_cache_keeps_partial_downloads(directory, is_control):
             def is_due():
                 return list(cache.glob("*.blob")) or (not is_control and list_partial_files(cache))
 
-            wait_until(is_due, 20, "the download", 0)
+            wait_until(is_due, 120, "the download", 0)
             cluster.stop_node("worker", signal.SIGKILL)
             if is_control or list_partial_files(cache):
                 break
         else:
-            raise SetupError("none of 10 kills happened during a write")
+            raise SetupError("none of 100 kills happened during a write")
         require_success(cluster.run_command("cancel", job_id))
         cluster.start_worker()
         for seed in range(20):

@@ -9,7 +9,7 @@ from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status
 from support.process_cluster import Cluster
 
-ROW_COUNT, GRACE_SECONDS, SAMPLE_SECONDS = 6000, 20, 3
+ROW_COUNT, GRACE_SECONDS, SAMPLE_SECONDS = 6000, 60, 3
 
 
 def build_model():

@@ -6,7 +6,7 @@ from support.base import IS_CONTROL, describe_result, require
 from support.models import write_grouped_knapsack
 from support.process_cluster import Cluster
 
-KILL_AFTER_SECONDS, LIFETIME_SECONDS, WORKER_COUNT = 3, 10, 3
+KILL_AFTER_SECONDS, LIFETIME_SECONDS, WORKER_COUNT = 3, 10, 20
 
 
 def test_k20_short_lived_workers_never_get_leaf(directory):

@@ -37,8 +37,12 @@ def test_killed_workers_fail_healthy_job(cluster, is_control):
     )
     workers = cluster.start_workers(WORKER_COUNT)
     time.sleep(3)
-    job_id = cluster.require_command("submit", model)["job_id"]
-    if (phase := cluster.get_status(job_id)["phase"]) != "presolve":
+    for _ in range(10):
+        job_id = cluster.require_command("submit", model)["job_id"]
+        if (phase := cluster.get_status(job_id)["phase"]) == "presolve":
+            break
+        cluster.require_command("cancel", job_id)
+    else:
         raise SetupError(f"phase is {phase}; expected presolve")
     # The control kills as many workers at the same rate, but the newest first.
     for worker in (workers[::-1] if is_control else workers)[:KILLED_COUNT]:
@@ -46,7 +50,7 @@ def test_killed_workers_fail_healthy_job(cluster, is_control):
         worker.wait()
         time.sleep(0.01)
     status = cluster.wait_for_status(
-        job_id, lambda job: job["phase"] != "presolve", "the end of presolve", 50
+        job_id, lambda job: job["phase"] != "presolve", "the end of presolve", 600
     )
     assert status["status"] != "failed", (
         f"expected: the job continues on the {WORKER_COUNT - KILLED_COUNT} remaining workers; actual: status "

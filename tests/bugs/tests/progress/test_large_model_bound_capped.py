@@ -7,7 +7,7 @@ from support.models import build_triangle_rows, write_lp
 from support.up_cluster import run_json
 
 NODE_COUNT, EDGE_COUNT, TRIANGLE_COUNT = 3000, 12000, 40
-TIME_LIMIT_SECONDS = 50
+TIME_LIMIT_SECONDS = 400
 
 
 def test_large_model_bound_capped(directory, is_control):

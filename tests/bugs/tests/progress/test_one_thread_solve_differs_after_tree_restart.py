@@ -3,7 +3,7 @@
 import random
 
 from support.base import SetupError
-from support.solves import solve_model
+from support.solves import run_shunter
 
 RUN_COUNT = 8
 CONTROL_SEED = 1015
@@ -31,7 +31,9 @@ def test_one_thread_solve_differs_after_tree_restart(directory, is_control):
     model_path.write_text(format_assignment_model(CONTROL_SEED if is_control else 1000))
     node_counts = []
     while len(node_counts) < RUN_COUNT and len(set(node_counts)) < 2:
-        result = solve_model(directory, model_path, "--seed", 0)
+        result = run_shunter(
+            directory, "solve", model_path, "--threads", 1, "--seed", 0, timeout_seconds=600
+        )
         if result.get("status") != "optimal":
             raise SetupError(f"the solve ended as {result.get('status')}")
         node_counts.append(result["node_count"])

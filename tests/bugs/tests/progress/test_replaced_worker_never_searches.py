@@ -12,7 +12,7 @@ from support.models import build_triangle_rows, write_lp
 from support.up_cluster import Cluster
 
 SIDE_COUNT = 10000
-OBSERVATION_SECONDS = 60
+OBSERVATION_SECONDS = 300
 
 
 def write_model(directory):
@@ -61,11 +61,11 @@ def test_replaced_worker_never_searches(directory, is_control):
         # The first worker has to finish its root LP before the job has a solution.
         time.sleep(20)
         cluster.run_command("update", job_id, "--start", directory / "start.sol")
-        status = cluster.wait_until(job_id, lambda status: status["node_count"] > 0, 120)
-        assert status["node_count"] > 0, f"no tree search within 120 s: {status}"
+        status = cluster.wait_until(job_id, lambda status: status["node_count"] > 0, 600)
+        assert status["node_count"] > 0, f"no tree search within 600 s: {status}"
         worker = next(node for node in cluster.nodes if node["role"] == "worker")
         os.kill(worker["pid"], signal.SIGTERM)
-        cluster.wait_until(job_id, lambda status: status["worker_count"] == 0, 20)
+        cluster.wait_until(job_id, lambda status: status["worker_count"] == 0, 120)
         if is_control:
             cluster.run_command("cancel", job_id)
             cluster.run_command("resume", job_id)

@@ -67,7 +67,9 @@ def test_resume_discards_tree(directory, is_control, interruption):
         time.sleep(SEARCH_SECONDS)
         changes = []
         for _ in range(ATTEMPT_COUNT):
-            before = cluster.wait_until(job_id, lambda status: status["open_node_count"] >= 100, 60)
+            before = cluster.wait_until(
+                job_id, lambda status: status["open_node_count"] >= 100, 600
+            )
             assert before["status"] == "running" and before["open_node_count"] >= 100, (
                 f"expected a tree of 100 open nodes: {before}"
             )

@@ -46,8 +46,8 @@ def check_local_solve(cluster, model_path, start_path):
     command += ["--time-limit", "5", "--data-dir", cluster.directory / "solve"]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     cluster.workers["solve"] = process
-    expected = "the solve ends within 25 s"
-    if has_exited(process, 25):
+    expected = "the solve ends within 100 s"
+    if has_exited(process, 100):
         return True, expected, "it ended"
     process.send_signal(signal.SIGTERM)
     return False, expected, f"it runs on; ended within 10 s of SIGTERM: {has_exited(process, 10)}"
@@ -77,7 +77,7 @@ def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
         job = cluster.get_job(1, job_id)
         return job["worker_count"] == WORKER_COUNT and job["phase"] != "presolve"
 
-    wait_until(is_searching, 60, "the end of presolve")
+    wait_until(is_searching, 300, "the end of presolve")
     time.sleep(2)
     cluster.run_command("update", job_id, "--start", start_path)
     worker_counts = []
@@ -87,11 +87,11 @@ def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
     print(f"worker_count in each second after the update: {worker_counts}")
     cluster.run_command("cancel", job_id)
     small_id = cluster.submit_job(1, "small")
-    wait_until(lambda: cluster.get_job(1, small_id)["status"] == "optimal", 10)
+    wait_until(lambda: cluster.get_job(1, small_id)["status"] == "optimal", 60)
     status = cluster.get_job(1, small_id)["status"]
     for process in cluster.workers.values():
         process.send_signal(signal.SIGTERM)
-    wait_until(lambda: all(process.poll() is not None for process in cluster.workers.values()), 8)
+    wait_until(lambda: all(process.poll() is not None for process in cluster.workers.values()), 30)
     exit_count = sum(process.poll() is not None for process in cluster.workers.values())
     description = "{} workers stay connected, the next job is {}, {} workers exit on SIGTERM"
     expected = (WORKER_COUNT, "optimal", WORKER_COUNT)

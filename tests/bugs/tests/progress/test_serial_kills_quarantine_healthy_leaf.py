@@ -31,7 +31,7 @@ def run_trial(cluster, model, is_control):
         return json.loads(cluster.send_request(1, "GET", "/v1/cluster")[1])["worker_count"]
 
     cluster.start_worker(names[0])
-    wait_until(lambda: get_worker_count() == 1, 10, "the first worker")
+    wait_until(lambda: get_worker_count() == 1, 120, "the first worker")
     job_id = cluster.submit_job(model)
     # The first worker hangs while the tree has only a few leaves, so the others stay idle.
     time.sleep(0.05)

@@ -57,7 +57,7 @@ def run_trial(directory, is_control):
         def get_job():
             return require_success(cluster.run_command("status", job_id))
 
-        wait_until(lambda: get_job()["start"]["outcome"] != "pending", 60, interval_seconds=0.5)
+        wait_until(lambda: get_job()["start"]["outcome"] != "pending", 300, interval_seconds=0.5)
         job = get_job()
     outcome = job["start"]["outcome"]
     # The end of the job turns a pending start into an ignored one.

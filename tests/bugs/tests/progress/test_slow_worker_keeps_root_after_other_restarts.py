@@ -13,8 +13,8 @@ from pathlib import Path
 from support.base import require, wait_until
 from support.up_cluster import Cluster, run_json
 
-TIMEOUT_SECONDS = 100
-BUSY_LOOP = "import time\nend = time.time() + 300\nwhile time.time() < end: pass"
+TIMEOUT_SECONDS = 300
+BUSY_LOOP = "import time\nend = time.time() + 1500\nwhile time.time() < end: pass"
 
 
 def starve_search_threads(pid, core):

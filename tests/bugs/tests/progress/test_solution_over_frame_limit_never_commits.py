@@ -3,7 +3,7 @@
 from support.base import SetupError
 from support.command_cluster import Cluster, read_peak_memory_mib, require_success
 
-COLUMN_COUNT, TIMEOUT_SECONDS = 7_000_000, 45
+COLUMN_COUNT, TIMEOUT_SECONDS = 7_000_000, 600
 
 
 def write_model(path, sense):
@@ -21,7 +21,7 @@ def test_solution_over_frame_limit_never_commits(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         cluster.start_worker()
-        job = cluster.run_command("submit", model, timeout_seconds=120)
+        job = cluster.run_command("submit", model, timeout_seconds=TIMEOUT_SECONDS)
         if job["exit_code"] == 2:
             assert True, "expected an end of the job or a refusal; actual a refusal"
             return

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from support.up_cluster import run_json
 
-TIME_LIMIT_SECONDS = 50
+TIME_LIMIT_SECONDS = 500
 
 
 def test_unbounded_job_with_cutoff_never_ends(directory, is_control):

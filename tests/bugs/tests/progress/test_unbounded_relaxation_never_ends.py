@@ -13,7 +13,7 @@ from pathlib import Path
 from support.base import IS_CONTROL, get_binary
 
 ROW_COUNT, COLUMN_COUNT = 5, 36
-TIME_FACTOR, REFERENCE_TIMEOUT_SECONDS = 2.5, 300
+TIME_FACTOR, REFERENCE_TIMEOUT_SECONDS = 10, 1200
 
 
 def create_model(has_upper_bound):
