@@ -39,6 +39,9 @@ models; each needed the tolerance.
 The first version left every refused leaf open that presolve considered exactly feasible. Planted seed 9167 then ended as `failed`, because
 presolve widens rows with sides of 1e11. That caution now applies to a point below the bound, and to leaves without continuous columns.
 
+The seeded test then found `infeasible` under a distant cutoff once more, in 1 of 6,000 models. On an LP that only the tolerance makes feasible,
+the dual simplex method passes any limit on its way to a ray, and it stopped there. Only an optimal basis now prunes without the cover.
+
 ## Cost
 
 A start with any violation whose re-solve takes over 2 s is `pending` until a worker has solved it again.

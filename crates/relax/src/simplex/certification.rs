@@ -49,7 +49,9 @@ impl Simplex {
             self.certifier.clear_reduced_costs();
             self.cached_bound = None;
         }
-        let threshold = if is_ill_conditioned { f64::INFINITY } else { threshold };
+        // Only an optimal basis can tie. Other duals may be on their way to a ray that covers no tolerance.
+        let is_final = matches!(self.status, Some(LpStatus::Optimal | LpStatus::Infeasible));
+        let threshold = if is_ill_conditioned || !is_final { f64::INFINITY } else { threshold };
         Certificate { bound: bound.cover_tolerance(gain, threshold) }
     }
 
@@ -117,8 +119,9 @@ impl Simplex {
     }
 
     pub(super) fn certify_objective_limit(&mut self, limit: f64) -> bool {
-        self.cached_bound =
-            Some(self.certify_basis(Precision::Plain)).filter(|bound| bound.reaches(limit));
+        let bound = self.certify_basis(Precision::Plain);
+        let covered = bound.cover_tolerance(self.compute_objective_gains().0, f64::INFINITY);
+        self.cached_bound = covered.reaches(limit).then_some(bound);
         self.cached_bound.is_some()
     }
 

@@ -92,10 +92,12 @@ fn check_result(
         columns.all(|((column, expected), value)| !column.is_integer || expected == value)
     };
     let own = assignments.iter().find(has_same_integers).ok_or(format!("refused {values:?}"))?;
-    let lowest = own.exact.as_ref().unwrap_or(&own.loose).objective;
     let tolerance = 1.01 * get_optimality_tolerance(objective);
-    // Nearly parallel rows turn the tolerance into any gain.
+    // Nearly parallel rows turn the tolerance into any gain, and rounding error into a visible one.
     let is_gain_bounded = !model.features.contains(&Feature::NearlyParallelRows);
+    let completion =
+        own.exact.as_ref().and(if is_gain_bounded { &own.exact } else { &own.accurate }.as_ref());
+    let lowest = completion.unwrap_or(&own.loose).objective;
     if objective < lowest - tolerance {
         Err(format!("objective {objective} gains from the tolerance; expected {lowest}"))
     } else if objective > exact + tolerance || result.bound > objective.min(exact + tolerance) {

@@ -23,6 +23,8 @@ pub struct Assignment {
     /// With it, no result may exclude these values.
     pub covered: Option<Completion>,
     pub exact: Option<Completion>,
+    /// The best completion within 1e-9.
+    pub accurate: Option<Completion>,
 }
 
 fn is_short(value: Fixed) -> bool {
@@ -127,6 +129,7 @@ impl FixedModel {
             Some(Assignment {
                 loose: self.complete_point(point, TOLERANCE)?,
                 covered: self.complete_point(point, COVERED_VIOLATION),
+                accurate: self.complete_point(point, 1),
                 exact: self.complete_point(point, 0),
             })
         };
