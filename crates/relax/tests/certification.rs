@@ -158,12 +158,17 @@ fn bound_covers_a_point_that_is_feasible_only_in_decimal() {
 
 #[test]
 fn bound_covers_a_badly_scaled_row_unless_it_prunes() {
-    let mut builder = ProblemBuilder::default();
-    let amount = builder.add_column(1.0, 0.0, 9.0, false);
-    builder.add_row(1e-4, f64::INFINITY, [(amount, 1e-4)]);
-    let mut simplex = Simplex::new(&builder.build());
-    simplex.solve(&Limits::default());
-    assert!(simplex.certify(f64::INFINITY).bound.get_value() <= 0.99);
-    assert!(simplex.certify(2.0).bound.get_value() <= 0.99);
-    assert!((1.0 - 1e-12..=1.0).contains(&simplex.certify(0.999).bound.get_value()));
+    let certify_bound = |side: f64, threshold: f64| {
+        let mut builder = ProblemBuilder::default();
+        let amount = builder.add_column(1.0, 0.0, 9.0, false);
+        builder.add_row(side, f64::INFINITY, [(amount, 1e-4)]);
+        let mut simplex = Simplex::new(&builder.build());
+        simplex.solve(&Limits::default());
+        simplex.certify(threshold).bound.get_value()
+    };
+    assert!(certify_bound(1.01e-4, f64::INFINITY) <= 1.0);
+    assert!(certify_bound(1.01e-4, 2.0) <= 1.0);
+    assert!((1.01 - 1e-12..=1.01).contains(&certify_bound(1.01e-4, 1.009)));
+    // Here the tolerance cannot decide feasibility, so each solution is made exact.
+    assert!((1.0 - 1e-12..=1.0).contains(&certify_bound(1e-4, f64::INFINITY)));
 }

@@ -15,8 +15,8 @@ use crate::{
     residual::{Correction, correct_solution},
 };
 
-/// [`correct_solution`] does not resolve a smaller violation.
-const MAX_UNRESOLVED_VIOLATION: f64 = 1e-12;
+/// [`correct_solution`] does not reliably remove a smaller violation.
+const MAX_UNRESOLVED_VIOLATION: f64 = 1e-11;
 
 /// The acceptance rule of a model with a strict inequality.
 pub(crate) struct StrictRule {
@@ -82,6 +82,7 @@ impl StrictRule {
     pub fn complete_values(&self, values: &[f64], stop: &AtomicBool) -> Correction {
         match correct_solution(&self.widened, values, stop) {
             Correction::Undecided => {}
+            Correction::Solved(_, values) if !self.is_met(&values) => {}
             correction => return correction,
         }
         let fixed = fix_integer_columns(&self.widened, values);

@@ -91,9 +91,11 @@ fn remove_violations(
         return Some(solution);
     }
     match correct_solution(problem, &solution.1, stop) {
-        Correction::Solved(objective, values) => return Some((objective, values)),
+        Correction::Solved(objective, values) if rule.is_none_or(|rule| rule.is_met(&values)) => {
+            return Some((objective, values));
+        }
         Correction::Undecided if stop.load(Relaxed) => return None,
-        Correction::Undecided | Correction::Infeasible => {}
+        _ => {}
     }
     match broken_rule.map(|rule| rule.complete_values(&solution.1, stop)) {
         None => Some(solution),
