@@ -89,7 +89,10 @@ fn feasible_start_is_committed_without_workers_and_passed_to_a_replacement() {
     cluster.run_json("report 3");
     let report = cluster.read_file("job-3.html");
     assert_contains(&report, job["model"]["hash"].as_str().unwrap());
-    assert_contains(&report, ">express</td><td>0</td><td>1</td>");
+    assert_contains(
+        &report,
+        r#">express</td><td data-label="Start">0</td><td data-label="Solution">1</td>"#,
+    );
     assert_contains(&report, "alert(1)");
     assert!(!report.contains("<script") && !report.contains("://"));
 }
