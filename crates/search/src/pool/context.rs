@@ -20,10 +20,17 @@ use super::{
     Shared,
     schedule::{Attempt, Funding},
 };
-use crate::{formulation::Formulation, restriction::Restriction};
+use crate::{formulation::Formulation, restriction::Restriction, sources::is_unraced};
 
 /// A task returns its open nodes after this long at the latest, so that checkpoints stay current.
 const MAX_SLICE_DURATION: Duration = Duration::from_millis(500);
+/// The same in estimated microseconds, for a search that has to be reproducible.
+const MAX_SLICE_WORK: f64 = 5e5;
+
+enum SliceEnd {
+    Time(Instant),
+    Work(f64),
+}
 
 /// The task that a thread is searching.
 pub(super) struct ActiveTask {
@@ -34,21 +41,39 @@ pub(super) struct ActiveTask {
     remaining_poll_count: u64,
     /// The clock is read when `remaining_poll_count` has none of these bits.
     clock_mask: u64,
-    deadline: Instant,
+    end: SliceEnd,
 }
 
 impl ActiveTask {
-    pub fn new(id: TaskId, formulation: Arc<Formulation>, holds_witness: bool) -> Self {
+    pub fn new(
+        context: &ThreadContext,
+        id: TaskId,
+        formulation: Arc<Formulation>,
+        holds_witness: bool,
+    ) -> Self {
         let remaining_poll_count = formulation.get_slice_poll_count();
         let clock_mask = (remaining_poll_count / 256).next_power_of_two() - 1;
-        let deadline = Instant::now() + MAX_SLICE_DURATION;
-        Self { id, formulation, holds_witness, remaining_poll_count, clock_mask, deadline }
+        let shared = context.shared;
+        let is_reproducible = shared.thread_count == 1
+            && shared.job.as_ref().is_none_or(|job| {
+                job.get_assignment().cluster_thread_count == 1
+                    && !is_unraced(shared.prepared.get_problem())
+            });
+        let end = match is_reproducible {
+            true => SliceEnd::Work(context.work + MAX_SLICE_WORK),
+            false => SliceEnd::Time(Instant::now() + MAX_SLICE_DURATION),
+        };
+        Self { id, formulation, holds_witness, remaining_poll_count, clock_mask, end }
     }
 
     #[inline]
-    fn consume_poll(&mut self) -> bool {
+    fn consume_poll(&mut self, work: f64) -> bool {
         self.remaining_poll_count = self.remaining_poll_count.saturating_sub(1);
-        if self.remaining_poll_count & self.clock_mask == 0 && Instant::now() > self.deadline {
+        let is_over = || match self.end {
+            SliceEnd::Time(deadline) => Instant::now() > deadline,
+            SliceEnd::Work(limit) => work > limit,
+        };
+        if self.remaining_poll_count & self.clock_mask == 0 && is_over() {
             self.remaining_poll_count = 0;
         }
         self.remaining_poll_count > 0
@@ -255,7 +280,11 @@ impl SearchContext for ThreadContext<'_> {
         if request != Request::Continue && self.pass_threshold.is_some() {
             return Request::Stop;
         }
-        if task.consume_poll() || request == Request::Stop { request } else { Request::Yield }
+        if task.consume_poll(self.work) || request == Request::Stop {
+            request
+        } else {
+            Request::Yield
+        }
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {

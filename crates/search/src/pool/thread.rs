@@ -327,7 +327,7 @@ pub(super) fn explore_slice(
     context.columns = formulation.get_columns();
     let holds_witness = !context.is_in_pass()
         && context.shared.get_witness().is_some_and(|witness| witness.is_on_path(&task.path));
-    context.task = Some(ActiveTask::new(task.id, formulation.clone(), holds_witness));
+    context.task = Some(ActiveTask::new(context, task.id, formulation.clone(), holds_witness));
     let mut exploration = match formulation.import_task(task) {
         Ok((path, hint)) => engine.explore_task(context, &path, hint),
         Err(_) => Subtree::closed(0).into(),
