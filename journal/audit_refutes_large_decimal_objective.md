@@ -9,7 +9,7 @@ a tolerance that could pass a point.
 
 **Fix.** The slack is the rounding error of the value and a millionth of a step, and none for integers below 2^53. A lattice whose points
 `f64` cannot separate is ignored. Claims end at the first point beyond `--cutoff`, which the solver compares without a tolerance. The
-solution's objective is computed from the decimal data, and a count that overflowed is compared with its saturated value.
+solution's objective is computed from the decimal data, and a count that overflowed is undecided if its job has failed.
 
 **Tests.** The one of `tests/bugs` with this name, and `test_one_step_is_detected_in_a_large_objective`. Of 3,000 random small models with
 random job options, the checker refuted only the overflowed count, before that last change.

@@ -14,4 +14,6 @@ Unfixing the variables for the writer would be simpler, but makes the product of
 **Tests.** The two of `tests/bugs` with these names; `test_fixed_variables_are_columns`, `test_explicit_start_overrides_the_warm_start`
 and `test_infeasible_solve_keeps_the_warm_start_for_a_retry`.
 
-**Cost.** A start that the earlier plugin wrote has 0 for the fixed variables. It needs a repair, and they count as changed once.
+**Cost.** A start that the earlier plugin wrote has 0 for the fixed variables. It needs a repair, and they count as changed once,
+which adds a constant to the objective. Such a 0 cannot be told from a real one. Writing a model of 200,000 variables took 5.8 s
+instead of 3.7 s, in one run each, and gave the same file apart from the header.

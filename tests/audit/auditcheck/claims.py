@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from .counting import count_points
-from .export import AuditError, Export, require
+from .export import SATURATED_COUNT, AuditError, Export, require
 from .model import Model
 from .replay import Claim, create_box
 
@@ -42,6 +42,9 @@ def check_empty_region(export: Export, model: Model, claim: Claim, time_limit: f
 
 
 def check_counted_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:
+    if claim.point_count == SATURATED_COUNT and export.job["status"] == "failed":
+        # Any leaf may carry the overflow of a model with infinitely many points.
+        return False
     threshold = export.round_up(claim.threshold)
     if export.get_lattice_at(threshold):
         threshold -= export.get_tolerance(threshold)

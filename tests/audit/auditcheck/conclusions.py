@@ -3,14 +3,12 @@
 import math
 import sys
 
-from .export import Export, parse_value, require
+from .export import SATURATED_COUNT, Export, parse_value, require
 from .model import FEASIBILITY_TOLERANCE, Model
 from .replay import Tree
 
 #: Presolve ends a job with one of these if it finds no feasible point.
 EMPTY_STATUSES = ("infeasible", "cutoff", "counted")
-#: A job fails when its count reaches this value.
-SATURATED_COUNT = 2**128 - 1
 
 
 def check_solution(export: Export, original: Model) -> None:

@@ -12,6 +12,8 @@ from typing import Any
 JsonObject = dict[str, Any]
 FORMAT_VERSIONS = (1, 2)
 MAX_EXACT_INTEGER = 2**53
+#: A job fails when its count reaches this value.
+SATURATED_COUNT = 2**128 - 1
 #: Two errors of this many steps cannot merge two lattice points.
 MAX_SLACK_STEPS = 0.45
 

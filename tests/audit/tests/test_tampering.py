@@ -262,3 +262,14 @@ def test_one_step_is_detected_in_a_large_objective(tmp_path, step, offset):
     proof.set_cutoffs(optimum - step)
     with pytest.raises(AuditError, match="is justified"):
         check_export(read_export(proof.write(tmp_path / "audit.jsonl")), options)
+
+
+def test_overflowed_count_is_undecided_only_in_a_failed_job(tmp_path):
+    proof = Proof("counted")
+    proof.get_nodes(0)[1] = create_closed(2**128 - 1)
+    proof.solution_count = 2**128 - 1
+    with pytest.raises(AuditError, match="the leaves hold"):
+        check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options())
+    proof.status = "failed"
+    counts = check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options())
+    assert counts["closed regions undecided"] == 1
