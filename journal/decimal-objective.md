@@ -19,11 +19,15 @@ the next worse one. Without a lattice, the limit included the optimality toleran
 `Problem::is_objective_within` decides each solution exactly. The count takes a whole region only if it is clearly within the limit, and
 verifies the points near it one by one.
 
-The terms of continuous columns keep an allowance of 1e-9 of their magnitude, up to 1e-6. Without it, an LP value such as 1/3 would put an
+The terms of continuous columns keep an allowance of 1e-9 of their magnitude, up to 5e-7. Without it, an LP value such as 1/3 would put an
 optimum one ulp beyond a cutoff that equals it.
 
 The first version changed the last digit of `=obj=` in the solution files of stored jobs, so that it no longer agreed with their status.
 The file now has the committed objective.
+
+It also left the cutoff for pruning as wide as before, and the exact tester found what lies between the two tests. `--cutoff 13.999999` enumerated
+all optima of value 14 and refused each (`cutoff_just_below_optimum_never_ends`). An LP whose optimum is just beyond the limit ended as
+`failed` (`cutoff_just_below_lp_optimum_fails`). Pruning now allows 1e-8 steps of a lattice, and otherwise 5e-7.
 
 ## Tests
 

@@ -19,8 +19,8 @@ refused, and the engines closed its leaf on that refusal.
 
 ## Fix
 
-- `StrictRule` follows from the model, row by row. `solve`, starts and `check` share it. A strict model is presolved without dual
-  reductions, which could keep only refused points.
+- `StrictRule` follows from the model, row by row. `solve`, starts and `check` share it. Its exact rows are multiplied by 1,000 before presolve,
+  so that no dual reduction keeps only refused points.
 - The bound of an open node has one cover, with or without an incumbent or a cutoff. The first-order root and the block bound apply it.
 - A refusal closes nothing. Only `solve_leaf` decides such a leaf, in rational arithmetic, and it leaves the leaf open if the
   refused point may be the only one or may stand for others that presolve dropped.
@@ -41,6 +41,9 @@ presolve widens rows with sides of 1e11. That caution now applies to a point bel
 
 The seeded test then found `infeasible` under a distant cutoff once more, in 1 of 6,000 models. On an LP that only the tolerance makes feasible,
 the dual simplex method passes any limit on its way to a ray, and it stopped there. Only an optimal basis now prunes without the cover.
+
+The first version presolved a strict model without dual reductions. The exact tester showed that one unrelated bound of 1e-6 then kept a colouring
+model from ending that had taken 0.1 s (`epsilon_bound_stalls_unrelated_model`).
 
 ## Cost
 

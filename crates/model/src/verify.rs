@@ -255,7 +255,7 @@ impl Problem {
     pub fn is_objective_within(&self, values: &[f64], limit: f64) -> bool {
         let objective = self.sum_objective(values);
         let (excess, error) = objective.subtract_side(limit);
-        let allowance = (1e-9 * objective.inexact_magnitude).min(FEASIBILITY_TOLERANCE);
+        let allowance = (1e-9 * objective.inexact_magnitude).min(0.5 * FEASIBILITY_TOLERANCE);
         objective.sum.get_value() <= limit || excess <= allowance + 4.0 * error
     }
 

@@ -29,9 +29,8 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
     let leaf_result = solve_exactly(&leaf, &should_stop);
     let rule = shared.strict_rule.as_ref();
     // Dual reductions may have dropped other points in favour of an exact one of the presolved problem.
-    let may_replace_others = leaf_result != ExactResult::Infeasible
-        && rule.is_none()
-        && shared.settings.sub_mip_depth == 0;
+    let may_replace_others =
+        leaf_result != ExactResult::Infeasible && shared.settings.sub_mip_depth == 0;
     let values = shared.prepared.restore_solution(match leaf_result {
         ExactResult::Optimal(values) | ExactResult::Unbounded(values) => values,
         ExactResult::Infeasible => presolved_values,
@@ -46,7 +45,7 @@ pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
             solve_exactly(&widened, &should_stop) == ExactResult::Infeasible
         };
         if rule.is_some_and(is_refused) {
-            return true;
+            return !may_replace_others;
         }
         result = solve_within_tolerance(&problem, &should_stop);
     }

@@ -9,7 +9,7 @@ use shunter_presolve::{
 use shunter_reformulate::Penalties;
 use shunter_tree::ObjectiveLattice;
 
-use crate::strict::StrictRule;
+use crate::strict::{StrictRule, magnify_exact_rows};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrepareOptions {
@@ -38,22 +38,28 @@ pub fn prepare_with_blocks(
     options: &PrepareOptions,
     stop: &AtomicBool,
 ) -> Prepared {
-    let mode = match options.is_counting {
-        true => Mode::CountPreserving,
-        // A dual reduction could keep only points that undo a strict inequality.
-        false if StrictRule::from_problem(original).is_some() => Mode::ColumnPreserving,
-        false => Mode::Full,
-    };
+    let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
+    // A dual reduction could otherwise keep only points that undo a strict inequality.
+    let magnified = StrictRule::from_problem(original).map(|_| magnify_exact_rows(original));
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
-    Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
-        Ok(mut presolved) => {
-            if mode != Mode::CountPreserving {
-                crate::sum_columns::append_unbounded_sums(&mut presolved);
+    Prepared::from_outcome(
+        match presolve_with_blocks(
+            magnified.as_ref().unwrap_or(original),
+            row_blocks,
+            &options,
+            stop,
+        ) {
+            Ok(mut presolved) => {
+                if mode != Mode::CountPreserving {
+                    crate::sum_columns::append_unbounded_sums(&mut presolved);
+                }
+                Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))
             }
-            Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))
-        }
-        Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
-    })
+            Err(Infeasible { rows }) => {
+                Outcome::Infeasible { original: original.clone().into(), rows }
+            }
+        },
+    )
 }
 
 /// Lets the search branch on implied integers that measure the excess of one row, such as leased

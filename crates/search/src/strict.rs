@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use shunter_model::{Digits, FEASIBILITY_TOLERANCE, Problem, Violation};
+use shunter_model::{Digits, FEASIBILITY_TOLERANCE, Problem, SparseMatrix, Violation};
 use shunter_propagate::has_rounded_digits;
 use shunter_relax::{ExactResult, solve_exactly};
 
@@ -94,6 +94,28 @@ impl StrictRule {
             ExactResult::Interrupted => Correction::Undecided,
         }
     }
+}
+
+/// Returns `problem` with each row multiplied by 1,000 that has a continuous column and no long number.
+/// The tolerance that deductions allow on such a row is then far below any margin.
+pub(crate) fn magnify_exact_rows(problem: &Problem) -> Problem {
+    let (mut lower, mut upper) = (problem.row_lower.to_vec(), problem.row_upper.to_vec());
+    let mut values = problem.rows.values.to_vec();
+    let is_magnified = |&row: &usize| {
+        problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column])
+            && problem.classify_row(row) != Digits::Long
+    };
+    for row in (0..problem.row_count()).filter(is_magnified) {
+        let range = problem.rows.starts[row] as usize..problem.rows.starts[row + 1] as usize;
+        for value in values[range].iter_mut().chain([&mut lower[row], &mut upper[row]]) {
+            let millionths = (*value * 1e6).round();
+            let is_decimal = value.abs() < 1e9 && millionths / 1e6 == *value;
+            *value = if is_decimal { millionths / 1e3 } else { *value * 1e3 };
+        }
+    }
+    let rows = SparseMatrix { values: values.into(), ..problem.rows.clone() };
+    let columns = rows.transpose(problem.column_count());
+    Problem { rows, columns, row_lower: lower.into(), row_upper: upper.into(), ..problem.clone() }
 }
 
 /// Returns the violations by which `values`, which has passed the verifier, undoes a strict

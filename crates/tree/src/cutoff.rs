@@ -8,6 +8,11 @@ const MARGIN_STEPS: f64 = 2e-3;
 /// `f64` represents every integer up to 2^53.
 const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
 
+/// A lattice point that is above the objective limit by at most this many steps may be the limit itself.
+const LIMIT_STEP_ERROR: f64 = 1e-8;
+/// What the inaccuracy of continuous values may add to an objective that is at the limit.
+const LIMIT_ALLOWANCE: f64 = 5e-7;
+
 /// Returns the distance within which a non-integral `objective` counts as optimal.
 pub fn get_optimality_tolerance(objective: f64) -> f64 {
     (1e-9 * objective.abs()).max(1e-6)
@@ -142,8 +147,20 @@ impl CutoffRule {
     /// Returns the lowest cutoff that the options and an incumbent with this objective justify.
     pub fn get_cutoff(&self, incumbent_objective: Option<f64>) -> Cutoff {
         let from_limit = self.objective_limit.map(|limit| match self.get_lattice(limit) {
+            Some(lattice) if self.is_version_0 => lattice.find_next_point(limit),
+            None if self.is_version_0 => limit + get_optimality_tolerance(limit),
+            Some(Rounding::Float(lattice)) => {
+                let point = Rounding::Float(lattice).round_up(limit);
+                let error = LIMIT_STEP_ERROR * lattice.step.min(1.0)
+                    + 4.0 * f64::EPSILON * (limit.abs() + lattice.offset.abs());
+                if point > limit + error {
+                    point
+                } else {
+                    Rounding::Float(lattice).find_next_point(limit)
+                }
+            }
             Some(lattice) => lattice.find_next_point(limit),
-            None => limit + get_optimality_tolerance(limit),
+            None => limit + LIMIT_ALLOWANCE + 16.0 * f64::EPSILON * limit.abs(),
         });
         let from_incumbent = incumbent_objective.filter(|_| !self.is_counting).map(|objective| {
             // A gap above 1 is capped, so that a better incumbent never raises the cutoff.
@@ -323,7 +340,7 @@ mod tests {
     #[test]
     fn objective_limit_is_inclusive() {
         for (limit, admitted, refused) in
-            [(10.0, 10.0, 11.0), (10.5, 10.0, 11.0), (-3.0, -3.0, -2.0)]
+            [(10.0, 10.0, 11.0), (10.9999999, 10.0, 11.0), (10.5, 10.0, 11.0), (-3.0, -3.0, -2.0)]
         {
             let rule = CutoffRule { objective_limit: Some(limit), ..make_rule(1.0, 0.0) };
             assert!(rule.admits_objective(admitted) && !rule.admits_objective(refused));
