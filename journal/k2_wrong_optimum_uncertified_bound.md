@@ -9,7 +9,7 @@
 near bound. Such a bound got no exact check. A ray got one only up to a size, for a sample, and an interrupted check counted as a proof.
 
 **Fix.** The fallback is gone. `exact/multipliers.rs` corrects the multipliers in rational arithmetic, so that the doubtful reduced costs are exactly 0 or have a
-usable sign. The ordinary certifier then evaluates the rounded result, with one more ulp of error for each multiplier. So the bound is valid whatever the correction
+usable sign. The ordinary certifier then evaluates the rounded result, with one more ulp of error for each multiplier ([an enclosure](lp_with_free_columns_fails.md) is tried first). So the bound is valid whatever the correction
 returns. If it falls short, the node stays open and is split, and a leaf with fixed integers goes to the rational simplex method, as before.
 
 | Option | Result |

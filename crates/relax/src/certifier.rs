@@ -9,7 +9,6 @@ use shunter_model::Problem;
 use shunter_propagate::get_side_error;
 
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
-use crate::summation::RoundedFactorSum;
 use crate::{
     CertifiedBound, CompensatedSum, FARKAS_TOLERANCE, ImpliedBounds, PlainSum, ProductSum,
     ReducedCosts, has_row_tolerance,
@@ -35,8 +34,15 @@ pub enum Precision {
     Plain,
     /// About 4 times slower, with an error near the last bit of the result.
     Compensated,
-    /// As `Compensated`, and the result holds for any exact multipliers that round to the given ones.
-    RoundedMultipliers,
+}
+
+/// Exact multipliers lie within `radii` of `multipliers`, and have their signs except on equalities.
+pub(crate) struct EnclosedMultipliers {
+    pub multipliers: Vec<f64>,
+    pub radii: Vec<f64>,
+    /// The region, with some columns fixed where their term under the exact multipliers is least.
+    pub lower: Vec<f64>,
+    pub upper: Vec<f64>,
 }
 
 /// A reduced cost within `error` of the exact one.
@@ -83,6 +89,8 @@ pub struct Certifier {
     problem: Problem,
     precision: Precision,
     multipliers: Vec<f64>,
+    /// The errors of `multipliers`. Empty outside [`Self::certify_enclosure`].
+    radii: Vec<f64>,
     /// The columns that are not fixed at 0.
     support: Vec<u32>,
     /// All columns, with equal lengths adjacent so that the end of a dot product is predictable.
@@ -110,6 +118,7 @@ impl Certifier {
             problem: problem.clone(),
             precision: Precision::Plain,
             multipliers: vec![0.0; problem.row_count()],
+            radii: Vec::new(),
             support: vec![0; problem.column_count()],
             unbounded_columns: Vec::new(),
             row_implied_bounds: None,
@@ -166,9 +175,6 @@ impl Certifier {
             Precision::Compensated => {
                 self.certify_duals_with::<CompensatedSum>(lower, upper, row_duals)
             }
-            Precision::RoundedMultipliers => {
-                self.certify_duals_with::<RoundedFactorSum>(lower, upper, row_duals)
-            }
         }
     }
 
@@ -179,10 +185,25 @@ impl Certifier {
         match self.precision {
             Precision::Plain => self.certify_ray_with::<PlainSum>(lower, upper, ray),
             Precision::Compensated => self.certify_ray_with::<CompensatedSum>(lower, upper, ray),
-            Precision::RoundedMultipliers => {
-                self.certify_ray_with::<RoundedFactorSum>(lower, upper, ray)
-            }
         }
+    }
+
+    /// Certifies the exact duals in `enclosed`, or its exact ray if `is_ray`.
+    pub(crate) fn certify_enclosure(
+        &mut self,
+        enclosed: &EnclosedMultipliers,
+        is_ray: bool,
+    ) -> CertifiedBound {
+        let EnclosedMultipliers { multipliers, radii, lower, upper } = enclosed;
+        self.radii.clone_from(radii);
+        let bound = if is_ray {
+            self.certify_ray_with::<CompensatedSum>(lower, upper, multipliers)
+        } else {
+            self.certify_duals_with::<CompensatedSum>(lower, upper, multipliers)
+        };
+        self.radii.clear();
+        self.clear_reduced_costs();
+        bound
     }
 
     fn certify_duals_with<Sum: ProductSum + Clone>(
@@ -265,6 +286,10 @@ impl Certifier {
         let mut objective = DualObjective::<Sum>::default();
         objective.sum.add_decimal_product(self.problem.objective_offset, cost_factor);
         self.add_rows(multipliers, &mut objective.sum);
+        for (row, &radius) in self.radii.iter().enumerate().filter(|entry| *entry.1 > 0.0) {
+            let (lower, upper) = (self.problem.row_lower[row], self.problem.row_upper[row]);
+            objective.loss += radius * if multipliers[row] > 0.0 { lower } else { upper }.abs();
+        }
         self.unbounded_columns.clear();
         self.clear_reduced_costs();
 
@@ -277,7 +302,12 @@ impl Certifier {
             for (row, coefficient) in problem.get_column(column).iter() {
                 sum.add_decimal_product(-coefficient, multipliers[row]);
             }
-            let (value, error) = sum.get_value_and_error();
+            let (value, mut error) = sum.get_value_and_error();
+            if !self.radii.is_empty() {
+                let entries = problem.get_column(column).iter();
+                let spread: f64 = entries.map(|(row, value)| value.abs() * self.radii[row]).sum();
+                error = (error + spread) * ERROR_SUM_FACTOR;
+            }
             let cost = ReducedCostInterval { column, value, error };
             let (lower, upper) = (lower[column], upper[column]);
             if !objective.add_column(cost, lower, upper) {

@@ -50,26 +50,6 @@ pub struct CompensatedSum {
     representation_error: f64,
 }
 
-/// As [`CompensatedSum`], for factors that are the nearest `f64` values to exact ones.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RoundedFactorSum(CompensatedSum);
-
-impl ProductSum for RoundedFactorSum {
-    fn add_decimal_product(&mut self, datum: f64, factor: f64) {
-        self.0.add_decimal_product(datum, factor);
-        self.0.representation_error += f64::EPSILON * (datum * factor).abs();
-    }
-
-    fn add_product(&mut self, left: f64, right: f64) {
-        self.0.add_product(left, right);
-        self.0.representation_error += f64::EPSILON * (left * right).abs();
-    }
-
-    fn get_value_and_error(&self) -> (f64, f64) {
-        self.0.get_value_and_error()
-    }
-}
-
 /// Returns the rounded sum and its exact residual (Knuth's TwoSum).
 #[inline]
 fn add_exactly(left: f64, right: f64) -> (f64, f64) {

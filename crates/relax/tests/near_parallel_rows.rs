@@ -75,6 +75,38 @@ fn no_bound_passes_the_optimum_of_nearly_parallel_rows() {
     assert!(certified_count > result_count / 4, "{certified_count} of {result_count}");
 }
 
+/// Returns a dense fit of `3 * column_count` observations. Each error costs 1 per unit, up to `error_limit`.
+fn generate_regression(column_count: usize, error_limit: f64, is_split: bool) -> Problem {
+    let (mut rng, mut builder) = (Xoshiro256PlusPlus::seed_from_u64(1), ProblemBuilder::default());
+    let mut draw = || f64::from(rng.random_range(-999_999..=999_999)) / 1e6;
+    let (lower, signs) = if is_split { (0.0, &[1.0, -1.0][..]) } else { (-INFINITY, &[1.0][..]) };
+    (0..signs.len() * column_count)
+        .for_each(|_| _ = builder.add_column(0.0, lower, INFINITY, false));
+    for _ in 0..3 * column_count {
+        let errors =
+            [1.0, -1.0].map(|sign| (builder.add_column(1.0, 0.0, error_limit, false), sign));
+        let (side, entries) = (draw(), Vec::from_iter((0..column_count).map(|_| draw())));
+        let values = signs.iter().flat_map(|sign| entries.iter().map(move |value| sign * value));
+        builder.add_row(side, side, values.enumerate().chain(errors));
+    }
+    builder.build()
+}
+
+#[test]
+fn hundreds_of_coupled_free_columns_are_certified() {
+    for is_split in [false, true] {
+        let mut simplex = Simplex::new(&generate_regression(200, INFINITY, is_split));
+        assert_eq!(simplex.solve(&Limits::default()), LpStatus::Optimal);
+        let objective = simplex.get_objective_value();
+        let bound = simplex.certify(objective - 1e-7).bound.get_value();
+        assert!((objective - 1e-7..objective + 1e-9).contains(&bound), "{bound} for {objective}");
+
+        let mut simplex = Simplex::new(&generate_regression(200, 0.01, is_split));
+        assert_eq!(simplex.solve(&Limits::default()), LpStatus::Infeasible);
+        assert!(simplex.certify(INFINITY).bound.reaches(INFINITY));
+    }
+}
+
 #[test]
 fn exactly_parallel_rows_are_certified_despite_free_columns() {
     let (result_count, certified_count) = check_certificates(false);

@@ -11,7 +11,7 @@ use dashu_base::BitTest;
 use dashu_ratio::RBig;
 use shunter_model::Problem;
 
-pub(crate) use self::multipliers::{Correction, DoubtfulColumn};
+pub(crate) use self::multipliers::{Correction, DoubtfulColumn, NOISE_SHARE};
 use self::tableau::Tableau;
 use crate::{Limits, Simplex};
 
@@ -79,7 +79,7 @@ fn count_words(value: &RBig) -> usize {
 }
 
 /// Returns `None` if `work` uses up `remaining_work`.
-fn charge_work(remaining_work: &mut usize, work: usize) -> Option<()> {
+pub(crate) fn charge_work(remaining_work: &mut usize, work: usize) -> Option<()> {
     *remaining_work = remaining_work.saturating_sub(work);
     (*remaining_work > 0).then_some(())
 }

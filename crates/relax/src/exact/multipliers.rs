@@ -12,9 +12,10 @@ use super::{
     charge_work, convert_to_rational, count_words,
     elimination::{Equation, solve_equations},
 };
+use crate::certifier::{EnclosedMultipliers, is_multiplier_kept};
 
 /// Relative to the largest multiplier, a smaller one starts at 0.
-const NOISE_SHARE: f64 = 1e-13;
+pub(crate) const NOISE_SHARE: f64 = 1e-13;
 /// The least pivot weights of rows on which a multiplier of 0 can move both ways, and one way.
 const EQUALITY_WEIGHT_SHARE: f64 = 1e-6;
 const INEQUALITY_WEIGHT_SHARE: f64 = 1e-40;
@@ -42,21 +43,12 @@ pub(crate) struct DoubtfulColumn {
     pub has_near_bounds: [bool; 2],
 }
 
-/// The bound of `multipliers` over `lower..=upper` is that of exact multipliers over the region.
-pub(crate) struct CorrectedMultipliers {
-    /// The nearest `f64` values to the exact multipliers.
-    pub multipliers: Vec<f64>,
-    /// Each doubtful column is fixed where its exact term is least, if there is such a value.
-    pub lower: Vec<f64>,
-    pub upper: Vec<f64>,
-}
-
 impl Correction<'_> {
     /// Returns `None` if no correction was found within `remaining_work`.
     pub fn correct_multipliers(
         mut self,
         remaining_work: &mut usize,
-    ) -> Option<CorrectedMultipliers> {
+    ) -> Option<EnclosedMultipliers> {
         let largest = self.multipliers.iter().fold(f64::MIN_POSITIVE, |x, y| y.abs().max(x));
         let convert_start = |&value: &f64| match value.abs() > NOISE_SHARE * largest {
             true => RBig::try_from(value).ok(),
@@ -152,12 +144,13 @@ impl Correction<'_> {
         Some(correction.into_iter().zip(start).map(|(change, start)| change + start).collect())
     }
 
-    fn round_result(&self, exact: &[RBig], signs: &[Ordering]) -> Option<CorrectedMultipliers> {
+    fn round_result(&self, exact: &[RBig], signs: &[Ordering]) -> Option<EnclosedMultipliers> {
         let round_multiplier = |value: &RBig| {
             let rounded = value.to_f64().value();
-            (value.is_zero() || crate::certifier::is_multiplier_kept(rounded)).then_some(rounded)
+            (value.is_zero() || is_multiplier_kept(rounded)).then_some(rounded)
         };
-        let multipliers = exact.iter().map(round_multiplier).collect::<Option<_>>()?;
+        let multipliers: Vec<f64> = exact.iter().map(round_multiplier).collect::<Option<_>>()?;
+        let radii = multipliers.iter().map(|value| f64::EPSILON * value.abs()).collect();
         let (mut lower, mut upper) = (self.lower.to_vec(), self.upper.to_vec());
         for (&DoubtfulColumn { column, .. }, sign) in self.doubtful_columns.iter().zip(signs) {
             let minimizer = match sign {
@@ -169,6 +162,6 @@ impl Correction<'_> {
                 (lower[column], upper[column]) = (minimizer, minimizer);
             }
         }
-        Some(CorrectedMultipliers { multipliers, lower, upper })
+        Some(EnclosedMultipliers { multipliers, radii, lower, upper })
     }
 }

@@ -154,6 +154,9 @@ impl Simplex {
         }
         if self.repair_failure_count < REPAIR_FAILURE_LIMIT {
             bound = bound.max(self.certify_repaired_duals());
+            if !bound.reaches(target) {
+                bound = bound.max(self.certify_free_columns());
+            }
             self.repair_failure_count =
                 if bound.reaches(target) { 0 } else { self.repair_failure_count + 1 };
         }

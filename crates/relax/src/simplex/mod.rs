@@ -9,6 +9,7 @@ mod certification;
 mod crossover;
 mod driver;
 mod dual;
+mod enclosure;
 mod exact_certification;
 mod lockstep;
 mod pricing;
