@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::is_majority;
 use crate::disk_monitor::STALL_TIMEOUT;
-use crate::health::{has_heard_from_quorum, list_peers};
+use crate::health::{CONTACT_TIMEOUT, has_heard_from_quorum, list_peers};
 use crate::membership::{hand_over, list_running_voters};
 use crate::node::Node;
 use crate::proposals::MAX_ACKNOWLEDGEMENT_AGE;
@@ -20,6 +20,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SLOW_QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// An acknowledgement this old says that the quorum is gone, not slow. It then elects by itself.
 const SILENT_QUORUM_AGE: Duration = Duration::from_secs(4);
+const RELEASE_DELAY: Duration = Duration::from_secs(1);
+/// Twice the longest election timeout.
+const RELEASE_DURATION: Duration = CONTACT_TIMEOUT.saturating_mul(2);
 /// Well below the shortest election timeout.
 const ELECTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// This many terms without a leader are ordinary split votes.
@@ -60,6 +63,36 @@ pub(crate) async fn watch_impairments(node: &Arc<Node>, raft: &Raft) {
         }
         if is_leader {
             hand_over_if_dispensable(node, raft).await;
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+/// While this replica leads without a quorum but still reaches a follower, it suspends its heartbeats
+/// in intervals. They would keep that follower from voting with the others. Never returns.
+///
+/// openraft's `quorum_loss_probe_interval` would do so as soon as the lease expires, which a slow
+/// link or a brief delay causes too.
+pub(crate) async fn release_followers(node: &Node, raft: &Raft) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let is_holding_follower = || {
+            node.get_metrics().is_some_and(|metrics| {
+                let mut followers = list_peers(&metrics);
+                followers.retain(|peer| peer.member.id != node.id && peer.is_voter);
+                metrics.state == ServerState::Leader
+                    && !has_heard_from_quorum(&metrics, CONTACT_TIMEOUT)
+                    && followers.iter().any(|peer| peer.is_reachable)
+            })
+        };
+        let start = Instant::now();
+        while is_holding_follower() {
+            if start.elapsed() >= RELEASE_DELAY {
+                raft.runtime_config().heartbeat(false);
+                sleep(RELEASE_DURATION).await;
+                raft.runtime_config().heartbeat(true);
+                break;
+            }
             sleep(CHECK_INTERVAL).await;
         }
     }

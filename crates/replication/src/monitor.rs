@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
-use crate::leader_health::{back_off_elections, watch_impairments};
+use crate::leader_health::{back_off_elections, release_followers, watch_impairments};
 use crate::membership::{complete_membership_change, resolve_learners};
 use crate::node::Node;
 use crate::peer_client::PeerClientFactory;
@@ -102,6 +102,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = complete_membership_change(node, &raft) => Ok(()),
         () = resolve_learners(node, &raft) => Ok(()),
         () = watch_impairments(node, &raft) => Ok(()),
+        () = release_followers(node, &raft) => Ok(()),
         () = back_off_elections(node, &raft) => Ok(()),
     }
 }

@@ -165,15 +165,21 @@ pub fn split_address(address: &str) -> Option<(&str, u16)> {
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const PRIVATE_MODE: u32 = 0o600;
 
-/// Replaces `path` atomically and durably. The file never has wider permissions than `mode`.
+/// Replaces `path` atomically and durably. An existing file keeps its mode and, if this user may
+/// set it, its owner. A new one never has wider permissions than `mode`.
 pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
-    use std::os::unix::fs::PermissionsExt;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
     let write = || -> std::io::Result<()> {
-        let path = std::path::absolute(path)?;
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let directory = path.parent().ok_or(std::io::ErrorKind::IsADirectory)?;
         std::fs::create_dir_all(directory)?;
         let permissions = std::fs::Permissions::from_mode(mode);
         let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        if let Ok(metadata) = path.metadata() {
+            fchown(&file, None, Some(metadata.gid())).ok();
+            fchown(&file, Some(metadata.uid()), None).ok();
+            file.as_file().set_permissions(metadata.permissions())?;
+        }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

@@ -1,9 +1,9 @@
 //! Atomic file replacement.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io::{self, BufWriter, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -47,18 +47,48 @@ fn replace_file(path: &Path, write: impl FnOnce(&File) -> io::Result<()>) -> io:
     {
         return write(&File::options().append(true).open(path)?);
     }
-    let (path, permissions) = match fs::metadata(path) {
+    let (path, metadata) = match fs::metadata(path) {
         Ok(metadata) if !metadata.is_file() => return write(&File::create(path)?),
         // Resolving a symbolic link keeps the link and replaces its target.
-        Ok(metadata) => (fs::canonicalize(path)?, metadata.permissions()),
-        Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
+        Ok(metadata) => (fs::canonicalize(path)?, Some(metadata)),
+        Err(error) => match (fs::read_link(path), error.kind()) {
+            (Ok(target), io::ErrorKind::NotFound) => {
+                return replace_file(&path.with_file_name(target), write);
+            }
+            _ => (std::path::absolute(path)?, None),
+        },
     };
+    let permissions =
+        metadata.as_ref().map_or(Permissions::from_mode(0o666), Metadata::permissions);
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let directory_file = File::open(directory)?;
     let temporary_file =
         tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+    if let Some(metadata) = metadata {
+        // Only root may set the owner, and only a member the group.
+        fchown(&temporary_file, None, Some(metadata.gid())).ok();
+        fchown(&temporary_file, Some(metadata.uid()), None).ok();
+        temporary_file.as_file().set_permissions(metadata.permissions())?;
+    }
     write(temporary_file.as_file())?;
     temporary_file.as_file().sync_all()?;
     temporary_file.persist(&path)?;
     directory_file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_to_a_missing_file_and_the_mode_of_an_existing_one_are_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let (link, target) = (directory.path().join("latest"), directory.path().join("plan"));
+        std::os::unix::fs::symlink("plan", &link).unwrap();
+        write_file_atomically(&link, |output| output.write_all(b"first")).unwrap();
+        fs::set_permissions(&target, Permissions::from_mode(0o666)).unwrap();
+        write_file_atomically(&link, |output| output.write_all(b"second")).unwrap();
+        assert_eq!(fs::read(&target).unwrap(), b"second");
+        assert_eq!(fs::metadata(&target).unwrap().mode() & 0o777, 0o666);
+    }
 }

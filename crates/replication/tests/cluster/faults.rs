@@ -24,6 +24,8 @@ pub struct Faults {
     pub round_trips: BTreeMap<u64, Duration>,
     /// These hosts reach only each other. Other bytes wait until the set changes.
     pub isolated_hosts: BTreeSet<u64>,
+    /// Likewise for the bytes between the two hosts of each pair.
+    pub cut_links: Vec<[u64; 2]>,
     /// The host at which a source host finds a replica, by source and replica id.
     pub moved_addresses: BTreeMap<(u64, u64), u64>,
     /// The duration of each write of a host.
@@ -72,8 +74,9 @@ async fn forward_bytes(
     let (sender, mut chunks) = mpsc::unbounded_channel();
     let get_delay = || hosts.map(|host| faults.lock().round_trips.get(&host).copied());
     let is_cut = || {
-        let isolated_hosts = &faults.lock().isolated_hosts;
+        let Faults { isolated_hosts, cut_links, .. } = &*faults.lock();
         isolated_hosts.contains(&hosts[0]) != isolated_hosts.contains(&hosts[1])
+            || cut_links.iter().any(|link| hosts.iter().all(|host| link.contains(host)))
     };
     let read = async {
         let (sender, mut buffer) = (sender, vec![0; 1 << 16]);

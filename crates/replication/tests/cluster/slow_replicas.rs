@@ -148,3 +148,15 @@ async fn replica_passes_the_barrier_through_a_quorum_with_slow_disks() {
     cluster.start_replica(follower_ids[2]).await;
     cluster.assert_converges(&[1], None).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_without_a_quorum_lets_its_last_follower_vote() {
+    let mut cluster = Cluster::new().bootstrap_replicas(5).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    let leader_id = cluster.wait_for_leader().await.get_id();
+    let follower_ids: Vec<_> = (1..=5).filter(|id| *id != leader_id).collect();
+    cluster.stop_replica(follower_ids[0]).await;
+    cluster.faults.lock().cut_links = follower_ids[2..].iter().map(|id| [leader_id, *id]).collect();
+    timeout(Duration::from_secs(15), retry_proposal(&cluster, 2)).await.unwrap();
+}
