@@ -15,6 +15,9 @@ An entry type for admissions was the first plan. It cannot cover the polling pat
 A member that is itself recovering keeps an admission in memory until it passes. If all other members restart again within that time, and their
 name resolution then returns to the old process, the admission is lost.
 
+The first version of the fix left a second process with an empty disk at the barrier for ever, since only its own log gave it an address to check.
+It now checks the address in the newest log that it has polled, and exits.
+
 Tests: `test_k12_moved_address_splits_cluster`, and `old_process_at_a_moved_address_completes_no_quorum` for a follower and for the leader.
 `duplicate_replica_gets_no_vote` waited for the clone to pass the barrier; it now requires that it does not.
 

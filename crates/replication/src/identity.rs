@@ -54,7 +54,8 @@ pub(crate) fn restart_replaced_boot(node: &Node) {
 pub(crate) async fn detect_duplicate(node: &Arc<Node>) -> io::Error {
     loop {
         // An address that this machine cannot reach proves nothing: a NAT may not loop back.
-        if let Some(address) = node.find_own_address()
+        if let Some(address) =
+            node.find_own_address().or_else(|| node.claimed_address.lock().clone())
             && let Ok(boot_id) = fetch_boot_id(node, node.id, &address).await
             && boot_id != node.seed
         {

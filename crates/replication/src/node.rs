@@ -59,6 +59,8 @@ pub(crate) struct Node {
     pub contacts: watch::Sender<BTreeMap<ReplicaId, String>>,
     /// The boot that last answered a poll at the address of each replica.
     pub peer_boot_ids: Mutex<BTreeMap<ReplicaId, u64>>,
+    /// This replica's address in the newest log that it has polled.
+    pub claimed_address: Mutex<Option<String>>,
     pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
     /// Why the recovery barrier has not been passed, or why the leader is refused.
     pub obstacle: Mutex<Option<Obstacle>>,
@@ -134,6 +136,7 @@ impl Node {
             leadership: Default::default(),
             contacts: Default::default(),
             peer_boot_ids: Default::default(),
+            claimed_address: Default::default(),
             peer_response_times: Default::default(),
             obstacle: Default::default(),
             pending_votes: Default::default(),

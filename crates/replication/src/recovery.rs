@@ -155,6 +155,7 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<R
             Err(obstacle) => obstacle,
         };
         claim = create_claim(node, &round);
+        *node.claimed_address.lock() = claim.as_ref().map(|claim| claim.address.clone());
         let has_new_answer = round.keys().any(|id| !previous_round.contains_key(id));
         previous_round = round;
         if start.elapsed() >= OBSTACLE_LOG_DELAY && logged_obstacle.as_ref() != Some(&current) {

@@ -152,7 +152,7 @@ async fn override_waits_for_the_log_of_a_replica_that_it_restarts() {
     cluster.stop_replica(2).await;
     cluster.empty_disks([2]);
     cluster.start_with_override(1).await;
-    cluster.replicas[&3].wait_for_failure().await;
+    cluster.wait_for_reason(3, "overrides the recovery barrier").await;
     cluster.start_replica(2).await;
     cluster.assert_blocked(1, "replicas [3] to answer").await;
     cluster.restart_on_request(3).await;

@@ -140,15 +140,23 @@ async fn start_duplicate(cluster: &Cluster, id: u64) -> Replica<History> {
 
 #[tokio::test]
 async fn duplicate_replica_stops_when_the_original_answers() {
-    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
-    cluster.append_value(1, None).await;
-    cluster.stop_replica(3).await;
-    let duplicate = start_duplicate(&cluster, 3).await;
-    cluster.start_replica(3).await;
-    let error = duplicate.wait_for_failure().await.to_string();
-    assert!(error.contains("another coordinator with id 3 is running"), "{error}");
-    cluster.append_value(2, None).await;
-    cluster.assert_converges(&[1, 2], None).await;
+    for is_empty in [false, true] {
+        let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+        cluster.append_value(1, None).await;
+        cluster.assert_converges(&[1], None).await;
+        cluster.stop_replica(3).await;
+        if is_empty {
+            cluster.empty_disks([3]);
+            cluster.open_disk(3).await;
+        }
+        let duplicate = start_duplicate(&cluster, 3).await;
+        cluster.start_replica(3).await;
+        let failure = tokio::time::timeout(Duration::from_secs(60), duplicate.wait_for_failure());
+        let error = failure.await.unwrap().to_string();
+        assert!(error.contains("another coordinator with id 3 is running"), "{error}");
+        cluster.append_value(2, None).await;
+        cluster.assert_converges(&[1, 2], None).await;
+    }
 }
 
 /// The original may be alive in a partition that the duplicate cannot reach.
