@@ -73,7 +73,9 @@ impl LogMemory {
         }
         self.image.set_snapshot(snapshot);
         self.has_single_voter = self.image.has_single_voter();
-        self.bytes_since_snapshot = 0;
+        let later_entries =
+            self.image.entries.range(self.image.count_entries_through(last_log_id)..);
+        self.bytes_since_snapshot = later_entries.map(estimate_entry_bytes).sum::<usize>() as u64;
         self.pending.is_rewrite = true;
     }
 }
@@ -281,5 +283,27 @@ impl RaftLogStorage<Types> for LogStore {
         *last_purged_log_id = Some(log_id).max(*last_purged_log_id);
         image.entries.drain(..image.count_entries_through(Some(log_id)));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::blob_store::BlobReference;
+    use crate::types::{SnapshotMeta, create_log_id};
+
+    #[test]
+    fn entries_after_a_snapshot_count_towards_the_next_one() {
+        let create_entry =
+            |index| Entry { log_id: create_log_id(1, 1, index), payload: EntryPayload::Blank };
+        let mut memory = LogMemory::default();
+        (0..10).for_each(|index| memory.add_record(Record::Append(create_entry(index))));
+        let meta = SnapshotMeta { last_log_id: Some(create_log_id(1, 1, 2)), ..Default::default() };
+        memory.set_snapshot(Snapshot {
+            meta,
+            state: BlobReference::new([0; 32]),
+            blobs: Vec::new(),
+        });
+        assert_eq!(memory.bytes_since_snapshot, 7 * estimate_entry_bytes(&create_entry(0)) as u64);
     }
 }
