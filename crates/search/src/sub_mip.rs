@@ -86,14 +86,6 @@ impl<'a> SubMipSearch<'a> {
         self.run_search(context, on_solution).end
     }
 
-    pub fn solve_as_proof(
-        &self,
-        context: &mut ThreadContext,
-        on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
-    ) -> SubMipEnd {
-        self.solve(context, on_solution)
-    }
-
     pub fn run_search(
         &self,
         context: &mut ThreadContext,

@@ -19,7 +19,7 @@ pub(crate) fn exhaust_region(context: &mut ThreadContext, search: &SubMipSearch)
     let is_solution_lost = Arc::new(AtomicBool::new(false));
     let (submit_solution, flag) = (context.create_solution_sink(), is_solution_lost.clone());
     let searched_problem = search.sub_mip.problem.clone();
-    let end = search.solve_as_proof(context, move |values| {
+    let end = search.solve(context, move |values| {
         // The sub-MIP prunes with this objective, but polishing may give the pool a worse one.
         let expected = searched_problem.compute_objective(values);
         let limit = expected + 0.1 * get_optimality_tolerance(expected);

@@ -71,7 +71,7 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
         SubMip { should_cancel: Some(&has_solution), ..SubMip::new(&problem, WORK_LIMIT) };
     let sub_mip = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
     let (sender, candidates) = mpsc::channel();
-    let end = sub_mip.solve_as_proof(context, move |values| _ = sender.send(values.to_vec()));
+    let end = sub_mip.solve(context, move |values| _ = sender.send(values.to_vec()));
     let candidate = candidates.try_recv().ok();
     if end == SubMipEnd::Exhausted && candidate.is_none() {
         return RootEnd::Closed;

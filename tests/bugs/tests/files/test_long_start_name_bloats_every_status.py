@@ -17,7 +17,6 @@ def test_long_start_name_bloats_every_status(directory, is_control):
             result = cluster.run_command("submit", model, "--start", start)
             if result["exit_code"] not in (0, 2):
                 raise AssertionError(f"expected a job or a refusal; actual {result.get('message')}")
-                return
         _, body = cluster.send_request(leader_id, "GET", "/v1/jobs")
         follower_mib = read_peak_memory_mib(cluster.processes[leader_id % 3 + 1])
         assert len(body) < MAX_STATUS_BYTES, (

@@ -44,9 +44,7 @@ def test_big_m_solution_violates_row(directory, is_control):
     )
     command = ["solve", model_path, "--threads", 1, "--time-limit", 10]
     status = run_json([*command, "--data-dir", directory / "free", "--solution", solution_path], 30)
-    if "error" in status:
-        assert not (False), f"the model is refused: {status['message']}"
-        return
+    assert "error" not in status, status
     values = {
         name: Decimal(value)
         for name, value in map(str.split, solution_path.read_text().splitlines())

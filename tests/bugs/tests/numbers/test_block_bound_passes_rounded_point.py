@@ -27,8 +27,5 @@ def test_block_bound_passes_rounded_point(directory, is_control):
         ]
         status = run_json([*command, "--time-limit", 6], 60)
         summary = f"seed={seed} expected a bound of at most {checked['objective']:.2f}, whose point check accepts; actual {status['status']} with bound {status['bound']}"
-        if status["status"] == "infeasible" or status["bound"] > checked["objective"] + 0.01:
-            assert not (True), summary
-            return
-        print(summary, flush=True)
-    assert not (False), summary
+        assert status["status"] != "infeasible", summary
+        assert status["bound"] <= checked["objective"] + 0.01, summary

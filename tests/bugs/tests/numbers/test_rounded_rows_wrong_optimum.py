@@ -88,8 +88,4 @@ def test_rounded_rows_wrong_optimum(directory, is_control):
         is_refused = (
             status["objective"] is None and (status["bound"] or 0) > check["objective"] + 2e-4
         )
-        if is_worse or is_refused or status["status"] in ("infeasible", "failed"):
-            assert not (True), summary
-            return
-        print(summary, flush=True)
-    assert not (False), summary
+        assert not (is_worse or is_refused or status["status"] in ("infeasible", "failed")), summary

@@ -22,9 +22,6 @@ def test_solution_over_frame_limit_never_commits(directory, is_control):
         cluster.bootstrap_cluster()
         cluster.start_worker()
         job = cluster.run_command("submit", model, timeout_seconds=TIMEOUT_SECONDS)
-        if job["exit_code"] == 2:
-            assert True, "expected an end of the job or a refusal; actual a refusal"
-            return
         cluster.run_command("wait", require_success(job)["job_id"], timeout_seconds=TIMEOUT_SECONDS)
         job = require_success(cluster.run_command("status", job["job_id"]))
         error_count = cluster.get_log_path("worker").read_text().count("exceeds the limit")

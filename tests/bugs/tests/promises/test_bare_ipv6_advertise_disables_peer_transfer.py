@@ -24,9 +24,7 @@ def test_bare_ipv6_advertise_disables_peer_transfer(directory, is_control):
             return cluster.run_command("status", job_id)["phase"] in ("root", "search", "finished")
 
         wait_until(lambda: first.poll() is not None or is_loaded(), 120, "the first worker")
-        if first.poll() == 2:
-            assert True, "expected a transfer between the workers or a refusal; actual a refusal"
-            return
+        assert first.poll() is None
         time.sleep(1)
         cluster.start_worker("second")
         wait_until(

@@ -18,9 +18,7 @@ def test_local_report_shows_replaced_job(directory, is_control):
     arguments = [1, "--data-dir", data_directory, "--output"]
     report = run_shunter("report", *arguments, directory / "report.html")
     audit = run_shunter("audit", *arguments, directory / "audit.jsonl")
-    if report["exit_code"] == audit["exit_code"] == 2:
-        assert True, "expected the latest run or a refusal; actual a refusal"
-        return
+    assert report["exit_code"] == audit["exit_code"] == 0, (report, audit)
     with open(directory / "audit.jsonl") as export:
         audited = json.loads(export.readline())["job"]
     has_old_status = ">gap_limit<" in (directory / "report.html").read_text()

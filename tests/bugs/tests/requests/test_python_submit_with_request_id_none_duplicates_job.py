@@ -13,13 +13,7 @@ def test_python_submit_with_request_id_none_duplicates_job(directory):
         proxy = Proxy(cluster_file, directory)
         proxy.arm("close", 100_000)
         options = {} if IS_CONTROL else {"request_id": None}
-        try:
-            shunter.Client(proxy.cluster_file).submit_job(model, gap=None, **options)
-        except (TypeError, shunter.ShunterError) as error:
-            if not shunter.Client(cluster_file).list_jobs():
-                assert True, describe_result("1 job, or a refusal", f"refused: {error}")
-                return
-            raise
+        shunter.Client(proxy.cluster_file).submit_job(model, gap=None, **options)
         wait_until(lambda: proxy.has_dropped_reply, 1, "the lost reply")
         job_count = len(shunter.Client(cluster_file).list_jobs())
     assert job_count == 1, describe_result("1 job", f"{job_count} jobs")

@@ -32,7 +32,7 @@ def test_k11_corrupt_last_frame_loses_job(directory):
         expected = "jobs week_1 and week_2, or a refusal to serve"
         if "jobs" not in reply:
             require(not IS_CONTROL, "the intact replica did not start")
-            assert not (False), describe_result(expected, "the replica refuses to serve")
+            # Refusing to serve is the documented outcome.
             return
         names = [job["name"] for job in reply["jobs"]]
         warning_count = (directory / "coordinator-1.log").read_text().count("WARN")

@@ -22,9 +22,7 @@ def test_remove_drops_member_from_cluster_file(directory, is_control):
         )
         path = cluster.config_path if is_control else old_path
         removal = run_shunter("replica", "remove", "--id", 3, "--cluster", path)
-        if removal["exit_code"] != 0:
-            assert True, f"expected a correct file or a refusal, actual {removal['error']}"
-            return
+        assert removal["exit_code"] == 0, removal
         expected = sorted(entry["id"] for entry in cluster.run_command("status")["replicas"])
         actual = sorted(entry["id"] for entry in tomllib.loads(path.read_text())["replicas"])
         assert actual == expected, (
