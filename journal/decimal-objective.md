@@ -29,6 +29,9 @@ It also left the cutoff for pruning as wide as before, and the exact tester foun
 all optima of value 14 and refused each (`cutoff_just_below_optimum_never_ends`). An LP whose optimum is just beyond the limit ended as
 `failed` (`cutoff_just_below_lp_optimum_fails`). Pruning now allows 1e-8 steps of a lattice, and otherwise 5e-7.
 
+The count first took whole regions if the lattice point was within rounding error of the limit. At 3.8e15 that error is 3.4, and it counted 19
+points for 16 (`count_passes_cutoff_of_large_objective`, the exact tester). It now needs a point that is certainly within the limit.
+
 ## Tests
 
 The tests of these names in `tests/bugs`, and `crates/search/tests/tolerance_rule`.

@@ -29,9 +29,11 @@ impl Digits {
             return Self::Short;
         }
         let millionths = (value.abs() * 1e6).round();
-        let noise = 1e-11 + 4.0 * f64::EPSILON * value.abs();
+        // Beside a large big-M, only the nearest `f64` identifies the last decimal place.
+        let noise = Some(1e-11 + 4.0 * f64::EPSILON * value.abs()).filter(|&noise| noise <= 2e-7);
+        let noise = noise.unwrap_or(0.0);
         match millionths as u64 % 1000 {
-            _ if millionths == 0.0 || noise > 2e-7 => Self::Long,
+            _ if millionths == 0.0 || value.abs() > 4e9 => Self::Long,
             _ if (value.abs() - millionths / 1e6).abs() > noise => Self::Long,
             1 | 999 => Self::Margin,
             remainder if remainder % 10 == 0 => Self::Short,
@@ -65,7 +67,7 @@ mod tests {
     fn numbers_are_classified_apart_from_noise() {
         for (expected, values) in [
             (Digits::Short, [12.49999, 0.1 + 0.2, f64::INFINITY, 1e12 + 0.3]),
-            (Digits::Margin, [0.150001, -12.499999, 1e-6, 1000.150001 - 1000.0]),
+            (Digits::Margin, [0.150001, -999_999_999.849999, 1e-6, 1000.150001 - 1000.0]),
             (Digits::Long, [0.333333, 2.66666667, 1.0 / 3.0, 1e-12]),
         ] {
             assert_eq!(values.map(Digits::classify_number), [expected; 4], "{values:?}");

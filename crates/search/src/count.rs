@@ -1,7 +1,7 @@
 //! The engine of `--count`: propagation, and bulk counting of regions that satisfy every row.
 
 use shunter_engine::{Branching, NodeEngine, NodeResult, SearchContext, Submission};
-use shunter_model::{EXACT_INTEGER_LIMIT, Problem, ProblemBuilder};
+use shunter_model::{EXACT_INTEGER_LIMIT, Problem, ProblemBuilder, is_integer};
 use shunter_relax::{CertifiedBound, get_rounding_error_factor};
 use shunter_tree::{
     Branch, CutoffRule, Decision, Hint, ObjectiveLattice, Side, get_optimality_tolerance,
@@ -38,12 +38,14 @@ impl CountEngine {
     /// `threshold` is the one that `rule` gives. It includes the tolerances of pruning.
     pub fn new(problem: &Problem, threshold: f64, rule: CutoffRule) -> Self {
         let limit_margin = rule.objective_limit.map_or(0.0, |limit| {
-            let highest_value = |lattice: ObjectiveLattice| {
-                let index = ((threshold - lattice.offset) / lattice.step).floor();
-                let error = 4.0 * f64::EPSILON * (limit.abs() + lattice.offset.abs());
-                lattice.offset + index * lattice.step - error
+            let is_within_limit = |ObjectiveLattice { step, offset }| {
+                let highest_value = offset + ((threshold - offset) / step).floor() * step;
+                let magnitude = limit.abs() + offset.abs();
+                let is_exact = is_integer(step) && is_integer(offset) && magnitude < 1e14;
+                let error = if is_exact { 0.0 } else { 1e-6 + 4.0 * f64::EPSILON * magnitude };
+                highest_value + error <= limit
             };
-            match rule.lattice.is_some_and(|lattice| highest_value(lattice) <= limit) {
+            match rule.lattice.is_some_and(is_within_limit) {
                 true => 0.0,
                 false => threshold - limit + get_optimality_tolerance(limit),
             }

@@ -6,7 +6,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use shunter_model::{Digits, FEASIBILITY_TOLERANCE, Problem, SparseMatrix, Violation};
+use shunter_model::{
+    Digits, FEASIBILITY_TOLERANCE, Problem, SparseMatrix, Violation, compute_decimal_residual,
+    is_short_decimal,
+};
 use shunter_propagate::has_rounded_digits;
 use shunter_relax::{ExactResult, solve_exactly};
 
@@ -54,10 +57,16 @@ impl StrictRule {
             let get_shift = |class| f64::from(class == Digits::Long) * sign * FEASIBILITY_TOLERANCE;
             limits.iter().zip(classes).map(|(limit, &class)| limit + get_shift(class)).collect()
         };
+        let is_rounded = |&value: &f64| {
+            has_rounded_digits(value)
+                || value.abs() > 10.0
+                    && !is_short_decimal(value)
+                    && compute_decimal_residual(value).is_some()
+        };
         let is_rounded_row = |row: usize| {
             let sides = [problem.row_lower[row], problem.row_upper[row]];
             let mut numbers = problem.get_row(row).values.iter().chain(&sides);
-            rows[row] == Digits::Long && numbers.any(|&value| has_rounded_digits(value))
+            rows[row] == Digits::Long && numbers.any(is_rounded)
         };
         Some(Self {
             widened: Problem {

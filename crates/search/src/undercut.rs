@@ -19,6 +19,8 @@ use crate::{
 
 /// A larger problem is solved again in floating point.
 const MAX_EXACT_NONZERO_COUNT: usize = 5_000;
+/// With more continuous columns, the rational solve of a solution would mostly reach its work limit.
+const MAX_EXACT_COLUMN_COUNT: usize = 100;
 /// A larger sub-MIP leaves the refinement of its solutions to its parent, which repeats it anyway.
 const MAX_SUB_MIP_REFINEMENT_NONZERO_COUNT: usize = 20_000;
 
@@ -90,7 +92,23 @@ fn remove_violations(
     {
         return Some(solution);
     }
-    match correct_solution(problem, &solution.1, stop) {
+    let mut correction = correct_solution(problem, &solution.1, stop);
+    let is_confirmed = match &correction {
+        Correction::Solved(_, values) => is_accurate(problem, values),
+        Correction::Infeasible => true,
+        Correction::Undecided => false,
+    };
+    let continuous_count = problem.is_integer.iter().filter(|&&is_integer| !is_integer).count();
+    // Nearly parallel rows can leave a violation that only rational arithmetic removes.
+    if !is_confirmed && continuous_count <= MAX_EXACT_COLUMN_COUNT {
+        let fixed = fix_integer_columns(problem, &solution.1);
+        if let ExactResult::Optimal(mut values) = solve_exactly(&fixed, &|| stop.load(Relaxed))
+            && let Ok(objective) = problem.verify_solution(&mut values)
+        {
+            correction = Correction::Solved(objective, values);
+        }
+    }
+    match correction {
         Correction::Solved(objective, values) if rule.is_none_or(|rule| rule.is_met(&values)) => {
             return Some((objective, values));
         }
