@@ -94,3 +94,20 @@ fn count_derives_the_bounds_that_several_rows_imply() {
         );
     }
 }
+
+/// The objective lattice has the step `cost`, although its column is continuous.
+#[test]
+fn unbounded_model_is_decided_with_a_limit_between_lattice_points() {
+    for cost in [0.25, 1.55, 7.0, 1000.0] {
+        let mut builder = ProblemBuilder::default();
+        builder.add_column(-cost, 0.0, INFINITY, false);
+        let stock = builder.add_column(0.0, 0.0, INFINITY, false);
+        builder.add_row(1.0, INFINITY, [(stock, 1.0)]);
+        let problem = builder.build();
+        for limit in [5.7, 0.0, -12.0, -13.9995, -14.0, -14.5, -1_000_000.3] {
+            let result = solve_problem(&problem, false, Some(limit));
+            assert_eq!(result.status, SolveStatus::Unbounded, "cost {cost}, limit {limit}");
+            assert!(result.objective.is_some_and(|objective| objective <= limit), "{result:?}");
+        }
+    }
+}

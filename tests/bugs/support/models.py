@@ -192,3 +192,24 @@ def format_knapsack(profits, weight_rows, capacities):
 
 
 SMALL_MODEL = format_knapsack([5, 4, 3], [[2, 3, 1]], [5])
+
+
+def write_covering_model_and_start(directory, is_rounded_up):
+    """Writes a covering model with continuous columns, and a start with the value 1/6 in each."""
+    row_count, column_count, depot_count = 30_000, 60_000, 100
+    generator = random.Random(1)
+    flows = [f"flow_{index}" for index in range(column_count)]
+    depots = [f"depot_{index}" for index in range(depot_count)]
+    lines = ["Minimize", " cost:", *(f" + {generator.randint(10, 99)} {name}" for name in flows)]
+    lines += [*(f" + 500 {name}" for name in depots), "Subject To"]
+    for index in range(row_count):
+        lines.append(f" cover_{index}: {' + '.join(generator.sample(flows, 6))} >= 1")
+    for index, name in enumerate(depots):
+        lines.append(f" open_{index}: {' + '.join(flows[index::depot_count])} - 300 {name} <= 0")
+    lines += ["Binary", *(f" {name}" for name in depots), "End", ""]
+    model_path, start_path = directory / "model.lp", directory / "start.sol"
+    model_path.write_text("\n".join(lines))
+    value = "0.16666667" if is_rounded_up else "0.16666666"
+    values = [*(f"{name} {value}\n" for name in flows), *(f"{name} 1\n" for name in depots)]
+    start_path.write_text("".join(values))
+    return model_path, start_path

@@ -55,7 +55,10 @@ pub(super) fn certify_ray(context: &ThreadContext) -> bool {
 pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {
     // The ledger ends the job with the first solution, whichever task or worker finds it.
     context.shared.emit_event(SearchEvent::ImprovingRay);
-    let limit = context.shared.lock_state().cutoff_rule.objective_limit;
+    let rule = context.shared.lock_state().cutoff_rule;
+    // With an objective lattice, the threshold is the last lattice point within `objective_limit`. A point
+    // that is not optimal in its continuous columns can lie between the two.
+    let limit = rule.objective_limit.map(|limit| limit.min(rule.get_cutoff(None).threshold));
     // Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
     // is well within it, so the row keeps a feasible problem feasible.
     let problem = limit.map_or_else(

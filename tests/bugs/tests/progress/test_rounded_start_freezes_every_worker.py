@@ -4,7 +4,6 @@
 `is_local` runs `shunter solve --time-limit 5` instead of a cluster.
 """
 
-import random
 import signal
 import subprocess
 import time
@@ -13,28 +12,9 @@ import pytest
 
 from support.base import SetupError, describe_result, wait_until
 from support.http_cluster import Cluster
+from support.models import write_covering_model_and_start
 
-ROW_COUNT, COLUMN_COUNT, DEPOT_COUNT, WORKER_COUNT = 30_000, 60_000, 100, 3
-
-
-def write_inputs(directory, is_control):
-    """Writes a covering model with continuous columns, and a start with the value 1/6 in each."""
-    generator = random.Random(1)
-    flows = [f"flow_{index}" for index in range(COLUMN_COUNT)]
-    depots = [f"depot_{index}" for index in range(DEPOT_COUNT)]
-    lines = ["Minimize", " cost:", *(f" + {generator.randint(10, 99)} {name}" for name in flows)]
-    lines += [*(f" + 500 {name}" for name in depots), "Subject To"]
-    for index in range(ROW_COUNT):
-        lines.append(f" cover_{index}: {' + '.join(generator.sample(flows, 6))} >= 1")
-    for index, name in enumerate(depots):
-        lines.append(f" open_{index}: {' + '.join(flows[index::DEPOT_COUNT])} - 300 {name} <= 0")
-    lines += ["Binary", *(f" {name}" for name in depots), "End", ""]
-    model_path, start_path = directory / "model.lp", directory / "start.sol"
-    model_path.write_text("\n".join(lines))
-    value = "0.16666667" if is_control else "0.16666666"
-    values = [*(f"{name} {value}\n" for name in flows), *(f"{name} 1\n" for name in depots)]
-    start_path.write_text("".join(values))
-    return model_path, start_path
+WORKER_COUNT = 3
 
 
 def has_exited(process, timeout_seconds):
@@ -61,7 +41,7 @@ def cluster(directory):
 
 @pytest.mark.parametrize("is_local", [False, True])
 def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
-    model_path, start_path = write_inputs(cluster.directory, is_control)
+    model_path, start_path = write_covering_model_and_start(cluster.directory, is_control)
     if not cluster.run_command("check", model_path, start_path)["feasible"]:
         raise SetupError("`shunter check` refuses the start")
     if is_local:
