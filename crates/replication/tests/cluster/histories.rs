@@ -1,7 +1,10 @@
 //! Bootstraps, overrides and restores, with replicas and disks of another history.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use shunter_replication::{HistoryId, ReplicaError};
+use tokio::time::sleep;
 
 use crate::fixture::{Cluster, create_member};
 
@@ -160,15 +163,27 @@ async fn override_waits_for_the_log_of_a_replica_that_it_restarts() {
     cluster.assert_converges(&[1, 2, 3], None).await;
 }
 
-#[tokio::test]
-async fn overrides_on_all_replicas_begin_one_history() {
-    let mut cluster = create_stopped_cluster().await;
-    for id in 1..=3 {
-        shunter_replication::force_recovery(cluster.open_disk(id).await).await.unwrap();
+/// A replica that starts between another's override and its election overrides again.
+#[tokio::test(start_paused = true)]
+async fn overrides_on_all_replicas_end_in_one_history() {
+    for delay_ms in (0..600).step_by(50) {
+        let mut cluster = create_stopped_cluster().await;
+        cluster.faults.lock().round_trips.insert(1, Duration::from_millis(20));
+        cluster.start_with_override(1).await;
+        cluster.start_with_override(2).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.start_with_override(3).await;
+        for _ in 0..100 {
+            sleep(Duration::from_millis(50)).await;
+            for id in 1..=3 {
+                if cluster.replicas[&id].is_restart_required() {
+                    cluster.restart_on_request(id).await;
+                }
+            }
+        }
+        cluster.append_value(2, None).await;
+        cluster.assert_converges(&[1, 2], None).await;
     }
-    cluster.start_replicas(1..=3).await;
-    cluster.append_value(2, None).await;
-    cluster.assert_converges(&[1, 2], None).await;
 }
 
 #[tokio::test]
