@@ -187,8 +187,8 @@ async fn submit_or_resume(
     let job = service.submit_job(submission.clone(), None).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
-             --decomposition, --cutoff, --count, --relax-rows or --change-penalty, or without --audit; \
-             pass another --data-dir",
+             --decomposition, --cutoff, --count, --relax-rows or --change-penalty, or without --audit, \
+             or of an earlier version that read the file differently; pass another --data-dir",
             directory.display(),
             previous.model.name,
         )),
@@ -222,6 +222,9 @@ async fn submit_or_resume(
         "failed"
     };
     output.print_progress(&format!("The earlier run {reason}. Restarting from its solution."));
+    submission.options.audit = job.options.audit;
+    submission.options.seed = job.options.seed;
+    submission.options.name = job.options.name;
     service.replace_job(&job.job_id, submission).await
 }
 

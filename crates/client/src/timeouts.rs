@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use http_body_util::BodyDataStream;
-use reqwest::{Body, RequestBuilder, Url};
+use reqwest::{Body, Method, RequestBuilder, Url};
 use tokio::{sync::Notify, time::timeout};
 use tower_http::timeout::TimeoutBody;
 
@@ -35,7 +35,7 @@ pub async fn send_with_timeout(
     let (client, request) = request.build_split();
     let mut request = request.map_err(convert_transport_error)?;
     let is_large = body_bytes.is_none_or(|bytes| bytes > MAX_SHORT_BODY_BYTES);
-    let limit = base_timeout + get_operation_time(request.url(), is_large);
+    let limit = base_timeout + get_operation_time(request.method(), request.url(), is_large);
     let progress = Arc::new(Notify::new());
     if let Some(body) = request.body_mut().take_if(|_| is_large) {
         let progress = progress.clone();
@@ -52,10 +52,16 @@ pub async fn send_with_timeout(
 }
 
 /// Returns how long a healthy leader may wait or work before it replies.
-fn get_operation_time(url: &Url, has_large_body: bool) -> Duration {
+fn get_operation_time(method: &Method, url: &Url, has_large_body: bool) -> Duration {
     let find_parameter =
         |name| url.query_pairs().find_map(|(key, value)| (key == name).then_some(value));
-    if has_large_body || url.path().ends_with("/audit") || url.path().starts_with("/v1/replicas") {
+    // The preparation of a model does not depend on the size of its file alone.
+    let is_submit = method == Method::POST && url.path() == "/v1/jobs";
+    if has_large_body
+        || is_submit
+        || url.path().ends_with("/audit")
+        || url.path().starts_with("/v1/replicas")
+    {
         LONG_OPERATION_TIME
     } else if find_parameter("revision").is_some() {
         find_parameter("timeout")

@@ -2,13 +2,14 @@
 
 use std::{
     io,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shunter_ledger::{Action, BlobHash, Command, JobClock, Ledger, LedgerError, Reply};
+use rustc_hash::FxHashMap;
+use shunter_ledger::{Action, BlobHash, Command, JobClock, JobId, Ledger, LedgerError, Reply};
 use shunter_model::{DecodeError, Problem};
 use shunter_reformulate::Penalties;
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
@@ -74,7 +75,7 @@ pub(crate) struct Shared {
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, (Problem, Penalties))>>,
     pub served_blobs: ServedBlobs,
-    solution_lock: RwLock<()>,
+    solution_locks: Mutex<FxHashMap<JobId, Weak<RwLock<()>>>>,
     /// Thousands of workers ask for the same blob at once.
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
     changes: watch::Sender<u64>,
@@ -102,7 +103,7 @@ impl Coordinator {
             job_clock: Mutex::default(),
             problem: Mutex::default(),
             served_blobs: ServedBlobs::default(),
-            solution_lock: RwLock::default(),
+            solution_locks: Mutex::default(),
             blobs: BlobCells::default(),
             changes: watch::Sender::new(0),
             stop: CancellationToken::new(),
@@ -133,9 +134,14 @@ impl Coordinator {
         async move { Ok(commit.await??) }
     }
 
-    /// Whoever commits a solution holds this lock shared, so an exclusive holder sees no improvement.
-    pub fn get_solution_lock(&self) -> &RwLock<()> {
-        &self.shared.solution_lock
+    /// Whoever commits a solution of `job_id` holds this lock shared, so an exclusive holder sees no
+    /// improvement of that job.
+    pub fn get_solution_lock(&self, job_id: JobId) -> Arc<RwLock<()>> {
+        let mut locks = self.shared.solution_locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&job_id).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(job_id, Arc::downgrade(&lock));
+        lock
     }
 
     /// A linearizable read.

@@ -1,7 +1,7 @@
 //! Verifies solutions, and stores each one as a difference against an earlier one.
 
 use bytes::Bytes;
-use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Reply};
+use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply};
 use shunter_model::{
     Array, DecodeError, Problem, Violation, decode_solution, encode_solution,
     encode_solution_difference,
@@ -53,7 +53,12 @@ impl Coordinator {
         } else {
             Action::CommitInexactSolution
         };
-        let _shared = self.get_solution_lock().read().await;
+        // The scheduler commits one solution at a time, so waiting would also block the next job.
+        let _shared = tokio::select! {
+            biased;
+            guard = self.get_solution_lock(job_id).read_owned() => guard,
+            error = self.wait_for_job_end(job_id) => return Err(error.into()),
+        };
         Ok(match self.propose(commit(job_id, incumbent)).await? {
             Reply::BelowBound(undercut) => SolutionOutcome::BelowBound { undercut },
             Reply::Done => {
@@ -62,6 +67,21 @@ impl Coordinator {
             }
             _ => SolutionOutcome::NotBetter,
         })
+    }
+
+    /// Returns the error with which the ledger refuses a solution of `job_id`, as soon as it does.
+    async fn wait_for_job_end(&self, job_id: JobId) -> LedgerError {
+        let mut changes = self.subscribe_changes();
+        let check_status = |ledger: &Ledger| match ledger.get_job(job_id)?.record.status {
+            status if status.is_active() => Ok(()),
+            status => Err(LedgerError::InvalidStatus(job_id, status)),
+        };
+        loop {
+            if let Err(error) = self.read_local(check_status) {
+                return error;
+            }
+            changes.changed().await.expect("the coordinator holds the sender");
+        }
     }
 
     /// Verifies `values` against the blob `model`, and encodes them for a log entry.

@@ -26,6 +26,12 @@ impl Ledger {
         self.jobs.get(&id).ok_or(LedgerError::UnknownJob(id))
     }
 
+    /// Returns the last state of a deleted job, while an earlier request for it is remembered. Its
+    /// blobs and the values of its solution are gone.
+    pub fn find_deleted_record(&self, id: JobId) -> Option<JobRecord> {
+        self.requests.find_deleted_record(id)
+    }
+
     pub fn find_job_by_request_id(&self, request_id: &str) -> Option<&Job> {
         self.jobs_by_request_id.get(request_id).map(|id| &self.jobs[id])
     }
@@ -103,7 +109,7 @@ impl Ledger {
                 self.get_job_mut(id, JobStatus::is_active)?.change_options(change)?;
             }
             Action::Resume(id, change) => self.resume_job(id, change)?,
-            Action::Delete(id) => self.delete_job(id)?,
+            Action::Delete(id) => _ = self.delete_job(id)?,
             Action::Tick => {}
             Action::ArchiveAudit { job, tree_epoch, archive } => {
                 let job = self.get_job_mut(job, |_| true)?;
@@ -139,7 +145,10 @@ impl Ledger {
                 self.change_job(job, kind, change, start, unix_ms).map(|()| Reply::Done)
             }
             Operation::Cancel(id) => self.cancel_job(id, unix_ms).map(|()| Reply::Done),
-            Operation::Delete(id) => self.delete_job(id).map(|()| Reply::Done),
+            Operation::Delete(id) => self.delete_job(id).map(|record| {
+                self.requests.record_deletion(record, unix_ms);
+                Reply::Done
+            }),
             Operation::RecordResult(result) => result,
         };
         if let Some(key) = key {
@@ -201,12 +210,11 @@ impl Ledger {
         Ok(())
     }
 
-    fn delete_job(&mut self, id: JobId) -> Result<(), LedgerError> {
-        let job = self.get_job_mut(id, |status| !status.is_active())?;
-        let request_id = job.record.spec.request_id.clone();
-        self.jobs_by_request_id.remove(&request_id);
+    fn delete_job(&mut self, id: JobId) -> Result<JobRecord, LedgerError> {
+        let record = self.get_job_mut(id, |status| !status.is_active())?.record.clone();
+        self.jobs_by_request_id.remove(&record.spec.request_id);
         self.jobs.remove(&id);
-        Ok(())
+        Ok(record)
     }
 
     /// Cancelling a job that has ended changes nothing, so that a retry succeeds.

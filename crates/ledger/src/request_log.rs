@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHash, LedgerError, Reply, RequestKey};
+use crate::{BlobHash, JobId, JobRecord, LedgerError, Reply, RequestKey};
 
 /// A result is forgotten when it is this old, and this many later ones exist. The count protects
 /// against a clock that jumps.
@@ -17,6 +17,17 @@ pub(crate) struct RequestLog {
     results: BTreeMap<BlobHash, (BlobHash, Result<Reply, LedgerError>)>,
     /// The time and the hash of the id, in the order of the log.
     order: VecDeque<(u64, BlobHash)>,
+    /// The jobs that were deleted since the oldest request, whose replies include a status.
+    #[serde(skip)]
+    pub deleted_jobs: VecDeque<DeletedJob>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DeletedJob {
+    deleted_unix_ms: u64,
+    record: JobRecord,
+    /// The serde form of `record` lacks it.
+    rule_version: u8,
 }
 
 impl RequestLog {
@@ -43,5 +54,19 @@ impl RequestLog {
         {
             self.results.remove(&id_hash);
         }
+        let oldest_ms = self.order.front().map_or(unix_ms, |&(recorded_ms, _)| recorded_ms);
+        while self.deleted_jobs.pop_front_if(|job| job.deleted_unix_ms < oldest_ms).is_some() {}
+    }
+
+    /// Keeps `record` without the values of its solution.
+    pub fn record_deletion(&mut self, mut record: JobRecord, deleted_unix_ms: u64) {
+        record.incumbent.iter_mut().for_each(|solution| solution.difference = Default::default());
+        let rule_version = record.rule_version;
+        self.deleted_jobs.push_back(DeletedJob { deleted_unix_ms, record, rule_version });
+    }
+
+    pub fn find_deleted_record(&self, id: JobId) -> Option<JobRecord> {
+        let job = self.deleted_jobs.iter().find(|job| job.record.id == id)?;
+        Some(JobRecord { rule_version: job.rule_version, ..job.record.clone() })
     }
 }

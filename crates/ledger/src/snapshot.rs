@@ -53,6 +53,7 @@ impl Ledger {
         sections.put_job_field("submission_hash", self, |job| &job.submission_hash);
         sections.put_job_field("audit_archives", self, |job| &job.audit_log.archives);
         sections.put_value("requests", &self.requests);
+        sections.put_value("deleted_jobs", &self.requests.deleted_jobs);
         postcard::to_stdvec(&(self, roots, sections.0)).expect("plain data")
     }
 
@@ -67,6 +68,7 @@ impl Ledger {
         sections
             .take_job_field("audit_archives", &mut ledger, |job| &mut job.audit_log.archives)?;
         ledger.requests = sections.take_value("requests")?;
+        ledger.requests.deleted_jobs = sections.take_value("deleted_jobs")?;
         if sections.0.is_empty() {
             Ok(ledger)
         } else {

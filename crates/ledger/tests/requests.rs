@@ -152,6 +152,22 @@ fn results_outlive_their_job() {
 }
 
 #[test]
+fn record_of_a_deleted_job_is_kept_as_long_as_its_requests() {
+    let mut fixture = Fixture::start_job(JobOptions::default(), vec![create_start(7.0)]);
+    fixture.send_request("cancel", Operation::Cancel(JOB)).unwrap();
+    let record = fixture.ledger.get_job(JOB).unwrap().record.clone();
+    fixture.send_request("delete", Operation::Delete(JOB)).unwrap();
+    fixture.ledger = Ledger::decode_snapshot(&fixture.ledger.encode_snapshot()).unwrap();
+    assert_eq!(fixture.ledger.find_deleted_record(JOB), Some(record));
+    fixture.unix_ms = 8 * DAY_MS;
+    for index in 0..10_000 {
+        let operation = Operation::RecordResult(Ok(Reply::Done));
+        fixture.apply_directly(create_request(&index.to_string(), "", operation)).unwrap();
+    }
+    assert_eq!(fixture.ledger.find_deleted_record(JOB), None);
+}
+
+#[test]
 fn request_id_of_another_request_is_refused() {
     let mut fixture = Fixture::start_job(JobOptions::default(), Vec::new());
     fixture.apply(create_request("id", "60", set_time_limit(ChangeKind::Update, 60.0))).unwrap();

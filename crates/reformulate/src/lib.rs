@@ -19,6 +19,7 @@ mod job_model;
 mod logic;
 mod penalties;
 mod relaxation;
+mod rounding_comparison;
 
 pub use job_model::{Evaluation, JobModel, RowViolation};
 pub use penalties::Penalties;

@@ -197,8 +197,7 @@ def test_each_write_takes_effect_once(cluster, seed):
 
             request, request_id, expected = generator.choice(history[-12:])
             status, reply = deliver_request(cluster, request, request_id)
-            # A success has no status to return once its job is deleted.
-            assert status == expected or (status, expected) == (404, 200), (request, reply)
+            assert status == expected, (request, reply)
             assert read_states(cluster) == reference.list_states(), f"after request {number}"
 
     for job_id, job in reference.jobs.items():

@@ -27,7 +27,7 @@ impl Service {
         let id = parse_job_id(job_id)?;
         let key = create_key(request_id, &[b"cancel", job_id.as_bytes()])?;
         let (_, _guard) = self.commit_request(key, Ok(Operation::Cancel(id))).await?;
-        self.read_status(id).await.map_err(convert_error_after_commit)
+        Ok(self.read_written_job(id).await.map_err(convert_error_after_commit)?.1)
     }
 
     pub async fn delete_job(&self, job_id: &str, request_id: Option<&str>) -> Result<(), ApiError> {
@@ -124,8 +124,7 @@ impl Service {
         id: JobId,
         findings: Option<StartFindings>,
     ) -> Result<JobStatus, ApiError> {
-        let record = self.read_record(id).await?;
-        let mut job = self.build_status(&record).await?;
+        let (record, mut job) = self.read_written_job(id).await?;
         if let Some(StartFindings { blob, name_match, warnings }) = findings
             && let Some(start) = record.starts.iter().find(|start| start.blob == blob)
         {

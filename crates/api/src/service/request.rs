@@ -1,10 +1,12 @@
 //! Commits a client's write, at most once for each request id.
 
-use shunter_client::{ApiError, ErrorCode};
-use shunter_ledger::{Action, BlobHash, LedgerError, Operation, Reply, Request, RequestKey};
+use shunter_client::{ApiError, ErrorCode, JobStatus};
+use shunter_ledger::{
+    Action, BlobHash, JobId, JobRecord, Ledger, LedgerError, Operation, Reply, Request, RequestKey,
+};
 use tokio::sync::MutexGuard;
 
-use super::{Service, error::convert_error};
+use super::{Service, describe_job, error::convert_error};
 
 pub const MAX_LABEL_BYTES: usize = 256;
 /// The ledger stores this much of the message of a refusal.
@@ -52,6 +54,29 @@ pub fn convert_error_after_commit(error: ApiError) -> ApiError {
 }
 
 impl Service {
+    /// Returns the job for the reply to a committed write. If the job has been deleted since the
+    /// write's first attempt, that is its last state.
+    pub(super) async fn read_written_job(
+        &self,
+        id: JobId,
+    ) -> Result<(JobRecord, JobStatus), ApiError> {
+        let read_status = async {
+            let record = self.read_record(id).await?;
+            self.build_status(&record).await.map(|job| (record, job))
+        };
+        match read_status.await {
+            Err(error) if error.code == ErrorCode::UnknownJob => {
+                let find_record = |ledger: &Ledger| ledger.find_deleted_record(id);
+                let record = self.coordinator.read(find_record).await.map_err(convert_error)?;
+                let record = record.ok_or(error)?;
+                let mut job = JobStatus { is_resumable: false, ..describe_job(&record)? };
+                job.warnings.push(format!("job {id} has been deleted since this request"));
+                Ok((record, job))
+            }
+            result => result,
+        }
+    }
+
     /// Commits `operation`, and returns the result of the first attempt with this `key`. No other
     /// write commits while the guard lives, so a status that is read under it is the result of this one.
     ///
@@ -75,8 +100,8 @@ impl Service {
         // timeout, which must not add up over the queue of the lock.
         self.confirm_leader().await?;
         let _shared = match operation {
-            Operation::Change { start: Some(_), .. } => {
-                Some(self.coordinator.get_solution_lock().read().await)
+            Operation::Change { job, start: Some(_), .. } => {
+                Some(self.coordinator.get_solution_lock(job).read_owned().await)
             }
             _ => None,
         };

@@ -5,10 +5,12 @@ use shunter_client::{
     ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
 };
 use shunter_ledger::{
-    self as ledger, BlobHash, Job, JobId, JobSpec, Ledger, NewJob, Operation, Reply,
+    self as ledger, BlobHash, Job, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply,
 };
 use shunter_model::{Model, NamedSolution, ParsedModel};
-use shunter_reformulate::{ChangePenalty, Options, reformulate_model, reformulate_version_0_model};
+use shunter_reformulate::{
+    ChangePenalty, JobModel, Options, reformulate_model, reformulate_version_0_model,
+};
 use shunter_transport::run_blocking;
 
 use super::{
@@ -109,18 +111,19 @@ impl Service {
             submission.options.request_id.get_or_insert_with(generate_request_id).clone();
         let submit = async {
             // The replaced job must not improve between the read of its solution and its stop.
-            let _exclusive = match submission.options.replace {
-                true => {
+            let JobOptions { start_job, replace, .. } = &submission.options;
+            let _exclusive = match start_job.as_deref().filter(|_| *replace).map(parse_job_id) {
+                Some(Ok(id)) => {
                     self.confirm_leader().await?;
-                    Some(self.coordinator.get_solution_lock().write().await)
+                    Some(self.coordinator.get_solution_lock(id).write_owned().await)
                 }
-                false => None,
+                _ => None,
             };
             let operation = self.prepare_submit(submission, files_hash).await;
             let (Reply::Submitted(id), _guard) = self.commit_request(key, operation).await? else {
                 return Err(ApiError::failed("the ledger did not reply to a submit with a job id"));
             };
-            self.read_status(id).await.map_err(convert_error_after_commit)
+            Ok(self.read_written_job(id).await.map_err(convert_error_after_commit)?.1)
         };
         submit.await.map_err(|error| error.with_request_id(&request_id))
     }
@@ -144,20 +147,23 @@ impl Service {
             ledger
                 .find_job_by_request_id(request_id)
                 .filter(|job| is_comparable(job))
-                .map(|job| (job.record.id, job.record.rule_version))
+                .map(|job| job.record.clone())
         };
         let earlier_job = self.coordinator.read(find_job).await.map_err(convert_error)?;
-        let job_solution = match (start_job, earlier_job) {
+        let job_solution = match (start_job, &earlier_job) {
             (Some(id), None) => self.load_start_from_job(id, &mut submission).await?,
             _ => None,
         };
         if earlier_job.is_some() && submission_hash.is_some() {
             submission.options.change_penalty = None;
         }
-        let is_version_0 = matches!(earlier_job, Some((_, 0)));
-        let PreparedJob { model_blob, mut metadata, starts } =
-            run_preparation(move || prepare_job(submission, job_solution, is_version_0)).await?;
-        if let Some((id, _)) = earlier_job {
+        let version_0_model = match earlier_job.as_ref().filter(|job| job.rule_version == 0) {
+            Some(job) => Some(self.load_model(job).await?),
+            None => None,
+        };
+        let prepare = move || prepare_job(submission, job_solution, version_0_model.as_deref());
+        let PreparedJob { model_blob, mut metadata, starts } = run_preparation(prepare).await?;
+        if let Some(JobRecord { id, .. }) = earlier_job {
             let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
             let spec = build_spec(model, &metadata)?;
             let result =
@@ -198,12 +204,13 @@ impl Service {
     }
 }
 
-/// With `is_version_0`, the blob is that of a stored job of rule version 0, for a comparison.
+/// With `version_0_model`, the blob is for a comparison with that stored model of rule version 0.
 fn prepare_job(
     submission: Submission,
     job_solution: Option<NamedSolution>,
-    is_version_0: bool,
+    version_0_model: Option<&JobModel>,
 ) -> Result<PreparedJob, ApiError> {
+    let is_version_0 = version_0_model.is_some();
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
     if !is_version_0 {
         model.problem.snap_integer_parts(&mut logic);
@@ -241,6 +248,9 @@ fn prepare_job(
     let mut model = reformulate(model, &logic, &options).map_err(ApiError::bad_input)?;
     if !is_version_0 {
         model.linear.problem = model.linear.problem.normalize_integer_parts();
+    }
+    if let Some(stored) = version_0_model.filter(|stored| model.is_equal_up_to_rounding(stored)) {
+        model = stored.clone();
     }
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let solutions = job_solution.iter().chain(&file_solution);

@@ -1,0 +1,7 @@
+Minimize
+ obj: x
+Subject To
+ c: x + 2.4 >= 4.4
+General
+ x
+End

@@ -1,0 +1,53 @@
+"""B5, J13: the replacement of a queued job does not keep the running job from committing solutions."""
+
+import random
+from pathlib import Path
+
+from support.base import ACTIVE_STATUSES, describe_result, wait_until
+from support.request_cluster import Cluster
+
+ROW_COUNT = COLUMN_COUNT = 8000
+TRIVIAL_MODEL = "Minimize\n obj: x + y\nSubject To\n c: 2 x + 3 y >= 7\nGeneral\n x y\nEnd\n"
+
+
+def build_model():
+    """Returns a sparse LP with 7 entries in each row."""
+    generator = random.Random(1)
+    costs = " + ".join(f"{generator.randint(1, 99)} y{column}" for column in range(COLUMN_COUNT))
+    lines = ["Minimize", f" obj: {costs}", "Subject To"]
+    for row in range(ROW_COUNT):
+        terms = " ".join(
+            f"{generator.choice('++-')} {generator.randint(1, 99)} y{column}"
+            for column in generator.sample(range(COLUMN_COUNT), 7)
+        )
+        lines.append(f" d{row}: {terms} {generator.choice(['=', '>='])} {generator.randint(1, 99)}")
+    return "\n".join([*lines, "End", ""])
+
+
+def read_cpu_ticks(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return int(fields[11])
+
+
+def test_replace_blocks_solutions_of_other_job(directory, is_control):
+    with Cluster(directory) as cluster:
+        cluster.start_replicas()
+        trivial_model = cluster.write_file("trivial.lp", TRIVIAL_MODEL)
+        running_id = cluster.require_command("submit", trivial_model, "--time-limit", 5)["job_id"]
+        queued_id = cluster.require_command("submit", trivial_model)["job_id"]
+        leader = cluster.replicas[cluster.find_leader()]
+        initial_ticks = read_cpu_ticks(leader)
+        arguments = ["submit", cluster.write_file("model.lp", build_model()), "--relax-rows", "d*"]
+        arguments += ["--start-job", queued_id, *([] if is_control else ["--replace"])]
+        submit = cluster.start_process("submit", *arguments)
+        wait_until(
+            lambda: submit.poll() is not None or read_cpu_ticks(leader) > initial_ticks + 100,
+            120,
+            "the leader to prepare the model",
+        )
+        cluster.start_workers(1)
+        job = cluster.wait_for_status(
+            running_id, lambda job: job["status"] not in ACTIVE_STATUSES, "the job's end", 300
+        )
+        actual = (job["status"], job["objective"])
+        assert actual == ("optimal", 3), describe_result(("optimal", 3), actual)
