@@ -50,6 +50,11 @@ a number with 4 decimal places, such as 0.062501, still is not: 2% of all number
 
 A correction that stays inaccurate is repeated in rational arithmetic, up to 100 continuous columns. Nearly parallel rows had kept a gain of 0.03.
 
+With one cover for the whole job, each penalty of 1e6 lowered every bound by 1, so `--gap` no longer ended `vpm1` under `--relax-rows`
+(`relaxed_rows_never_reach_gap`, the exact tester). No point needs the tolerance of such a column's bound, and the cover now omits it. Exempting only
+pairs of opposite slacks left 5 of them. That test's own model had a second cause: the dense engine, whose single precision lost the other costs
+beside the penalties. Such models now go to the general engine.
+
 ## Cost
 
 A start with any violation whose re-solve takes over 2 s is `pending` until a worker has solved it again.

@@ -81,14 +81,29 @@ pub struct CoveredTolerances {
     pub bound_gain: f64,
 }
 
+/// Returns what the costs of `columns` gain beyond their bounds. No point needs that of a column that
+/// no row keeps from its bound, or of a penalty column, whose one row can take the violation instead.
+fn compute_bound_gain(problem: &Problem, columns: impl Iterator<Item = usize>) -> f64 {
+    let may_need_violation = |&column: &usize| {
+        let (cost, entries) = (problem.objective[column], problem.get_column(column));
+        let is_locked = |(row, value): (usize, f64)| {
+            let sides = if value * cost > 0.0 { &problem.row_upper } else { &problem.row_lower };
+            sides[row].is_finite()
+        };
+        !matches!(entries.values, [value] if value.abs() <= 1.0) && entries.iter().any(is_locked)
+    };
+    let costs = columns.filter(may_need_violation).map(|column| problem.objective[column].abs());
+    FEASIBILITY_TOLERANCE * costs.sum::<f64>()
+}
+
 impl CoveredTolerances {
     fn from_sensitive_rows(problem: &Problem) -> Self {
         let rows = RowTolerance::compute_all(problem);
         let count = rows.iter().rposition(|row| row.has_rounded_data).map_or(0, |row| row + 1);
-        let costs = problem.objective.iter().zip(find_sensitive_columns(problem));
-        let cost_weight: f64 = costs.filter(|entry| entry.1).map(|entry| entry.0.abs()).sum();
+        let is_sensitive = find_sensitive_columns(problem);
+        let columns = (0..problem.column_count()).filter(|&column| is_sensitive[column]);
         Self {
-            bound_gain: FEASIBILITY_TOLERANCE * cost_weight,
+            bound_gain: compute_bound_gain(problem, columns),
             tolerances: rows[..count].iter().map(|row| row.get_carried_value()).collect(),
         }
     }
@@ -116,8 +131,7 @@ impl CoveredTolerances {
                     || has_rounded_digits(column_upper[column]))
         };
         let columns = (0..is_integer.len()).filter(has_rounded_data);
-        let cost_weight: f64 = columns.map(|column| problem.objective[column].abs()).sum();
-        Self { bound_gain: FEASIBILITY_TOLERANCE * cost_weight, tolerances: tolerances.into() }
+        Self { bound_gain: compute_bound_gain(problem, columns), tolerances: tolerances.into() }
     }
 
     pub fn is_empty(&self) -> bool {

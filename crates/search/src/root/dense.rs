@@ -77,7 +77,21 @@ fn is_precision_sufficient(problem: &Problem) -> bool {
         !problem.is_integer[column]
             && problem.get_column(column).values.iter().any(|value| value.abs() > 1e5)
     };
-    !has_huge_bound(problem) && !(0..problem.column_count()).any(has_large_coefficient)
+    !has_huge_bound(problem)
+        && !has_huge_penalty(problem)
+        && !(0..problem.column_count()).any(has_large_coefficient)
+}
+
+/// Beside such a cost, single precision keeps under 3 digits of the other costs.
+fn has_huge_penalty(problem: &Problem) -> bool {
+    let find_largest_cost = |is_integer: bool| {
+        let costs = problem.objective.iter().zip(&*problem.is_integer);
+        costs
+            .filter(|entry| *entry.1 == is_integer)
+            .fold(0.0, |cost, entry| entry.0.abs().max(cost))
+    };
+    let integer_cost = find_largest_cost(true);
+    integer_cost > 0.0 && find_largest_cost(false) > 1e4 * integer_cost
 }
 
 /// The rounding error of a dense certificate grows with the bounds, until no tie can be closed. The

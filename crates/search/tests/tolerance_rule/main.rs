@@ -98,11 +98,12 @@ fn check_result(
     let completion =
         own.exact.as_ref().and(if is_gain_bounded { &own.exact } else { &own.accurate }.as_ref());
     let lowest = completion.unwrap_or(&own.loose).objective;
+    let own_covered = own.covered.as_ref().map_or(objective, |own| own.objective.min(objective));
     if objective < lowest - tolerance {
         Err(format!("objective {objective} gains from the tolerance; expected {lowest}"))
     } else if objective > exact + tolerance || result.bound > objective.min(exact + tolerance) {
         Err(format!("objective {objective}, bound {}; exact {exact}", result.bound))
-    } else if is_gain_bounded && objective > covered + MAX_TOLERANCE_GAIN {
+    } else if is_gain_bounded && own_covered > covered + MAX_TOLERANCE_GAIN {
         Err(format!("objective {objective}; covered {covered}"))
     } else {
         Ok(())
