@@ -22,6 +22,10 @@ Waiting for every listed replica would pause each full restart after a replaceme
 the log shows as removed is unsound for 3 to 1 to 3 with the same ids. So a removed replica is exempt only if the file's cluster tolerates
 no more lost disks than the log's: then no tolerated loss can hide a change from the log's membership.
 
+A snapshot of format 2 or 3 records no former members, so an outdated file paused the upgrade (`upgrade_waits_for_removed_replica`, found by the operator
+tester). In a cluster from that time, an id below the highest known one counts as removed. The condition on the size still applies, and it alone covers the tolerated losses.
+The unit test of `barrier.rs` shows both.
+
 The barrier cannot simply skip learners. One that alone received its promotion can campaign with a vote that its giver has forgotten.
 
 ## What cannot be fixed

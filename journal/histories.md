@@ -28,6 +28,10 @@ removed when the barrier was passed, not when it was read.
   continuation of it, and within one history only with a log that has its last committed entry.
 - `replica add` refuses another history. Concurrent bootstraps detect each other. The start that reads the override deletes it.
 
+The operator tester then found two faults in this fix. `sigpipe_kills_restarting_replica`: `Command::exec` resets SIGPIPE while other threads still write to
+sockets, so the restart now calls `execv`. `override_waits_for_stalled_replica`: the override waited for every replica that it had restarted, and now
+waits only for one that had reported a more recent log than the others hold.
+
 ## Options that were rejected
 
 | Option | Why |

@@ -11,7 +11,8 @@
 
 Stopping a replica with a stalled disk would have been simpler, but would also stop a single replica or a whole cluster whose disks are only slow. So a leader hands
 over only if the others form a majority whose disks respond. The deterministic test of the slow link then found a second limit: a read waited only 750 ms for a
-confirmation that can take two round trips. It now waits 1.5 s.
+confirmation that can take two round trips. It now waits 1.5 s. On real connections the handover still failed (`slow_leader_cannot_hand_over`, found by the
+operator tester): its polls needed a TLS handshake within 2 s. A leader with a slow link now judges its followers by their heartbeats.
 
 Each has a test of its name in `tests/bugs`. `crates/replication/tests/cluster/slow_replicas.rs` runs all but the last in virtual time; it raises the round trip
 in steps, because a jump causes an election that hides the bug.

@@ -1,12 +1,14 @@
 //! `shunter coordinator` and `shunter worker`: one node of a cluster.
 
 use std::{
+    convert::Infallible,
+    ffi::CString,
     io,
     net::IpAddr,
     num::NonZeroUsize,
-    os::unix::process::CommandExt,
+    os::unix::ffi::OsStringExt,
     path::{Path, PathBuf},
-    process::{Command, ExitCode},
+    process::ExitCode,
     sync::Arc,
     time::Duration,
 };
@@ -81,7 +83,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     {
         if coordinator.get_replica().is_restart_required() {
             tracing::warn!("{error}; restarting to pass the recovery barrier");
-            let cause = restart_process(program);
+            let Err(cause) = restart_process(program);
             return Err(ApiError::failed(format!(
                 "{error}, and cannot restart: {cause}; start the replica again"
             )));
@@ -100,11 +102,13 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
 
 /// Replaces this process with `program` and the same arguments, which discards every cache and
 /// connection and keeps the process id. Returns only an error.
-fn restart_process(program: io::Result<PathBuf>) -> io::Error {
-    match program {
-        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
-        Err(error) => error,
-    }
+///
+/// `Command::exec` would first reset SIGPIPE, which then kills the process if another thread writes
+/// to a closed connection.
+fn restart_process(program: io::Result<PathBuf>) -> io::Result<Infallible> {
+    let program = CString::new(program?.into_os_string().into_vec())?;
+    let arguments = std::env::args_os().map(|argument| CString::new(argument.into_vec()));
+    Ok(nix::unistd::execv(&program, &arguments.collect::<Result<Vec<_>, _>>()?)?)
 }
 
 pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandResult {

@@ -46,8 +46,8 @@ pub(crate) struct Report {
     pub is_disk_stalled: bool,
     /// This report answers a fence: the replica does not run Raft, and has discarded every plan.
     pub is_fenced: bool,
-    /// The replicas that this boot's override has told to restart.
-    pub restarted_ids: BTreeSet<ReplicaId>,
+    /// The history and the last log id of each replica that this boot's override told to restart.
+    pub restarted_logs: BTreeMap<ReplicaId, (History, Option<LogId>)>,
     /// The boots that this boot fenced before it began `history`.
     pub fenced_boot_ids: BTreeSet<u64>,
     /// The voter sets of the newest membership: two during a change.
@@ -225,9 +225,15 @@ fn decide_override(
     if let Some(id) = participants.iter().find(is_leading) {
         return Err(Obstacle::LeaderPresent(*id));
     }
-    // A replica that is silent because of the fence may hold the most recent log.
-    let restarted_ids = round[&own_id].restarted_ids.iter().copied();
-    let restarting: Vec<_> = restarted_ids.filter(|id| !round.contains_key(id)).collect();
+    // A replica that is silent because of the fence is awaited if it had a more recent log.
+    let is_kept = |(history, last_log_id): &(History, Option<LogId>)| {
+        last_log_id.is_none()
+            || plan.history.is_descendant_of(history)
+            || (plan.history == *history && plan.min_log_id >= *last_log_id)
+    };
+    let awaited = round[&own_id].restarted_logs.iter().filter(|(_, log)| !is_kept(log));
+    let restarting: Vec<_> =
+        awaited.map(|(id, _)| *id).filter(|id| !round.contains_key(id)).collect();
     if !restarting.is_empty() {
         return Err(Obstacle::Unreachable(restarting));
     }
@@ -275,7 +281,12 @@ fn check_configured_members(newest: &Report, rounds: Rounds) -> Result<(), Obsta
     let voter_count = newest.voter_sets.iter().map(BTreeSet::len).min().unwrap_or(0);
     let was_member = |id: &ReplicaId| {
         let mut reports = rounds.round.values().filter(|report| report.history == newest.history);
-        reports.any(|report| report.known_member_ids.contains(id))
+        // A snapshot of format 2 or 3 has no former members. New ones normally get higher ids.
+        let is_below_known = |report: &Report| report.known_member_ids.last() > Some(id);
+        reports.any(|report| {
+            report.known_member_ids.contains(id)
+                || (report.history.began_before_format_4() && is_below_known(report))
+        })
     };
     for (owner_id, report) in rounds.round.iter().filter(|(id, _)| newest.members.contains_key(id))
     {
@@ -306,4 +317,32 @@ fn check_admission(own_id: ReplicaId, newest: &Report, round: &PollRound) -> Res
 
 pub(crate) fn is_majority(ids: &[ReplicaId], voters: &BTreeSet<ReplicaId>) -> bool {
     2 * ids.iter().filter(|id| voters.contains(id)).count() > voters.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::create_log_id;
+
+    #[test]
+    fn upgraded_log_exempts_only_lower_ids_of_a_file_that_is_no_larger() {
+        let create_members = |ids: &[u64]| ids.iter().map(|id| (*id, Member::default())).collect();
+        let is_passed = |history: History, configured_ids: &[u64]| {
+            let report = Report {
+                history,
+                last_log_id: Some(create_log_id(1, 1, 9)),
+                voter_sets: vec![[1, 2, 4].into()],
+                members: create_members(&[1, 2, 4]),
+                known_member_ids: [1, 2, 4].into(),
+                configured_members: create_members(configured_ids),
+                ..Report::default()
+            };
+            let round = &[1, 2, 4].map(|id| (id, report.clone())).into();
+            check_configured_members(&report, Rounds { previous_round: round, round }).is_ok()
+        };
+        assert!(is_passed(History::default(), &[1, 2, 3]));
+        assert!(!is_passed(History::default(), &[1, 2, 5]));
+        assert!(!is_passed(History::default(), &[0, 1, 2, 3, 4]));
+        assert!(!is_passed(History::new(HistoryId(7)), &[1, 2, 3]));
+    }
 }

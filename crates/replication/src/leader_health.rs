@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, ServerState};
+use shunter_transport::ReplicaId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::is_majority;
@@ -62,7 +63,7 @@ pub(crate) async fn watch_impairments(node: &Arc<Node>, raft: &Raft) {
             tracing::warn!("this replica cannot write: {impairment}");
         }
         if is_leader {
-            hand_over_if_dispensable(node, raft).await;
+            hand_over_if_dispensable(node, raft, impairment).await;
             sleep(CHECK_INTERVAL).await;
         }
     }
@@ -99,11 +100,22 @@ pub(crate) async fn release_followers(node: &Node, raft: &Raft) {
 }
 
 /// Hands over if the other replicas form a quorum. Otherwise the next leader would need this one.
-async fn hand_over_if_dispensable(node: &Arc<Node>, raft: &Raft) {
+async fn hand_over_if_dispensable(node: &Arc<Node>, raft: &Raft, impairment: Impairment) {
     let Some(metrics) = node.get_metrics() else { return };
     let mut others = list_peers(&metrics);
     others.retain(|peer| peer.member.id != node.id);
-    let ids = list_running_voters(node, &others).await;
+    let has_answered = |id: &ReplicaId| {
+        let time = metrics.heartbeat.as_ref().and_then(|times| *times.get(id)?);
+        time.is_some_and(|time| time.elapsed() < SILENT_QUORUM_AGE)
+    };
+    let ids = match impairment {
+        Impairment::StalledDisk => list_running_voters(node, &others).await,
+        // A poll needs a new connection, which may time out on this link.
+        Impairment::SlowQuorum => {
+            let voters = others.iter().filter(|peer| peer.is_voter);
+            voters.map(|peer| peer.member.id).filter(has_answered).collect()
+        }
+    };
     let voter_sets = metrics.membership_config.membership().get_joint_config();
     if voter_sets.iter().all(|voters| is_majority(&ids, voters)) {
         tracing::warn!("handing the leadership over");

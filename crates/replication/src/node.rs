@@ -252,7 +252,7 @@ impl Node {
             is_leader,
             is_disk_stalled: *self.disk.is_stalled.borrow(),
             is_fenced: false,
-            restarted_ids: BTreeSet::new(),
+            restarted_logs: BTreeMap::new(),
             fenced_boot_ids,
             voter_sets: (image.list_memberships().first())
                 .map_or(Vec::new(), |newest| newest.get_joint_config().clone()),

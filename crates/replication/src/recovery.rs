@@ -1,6 +1,6 @@
 //! Carries out the recovery barrier: obtains a plan, and stores the log that it demands.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -30,14 +30,14 @@ const CONFLICT_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// Returns when the log store holds, durably, a state with which the replica may run Raft.
 pub(crate) async fn pass_barrier(node: &Arc<Node>) -> io::Result<()> {
-    let (mut barrier, mut restarted_ids) = (node.barrier.subscribe(), BTreeSet::new());
+    let (mut barrier, mut restarted) = (node.barrier.subscribe(), PollRound::new());
     add_reported_contacts(node, &[(node.id, node.create_report())].into());
     loop {
         let fence_count = barrier.borrow_and_update().fence_count;
         let (plan, image, _exclusive) = tokio::select! {
             biased;
             _ = barrier.changed() => continue,
-            prepared = prepare_image(node, &mut restarted_ids) => prepared,
+            prepared = prepare_image(node, &mut restarted) => prepared,
         };
         let is_passed = node.barrier.send_if_modified(|state| {
             state.is_passed = state.fence_count == fence_count;
@@ -52,12 +52,12 @@ pub(crate) async fn pass_barrier(node: &Arc<Node>) -> io::Result<()> {
 /// Returns a plan and its log, with the lock that keeps a bootstrap from replacing the log.
 async fn prepare_image<'a>(
     node: &'a Arc<Node>,
-    restarted_ids: &mut BTreeSet<ReplicaId>,
+    restarted: &mut PollRound,
 ) -> (Plan, LogImage, MutexGuard<'a, ()>) {
     loop {
         let plan = tokio::select! {
             biased;
-            plan = obtain_plan_from_polls(node, restarted_ids) => plan,
+            plan = obtain_plan_from_polls(node, restarted) => plan,
             plan = obtain_plan_from_leader(node) => plan,
         };
         let exclusive = node.image_lock.lock().await;
@@ -105,8 +105,8 @@ impl ContactClients {
     }
 }
 
-/// `restarted_ids` accumulates the replicas that this boot's override has told to restart.
-async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<ReplicaId>) -> Plan {
+/// `restarted` accumulates the last report of each replica that this boot's override told to restart.
+async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> Plan {
     let (mut clients, mut previous_round) = (ContactClients::default(), PollRound::new());
     let (mut contacts, mut claim) = (node.contacts.subscribe(), None::<Claim>);
     let (start, mut obstacle, mut logged_obstacle) = (Instant::now(), None, None);
@@ -124,9 +124,12 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted_ids: &mut BTreeSet<R
         };
         let mut round = clients.poll_contacts(node, choose_request).await;
         if let Some(Obstacle::Fencing(_, ids)) = &obstacle {
-            restarted_ids.extend(ids.iter().filter(|id| !round.contains_key(id)));
+            let silent = ids.iter().filter(|id| !round.contains_key(id));
+            restarted.extend(silent.map(|id| (*id, previous_round[id].clone())));
         }
-        let own = Report { restarted_ids: restarted_ids.clone(), ..node.create_report() };
+        let restarted_logs =
+            restarted.iter().map(|(id, r)| (*id, (r.history.clone(), r.last_log_id)));
+        let own = Report { restarted_logs: restarted_logs.collect(), ..node.create_report() };
         round.insert(node.id, own);
         if is_enabled(Defect::SkipRecoveryBarrier)
             && let Some(report) = round.values().find(|report| report.vote.is_some())
