@@ -36,6 +36,8 @@ const ADDRESS: &str = "embedded:1";
 const SYNC_DELAY: Duration = Duration::from_secs(1);
 /// Only a stalled disk delays the only replica from becoming the leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// A submit that ends this soon after a stop signal still leads to the result `cancelled`.
+const SUBMIT_STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
     let [start, fix, decomposition] = read_optional_files(&arguments.job)?;
@@ -48,11 +50,19 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         let model = run_blocking(move || parse_model_file(&model_file));
         tokio::try_join!(model, start_coordinator(&directory.path, disk.clone(), network.clone()))
     };
-    let (model, (coordinator, service)) = (stop.run_until_cancelled(startup).await)
-        .ok_or_else(|| ApiError::failed("interrupted before the solve started"))??;
+    let create_stop_error = || ApiError::failed("interrupted before the solve started");
+    let (model, (coordinator, service)) =
+        stop.run_until_cancelled(startup).await.ok_or_else(create_stop_error)??;
     let submission =
         Submission { model, options: build_options(&arguments.job), start, fix, decomposition };
-    let job = submit_or_resume(&service, submission, &directory.path, output).await?;
+    let stop_timeout = async {
+        stop.cancelled().await;
+        tokio::time::sleep(SUBMIT_STOP_TIMEOUT).await;
+    };
+    let job = tokio::select! {
+        job = submit_or_resume(&service, submission, &directory.path, output) => job?,
+        () = stop_timeout => return Err(create_stop_error()),
+    };
     print_warnings(&job.warnings);
     if job.options.audit && directory.is_temporary {
         print_notice(

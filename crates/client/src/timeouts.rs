@@ -83,3 +83,15 @@ pub(crate) fn report_progress(body: Body, on_progress: impl Fn() + Send + 'stati
     let chunks = BodyDataStream::new(body).map_ok(split_frame).try_flatten();
     Body::wrap_stream(chunks.inspect_ok(move |_| on_progress()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_submit_is_a_long_operation() {
+        let url = Url::parse("https://localhost/v1/jobs").unwrap();
+        assert_eq!(get_operation_time(&Method::POST, &url, false), LONG_OPERATION_TIME);
+        assert_eq!(get_operation_time(&Method::GET, &url, false), Duration::ZERO);
+    }
+}

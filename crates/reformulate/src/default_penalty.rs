@@ -17,6 +17,9 @@ const MIN_INTEGER_STEP: f64 = 1e-6;
 const MIN_CONTINUOUS_STEP: f64 = 1e-3;
 /// The simplex iterations of all solves, times the nonzeros.
 const LP_WORK_LIMIT: usize = 1_000_000_000;
+/// The estimated cycles of all solves. Unlike `LP_WORK_LIMIT`, they include the fill of the factors.
+/// A time limit would make the penalty, and so the model's hash, differ between runs.
+const LP_CYCLE_LIMIT: u64 = 20_000_000_000;
 
 /// The slack column of an element of `relaxed_sides`.
 pub(crate) struct SlackColumn {
@@ -26,7 +29,11 @@ pub(crate) struct SlackColumn {
 
 impl Draft {
     /// `slacks` is parallel to `relaxed_sides`.
-    pub fn raise_default_penalty(&mut self, slacks: &[SlackColumn]) {
+    pub fn raise_default_penalty(
+        &mut self,
+        slacks: &[SlackColumn],
+        should_stop: &dyn Fn() -> bool,
+    ) {
         let indices = Vec::from_iter((0..slacks.len()).filter(|&i| slacks[i].has_default_penalty));
         let Some(&first) = indices.first() else { return };
         let base_penalty = self.mapping.relaxed_sides[first].penalty;
@@ -49,7 +56,7 @@ impl Draft {
         }
         let range_penalty = range.width / step;
         let lp_penalty = (!is_discrete || !range.is_complete)
-            .then(|| find_lp_penalty(&problem, slacks, base_penalty))
+            .then(|| find_lp_penalty(&problem, slacks, base_penalty, should_stop))
             .flatten();
         let threshold = match lp_penalty {
             Some(penalty) if !problem.is_integer.contains(&true) => penalty,
@@ -79,8 +86,13 @@ fn find_decimal_step(value: f64, min_step: f64) -> f64 {
 }
 
 /// Returns a power of ten at which the optimum of the LP relaxation has its least violation, or `None`
-/// if the LP has no optimum or exceeds the work limit.
-fn find_lp_penalty(problem: &Problem, slacks: &[SlackColumn], base_penalty: f64) -> Option<f64> {
+/// if the LP has no optimum, exceeds a work limit or is stopped.
+fn find_lp_penalty(
+    problem: &Problem,
+    slacks: &[SlackColumn],
+    base_penalty: f64,
+    should_stop: &dyn Fn() -> bool,
+) -> Option<f64> {
     let iteration_limit = (LP_WORK_LIMIT / problem.nonzero_count()) as u64;
     if iteration_limit < problem.row_count() as u64 {
         return None;
@@ -91,7 +103,9 @@ fn find_lp_penalty(problem: &Problem, slacks: &[SlackColumn], base_penalty: f64)
         columns.clone().for_each(|column| costs[column] = penalty);
         simplex.set_objective(costs, 0.0);
         let iteration_limit = iteration_limit.saturating_sub(simplex.get_iteration_count());
-        let status = simplex.solve(&Limits { iteration_limit, ..Limits::default() });
+        let limits =
+            Limits { iteration_limit, should_stop: Some(should_stop), ..Limits::default() };
+        let status = simplex.solve_until_cycle(LP_CYCLE_LIMIT, &limits);
         let values = simplex.get_column_values();
         (status == LpStatus::Optimal).then(|| columns.clone().map(|j| values[j]).sum::<f64>())
     };

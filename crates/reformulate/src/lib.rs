@@ -52,7 +52,18 @@ pub fn reformulate_model(
     logic: &Logic,
     options: &Options,
 ) -> Result<JobModel, String> {
-    build_job_model(model, logic, options, false)
+    reformulate_until_stopped(model, logic, options, &|| false)
+}
+
+/// As [`reformulate_model`], but fails once `should_stop` returns true, which it must keep doing.
+pub fn reformulate_until_stopped(
+    model: Model,
+    logic: &Logic,
+    options: &Options,
+    should_stop: &dyn Fn() -> bool,
+) -> Result<JobModel, String> {
+    let model = build_job_model(model, logic, options, false, should_stop)?;
+    if should_stop() { Err("the reformulation was stopped".into()) } else { Ok(model) }
 }
 
 /// Returns the model that a stored job of rule version 0 has, to compare a submission with that job.
@@ -61,7 +72,7 @@ pub fn reformulate_version_0_model(
     logic: &Logic,
     options: &Options,
 ) -> Result<JobModel, String> {
-    build_job_model(model, logic, options, true)
+    build_job_model(model, logic, options, true, &|| false)
 }
 
 fn build_job_model(
@@ -69,6 +80,7 @@ fn build_job_model(
     logic: &Logic,
     options: &Options,
     is_version_0: bool,
+    should_stop: &dyn Fn() -> bool,
 ) -> Result<JobModel, String> {
     let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
     if logic.is_empty() && !has_penalties {
@@ -85,7 +97,7 @@ fn build_job_model(
     // This follows the relaxation, because a relaxed row implies no bound.
     let derivations = draft.linearize_logic(logic, options.is_counting)?;
     if !is_version_0 {
-        draft.raise_default_penalty(&slacks);
+        draft.raise_default_penalty(&slacks, should_stop);
         draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
     }
     Ok(draft.into_job_model())

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model};
-use shunter_reformulate::{JobModel, Options, reformulate_model};
+use shunter_reformulate::{JobModel, Options, reformulate_model, reformulate_until_stopped};
 use shunter_search::{SolveOptions, SolveStatus, solve};
 
 fn relax_demands(text: &str) -> JobModel {
@@ -132,4 +132,40 @@ fn tiny_continuous_violation_is_avoided() {
     let job = relax_demands(text);
     let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
     assert!(job.evaluate_solution(&values).violations.is_empty(), "expected failure");
+}
+
+/// Returns whether the reformulation of an LP with dense factors succeeds, and its number of polls.
+fn reformulate_random_lp(max_poll_count: usize) -> (bool, usize) {
+    const SIZE: usize = 8000;
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut text = String::from("Minimize\n obj:");
+    (0..SIZE).for_each(|column| text += &format!(" + {} y{column}", generator.random_range(1..99)));
+    text += "\nSubject To";
+    for row in 0..SIZE {
+        text += &format!("\n demand{row}:");
+        for _ in 0..7 {
+            let sign = ["+", "+", "-"].choose(&mut generator).unwrap();
+            let (value, column) = (generator.random_range(1..99), generator.random_range(0..SIZE));
+            text += &format!(" {sign} {value} y{column}");
+        }
+        text += &format!(" {} {}", ["=", ">="][row % 2], generator.random_range(1..99));
+    }
+    text += "\nEnd\n";
+    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
+    let options = Options { relaxed_rows: vec!["demand*".parse().unwrap()], ..Options::default() };
+    let poll_count = std::cell::Cell::new(0);
+    let should_stop = || poll_count.replace(poll_count.get() + 1) >= max_poll_count;
+    (reformulate_until_stopped(model, &logic, &options, &should_stop).is_ok(), poll_count.get())
+}
+
+#[test]
+fn penalty_lp_stops_on_request() {
+    assert_eq!(reformulate_random_lp(3), (false, 5));
+}
+
+/// The simplex polls every 16 iterations, and the iteration limit alone allows over 14,000.
+#[test]
+fn penalty_lp_with_dense_factors_ends_before_the_iteration_limit() {
+    let (is_complete, poll_count) = reformulate_random_lp(usize::MAX);
+    assert!(is_complete && poll_count < 12_000 / 16, "{poll_count}");
 }

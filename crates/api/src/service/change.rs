@@ -109,8 +109,9 @@ impl Service {
         let record = self.read_record(id).await?;
         let model = self.load_model(&record).await?;
         let upload = Upload { file_name: "start".to_owned(), content: content.into() };
-        let prepare =
-            move || parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named));
+        let prepare = move |_: &_| {
+            parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named))
+        };
         let start = run_preparation(prepare).await?;
         let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
         let checked = self.check_start(&record.spec, start).await?;

@@ -8,6 +8,7 @@ use shunter_model::{
 use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 /// A report lists this many names of each kind.
 const MAX_EXAMPLE_COUNT: usize = 10;
@@ -31,10 +32,15 @@ pub struct PreparedStart {
     pub warnings: Vec<String>,
 }
 
-/// As [`run_blocking`], for `work` that may call [`parse_upload`].
-pub async fn run_preparation<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+/// As [`run_blocking`], for `work` that may call [`parse_upload`]. Its argument is cancelled when
+/// the request is abandoned.
+pub async fn run_preparation<T: Send + 'static>(
+    work: impl FnOnce(&CancellationToken) -> T + Send + 'static,
+) -> T {
     let permit = PREPARATION_PERMITS.acquire().await;
-    run_blocking(move || (work(), permit)).await.0
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.clone().drop_guard();
+    run_blocking(move || (work(&cancellation), permit)).await.0
 }
 
 pub fn parse_upload(upload: &Upload, model: &Model) -> Result<NamedSolution, ApiError> {

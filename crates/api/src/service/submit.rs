@@ -9,9 +9,10 @@ use shunter_ledger::{
 };
 use shunter_model::{Model, NamedSolution, ParsedModel};
 use shunter_reformulate::{
-    ChangePenalty, JobModel, Options, reformulate_model, reformulate_version_0_model,
+    ChangePenalty, JobModel, Options, reformulate_until_stopped, reformulate_version_0_model,
 };
 use shunter_transport::run_blocking;
+use tokio_util::sync::CancellationToken;
 
 use super::{
     Service,
@@ -161,7 +162,9 @@ impl Service {
             Some(job) => Some(self.load_model(job).await?),
             None => None,
         };
-        let prepare = move || prepare_job(submission, job_solution, version_0_model.as_deref());
+        let prepare = move |cancellation: &_| {
+            prepare_job(submission, job_solution, version_0_model.as_deref(), cancellation)
+        };
         let PreparedJob { model_blob, mut metadata, starts } = run_preparation(prepare).await?;
         if let Some(JobRecord { id, .. }) = earlier_job {
             let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
@@ -209,6 +212,7 @@ fn prepare_job(
     submission: Submission,
     job_solution: Option<NamedSolution>,
     version_0_model: Option<&JobModel>,
+    cancellation: &CancellationToken,
 ) -> Result<PreparedJob, ApiError> {
     let is_version_0 = version_0_model.is_some();
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
@@ -244,8 +248,13 @@ fn prepare_job(
             .map_err(ApiError::bad_file)
     };
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
-    let reformulate = if is_version_0 { reformulate_version_0_model } else { reformulate_model };
-    let mut model = reformulate(model, &logic, &options).map_err(ApiError::bad_input)?;
+    let mut model = match is_version_0 {
+        true => reformulate_version_0_model(model, &logic, &options),
+        false => {
+            reformulate_until_stopped(model, &logic, &options, &|| cancellation.is_cancelled())
+        }
+    }
+    .map_err(ApiError::bad_input)?;
     if !is_version_0 {
         model.linear.problem = model.linear.problem.normalize_integer_parts();
     }

@@ -111,6 +111,22 @@ async fn start_solution_is_committed_before_its_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn solution_lock_blocks_only_its_job_while_that_is_active() {
+    let cluster = Cluster::start(1, SchedulerConfig::default()).await;
+    let (first_id, _) = cluster.submit_tree(create_parameters(6, 1), JobOptions::default()).await;
+    let (second_id, _) = cluster.submit_tree(create_parameters(6, 2), JobOptions::default()).await;
+    let leader = cluster.find_leader().await;
+    let _exclusive = leader.get_solution_lock(first_id).write_owned().await;
+    let timeout = std::time::Duration::from_secs(60);
+    let mut blocked = std::pin::pin!(leader.commit_solution(first_id, vec![0.0, 7.0]));
+    assert!(tokio::time::timeout(timeout, &mut blocked).await.is_err());
+    let other = tokio::time::timeout(timeout, leader.commit_solution(second_id, vec![0.0, 7.0]));
+    assert_eq!(other.await.unwrap(), Ok(SolutionOutcome::Improved { objective: 7.0 }));
+    leader.propose(Action::Cancel(first_id)).await.unwrap();
+    assert!(tokio::time::timeout(timeout, blocked).await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn coordinator_commits_only_verified_improvements() {
     let cluster = Cluster::start(1, SchedulerConfig::default()).await;
     let (job_id, _) = cluster.submit_tree(create_parameters(6, 1), JobOptions::default()).await;

@@ -1,28 +1,13 @@
 """docs/http-api.md: any replica answers, and a retry with the same request id resolves a 504."""
 
 import json
-import random
 
 from support.base import describe_result
 from support.request_cluster import Cluster
+from support.sparse_lp import build_sparse_lp
 
-ROW_COUNT = COLUMN_COUNT = 8000
 MAX_SHORT_BODY_BYTES = 1 << 20
 ATTEMPT_COUNT = 3
-
-
-def build_model():
-    """Returns a sparse LP with 7 entries in each row."""
-    generator = random.Random(1)
-    costs = " + ".join(f"{generator.randint(1, 99)} y{column}" for column in range(COLUMN_COUNT))
-    lines = ["Minimize", f" obj: {costs}", "Subject To"]
-    for row in range(ROW_COUNT):
-        terms = " ".join(
-            f"{generator.choice('++-')} {generator.randint(1, 99)} y{column}"
-            for column in generator.sample(range(COLUMN_COUNT), 7)
-        )
-        lines.append(f" d{row}: {terms} {generator.choice(['=', '>='])} {generator.randint(1, 99)}")
-    return "\n".join([*lines, "End", ""])
 
 
 def test_follower_times_out_small_submit(directory, is_control):
@@ -30,7 +15,7 @@ def test_follower_times_out_small_submit(directory, is_control):
     body = (
         f'--b\r\nContent-Disposition: form-data; name="options"\r\n\r\n{options}\r\n'
         '--b\r\nContent-Disposition: form-data; name="model"; filename="model.lp"\r\n\r\n'
-        f"{build_model()}\r\n--b--\r\n"
+        f"{build_sparse_lp()}\r\n--b--\r\n"
     ).encode()
     assert len(body) < MAX_SHORT_BODY_BYTES
     headers = {"Content-Type": "multipart/form-data; boundary=b"}

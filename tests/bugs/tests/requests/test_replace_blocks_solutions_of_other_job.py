@@ -1,27 +1,12 @@
 """B5, J13: the replacement of a queued job does not keep the running job from committing solutions."""
 
-import random
 from pathlib import Path
 
 from support.base import ACTIVE_STATUSES, describe_result, wait_until
 from support.request_cluster import Cluster
+from support.sparse_lp import build_sparse_lp
 
-ROW_COUNT = COLUMN_COUNT = 8000
 TRIVIAL_MODEL = "Minimize\n obj: x + y\nSubject To\n c: 2 x + 3 y >= 7\nGeneral\n x y\nEnd\n"
-
-
-def build_model():
-    """Returns a sparse LP with 7 entries in each row."""
-    generator = random.Random(1)
-    costs = " + ".join(f"{generator.randint(1, 99)} y{column}" for column in range(COLUMN_COUNT))
-    lines = ["Minimize", f" obj: {costs}", "Subject To"]
-    for row in range(ROW_COUNT):
-        terms = " ".join(
-            f"{generator.choice('++-')} {generator.randint(1, 99)} y{column}"
-            for column in generator.sample(range(COLUMN_COUNT), 7)
-        )
-        lines.append(f" d{row}: {terms} {generator.choice(['=', '>='])} {generator.randint(1, 99)}")
-    return "\n".join([*lines, "End", ""])
 
 
 def read_cpu_ticks(process):
@@ -37,7 +22,12 @@ def test_replace_blocks_solutions_of_other_job(directory, is_control):
         queued_id = cluster.require_command("submit", trivial_model)["job_id"]
         leader = cluster.replicas[cluster.find_leader()]
         initial_ticks = read_cpu_ticks(leader)
-        arguments = ["submit", cluster.write_file("model.lp", build_model()), "--relax-rows", "d*"]
+        arguments = [
+            "submit",
+            cluster.write_file("model.lp", build_sparse_lp()),
+            "--relax-rows",
+            "d*",
+        ]
         arguments += ["--start-job", queued_id, *([] if is_control else ["--replace"])]
         submit = cluster.start_process("submit", *arguments)
         wait_until(
