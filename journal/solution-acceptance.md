@@ -55,6 +55,9 @@ With one cover for the whole job, each penalty of 1e6 lowered every bound by 1, 
 pairs of opposite slacks left 5 of them. That test's own model had a second cause: the dense engine, whose single precision lost the other costs
 beside the penalties. Such models now go to the general engine.
 
+Taking every side of up to 15 digits as exact refused a point that is exactly feasible for -448568260140.06896, which has the same `f64` as
+-448568260140.069. Large sides with over 13 digits keep their rounding error.
+
 ## Cost
 
 A start with any violation whose re-solve takes over 2 s is `pending` until a worker has solved it again.

@@ -117,6 +117,18 @@ impl DecimalSum {
     }
 }
 
+/// Returns the rounding error of a large `side` that needs 14 or 15 digits. A number of 17 digits often
+/// rounds to the same `f64`, so its decimal value is not known.
+fn bound_side_ambiguity(side: f64) -> f64 {
+    if side.abs() < 1e8 || side.is_infinite() || is_integer(side) {
+        return 0.0;
+    }
+    let scale = 10f64.powi(12 - side.abs().log10() as i32);
+    let is_ambiguous =
+        (side * scale).round() / scale != side && compute_decimal_residual(side).is_some();
+    if is_ambiguous { f64::EPSILON * side.abs() } else { 0.0 }
+}
+
 /// A row's activity in plain floating point, with what bounds its rounding error.
 #[derive(Clone, Copy, Default)]
 struct RowEstimate {
@@ -223,6 +235,8 @@ impl Problem {
         let activity = self.sum_terms(self.get_row(row).iter(), values);
         let (above_lower, lower_error) = activity.subtract_side(self.row_lower[row]);
         let (above_upper, upper_error) = activity.subtract_side(self.row_upper[row]);
+        let lower_error = lower_error + bound_side_ambiguity(self.row_lower[row]);
+        let upper_error = upper_error + bound_side_ambiguity(self.row_upper[row]);
         (-above_lower - error_factor * lower_error, -above_upper + error_factor * upper_error)
     }
 

@@ -243,9 +243,10 @@ impl Relaxation {
             return CertifiedBound::INFEASIBLE;
         }
         // The rational solve has a work limit, and the leaf may have only points that need the tolerance.
+        // A bound may stand for a row with a large coefficient, so only the rows are widened.
         let (column_lower, column_upper) = (lower.into(), upper.into());
-        let fixed = Problem { column_lower, column_upper, ..self.problem.clone() };
-        let widened = widen_problem(&fixed, WIDENED_LP_VIOLATION);
+        let widened = widen_problem(&self.problem, WIDENED_LP_VIOLATION);
+        let widened = Problem { column_lower, column_upper, ..widened };
         bound.max(Self::solve_accurately(context, &widened, <[f64]>::to_vec))
     }
 

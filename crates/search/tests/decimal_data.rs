@@ -73,6 +73,17 @@ fn limit_includes_an_optimum_in_which_large_decimal_terms_cancel() {
 }
 
 #[test]
+fn side_of_17_digits_admits_its_point_although_a_shorter_number_has_the_same_float() {
+    let mut builder = ProblemBuilder::default();
+    let columns = [(); 2].map(|()| builder.add_column(0.0, 1e6, 1e6 + 6.0, true));
+    builder.add_row(5_562_915.719_1, 5_562_915.719_1, columns.into_iter().zip([3.46754, 2.09535]));
+    let side = "-448568260140.06896".parse().unwrap();
+    let entries = columns.into_iter().zip([529_197.911_32, -977_764.906_39]);
+    builder.add_row(f64::NEG_INFINITY, side, entries);
+    assert_eq!(solve(&builder.build(), &SolveOptions::default()).status, SolveStatus::Optimal);
+}
+
+#[test]
 fn nothing_leaks_through_a_big_m_row_with_a_large_side() {
     let mut builder = ProblemBuilder::default();
     let flow = builder.add_column(-1.0, 0.0, f64::INFINITY, false);

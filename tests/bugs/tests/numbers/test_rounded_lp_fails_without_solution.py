@@ -5,9 +5,7 @@
 
 import random
 
-import pytest
-
-from support.solves import check_witness, solve_model
+from support.solves import check_witness, run_shunter
 
 SEED, COLUMN_COUNT, DIGIT_COUNT = 1, 300, 6
 
@@ -33,13 +31,11 @@ def write_model(path, slack):
     return {f"x{column}": value for column, value in enumerate(point)}
 
 
-@pytest.mark.xfail(
-    reason="An overdetermined LP with rounded sides ends as failed without a solution"
-)
 def test_rounded_lp_fails_without_solution(directory, is_control):
     point = write_model(directory / "model.lp", 0.05 if is_control else 0)
     witness_objective = check_witness(directory, directory / "model.lp", point)
-    status = solve_model(directory, directory / "model.lp")
+    arguments = ["solve", directory / "model.lp", "--threads", 1]
+    status = run_shunter(directory, *arguments, timeout_seconds=600)
     assert status["status"] == "optimal", (
         f"expected optimal, since check accepts a point with objective {witness_objective}; actual "
         f"{status['status']}, objective={status.get('objective')}, bound={status.get('bound')}"
