@@ -13,3 +13,4 @@ such file, which claims nothing. With more voters, the barrier repairs the end f
 Tests: `test_k11_corrupt_last_frame_loses_job`, and `single_voter_notices_any_loss_at_the_end_of_its_log`, which flips, zeroes and truncates at every offset.
 
 Cost: a second sync for each commit of a single voter, which includes every local solve, and two more for each rewrite of any log.
+The median commit of one replica (`benchmark commits`, dev profile, a shared machine, three alternating runs) took 0.52, 0.42 and 0.45 ms without the second sync, and 0.86, 0.78 and 0.86 ms with it.
