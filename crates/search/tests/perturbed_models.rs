@@ -162,3 +162,10 @@ fn moved_sides_give_the_exact_result() {
 fn nearly_parallel_rows_give_the_exact_result() {
     check_models(Perturbation::NearlyParallelRows);
 }
+
+/// Open bug: presolve keeps a point that a strict row with terms of 1e9 refuses, so its leaf stays open.
+#[test]
+#[should_panic(expected = "seed 1988: Failed")]
+fn strict_model_with_large_terms_is_infeasible() {
+    assert_eq!(find_failure(1988, Perturbation::MovedSides), None);
+}

@@ -110,11 +110,10 @@ fn check_result(
     }
 }
 
-#[test]
-fn every_variant_has_the_optimum_of_the_rule() {
+fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     use Variant::*;
     let mut failures = Vec::new();
-    for seed in seeds::list_seeds(600) {
+    for seed in seeds {
         let model = FixedModel::generate_from_seed(seed);
         let assignments = model.enumerate_assignments();
         for variant in [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, FourThreads] {
@@ -126,6 +125,32 @@ fn every_variant_has_the_optimum_of_the_rule() {
         }
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn every_variant_has_the_optimum_of_the_rule() {
+    check_seeds(seeds::list_seeds(600));
+}
+
+/// Open bug: a conflict of 1e-11 between strict, nearly parallel rows is accepted.
+#[test]
+#[should_panic(expected = "Plain: refused")]
+fn tiny_strict_conflict_is_refused() {
+    check_seeds([19_194, 27_034]);
+}
+
+/// Open bug: such rows keep a gain of 27 from a violation near 1e-9.
+#[test]
+#[should_panic(expected = "gains from the tolerance")]
+fn rows_parallel_within_their_rounding_give_no_gain() {
+    check_seeds([30_595]);
+}
+
+/// Open bug: the solve for the least violation is interrupted, and its fallback gains 5e-5.
+#[test]
+#[should_panic(expected = "bound -330.97;")]
+fn solution_near_the_tolerance_is_not_below_the_bound() {
+    check_seeds([87_676]);
 }
 
 #[test]
