@@ -16,12 +16,16 @@ use shunter_search::{StartAccuracy, check_start_accuracy};
 use shunter_transport::run_blocking;
 
 use super::{
-    Service, error::convert_error, parse_job_id, start::PreparedStart, status::convert_state,
+    Service,
+    error::convert_error,
+    parse_job_id,
+    start::PreparedStart,
+    status::{JobMetadata, convert_state},
 };
 
 const START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How the best solution differs from the first starting solution.
+/// How the best solution differs from the first starting solution that the user gave.
 pub struct PlanChanges {
     /// The variables that the start decides.
     pub compared_count: usize,
@@ -67,7 +71,9 @@ impl Service {
     /// Returns `None` for a job without a start or without a solution.
     pub async fn compare_with_start(&self, job_id: &str) -> Result<Option<PlanChanges>, ApiError> {
         let record = &self.read_record(parse_job_id(job_id)?).await?;
-        let Some(start) = record.starts.first() else { return Ok(None) };
+        // After a local restart, the earlier run's solution comes before the user's start.
+        let start_index = JobMetadata::decode(record)?.start_index;
+        let Some(start) = record.starts.get(start_index) else { return Ok(None) };
         let Some(values) = self.load_values(record).await? else { return Ok(None) };
         let model = self.load_model(record).await?;
         let start_blob = self.get_blob(start.blob).await?;

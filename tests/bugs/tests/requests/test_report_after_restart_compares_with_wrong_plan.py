@@ -5,18 +5,12 @@ With --control, the first run is left out.
 
 import re
 
-import pytest
-
 from support.base import describe_result, require
 from support.command_cluster import require_success, run_shunter
 
 COLUMN_COUNT = 160
 
 
-@pytest.mark.xfail(
-    reason="After a local restart, the report compares with the previous solution, not --start",
-    raises=AssertionError,
-)
 def test_report_after_restart_compares_with_wrong_plan(directory, is_control):
     model, start, data_directory = (
         directory / "model.mps",
