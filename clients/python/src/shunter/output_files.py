@@ -1,5 +1,6 @@
 """The files that `solve` writes."""
 
+import gzip
 import os
 import uuid
 from collections.abc import Mapping
@@ -36,6 +37,8 @@ def check_output_paths(outputs: Mapping[str, StrPath | None], inputs: Mapping[st
 def write_file(path: StrPath, text: str) -> None:
     """Replace the file at `path` atomically. A device or a pipe is written directly."""
     content, target = text.encode(errors="backslashreplace"), Path(path)
+    if target.suffix == ".gz":
+        content = gzip.compress(content)
     try:
         if target.exists() and not target.is_file():
             target.write_bytes(content)

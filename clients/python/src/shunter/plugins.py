@@ -1,12 +1,13 @@
 """The logic that the PuLP and Pyomo plugins share."""
 
 import re
+import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from .output_files import write_file
-from .solver import solve
+from .solver import check_solve_paths, solve
 from .types import Result
 
 # A character class. Model files refuse these characters in names, and UTF-8 has no surrogates.
@@ -31,11 +32,19 @@ def solve_with_row_names(
     model_file: Path, options: Mapping[str, Any], row_names: Mapping[str, str]
 ) -> Result:
     """Solve `model_file`, and replace the row labels in all results with their `row_names`."""
-    result = solve(model_file, **options)
+    check_solve_paths(model_file, options)
+    # The user's path may be a pipe or compressed, so the labels go to files that can be read back.
+    with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
+        label_files = {
+            option: Path(directory, option)
+            for option in ("conflict", "violations")
+            if options.get(option)
+        }
+        result = solve(model_file, **{**options, **label_files})
+        for option, path in label_files.items():
+            text = path.read_text(encoding="utf-8")
+            text = re.sub(r"(?m)^[^ \n]+", lambda label: row_names.get(label[0], label[0]), text)
+            write_file(options[option], text)
     for row in result.job.plan["violated_rows"] if result.job.plan else []:
         row["name"] = row_names.get(row["name"], row["name"])
-    for path in map(Path, filter(None, [options.get("conflict"), options.get("violations")])):
-        text = path.read_text(encoding="utf-8")
-        text = re.sub(r"(?m)^\S+", lambda label: row_names.get(label[0], label[0]), text)
-        write_file(path, text)
     return result

@@ -140,7 +140,13 @@ def solve_file(
     for option in ("start", "fix"):
         if isinstance(assignment := options.get(option), Mapping):
             options[option] = {encode_name(str(key)): value for key, value in assignment.items()}
-    result = solve_with_row_names(model_file, options, map_labels(list(get_constraints(problem))))
+    row_names = map_labels(list(get_constraints(problem)))
+    encoded_name = next((name for label, name in row_names.items() if label != name), None)
+    if encoded_name and any("?" in pattern for pattern in list_relaxations(options)):
+        raise pulp.PulpSolverError(
+            f"relax_rows: ? is ambiguous, since {encoded_name!r} is percent-encoded; use *"
+        )
+    result = solve_with_row_names(model_file, options, row_names)
     if result.values is None:
         return result
     values = {variable_names[label]: value for label, value in result.values.items()}

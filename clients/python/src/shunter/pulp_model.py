@@ -16,8 +16,9 @@ from .plugins import INVISIBLE_CHARACTERS
 
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
 ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
-# PuLP keeps these in names. The last ones are a comment or a keyword in model or solution files.
-RESERVED_TEXT = re.compile(f"[{INVISIBLE_CHARACTERS}]|^[#$]|^'(?=MARKER')")
+# PuLP keeps these in names. Of them, MPS allows only a non-ASCII space inside a name.
+INNER_SPACE = r"(?<=.)[^\S\x00-\x7f]."
+RESERVED_TEXT = re.compile(f"(?!{INNER_SPACE})[{INVISIBLE_CHARACTERS}]|^'(?=MARKER')")
 
 # The type, 1 or 2, and the members with their weights.
 SpecialOrderedSet = tuple[int, list[tuple[pulp.LpVariable, float]]]

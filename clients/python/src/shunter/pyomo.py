@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from pyomo.common.collections import Bunch
 from pyomo.common.tempfiles import TempfileManager
+from pyomo.core.base.PyomoModel import ModelSolutions
 from pyomo.opt import (
     Solution,
     SolutionStatus,
@@ -102,6 +103,9 @@ class Shunter:
                 path = Path(directory, "model.lp")
                 model_file = ModelFile(model, path, symbolic_solver_labels, solve_options)
             solve_options["relax_rows"] = model_file.relaxations or None
+            if model_file.relaxations and (source := solve_options.get("decomposition")):
+                solve_options["decomposition"] = path.with_suffix(".dec")
+                model_file.translate_decomposition(source, solve_options["decomposition"])
             variables = model_file.variables
             start = {name: item.value for name, item in variables.items() if item.value is not None}
             if warmstart and start and not has_explicit_start(solve_options):
@@ -111,6 +115,9 @@ class Shunter:
         reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
         free_labels = [label for label, item in variables.items() if not item.fixed]
         results = create_results(self.result, reason, free_labels)
+        # A block has no `solutions` of its own. Pyomo's `write` adds them in the same way.
+        if not hasattr(model, "solutions"):
+            model.solutions = ModelSolutions(model)
         # `load_from` finds the variables through this attribute.
         results._smap = model_file.symbol_map
         if load_solutions and self.result.values is not None:

@@ -90,12 +90,16 @@ def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
     return references
 
 
+def decompress_content(content: bytes) -> bytes:
+    try:
+        return gzip.decompress(content) if content.startswith(GZIP_MAGIC) else content
+    except (OSError, EOFError, zlib.error) as error:
+        raise ShunterError("bad_file", f"cannot decompress an input file: {error}") from error
+
+
 def find_labels(content: bytes) -> set[str]:
     """Return the words of a solution file of any format, which include its labels."""
-    try:
-        content = gzip.decompress(content) if content.startswith(GZIP_MAGIC) else content
-    except (OSError, EOFError, zlib.error) as error:
-        raise ShunterError("bad_file", f"cannot decompress start or fix: {error}") from error
+    content = decompress_content(content)
     return set(re.findall(r'[^\s,;"]+', content.decode("utf-8-sig", errors="replace")))
 
 

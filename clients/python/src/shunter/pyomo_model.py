@@ -2,6 +2,7 @@
 
 import io
 import re
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -9,12 +10,22 @@ from typing import Any
 from pyomo.core import Constraint, SOSConstraint, Var
 from pyomo.repn.plugins.lp_writer import LPWriter
 
+from .errors import ShunterError
 from .plugins import list_relaxations
-from .pyomo_labels import assign_labels, match_constraints, read_reference_labels, split_relaxation
+from .pyomo_labels import (
+    assign_labels,
+    decompress_content,
+    match_constraints,
+    read_reference_labels,
+    split_relaxation,
+)
+from .types import StrPath, read_file
 
 # Pyomo's writer gets the placeholder `@INDEX@` for each label, since a label depends on which
 # other components are written.
 PLACEHOLDER = re.compile(r"@(\d+)@")
+INFINITY = 1e20
+RELAXATION_MARKER = re.compile(r"\.relaxed\d+(?=_$)")
 HEADER = "\\* Source Pyomo model name=model *\\\n"
 
 
@@ -51,6 +62,18 @@ class ModelFile:
             label: str(item.name) for label, item in symbols.items() if item.ctype is Constraint
         }
 
+    def translate_decomposition(self, source: StrPath, target: Path) -> None:
+        """Copy a `.dec` file, with the marker of each relaxed row."""
+        labels = {RELAXATION_MARKER.sub("", label).encode(): label for label in self.row_names}
+        content = decompress_content(read_file(source))
+        target.write_bytes(
+            re.sub(
+                rb"\S+",
+                lambda word: labels[word[0]].encode() if word[0] in labels else word[0],
+                content,
+            )
+        )
+
     def _add_placeholder(self, component: Any) -> str:
         self._components.append(component)
         return f"@{len(self._components) - 1}@"
@@ -65,7 +88,8 @@ class ModelFile:
             variables += constraint.get_variables()
         terms, bound_lines, integer_lines = [], [], []
         for variable in variables:
-            if variable.fixed and variable.value is None:
+            # A column cannot be fixed at an infinite or missing value.
+            if variable.fixed and (variable.value is None or not abs(variable.value) < INFINITY):
                 continue
             symbol = self.symbol_map.getSymbol(variable)
             if symbol in declared_symbols:
@@ -86,6 +110,10 @@ class ModelFile:
     def _create_symbolic_labels(self, references: Mapping[str, set[str]]) -> list[str]:
         names = [str(component.name) for component in self._components]
         types = [component.ctype for component in self._components]
+        for (name, _), count in Counter(zip(names, types, strict=True)).items():
+            if count > 1:
+                message = f"{count} components have the name {name}; give them distinct names"
+                raise ShunterError("bad_input", message)
         labels_by_type = {
             ctype: assign_labels(
                 (name for name, name_type in zip(names, types, strict=True) if name_type is ctype),

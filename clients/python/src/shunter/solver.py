@@ -59,9 +59,8 @@ def solve(
         raise ShunterError("bad_input", f"absolute_gap is {absolute_gap}; expected at least 0")
     if cluster is not None and (threads is not None or data_dir is not None):
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
-    inputs = {key: options.get(key) for key in ("start", "fix", "decomposition")}
     outputs = {"conflict": conflict, "violations": violations, "log_file": log_file}
-    check_output_paths(outputs, {"model": model, "cluster": cluster, **inputs})
+    check_solve_paths(model, {**options, **outputs, "cluster": cluster})
     with open_log(verbose, log_file) as log:
         if cluster is None:
             paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
@@ -74,6 +73,12 @@ def solve(
             client.write_row_files(result.job, conflict, violations)
         log.record_outcome(result.job)
     return result
+
+
+def check_solve_paths(model: StrPath, options: Mapping[str, Any]) -> None:
+    inputs = {key: options.get(key) for key in ("cluster", "start", "fix", "decomposition")}
+    outputs = {key: options.get(key) for key in ("conflict", "violations", "log_file")}
+    check_output_paths(outputs, {"model": model, **inputs})
 
 
 def follow_job(client: Client, job_id: str, absolute_gap: float | None, log: SolverLog) -> Result:
