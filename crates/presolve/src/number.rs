@@ -201,9 +201,38 @@ impl Div<f64> for Number {
     }
 }
 
+/// A sum whose decimal terms stay exact, so that large ones that cancel leave no error.
+#[derive(Clone, Copy, Default)]
+pub struct SplitSum {
+    decimal: Number,
+    rounded: Number,
+}
+
+impl SplitSum {
+    pub fn add_term(&mut self, term: Number) {
+        let sum = self.decimal + term;
+        if sum.get_exact_value().and_then(Decimal::from_float).is_some() {
+            self.decimal = sum;
+        } else {
+            self.rounded = self.rounded + term;
+        }
+    }
+
+    pub fn compute_total(self) -> Number {
+        self.decimal + self.rounded
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use super::Number;
+    use super::{Number, SplitSum};
+
+    #[test]
+    fn decimal_terms_cancel_beside_a_rounded_one() {
+        let mut sum = SplitSum::default();
+        [7e9 + 0.1, 1.0 / 3.0, -7e9].into_iter().for_each(|term| sum.add_term(term.into()));
+        assert_eq!(sum.compute_total(), Number::from(0.1) + 1.0 / 3.0);
+    }
 
     #[test]
     fn decimal_results_are_exact() {

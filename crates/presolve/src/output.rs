@@ -45,7 +45,7 @@ impl WorkingProblem<'_> {
             .filter(|lattice| {
                 !self.has_rounded_fixing
                     && self.offset_representation_error <= lattice.get_slack(0.0)
-                    && self.objective_offset.error <= 1e-7 * lattice.step.min(1.0)
+                    && self.objective_offset.compute_total().error <= 1e-7 * lattice.step.min(1.0)
             }),
             cliques: CliqueTable::new(problem.column_count(), &cliques),
             implications,
@@ -70,7 +70,7 @@ impl WorkingProblem<'_> {
         has_cardinality_column: bool,
     ) -> Problem {
         let mut builder = ProblemBuilder::default();
-        builder.objective_offset = self.objective_offset.get_lower_bound();
+        builder.objective_offset = self.objective_offset.compute_total().get_lower_bound();
         for column in columns.iter().map(|&column| &self.columns[column]) {
             builder.add_column(
                 column.cost,

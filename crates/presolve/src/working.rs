@@ -8,7 +8,7 @@ use shunter_propagate::{get_representation_error, get_side_error, is_short_decim
 use crate::{
     Mode,
     activity::{FEASIBILITY_TOLERANCE, is_integer},
-    number::Number,
+    number::{Number, SplitSum},
     postsolve::Step,
 };
 
@@ -149,7 +149,7 @@ pub struct WorkingProblem<'a> {
     /// Whether the column or row has changed since it was last reduced.
     pub is_column_dirty: Vec<bool>,
     pub is_row_dirty: Vec<bool>,
-    pub objective_offset: Number,
+    pub objective_offset: SplitSum,
     /// How far the rounding of the costs to binary moves the terms of `objective_offset`.
     pub offset_representation_error: f64,
     /// Whether a column with a cost was fixed at a value that may have been rounded outward. The
@@ -178,7 +178,8 @@ impl<'a> WorkingProblem<'a> {
         is_sensitive: &dyn Fn(usize) -> bool,
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
-        let mut objective_offset = Number::from(problem.objective_offset);
+        let mut objective_offset = SplitSum::default();
+        objective_offset.add_term(problem.objective_offset.into());
         let mut offset_representation_error = get_representation_error(problem.objective_offset);
         let mut fixed_activities = vec![Number::default(); problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
@@ -190,8 +191,7 @@ impl<'a> WorkingProblem<'a> {
                 problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
             } else if lower[column] != 0.0 {
                 initial_values.push((column as u32, lower[column]));
-                objective_offset =
-                    objective_offset + Number::from(lower[column]) * problem.objective[column];
+                objective_offset.add_term(Number::from(lower[column]) * problem.objective[column]);
                 offset_representation_error +=
                     lower[column].abs() * get_representation_error(problem.objective[column]);
                 for (row, value) in problem.get_column(column).iter() {
@@ -346,7 +346,7 @@ impl<'a> WorkingProblem<'a> {
         self.is_column_active[column] = false;
         self.columns[column].length = 0;
         self.change_count += 1;
-        self.objective_offset = self.objective_offset + value * self.columns[column].cost;
+        self.objective_offset.add_term(value * self.columns[column].cost);
         self.offset_representation_error +=
             value.value.abs() * get_representation_error(self.columns[column].cost);
         let entries = std::mem::take(&mut self.columns[column].entries);

@@ -23,17 +23,26 @@ class Check:
     solve_claim: Callable[[float], bool]
 
 
-def check_empty_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:
-    """Checks with HiGHS that the region has no point below the threshold."""
+def compute_cutoff(export: Export, claim: Claim) -> float:
+    """Returns the objective below which a point contradicts `claim`."""
     threshold = export.round_up(claim.threshold)
-    if threshold == -math.inf:
+    return max(threshold - export.get_tolerance(threshold), claim.min_cutoff)
+
+
+def check_empty_region(
+    export: Export, model: Model, claim: Claim, time_limit: float, constant_error: float = 0.0
+) -> bool:
+    """Checks with HiGHS that the region has no point below the threshold.
+
+    The constant of `model` may be too low by `constant_error`. A point within it decides nothing.
+    """
+    if (cutoff := compute_cutoff(export, claim)) == -math.inf:
         return True
-    cutoff = threshold - export.get_tolerance(threshold)
     result = model.solve_box(create_box(model.box, claim.region), cutoff, time_limit)
     if result.values is not None:
         objective = model.compute_objective(result.values)
         is_feasible = model.find_violation(result.values, COUNTEREXAMPLE_TOLERANCE) is None
-        if is_feasible and objective < cutoff:
+        if is_feasible and objective < cutoff - constant_error:
             raise AuditError(
                 f"{claim.description} claims no point below {claim.threshold}, "
                 f"but HiGHS found one with the objective {objective}"
@@ -47,7 +56,7 @@ def check_counted_region(export: Export, model: Model, claim: Claim, time_limit:
         return False
     threshold = export.round_up(claim.threshold)
     if export.get_lattice_at(threshold):
-        threshold -= export.get_tolerance(threshold)
+        threshold = compute_cutoff(export, claim)
     else:
         limit = export.get_value("objective_limit", math.inf)
         threshold = min(threshold, math.nextafter(limit, math.inf))

@@ -2,8 +2,9 @@
 
 import math
 import sys
+from dataclasses import replace
 
-from .export import SATURATED_COUNT, Export, parse_value, require
+from .export import SATURATED_COUNT, Export, get_optimality_tolerance, parse_value, require
 from .model import FEASIBILITY_TOLERANCE, Model
 from .replay import Tree
 
@@ -19,7 +20,8 @@ def check_solution(export: Export, original: Model) -> None:
     values = original.parse_solution(text)
     violation = original.find_violation(values, FEASIBILITY_TOLERANCE)
     require(violation is None, f"the solution is infeasible: {violation}")
-    actual, tolerance = original.compute_objective(values), export.get_tolerance(objective)
+    actual = original.compute_objective(values)
+    tolerance = min(export.get_tolerance(objective), get_optimality_tolerance(objective))
     require(abs(actual - objective) <= tolerance, f"the solution gives {actual}, not {objective}")
     limit = export.get_value("objective_limit", math.inf)
     require(objective <= limit + tolerance, f"the objective {objective} exceeds the limit {limit}")
@@ -46,7 +48,7 @@ def check_lattice(export: Export, model: Model) -> bool:
     """Returns False if the lattice rests on continuous columns, which only a solve can confirm."""
     if not (lattice := export.lattice):
         return True
-    costs, constants = {}, [model.offset, -lattice.offset]
+    costs, constants = {}, [model.offset]
     for index, cost in enumerate(model.costs):
         if model.box.lower[index] == model.box.upper[index]:
             constants.append(cost * model.box.lower[index])
@@ -67,7 +69,10 @@ def check_lattice(export: Export, model: Model) -> bool:
         rounding_error = 4 * sys.float_info.epsilon * abs(cost)
         check_multiple(cost, max(rounding_error, min(1e-9 * abs(cost), 1e-6 * lattice.step)))
     if not continuous_columns:
-        check_multiple(math.fsum(constants), lattice.get_slack(math.fsum(map(abs, constants))))
+        # The slack follows from the model, so that a large offset of the lattice cannot widen it.
+        slack = replace(lattice, offset=0).get_slack(2 * math.fsum(map(abs, constants)))
+        remainders = (math.remainder(term, lattice.step) for term in [*constants, -lattice.offset])
+        check_multiple(math.fsum(remainders), slack)
     return not continuous_columns
 
 
@@ -141,14 +146,22 @@ def check_count(export: Export, tree: Tree) -> None:
     require(is_complete, f"the status is counted, but {len(tree.open_leaves)} leaves are open")
 
 
+def compute_status_bound(export: Export) -> float:
+    """Returns the bound that `optimal` or `gap_limit` claims."""
+    status, objective = export.job["status"], export.get_value("objective", math.inf)
+    if status not in ("optimal", "gap_limit"):
+        return -math.inf
+    gap: float = export.job["options"]["gap"] if status == "gap_limit" else 0.0
+    return objective - gap * max(abs(objective), 1e-10)
+
+
 def check_status(export: Export) -> None:
     status, objective = export.job["status"], export.get_value("objective", math.inf)
     bound = export.get_value("bound", -math.inf)
     if status in ("optimal", "gap_limit"):
         require(math.isfinite(objective), f"the status is {status}, but there is no solution")
-        gap = export.job["options"]["gap"] if status == "gap_limit" else 0.0
         require(
-            is_at_least(export, bound, objective - gap * max(abs(objective), 1e-10)),
+            is_at_least(export, bound, compute_status_bound(export)),
             f"the status is {status}, but the objective is {objective} and the bound {bound}",
         )
     if status in ("infeasible", "cutoff"):

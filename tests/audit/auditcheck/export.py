@@ -34,6 +34,11 @@ def parse_value(value: float | str) -> float:
     return number
 
 
+def get_optimality_tolerance(value: float) -> float:
+    """Returns the documented tolerance, which no field of an export can widen."""
+    return max(1e-6, 1e-9 * abs(value)) if math.isfinite(value) else 0.0
+
+
 @dataclass(frozen=True)
 class Lattice:
     """The attainable objective values `offset + k * step`, for integer `k`."""
@@ -106,7 +111,7 @@ class Export:
 
     def get_tolerance(self, value: float) -> float:
         """Returns the documented optimality tolerance. Lattice values are never merged by it."""
-        tolerance = max(1e-6, 1e-9 * abs(value)) if math.isfinite(value) else 0.0
+        tolerance = get_optimality_tolerance(value)
         if not (lattice := self.get_lattice_at(value)):
             return tolerance
         # A reported bound is below its point by the slack, and has a rounding error of its own.

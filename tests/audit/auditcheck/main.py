@@ -14,7 +14,14 @@ from .block_claims import list_block_checks
 from .claims import Check, check_counted_region, check_empty_region, check_unboundedness
 from .conclusions import EMPTY_STATUSES
 from .decomposition import Decomposition
-from .export import AuditError, Export, read_export, require
+from .export import (
+    MAX_EXACT_INTEGER,
+    AuditError,
+    Export,
+    get_optimality_tolerance,
+    read_export,
+    require,
+)
 from .model import Model, read_model, read_presolved_model
 from .replay import Claim, replay_refinements
 
@@ -40,7 +47,7 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     if export.header["presolved_mps"] is None:
         require(not export.refinements and not export.open_leaves, "a tree has no presolved model")
     if export.header["presolved_mps"] is not None and status not in UNBOUNDED_STATUSES:
-        counts += check_tree(export, options)
+        counts += check_tree(export, original, options)
     else:
         conclusions.check_result_without_tree(export)
         # No lattice has been checked, so none may strengthen or weaken a claim.
@@ -53,14 +60,17 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     return counts
 
 
-def check_tree(export: Export, options: Options) -> Counter[str]:
+def check_tree(export: Export, original: Model, options: Options) -> Counter[str]:
     model = read_presolved_model(export.header["presolved_mps"])
     tree = replay_refinements(export, model)
     counts = Counter({"lattices undecided": int(not conclusions.check_lattice(export, model))})
     conclusions.check_cutoffs(export)
     conclusions.check_bound(export, tree)
     conclusions.check_count(export, tree)
-    check_closed = check_counted_region if export.is_counting else check_empty_region
+    # Presolve rounds an inexact objective constant down, and then states no lattice.
+    constant_error = 0.0 if export.lattice else original.estimate_constant_error()
+    check_empty = partial(check_empty_region, constant_error=constant_error)
+    check_closed = check_counted_region if export.is_counting else check_empty
     checks: list[Check] = []
     block_bound = -math.inf
     for record in export.decompositions:
@@ -70,7 +80,7 @@ def check_tree(export: Export, options: Options) -> Counter[str]:
         counts["decompositions"] += 1
     for name, claims, check_claim in (
         ("closed regions", tree.closed_claims, check_closed),
-        ("open bounds", tree.bound_claims, check_empty_region),
+        ("open bounds", tree.bound_claims, check_empty),
     ):
         for claim in claims:
             if (
@@ -97,18 +107,30 @@ def run_sample(checks: list[Check], options: Options) -> Counter[str]:
 
 
 def check_original(export: Export, original: Model, time_limit_seconds: float) -> bool:
-    """Checks the result on the user's model, which covers presolve as the tree cannot."""
-    status, limit_threshold = export.job["status"], export.get_limit_cutoff()
+    """Checks the result on the user's model, which covers presolve as the tree cannot.
+
+    The lattice comes from presolve, so it may strengthen the claim, but never weaken it.
+    """
+    status, limit = export.job["status"], export.get_value("objective_limit", math.inf)
+    claim = Claim("the job", None, export.get_limit_cutoff(), 0, math.nextafter(limit, math.inf))
     if status == "counted":
-        claim = Claim("the job", None, limit_threshold, export.job["solution_count"])
+        claim = replace(claim, point_count=export.job["solution_count"])
         return check_counted_region(export, original, claim, time_limit_seconds)
     if status in UNBOUNDED_STATUSES:
         return check_unboundedness(original, status, time_limit_seconds)
-    threshold = min(export.get_value("bound", -math.inf), export.get_value("objective", math.inf))
-    if status in ("infeasible", "cutoff"):
-        threshold = limit_threshold
-    claim = Claim("the job", None, threshold)
+    if status not in ("infeasible", "cutoff"):
+        claim = create_bound_claim(export, original)
     return check_empty_region(export, original, claim, time_limit_seconds)
+
+
+def create_bound_claim(export: Export, original: Model) -> Claim:
+    """Returns what the reported bound and status promise, within the documented tolerance."""
+    bound = min(export.get_value("bound", -math.inf), export.get_value("objective", math.inf))
+    promised = max(bound, conclusions.compute_status_bound(export))
+    tolerance = get_optimality_tolerance(promised)
+    if original.has_integral_objective() and abs(promised) < MAX_EXACT_INTEGER:
+        tolerance = min(tolerance, 0.25)
+    return Claim("the job", None, bound, 0, promised - tolerance)
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -2,6 +2,7 @@
 
 import math
 import re
+import sys
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -13,6 +14,8 @@ import highspy
 from .export import AuditError, require
 
 FEASIBILITY_TOLERANCE = 1e-6
+#: How often presolve may round a term on its way into the objective constant.
+ROUNDING_COUNT = 64
 
 
 @dataclass(frozen=True)
@@ -113,6 +116,17 @@ class Model:
             Fraction(str(cost)) * Fraction(str(value)) for cost, value in pairs if cost * value
         )
         return float(sum(terms))
+
+    def has_integral_objective(self) -> bool:
+        pairs = [(self.offset, True), *zip(self.costs, self.is_integer, strict=True)]
+        return all(cost == 0 or (is_integer and cost % 1 == 0) for cost, is_integer in pairs)
+
+    def estimate_constant_error(self) -> float:
+        """Returns the rounding error of a sum with each cost at its column's largest bound."""
+        magnitude = abs(self.offset)
+        for cost, *bounds in zip(self.costs, self.box.lower, self.box.upper, strict=True):
+            magnitude += abs(cost) * max([1.0, *map(abs, filter(math.isfinite, bounds))])
+        return ROUNDING_COUNT * sys.float_info.epsilon * magnitude
 
     def find_violation(self, values: Sequence[float], tolerance: float) -> str | None:
         """Describes a violated bound, integrality or row, if there is one."""

@@ -40,6 +40,8 @@ class Claim:
     region: Region | None
     threshold: float
     point_count: int = 0
+    #: No tolerance lowers `threshold` below this value.
+    min_cutoff: float = -math.inf
 
 
 @dataclass(frozen=True)

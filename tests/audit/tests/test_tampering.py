@@ -273,3 +273,47 @@ def test_overflowed_count_is_undecided_only_in_a_failed_job(tmp_path):
     proof.status = "failed"
     counts = check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options())
     assert counts["closed regions undecided"] == 1
+
+
+@pytest.mark.parametrize("status", ["optimal", "gap_limit", "cutoff"])
+@pytest.mark.parametrize("step", [1e19, 1e16])
+def test_forged_lattice_does_not_weaken_the_check_of_the_original(tmp_path, status, step):
+    """The lattice holds for the false presolved model, whose large constants cancel."""
+    proof = Proof("optimal")
+    hide_optimum(proof)
+    proof.presolved_mps = (
+        f"NAME\nROWS\n N obj\nCOLUMNS\n c0 obj {step}\n c1 obj {-step}\nRHS\n rhs obj 7\n"
+        "BOUNDS\n FX bound c0 1\n FX bound c1 1\nENDATA\n"
+    )
+    proof.refinements = [{"leaf_id": "root", "cutoff": -7, "nodes": [create_closed()]}]
+    proof.set_fields(status=status, lattice={"step": step, "offset": step - 7}, bound=-9)
+    if status == "cutoff":
+        proof.set_fields(objective=None, solution=None)
+        proof.options["cutoff"] = -8
+        proof.set_cutoffs("inf")
+    with pytest.raises(AuditError, match=r"the job claims .* objective -8"):
+        check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options(sample_size=0))
+
+
+def test_integral_objective_is_exact_without_a_lattice(tmp_path):
+    proof = Proof("optimal")
+    hide_optimum_in_presolve(proof)
+    for name in ("original_mps", "presolved_mps"):
+        vars(proof)[name] = vars(proof)[name].replace("rhs capacity 4", "rhs capacity 4 obj -1e12")
+    proof.set_fields(objective=1e12 - 7, bound=1e12 - 7, lattice=None)
+    proof.set_cutoffs(1e12 - 7)
+    with pytest.raises(AuditError, match="the job claims"):
+        check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options())
+
+
+def test_lowered_constant_is_undecided_only_within_its_rounding_error(tmp_path):
+    def check_with_shift(shift):
+        proof = Proof("optimal")
+        proof.set_fields(lattice=None, original_mps=MPS.replace("c3 c", "c3 obj 7e9 c"))
+        proof.presolved_mps = MPS.replace("rhs capacity 4", f"rhs capacity 4 obj {shift}")
+        return check_export(read_export(proof.write(tmp_path / "audit.jsonl")), Options())
+
+    counts = check_with_shift(2e-5)
+    assert counts["closed regions undecided"] == counts["original models confirmed"] == 1
+    with pytest.raises(AuditError, match="closed node"):
+        check_with_shift(1e-3)

@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from support.audits import export_audit, run_audit_checker
 from support.base import describe_result, require
 
@@ -28,7 +26,6 @@ ENDATA
 """
 
 
-@pytest.mark.xfail(reason="A forged lattice offset widens the checker's tolerance")
 def test_audit_lattice_offset_hides_wrong_optimum(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)

@@ -1,7 +1,5 @@
 """U4, U8: the checker confirms a correct replanning job that drops one expensive variable."""
 
-import pytest
-
 from support.audits import export_audit, run_audit_checker
 from support.base import describe_result, require
 
@@ -19,9 +17,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="The exported presolved model has a constant that is too low by its rounding error"
-)
 def test_audit_refutes_optimum_with_lowered_offset(directory, is_control):
     model_path, start_path = directory / "model.lp", directory / "start.sol"
     model_path.write_text(MODEL.format(cost=7022 if is_control else 7000000022))
@@ -29,5 +24,5 @@ def test_audit_refutes_optimum_with_lowered_offset(directory, is_control):
     job, path = export_audit(directory, model_path, "--start", start_path, "--change-penalty", 0.1)
     is_correct = job["status"] == "optimal" and abs(job["objective"] + 240.24) < 1e-9
     require(is_correct, f"the job is {job['status']} at {job['objective']}; expected -240.24")
-    exit_code, message = run_audit_checker(path)
+    exit_code, message = run_audit_checker(path, "--strict")
     assert exit_code == 0, describe_result("a confirmed export", message)
