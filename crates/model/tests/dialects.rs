@@ -105,6 +105,31 @@ fn unknown_section_keywords_are_not_columns() {
 }
 
 #[test]
+fn unused_column_may_resemble_a_keyword() {
+    for (header, name) in [("", "gens"), ("\\ SCIP STATISTICS\n", "binar"), (GUROBI_HEADER, "bins")]
+    {
+        let model = parse_text(format!("{header}Minimize\n x\nGenerals\n {name} x\nEnd")).model;
+        assert_eq!(model.column_names, ["x", name]);
+        assert_eq!(model.problem.column_upper[0], f64::INFINITY);
+    }
+    assert_refusal(
+        format!("{GUROBI_HEADER}Minimize\n x\nGenerals\n Binarys\n x\nEnd"),
+        5,
+        "keyword",
+    );
+}
+
+#[test]
+fn prefixed_name_is_a_column_unless_it_may_be_a_negation() {
+    for types in ["", "Binaries\n x ~x\n"] {
+        let text = format!("{GUROBI_HEADER}Minimize\n x + ~x\n{types}End");
+        assert_eq!(parse_text(text).model.column_names, ["x", "~x"]);
+    }
+    let text = format!("{GUROBI_HEADER}Minimize\n x + ~x\nBinaries\n x\nEnd");
+    assert_refusal(text, 3, "expression of other columns");
+}
+
+#[test]
 fn typed_expressions_are_not_columns() {
     for (row, cause) in [
         ("y!=4", "no relation"),

@@ -74,6 +74,21 @@ fn ordinary_tables_are_read_whole() {
 }
 
 #[test]
+fn index_of_a_data_frame_holds_the_names() {
+    for text in [
+        "\"\",\"x\"\n\"a\",0\n\"x\",2",
+        "\"\";\"x\"\n\"a\";0\n\"x\";2,0",
+        ",previous,value\na,1,0\nx,1,2",
+        "\"\",\"name\",\"x\"\n\"1\",\"a\",0\n\"2\",\"x\",2",
+        ",Solution,\n,a,0\n,x,2",
+    ] {
+        assert_values(text, &[("a", 0.0), ("x", 2.0)]);
+    }
+    assert_values(",x,\n,a,0", &[("a", 0.0)]);
+    assert!(parse_sample(",duty,x\n1,a,0").is_err());
+}
+
+#[test]
 fn rows_that_do_not_fit_the_table_are_refused() {
     for (text, line_number, cause) in [
         ("name,value\na,0\nb,0\nx;0", 4, "column \"x\""),

@@ -3,8 +3,6 @@
 With --control, the column's name is `units`.
 """
 
-import pytest
-
 from support.readers import solve_model
 
 # The layout of the LP writer of SCIP.
@@ -19,11 +17,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="An unused column that starts a line of Generals is taken for a misspelled keyword",
-    strict=True,
-    raises=AssertionError,
-)
 def test_unused_column_named_like_keyword_refused(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL.format(name="units" if is_control else "gens"))

@@ -5,7 +5,7 @@ use foldhash::HashMap;
 use super::{
     LpParser,
     ambiguity::{check_compound_name, check_new_name, describe_hyphenated, is_plain_name},
-    keywords::{Section, resembles_keyword},
+    keywords::{Section, resembles_keyword, strip_comment},
     lexer::Token,
 };
 use crate::read::{
@@ -93,13 +93,19 @@ impl LpParser<'_, '_> {
     }
 
     /// Parses one name of a section that lists columns.
-    pub(super) fn parse_listed_column(&mut self) -> ParseResult<usize> {
+    pub(super) fn parse_listed_column(&mut self, section: Section) -> ParseResult<usize> {
         let is_unindented = self.lexer.is_alone_and_unindented();
         if self.is_at_column() && !self.is_at_known_column() {
             let lexer = &self.lexer;
+            // A solver puts each keyword on a line of its own.
+            let is_in_written_list = lexer.has_writer_comment
+                && !lexer.is_unindented()
+                && !strip_comment(lexer.get_rest()).trim_ascii().is_empty();
             if is_unindented
                 || lexer.indents_data && lexer.is_unindented()
-                || lexer.starts_line && resembles_keyword(lexer.get_text())
+                || lexer.starts_line
+                    && !is_in_written_list
+                    && resembles_keyword(lexer.get_text(), section)
             {
                 return lexer.reject_token("a section keyword or a column of the model");
             }
@@ -121,10 +127,10 @@ impl LpParser<'_, '_> {
         Ok(())
     }
 
-    pub(super) fn parse_integer(&mut self, is_binary: bool) -> ParseResult {
-        let column = self.parse_listed_column()?;
+    pub(super) fn parse_integer(&mut self, section: Section) -> ParseResult {
+        let column = self.parse_listed_column(section)?;
         self.draft.is_integer[column] = true;
-        self.columns[column].is_binary |= is_binary;
+        self.columns[column].is_binary |= section == Section::Binaries;
         Ok(())
     }
 
@@ -183,6 +189,14 @@ impl LpParser<'_, '_> {
         Ok(())
     }
 
+    /// Whether `column` is `~x` or `!x` for a column `x`, and cannot be a typed negation: the file
+    /// declares its type, or `x` is continuous.
+    fn is_prefixed_name(&self, column: usize) -> bool {
+        let (names, is_integer) = (&self.draft.column_names, &self.draft.is_integer);
+        let [b'~' | b'!', stem @ ..] = names.get_name(column) else { return false };
+        names.find_index(stem).is_some_and(|other| is_integer[column] || !is_integer[other])
+    }
+
     /// Runs the checks that need all names.
     fn check_names(&self) -> ParseResult {
         let names = &self.draft.column_names;
@@ -191,7 +205,7 @@ impl LpParser<'_, '_> {
             if let (Some(word), false) = (&state.hyphenated_word, self.lexer.has_compact_sum) {
                 return Err(locate_error(ParseError::new(describe_hyphenated(word))));
             }
-            if !is_plain_name(names.get_name(column)) {
+            if !is_plain_name(names.get_name(column)) && !self.is_prefixed_name(column) {
                 check_compound_name(names.get_name(column), names, self.lexer.has_writer_comment)
                     .map_err(locate_error)?;
             }

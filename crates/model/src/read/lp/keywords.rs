@@ -79,8 +79,9 @@ pub(super) fn find_keyword_with_colon(line: &[u8]) -> Option<(Section, &[u8])> {
     Some((keyword.section, strip_comment(&line[colon + 1..]).trim_ascii()))
 }
 
-/// Whether `word`, which names no column, is a misspelled keyword or an abbreviation of Xpress.
-pub(super) fn resembles_keyword(word: &[u8]) -> bool {
+/// Whether `word`, which names no column, is a misspelled keyword, or an abbreviation of Xpress for
+/// another section than `section`.
+pub(super) fn resembles_keyword(word: &[u8], section: Section) -> bool {
     const MAX_KEYWORD_BYTES: usize = 20;
     let is_word = word.iter().all(|&byte| byte.is_ascii_alphabetic() || b".-".contains(&byte));
     if !is_word || word.len() > MAX_KEYWORD_BYTES {
@@ -90,7 +91,9 @@ pub(super) fn resembles_keyword(word: &[u8]) -> bool {
     let is_similar = |keyword: &&str| {
         keyword.len() >= 5 && strsim::damerau_levenshtein(keyword, &text) <= keyword.len() / 4
     };
-    is_keyword(word, &["gens", "ints", "bins", "s.c.", "s.i.", "p.i.", "free"])
+    is_keyword(word, &["s.c.", "s.i.", "p.i.", "free"])
+        || section != Section::Integers && is_keyword(word, &["gens", "ints"])
+        || section != Section::Binaries && is_keyword(word, &["bins"])
         || KEYWORDS.iter().any(|(keywords, _)| keywords.iter().any(is_similar))
 }
 

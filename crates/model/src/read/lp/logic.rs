@@ -2,6 +2,7 @@
 
 use super::{
     LpParser,
+    keywords::Section,
     lexer::{Relation, Token},
 };
 use crate::read::{
@@ -34,7 +35,7 @@ impl LpParser<'_, '_> {
 
     /// Parses `COLUMN`, or Xpress's `COLUMN >= THRESHOLD`.
     pub(super) fn parse_semicontinuous(&mut self, is_integer: bool) -> ParseResult {
-        let column = self.parse_listed_column()?;
+        let column = self.parse_listed_column(Section::Semicontinuous)?;
         self.draft.logic.semicontinuous_columns.insert(column);
         self.draft.is_integer[column] |= is_integer;
         if self.lexer.token == Token::Relation(Relation::AtLeast) {

@@ -134,7 +134,7 @@ impl LpParser<'_, '_> {
                     Section::Unsupported(feature) => {
                         return Err(ParseError::refuse_feature(feature));
                     }
-                    section => self.parse_integer(section == Section::Binaries)?,
+                    section => self.parse_integer(section)?,
                 }
             }
         }

@@ -39,8 +39,13 @@ pub(super) fn is_header(record: &Record) -> bool {
     !find_labels(record, &NAME_LABELS).is_empty() && !find_labels(record, &VALUE_LABELS).is_empty()
 }
 
+/// Whether `record` may be the header of a data frame whose unlabelled index holds the names.
+pub(super) fn is_index_header(record: &Record) -> bool {
+    record.get_cell(0) == Some("") && !find_labels(record, &VALUE_LABELS).is_empty()
+}
+
 impl Header {
-    /// `record` satisfies [`is_header`].
+    /// `record` satisfies [`is_header`] or [`is_index_header`].
     pub fn parse_record(record: &Record) -> ParseResult<Self> {
         let (names, values) =
             (find_labels(record, &NAME_LABELS), find_labels(record, &VALUE_LABELS));
@@ -56,9 +61,9 @@ impl Header {
             );
         }
         Ok(Self {
-            name_index: names[0].1,
+            name_index: names.first().map_or(0, |&(_, index)| index),
             value_index: values[0].1,
-            other_name_indices: names[1..].iter().map(|&(_, index)| index).collect(),
+            other_name_indices: names.iter().skip(1).map(|&(_, index)| index).collect(),
             cell_count: record.count_cells(),
             text: record.text.to_owned(),
         })

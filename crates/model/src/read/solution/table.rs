@@ -2,7 +2,7 @@
 
 use super::{
     SolutionParser,
-    header::is_header,
+    header::{Header, is_header, is_index_header},
     iter_lines,
     numbers::{DecimalSeparators, may_group_digits, parse_value},
     pairs::is_plain_pair,
@@ -77,12 +77,17 @@ impl SolutionParser<'_> {
 
     /// Returns the line of the first header, or 0 if a row with a column precedes it.
     fn find_first_header(&self, text: &str, delimiter: char) -> u64 {
-        let mut records = RecordReader::new(text, delimiter);
+        let (mut records, mut index_header) = (RecordReader::new(text, delimiter), None);
         while let Ok(Some(record)) = records.read_record() {
             if is_header(&record) {
                 return record.line_number;
             } else if !starts_with_comment(&record) && self.is_column_row(&record) {
-                break;
+                let has_index = record.get_cell(0).is_some_and(|cell| self.columns.is_column(cell));
+                return index_header
+                    .filter(|&(_, cell_count)| has_index && cell_count == record.count_cells())
+                    .map_or(0, |(line_number, _)| line_number);
+            } else if is_index_header(&record) {
+                index_header = Some((record.line_number, record.count_cells()));
             }
         }
         0
@@ -105,6 +110,9 @@ impl SolutionParser<'_> {
                 _ if record.iter_cells().next().is_none() => Row::Skipped,
                 Some(header) => self.classify_labelled_row(&record, header)?,
                 None if record.line_number < header_line_number => self.classify_title(&record)?,
+                None if record.line_number == header_line_number => {
+                    Row::Header(Header::parse_record(&record)?)
+                }
                 None => self.classify_unlabelled_row(&record)?,
             };
             match row {
