@@ -200,14 +200,14 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
             return plan.state.insert(dive).find_solution(attempt);
         }
         Method::Start => {
-            let start = attempt.job.take_start()?;
-            let objective = attempt.repair_start(&start.values, &mut plan.state);
+            let mut start = attempt.job.take_start()?;
+            let objective = attempt.repair_start(&mut start, &mut plan.state);
             let is_interrupted = attempt.should_stop() || attempt.is_dive_obsolete();
             if objective.is_none() && is_interrupted && !attempt.job.has_start() {
                 attempt.job.offer_start(start);
             } else {
                 plan.state = None;
-                (start.on_end)(objective.is_some());
+                start.report_outcome(objective.is_some());
             }
             return objective;
         }

@@ -1,5 +1,7 @@
 //! Turns a stale plan, such as last week's, into a solution of a large problem.
 
+use shunter_task::StartPlan;
+
 use crate::{
     attempt::Attempt,
     dive::{DiveStart, RepairedDive},
@@ -8,14 +10,23 @@ use crate::{
 
 impl Attempt<'_> {
     /// Returns the objective of the repaired `values`. `dive` keeps the state across a stop request.
-    pub fn repair_start(&mut self, values: &[f64], dive: &mut Option<RepairedDive>) -> Option<f64> {
-        let (problem, values) = (self.problem, &self.structure.round_point(self.problem, values));
+    pub fn repair_start(
+        &mut self,
+        plan: &mut StartPlan,
+        dive: &mut Option<RepairedDive>,
+    ) -> Option<f64> {
+        let (problem, values) =
+            (self.problem, &self.structure.round_point(self.problem, &plan.values));
         let relaxation = self.capped_problem.unwrap_or(problem);
         let start = DiveStart { relaxation, values, duals: &vec![0.0; problem.row_count()] };
         // Chains are quick and rarely fail, but lose several percent, because they change nothing around
         // the violated rows.
         self.is_polished = false;
         let first_objective = dive.is_none().then(|| self.repair_point(values)).flatten();
+        // The dive can take minutes, and the job may stop with this solution meanwhile.
+        if first_objective.is_some() {
+            plan.report_outcome(true);
+        }
         (self.is_polished, self.fewest_violations) = (true, problem.row_count());
         let dive =
             dive.get_or_insert_with(|| RepairedDive::new(self, relaxation, start, START_DIVE));
@@ -41,6 +52,21 @@ mod tests {
             .run_task(&mut TestContext::new(problem, &job, 1));
         assert_eq!(outcomes.try_recv(), Ok(true));
         job.take_candidates().pop().unwrap().values.to_vec()
+    }
+
+    #[test]
+    fn start_is_reported_once_at_its_first_solution() {
+        let problem = build_circulation_problem(4);
+        let job = std::sync::Arc::new(Job::new(1, true, |_| {}));
+        let (reported_job, (sender, reports)) = (job.clone(), std::sync::mpsc::channel());
+        let on_end = Box::new(move |is_repaired| {
+            sender.send((is_repaired, reported_job.take_candidates().len())).unwrap()
+        });
+        job.offer_start(StartPlan { values: vec![0.0; problem.column_count()], on_end });
+        ConstructionSource::new(&problem, job.clone())
+            .run_task(&mut TestContext::new(&problem, &job, 1));
+        assert_eq!(Vec::from_iter(reports.try_iter()), [(true, 1)]);
+        assert!(job.has_candidates());
     }
 
     #[test]

@@ -40,6 +40,13 @@ pub struct StartPlan {
     pub on_end: Box<dyn Fn(bool) + Send + Sync>,
 }
 
+impl StartPlan {
+    /// Calls `on_end`, unless an earlier call has done so.
+    pub fn report_outcome(&mut self, is_repaired: bool) {
+        std::mem::replace(&mut self.on_end, Box::new(|_| {}))(is_repaired);
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
     pub sender_index: usize,
