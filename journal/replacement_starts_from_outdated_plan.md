@@ -12,5 +12,15 @@ after each improvement may never end early in a search.
 **Test.** `test_replacement_starts_from_outdated_plan`.
 
 **Cost.** Solutions wait while a replacement is prepared, after its upload is parsed. A waiting one is lost when its job stops, as at a
-`cancel`; no client has seen it. The lock does not outlive a change of leader, so a replica that loses and regains the lead within one
-submit can still start from an older solution.
+`cancel`; no client has seen it.
+
+## Across a change of leader
+
+`replacement_after_lost_leadership` was found by reading that fix. A leader was paused during a submit, the next one committed a better plan,
+and the first was elected again before its preparation ended. Its lock had held back only its own commits.
+
+The entry now names the objective that the leader read, and the ledger applies it only if the replaced job still has that objective.
+Otherwise nothing is recorded, and the submit gets `no_quorum`, which clients retry. Comparing terms on the leader was rejected: the term can
+change between that test and the append.
+
+`test_replacement_after_lost_leadership` failed in 4 of 4 runs without the fix. `crates/ledger/tests/requests.rs` has the deterministic case.

@@ -140,7 +140,14 @@ impl Ledger {
             return result;
         }
         let result = match operation {
-            Operation::Submit(job) => self.submit_job(job, unix_ms).map(Reply::Submitted),
+            Operation::Replace { job, replaced_objective }
+                if self.is_replacement_outdated(&job, replaced_objective) =>
+            {
+                return Ok(Reply::Ignored);
+            }
+            Operation::Submit(job) | Operation::Replace { job, .. } => {
+                self.submit_job(job, unix_ms).map(Reply::Submitted)
+            }
             Operation::Change { job, kind, change, start } => {
                 self.change_job(job, kind, change, start, unix_ms).map(|()| Reply::Done)
             }
@@ -155,6 +162,12 @@ impl Ledger {
             self.requests.record_result(key, result.clone(), unix_ms);
         }
         result
+    }
+
+    fn is_replacement_outdated(&self, job: &NewJob, replaced_objective: Option<f64>) -> bool {
+        let replaced_job = job.replaced_job.and_then(|id| self.jobs.get(&id));
+        self.find_job_by_request_id(&job.spec.request_id).is_none()
+            && replaced_job.is_some_and(|job| job.record.get_objective() != replaced_objective)
     }
 
     fn submit_job(&mut self, job: NewJob, unix_ms: u64) -> Result<JobId, LedgerError> {

@@ -32,6 +32,12 @@ pub enum Operation {
     Delete(JobId),
     /// Changes no job. The leader has found this result itself, and later attempts must get it too.
     RecordResult(Result<Reply, LedgerError>),
+    /// As `Submit`, if `job.replaced_job` still has `replaced_objective`. Otherwise the reply is
+    /// [`Reply::Ignored`], which is not recorded as the request's result.
+    Replace {
+        job: NewJob,
+        replaced_objective: Option<f64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,7 +72,8 @@ impl NewJob {
 impl Operation {
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
         match self {
-            Self::Submit(NewJob { spec, starts, .. }) => {
+            Self::Submit(NewJob { spec, starts, .. })
+            | Self::Replace { job: NewJob { spec, starts, .. }, .. } => {
                 starts.iter().flat_map(CheckedStart::list_blobs).chain([spec.model]).collect()
             }
             Self::Change { change, start, .. } => {

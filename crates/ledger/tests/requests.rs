@@ -282,3 +282,26 @@ fn job_with_a_refuted_bound_cannot_resume() {
     assert_eq!(fixture.get_result(), (JobStatus::Failed, Some(90.0)));
     assert!(!fixture.get_record().is_resumable() && fixture.get_record().message.is_some());
 }
+
+#[test]
+fn replacement_applies_only_with_the_last_objective_of_the_replaced_job() {
+    let create_replacement = |replaced_objective| {
+        let Operation::Submit(mut job) = create_job(JobOptions::default(), Vec::new()) else {
+            unreachable!()
+        };
+        (job.spec.request_id, job.replaced_job) = ("second".to_owned(), Some(JOB));
+        let hash = BlobHash::hash_bytes(b"second");
+        let key = Some(RequestKey { id_hash: hash, content_hash: hash });
+        let operation = Operation::Replace { job, replaced_objective };
+        Action::Request(Box::new(Request { key, operation }))
+    };
+    let mut fixture = Fixture::start_job(JobOptions::default(), vec![create_start(150.0)]);
+    for outdated_objective in [None, Some(200.0)] {
+        assert_eq!(fixture.apply(create_replacement(outdated_objective)), Ok(Reply::Ignored));
+        assert_eq!(fixture.ledger.iter_jobs().count(), 1);
+        assert_eq!(fixture.ledger.get_running_job().unwrap().record.id, JOB);
+    }
+    for objective in [Some(150.0), Some(200.0)] {
+        assert_eq!(fixture.apply(create_replacement(objective)), Ok(Reply::Submitted(JobId(2))));
+    }
+}

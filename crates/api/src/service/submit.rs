@@ -121,10 +121,16 @@ impl Service {
                 _ => None,
             };
             let operation = self.prepare_submit(submission, files_hash).await;
-            let (Reply::Submitted(id), _guard) = self.commit_request(key, operation).await? else {
-                return Err(ApiError::failed("the ledger did not reply to a submit with a job id"));
-            };
-            Ok(self.read_written_job(id).await.map_err(convert_error_after_commit)?.1)
+            match self.commit_request(key, operation).await? {
+                (Reply::Submitted(id), _guard) => {
+                    Ok(self.read_written_job(id).await.map_err(convert_error_after_commit)?.1)
+                }
+                (Reply::Ignored, _) => Err(ApiError::new(
+                    ErrorCode::NoQuorum,
+                    "the leader changed during the submit, and start_job has improved; try again",
+                )),
+                _ => Err(ApiError::failed("the ledger did not reply to a submit with a job id")),
+            }
         };
         submit.await.map_err(|error| error.with_request_id(&request_id))
     }
@@ -151,9 +157,9 @@ impl Service {
                 .map(|job| job.record.clone())
         };
         let earlier_job = self.coordinator.read(find_job).await.map_err(convert_error)?;
-        let job_solution = match (start_job, &earlier_job) {
-            (Some(id), None) => self.load_start_from_job(id, &mut submission).await?,
-            _ => None,
+        let (start_objective, job_solution) = match (start_job, &earlier_job) {
+            (Some(id), None) => self.load_start_from_job(id, &mut submission).await?.unzip(),
+            _ => (None, None),
         };
         if earlier_job.is_some() && submission_hash.is_some() {
             submission.options.change_penalty = None;
@@ -182,18 +188,23 @@ impl Service {
             let checked = self.check_start(&job.spec, start).await?;
             job.starts.push(checked);
         }
-        Ok(Operation::Submit(job))
+        // The solution lock does not cover the commits of another leader.
+        Ok(match options.replace {
+            true => Operation::Replace { job, replaced_objective: start_objective },
+            false => Operation::Submit(job),
+        })
     }
 
-    /// Returns the best solution of job `id`. A replacement must run even if there is none yet.
+    /// Returns the objective and the solution of job `id`. A replacement must run even without one.
     async fn load_start_from_job(
         &self,
         id: JobId,
         submission: &mut Submission,
-    ) -> Result<Option<NamedSolution>, ApiError> {
+    ) -> Result<Option<(f64, NamedSolution)>, ApiError> {
         match self.load_solution(id).await {
-            Ok((_, model, values)) => {
-                Ok(Some(run_blocking(move || model.name_solution(&values)).await))
+            Ok((record, model, values)) => {
+                let solution = run_blocking(move || model.name_solution(&values)).await;
+                Ok(record.get_objective().map(|objective| (objective, solution)))
             }
             Err(error) if error.code == ErrorCode::NoSolution => {
                 submission
