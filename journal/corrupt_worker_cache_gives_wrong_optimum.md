@@ -14,5 +14,6 @@ of a mapping is a SIGBUS. `mlock` needs a privilege, and does not stop a write t
 **Cost.** The worker processes of a machine no longer share the memory of the model and the presolved model. For a rail model of
 400,000 variables these have 88 and 81 MiB. In one run with three workers on one cache, 3 s after all had the model, their anonymous memory was
 578, 400 and 232 MiB, against 388, 77 and 62 MiB before. Their proportional set sizes summed to 1,224 MiB, against 700 MiB.
+[A sealed memfd](shared-model-memory.md) later removed that cost.
 
 **Tests.** `loaded_blob_does_not_follow_its_file`, and the regression test of this name.

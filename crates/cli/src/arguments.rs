@@ -407,9 +407,13 @@ pub struct WorkerArguments {
     /// The address at which other workers reach --listen [default for 0.0.0.0: the host name]
     #[arg(long, value_name = "HOST[:PORT]", requires = "listen")]
     pub advertise: Option<String>,
-    /// Such as 512MiB or 16G [default: the cgroup's limit, else the machine's memory]
+    /// Such as 512MiB or 16G. The worker leaves a job that does not fit into a stated limit
+    /// [default: the cgroup's limit, else the machine's memory]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<bytesize::ByteSize>,
+    /// Replaces the default of --memory-limit, which refuses no job. Fault tests set it
+    #[arg(long, hide = true)]
+    pub default_memory_limit: Option<bytesize::ByteSize>,
     /// Exit after this many seconds without a job, or suspended without a leader
     #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "10")]
     pub exit_when_idle: Option<u32>,

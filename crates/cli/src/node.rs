@@ -129,8 +129,11 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         peer_advertise,
         memory_limit_bytes: arguments
             .memory_limit
+            .or(arguments.default_memory_limit)
             .map(|limit| limit.as_u64())
             .or(defaults.memory_limit_bytes),
+        is_memory_limit_enforced: arguments.memory_limit.is_some(),
+        release_free_memory: || mimalloc::collect(true),
         exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
         ..defaults
     };
@@ -141,6 +144,7 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         WorkerError::CacheDirectory { .. } => {
             ApiError::failed(format!("{error}; pass another --cache-dir"))
         }
+        WorkerError::MemoryLimit { .. } => ApiError::bad_input(format!("{error}; raise it")),
         WorkerError::Refused { .. } => ApiError::new(
             ErrorCode::Unauthorized,
             format!("{error}; use this cluster's cluster.toml, ca.pem and worker.pem, and its version of shunter"),

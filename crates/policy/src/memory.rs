@@ -56,6 +56,7 @@ impl MemoryController {
         let fitting_count = (usage.get_free_bytes(GROWTH_FRACTION) / self.thread_bytes) as usize;
         let count = match self.usable_thread_count {
             None => fitting_count,
+            Some(count) if usage.get_free_bytes(1.0) < 0.0 => count / 2,
             Some(count) if usage.get_free_bytes(PARKING_FRACTION) < 0.0 => count * 3 / 4,
             Some(count) => count + fitting_count.min(1),
         };

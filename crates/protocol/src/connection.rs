@@ -72,6 +72,26 @@ pub struct Registration {
     pub stored_blobs: Vec<BlobHash>,
     pub presolving_run: Option<RunId>,
     pub resumption: Option<Resumption>,
+    pub memory_shortage: Option<MemoryShortage>,
+}
+
+/// The worker takes no part in this run, which does not fit into its `--memory-limit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryShortage {
+    pub run_id: RunId,
+    pub resident_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl std::fmt::Display for MemoryShortage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            formatter,
+            "the job needs at least {} MiB in a worker whose --memory-limit is {} MiB",
+            self.resident_bytes.div_ceil(1 << 20),
+            self.limit_bytes >> 20
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use shunter_ledger::JobId;
 
 pub use connection::{
-    Admission, AssumedState, LeaderIdentity, Registration, Request, Resumption, WorkerDescription,
+    Admission, AssumedState, LeaderIdentity, MemoryShortage, Registration, Request, Resumption,
+    WorkerDescription,
 };
 pub use sharing::{
     MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team, VectorEncoding, VectorUpdate,

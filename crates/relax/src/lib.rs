@@ -18,6 +18,7 @@ mod work_vector;
 pub use bound::CertifiedBound;
 pub use certifier::{Certifier, Precision};
 pub use exact::{ExactResult, solve_exactly};
+pub use factor::set_factorization_stop;
 pub use reduced_costs::{ReducedCosts, Tightening};
 pub use shunter_propagate::{ImpliedBounds, get_rounding_error_factor};
 pub use simplex::{

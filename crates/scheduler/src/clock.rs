@@ -9,6 +9,8 @@ const MAX_STEP: Duration = Duration::from_secs(1);
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the tick rate while a tick that is past a limit commits.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// The clock stops this long after the last commit of a reading, so a stalled disk is a pause.
+const MAX_UNCOMMITTED_SECONDS: f64 = 2.0;
 /// How long before a limit the workers are asked for a last checkpoint.
 const LAST_CHECKPOINT_LEAD: Duration = Duration::from_millis(100);
 
@@ -21,6 +23,8 @@ pub struct Time {
 
 pub(crate) struct RunClock {
     pub reading: JobClock,
+    /// The running time in the ledger, and that of `reading` when it last changed.
+    last_commit: (f64, f64),
     updated_at: Duration,
     last_tick_at: Duration,
     limit_at: Option<Duration>,
@@ -35,6 +39,7 @@ impl RunClock {
                 running_seconds: job.record.running_seconds,
                 connected_thread_seconds: job.connected_thread_seconds,
             },
+            last_commit: (job.record.running_seconds, job.record.running_seconds),
             updated_at: now,
             last_tick_at: now,
             limit_at: None,
@@ -45,8 +50,13 @@ impl RunClock {
     pub fn advance_clock(&mut self, record: &JobRecord, thread_count: u64, time: Time) {
         let step_seconds = (time.monotonic - self.updated_at).min(MAX_STEP).as_secs_f64();
         self.updated_at = time.monotonic;
-        // A job without a search thread is paused. Only its deadline can expire.
-        let is_running = thread_count > 0;
+        if record.running_seconds != self.last_commit.0 {
+            self.last_commit = (record.running_seconds, self.reading.running_seconds);
+        }
+        // A job without a search thread or without commits is paused. Only its deadline can expire.
+        let is_running = thread_count > 0
+            && self.reading.running_seconds
+                < self.last_commit.0.max(self.last_commit.1) + MAX_UNCOMMITTED_SECONDS;
         if is_running {
             self.reading.running_seconds += step_seconds;
         }

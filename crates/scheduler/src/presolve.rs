@@ -98,7 +98,11 @@ impl PresolveTask {
         let crash_count = self.count_crashes();
         if let Some((assignee, assigned_at)) = self.assignee {
             let delay = BACKUP_DELAYS.get(self.backups.len()).filter(|_| crash_count <= 1);
-            let is_free = |other, _: &Worker| other != assignee && !self.backups.contains(&other);
+            let is_free = |other, _: &Worker| {
+                other != assignee
+                    && !self.backups.contains(&other)
+                    && !workers.has_memory_shortage(other)
+            };
             if delay.is_some_and(|&delay| now >= assigned_at + delay)
                 && let Some(backup) = find_largest_worker(workers, is_free)
             {
@@ -114,7 +118,10 @@ impl PresolveTask {
             return outbox
                 .propose_action(Action::Fail(job_id, format!("presolve failed: {cause}")));
         }
-        let is_eligible = |_, worker: &Worker| now - worker.joined_at >= self.required_uptime;
+        let is_eligible = |connection, worker: &Worker| {
+            now - worker.joined_at >= self.required_uptime
+                && !workers.has_memory_shortage(connection)
+        };
         // Every second attempt stays on the largest worker, which is least likely to run out of memory.
         let connection = match self.last_crashed_connection.filter(|_| crash_count % 2 == 1) {
             Some(crashed) => {

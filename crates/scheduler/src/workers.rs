@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use shunter_protocol::{Pacing, WorkerDescription};
+use shunter_protocol::{MemoryShortage, Pacing, RunId, WorkerDescription};
 
 use crate::LostWorker;
 
@@ -55,6 +55,8 @@ pub(crate) struct Workers {
     /// The description and the departure time of each lost worker, by name and process id.
     losses: BTreeMap<(String, u64), (WorkerDescription, Duration)>,
     thread_count: u64,
+    /// The workers that take no part in the running job.
+    memory_shortages: BTreeMap<ConnectionId, MemoryShortage>,
     /// When the latest message of any worker arrived.
     pub last_message_at: Duration,
 }
@@ -70,9 +72,28 @@ impl Workers {
 
     pub fn remove_worker(&mut self, connection: ConnectionId) -> Option<Worker> {
         let worker = self.by_connection.remove(&connection)?;
+        self.memory_shortages.remove(&connection);
         self.by_process_id.remove(&worker.description.process_id);
         self.thread_count -= u64::from(worker.description.thread_count);
         Some(worker)
+    }
+
+    pub fn record_memory_shortage(&mut self, connection: ConnectionId, shortage: MemoryShortage) {
+        self.memory_shortages.insert(connection, shortage);
+    }
+
+    pub fn retain_memory_shortages(&mut self, run_id: Option<RunId>) {
+        self.memory_shortages.retain(|_, shortage| Some(shortage.run_id) == run_id);
+    }
+
+    pub fn has_memory_shortage(&self, connection: ConnectionId) -> bool {
+        self.memory_shortages.contains_key(&connection)
+    }
+
+    /// Returns the latest shortage if every worker has one.
+    pub fn find_common_shortage(&self) -> Option<MemoryShortage> {
+        let is_common = self.memory_shortages.len() == self.worker_count();
+        self.memory_shortages.values().next_back().copied().filter(|_| is_common)
     }
 
     pub fn record_loss(&mut self, description: &WorkerDescription, now: Duration) {

@@ -79,8 +79,11 @@ proptest! {
                     prop_assert!(frontier.complete_task(task.id, exploration, Cutoff::NONE));
                 }
                 _ => {
-                    let is_complete = choice & 12 == 0;
-                    let mut checkpoint = if is_complete { frontier.take_checkpoint() } else { Checkpoint::default() };
+                    let mut checkpoint = match choice & 12 {
+                        0 => frontier.take_checkpoint(),
+                        4 => frontier.take_limited_checkpoint(usize::from(choice >> 5)).0,
+                        _ => Checkpoint::default(),
+                    };
                     frontier.release_leaves(usize::from(choice % 4), |node| node.bound, &mut checkpoint);
                     ledger.apply_checkpoint(checkpoint, &mut frontier);
                     prop_assert_eq!(frontier.iter_held_leaves().len(), ledger.open_paths.len());
@@ -132,4 +135,25 @@ fn revoking_a_leaf_drops_its_checkpointed_descendants() {
     frontier.revoke_leaves(&[root_id]);
     assert!(!frontier.complete_task(child.id, explore_randomly(1, 0), Cutoff::NONE));
     assert_eq!((frontier.queued_count(), frontier.iter_held_leaves().len()), (0, 0));
+}
+
+#[test]
+fn limited_checkpoints_commit_a_large_subtree_and_many_closed_leaves_in_parts() {
+    let ((mut frontier, root_id), mut ledger) = (make_root_frontier(), ReferenceLedger::default());
+    ledger.open_paths.insert(root_id, Vec::new());
+    for (task_count, choice, open_count) in [(63, 255, 64), (64, 0, 0)] {
+        for _ in 0..task_count {
+            let task = frontier.take_task(Selection::Oldest).unwrap();
+            let exploration = explore_randomly(task.path.len(), choice);
+            frontier.complete_task(task.id, exploration, Cutoff::NONE);
+        }
+        while frontier.has_changes() {
+            let (checkpoint, is_limited) = frontier.take_limited_checkpoint(10);
+            let sizes = checkpoint.refinements.iter().map(|entry| entry.subtree.nodes().len());
+            assert!(sizes.sum::<usize>() <= 11 && (is_limited || !frontier.has_changes()));
+            ledger.apply_checkpoint(checkpoint, &mut frontier);
+        }
+        assert_eq!(ledger.open_paths.len(), open_count);
+    }
+    assert_eq!(ledger.point_count, 1 << DEPTH);
 }

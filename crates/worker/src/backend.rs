@@ -99,6 +99,9 @@ pub trait Search: Send + 'static {
     /// Returns the work done since the previous call.
     fn take_statistics(&self) -> Statistics;
 
+    /// Fits the frontier and the threads to the memory limit, as [`Self::take_statistics`] also does.
+    fn adapt_to_memory(&self) {}
+
     fn export_hints(&self) -> Option<Vec<u8>>;
 
     fn import_hints(&self, hints: &[u8]);

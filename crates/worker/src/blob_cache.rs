@@ -15,7 +15,11 @@ use bytes::Bytes;
 use shunter_ledger::BlobHash;
 use tempfile::NamedTempFile;
 
+use crate::shared_blobs::{find_shared_blob, remove_stale_markers, share_blob};
+
 const RETAINED_BLOB_COUNT: usize = 16;
+/// Each process keeps its own copy of a smaller blob.
+const MIN_SHARED_BYTES: usize = 256 << 10;
 const BLOB_EXTENSION: &str = "blob";
 /// Only files with this prefix are removed as partial, since the directory may hold files of others.
 const PARTIAL_PREFIX: &str = ".shunter-partial-";
@@ -43,8 +47,21 @@ impl BlobCache {
     }
 
     pub fn load_blob(&self, hash: BlobHash) -> Option<Bytes> {
-        let blob = fs::read(self.get_path(hash)).ok()?;
-        (BlobHash::hash_bytes(&blob) == hash).then(|| blob.into())
+        find_shared_blob(&self.directory, hash).or_else(|| {
+            let blob = fs::read(self.get_path(hash)).ok()?;
+            (BlobHash::hash_bytes(&blob) == hash).then(|| self.share_memory(hash, blob.into()))
+        })
+    }
+
+    /// Returns `blob` in memory that the other workers of the directory use too, if that is possible.
+    pub fn share_memory(&self, hash: BlobHash, blob: Bytes) -> Bytes {
+        if blob.len() < MIN_SHARED_BYTES {
+            return blob;
+        }
+        share_blob(&self.directory, hash, &blob).unwrap_or_else(|error| {
+            tracing::warn!(%hash, %error, "cannot share the memory of a blob");
+            blob
+        })
     }
 
     /// Also evicts the oldest files other than `used_hashes`.
@@ -95,6 +112,7 @@ fn write_temporary_file(directory: &Path, contents: &[u8]) -> io::Result<NamedTe
 
 /// Removes the files whose writer was killed.
 fn remove_partial_files(directory: &Path) -> io::Result<()> {
+    remove_stale_markers(directory);
     for entry in fs::read_dir(directory)?.flatten() {
         if entry.file_name().as_encoded_bytes().starts_with(PARTIAL_PREFIX.as_bytes())
             && let Ok(file) = fs::OpenOptions::new().write(true).open(entry.path())

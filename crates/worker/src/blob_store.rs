@@ -228,6 +228,7 @@ impl BlobStore {
         };
         let used_hashes = self.list_stored_blobs();
         run_blocking(move || {
+            let blob = cache.share_memory(hash, blob);
             if let Err(error) = cache.store_blob(hash, &blob, &used_hashes) {
                 tracing::warn!(%hash, %error, "cannot cache a blob");
             }

@@ -16,8 +16,12 @@ pub struct WorkerConfig {
     pub peer_listen: Option<String>,
     /// The address that other workers dial, if it is not the bound one. Port 0 is the bound port.
     pub peer_advertise: Option<String>,
-    /// Limits the open nodes that the worker keeps. It searches depth-first beyond that.
+    /// The resident memory to which the worker adapts its frontier, its engines and its threads.
     pub memory_limit_bytes: Option<u64>,
+    /// Whether the worker leaves a job that exceeds that limit all the same.
+    pub is_memory_limit_enforced: bool,
+    /// Makes the allocator return its free pages, which would count against an enforced limit.
+    pub release_free_memory: fn(),
     /// The worker exits after this long without a running job, or with its search suspended.
     pub exit_when_idle: Option<Duration>,
     /// Has to differ between boots, because the worker's ids derive from it.
@@ -37,6 +41,8 @@ impl WorkerConfig {
             peer_listen: None,
             peer_advertise: None,
             memory_limit_bytes: None,
+            is_memory_limit_enforced: false,
+            release_free_memory: || {},
             exit_when_idle: None,
             seed,
             grace_period: Duration::from_secs(10),
@@ -52,6 +58,11 @@ pub enum WorkerError {
     PeerListener(io::Error),
     #[error("cannot join the coordinator at {address}: {cause}")]
     Refused { address: String, cause: io::Error },
+    #[error(
+        "--memory-limit is {limit_bytes} bytes, and a worker needs {} MiB without a job",
+        resident_bytes.div_ceil(1 << 20)
+    )]
+    MemoryLimit { limit_bytes: u64, resident_bytes: u64 },
     #[error("a worker needs at least one thread and one coordinator address")]
     EmptyConfig,
 }

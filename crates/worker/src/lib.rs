@@ -17,6 +17,7 @@ mod members;
 mod memory;
 mod root_states;
 mod session;
+mod shared_blobs;
 mod shell;
 mod solver;
 

@@ -133,13 +133,17 @@ impl Search for SolverSearch {
     }
 
     fn take_statistics(&self) -> Statistics {
+        self.adapt_to_memory();
+        self.pool.take_statistics()
+    }
+
+    fn adapt_to_memory(&self) {
         if Instant::now() >= self.next_memory_check_at.get() {
             self.next_memory_check_at.set(Instant::now() + MEMORY_CHECK_INTERVAL);
             if let Some(usage) = measure_memory(self.memory_limit_bytes) {
                 self.pool.adapt_to_memory(usage);
             }
         }
-        self.pool.take_statistics()
     }
 
     fn export_hints(&self) -> Option<Vec<u8>> {

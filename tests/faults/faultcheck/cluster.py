@@ -133,7 +133,7 @@ class LocalCluster:
         self.workers.append(worker)
         if len(self.workers) == 2:
             # Room for few open nodes makes this worker search depth-first.
-            worker.command += ["--memory-limit", "1MiB"]
+            worker.command += ["--default-memory-limit", "1MiB"]
         return worker
 
     def create_replica(self) -> Node:

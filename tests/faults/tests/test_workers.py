@@ -4,7 +4,6 @@ import random
 import re
 from pathlib import Path
 
-import pytest
 from helpers import ENDLESS_MODEL, get_path, get_status, run_json, submit_count, wait_until
 
 from faultcheck.disk_faults import write_large_model
@@ -42,7 +41,6 @@ def test_worker_cache_keeps_the_latest_files(cluster, tmp_path):
     assert 0 < len(blob_paths) <= CACHE_FILE_LIMIT and len(paths) <= CACHE_FILE_LIMIT + 4
 
 
-@pytest.mark.xfail(reason="Each worker process holds a checked copy of the model", strict=True)
 def test_workers_with_one_cache_map_one_copy_of_the_model(cluster, tmp_path, banded_model):
     first = cluster.workers[0]
     second = cluster.create_worker(thread_count=1)

@@ -1,6 +1,7 @@
 //! Sparse elimination of the kernel with Markowitz pivot selection and threshold pivoting.
 
 use super::elimination::{Factors, NEGLIGIBLE_ENTRY, UNPIVOTED};
+use super::interruption::is_factorization_stopped;
 use super::vector_list::{Entry, VectorList};
 
 /// The pivot search ends after this many rows and columns, once it has a candidate.
@@ -83,6 +84,7 @@ impl MarkowitzKernel {
     ) -> usize {
         self.load(columns, factors);
         while factors.count_unpivoted() > remaining_count
+            && !is_factorization_stopped()
             && factors
                 .cycle_limit
                 .is_none_or(|limit| OPERATION_CYCLES * self.operation_count <= limit)

@@ -6,6 +6,7 @@
 
 mod bitmap_kernel;
 mod elimination;
+mod interruption;
 mod markowitz;
 mod solves;
 mod sweep;
@@ -14,6 +15,7 @@ mod vector_list;
 use std::sync::{Arc, OnceLock};
 
 use self::elimination::{Elimination, Factors};
+pub use self::interruption::set_factorization_stop;
 use self::solves::{solve_column_at, solve_columns, solve_dense_column, solve_row, solve_unit_row};
 use self::sweep::{MARK_GROUP_SIZE, Sweep};
 pub use self::vector_list::VectorList;

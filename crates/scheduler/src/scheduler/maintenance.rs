@@ -1,11 +1,16 @@
 //! The work that scans all workers, and so runs at intervals: rates, timeouts and the summary.
 
-use shunter_ledger::{Job, Ledger};
+use std::time::Duration;
+
+use shunter_ledger::{Action, Job, Ledger};
 
 use super::{MAINTENANCE_INTERVAL, Scheduler};
 use crate::{
     ClusterSummary, ConnectionId, LiveJob, Phase, WorkerSummary, run::Run, workers::Worker,
 };
+
+/// A job without any result fails after this long without a worker that has enough memory.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Scheduler {
     pub fn build_summary(&self, ledger: &Ledger) -> ClusterSummary {
@@ -44,7 +49,9 @@ impl Scheduler {
                 job_id: job.record.id,
                 phase: (run.zip(job.tree.as_ref()))
                     .map_or(Phase::Presolve, |(run, tree)| run.get_phase(tree)),
-                waiting_reason: waiting_reason.map(String::from),
+                waiting_reason: (self.workers.find_common_shortage())
+                    .map(|shortage| shortage.to_string())
+                    .or(waiting_reason.map(String::from)),
                 elapsed_seconds: active.clock.reading.running_seconds,
                 pool_size: run.map_or(0, Run::pool_size),
                 nodes_per_second: active.nodes_per_second,
@@ -90,6 +97,19 @@ impl Scheduler {
             }
             update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
             open_node_count = record.open_node_count;
+            // A job that some worker could search waits for that worker, or for a retry.
+            let has_result = node_count > 0 || record.bound.is_finite();
+            let shortage = self.workers.find_common_shortage().filter(|_| !has_result);
+            active.shortage_since = shortage.map(|_| active.shortage_since.unwrap_or(self.now));
+            if let Some(shortage) = shortage
+                && active
+                    .shortage_since
+                    .take_if(|since| self.now >= *since + SHORTAGE_TIMEOUT)
+                    .is_some()
+            {
+                let message = format!("{shortage}; raise the limit, and resume the job");
+                self.outbox.propose_action(Action::Fail(record.id, message));
+            }
             let mut hashes = job.list_blobs();
             hashes.extend(active.sharing.iter_announced_blobs());
             self.blobs.expire_blobs(&hashes);

@@ -39,6 +39,8 @@ struct ActiveJob {
     start_assignees: BTreeMap<BlobHash, ConnectionId>,
     /// Searches that failed without a leaf, since the node count last rose.
     failure_count: u32,
+    /// Since when no connected worker has enough memory.
+    shortage_since: Option<Duration>,
     sampled_node_count: u64,
     nodes_per_second: f64,
 }
@@ -189,6 +191,7 @@ impl Scheduler {
         if description.as_ref().map(get_key) == previous_key {
             return;
         }
+        self.workers.retain_memory_shortages(description.as_ref().map(|job| job.run_id));
         let previous_job = self.job.take();
         self.job = job.zip(description).map(|(job @ Job { record, .. }, description)| ActiveJob {
             clock: (previous_job.map(|previous| previous.clock))
@@ -201,6 +204,7 @@ impl Scheduler {
             sharing: Sharing::new(job, is_inherited, self.now),
             start_assignees: BTreeMap::new(),
             failure_count: 0,
+            shortage_since: None,
             sampled_node_count: record.statistics.node_count,
             nodes_per_second: 0.0,
         });
@@ -225,7 +229,8 @@ impl Scheduler {
         self.solutions.set_objective(record.get_objective());
         let silence_limit = SILENT_HEARTBEAT_COUNT * self.pacing.pacing.heartbeat_interval;
         let is_responsive = self.now <= self.workers.last_message_at + silence_limit;
-        let thread_count = if is_responsive { self.workers.thread_count() } else { 0 };
+        let is_working = is_responsive && self.workers.find_common_shortage().is_none();
+        let thread_count = if is_working { self.workers.thread_count() } else { 0 };
         active.clock.advance_clock(record, thread_count, time);
         if active.clock.take_limit_announcement(self.now) {
             for connection in self.workers.iter_connections() {

@@ -17,8 +17,14 @@ impl Scheduler {
         registration: Registration,
         ledger: &Ledger,
     ) {
-        let Registration { description, pacing, stored_blobs, presolving_run, resumption } =
-            registration;
+        let Registration {
+            description,
+            pacing,
+            stored_blobs,
+            presolving_run,
+            resumption,
+            memory_shortage,
+        } = registration;
         if let Some(previous) = self.workers.find_connection(description.process_id) {
             self.close_connection(previous, ledger);
         }
@@ -41,6 +47,11 @@ impl Scheduler {
             active.description.bound = job.record.bound;
             active.presolve.withdraw_crash(process_id);
             active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
+            if let Some(shortage) = memory_shortage
+                && shortage.run_id == active.description.run_id
+            {
+                self.workers.record_memory_shortage(connection, shortage);
+            }
             if presolving_run == Some(active.description.run_id) {
                 active.presolve.assignee.get_or_insert((connection, self.now));
             }

@@ -26,6 +26,10 @@ pub struct Fixture {
     pub closed: Vec<u32>,
     /// Without it, each worker has a cache of its own.
     pub shared_cache_id: Option<u64>,
+    /// While it is set, no action commits.
+    pub is_disk_stalled: bool,
+    /// What the next workers register with.
+    pub memory_shortage: Option<shunter_protocol::MemoryShortage>,
 }
 
 pub fn apply_action(ledger: &mut Ledger, action: Action) -> Option<Reply> {
@@ -105,6 +109,8 @@ impl Fixture {
             inboxes: BTreeMap::new(),
             closed: Vec::new(),
             shared_cache_id: None,
+            memory_shortage: None,
+            is_disk_stalled: false,
         };
         fixture.run_scheduler();
         fixture
@@ -118,6 +124,7 @@ impl Fixture {
                     self.inboxes.entry(connection.0).or_default().push(message)
                 }
                 Output::Close(connection) => self.closed.push(connection.0),
+                Output::Propose(_) if self.is_disk_stalled => {}
                 Output::Propose(action) => {
                     let clock = self.scheduler.get_job_clock();
                     _ = self.ledger.apply(Command { unix_ms: 0, clock, action });
@@ -166,6 +173,7 @@ impl Fixture {
             pacing,
             stored_blobs: Vec::new(),
             presolving_run: None,
+            memory_shortage: self.memory_shortage,
             resumption,
         };
         self.scheduler.handle_registration(ConnectionId(connection), registration, &self.ledger);

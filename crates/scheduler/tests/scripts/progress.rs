@@ -2,7 +2,9 @@
 
 use shunter_ledger::{JobOptions, JobStatus};
 use shunter_policy::Report;
-use shunter_protocol::{BlobSource, Load, MemberStatus, SharingReport, ToCoordinator, ToWorker};
+use shunter_protocol::{
+    BlobSource, Load, MemberStatus, MemoryShortage, SharingReport, ToCoordinator, ToWorker,
+};
 
 use crate::fixture::{Fixture, RUN, create_branching, create_load, create_report, get_model_hash};
 
@@ -90,4 +92,55 @@ fn dropped_fetch_passes_to_another_worker_of_the_cache() {
     assert!(!fixture.inboxes[&2].contains(&source));
     fixture.send_message(1, ToCoordinator::FetchDropped(hash));
     assert!(fixture.inboxes[&2].contains(&source));
+}
+
+fn add_worker_without_memory(fixture: &mut Fixture, connection: u32) {
+    let (resident_bytes, limit_bytes) = (300 << 20, 100 << 20);
+    fixture.memory_shortage = Some(MemoryShortage { run_id: RUN, resident_bytes, limit_bytes });
+    fixture.register_worker(connection, connection.into(), None);
+    fixture.memory_shortage = None;
+}
+
+#[test]
+fn job_fails_only_if_no_worker_has_the_memory_to_begin_it() {
+    let get_record = |fixture: &Fixture| fixture.ledger.get_job(RUN.job_id).unwrap().record.clone();
+    let mut fixture = Fixture::create_unprepared();
+    add_worker_without_memory(&mut fixture, 1);
+    fixture.advance_time(5, &[1]);
+    fixture.register_worker(2, 2, None);
+    fixture.advance_time(30, &[1, 2]);
+    assert!(!fixture.has_assignment(1) && fixture.has_assignment(2));
+    assert_eq!(get_record(&fixture).status, JobStatus::Running);
+    fixture.send_message(2, ToCoordinator::Goodbye);
+    fixture.advance_time(11, &[1]);
+    let record = get_record(&fixture);
+    assert!(record.status == JobStatus::Failed && record.is_resumable());
+}
+
+#[test]
+fn searched_job_waits_for_memory_without_running_time() {
+    let get_record = |fixture: &Fixture| fixture.ledger.get_job(RUN.job_id).unwrap().record.clone();
+    let mut fixture = create_searched_tree();
+    fixture.send_message(1, ToCoordinator::Goodbye);
+    add_worker_without_memory(&mut fixture, 2);
+    fixture.advance_time(100, &[2]);
+    let record = get_record(&fixture);
+    assert!(record.status == JobStatus::Running && record.running_seconds < 101.0);
+    let job = fixture.scheduler.build_summary(&fixture.ledger).job.unwrap();
+    assert!(job.waiting_reason.unwrap().contains("--memory-limit is 100 MiB"));
+}
+
+#[test]
+fn time_limit_does_not_run_while_nothing_commits() {
+    let options = JobOptions { time_limit_seconds: Some(6.0), ..Default::default() };
+    let mut fixture = Fixture::create_presolved(options);
+    fixture.add_idle_worker(1, 1);
+    let (running, ended) = (JobStatus::Running, JobStatus::TimeLimit);
+    for (is_stalled, seconds, expected) in
+        [(true, 9, running), (false, 3, running), (false, 3, ended)]
+    {
+        fixture.is_disk_stalled = is_stalled;
+        fixture.advance_time(seconds, &[1]);
+        assert_eq!(fixture.ledger.get_job(RUN.job_id).unwrap().record.status, expected);
+    }
 }

@@ -13,7 +13,7 @@ use shunter_engine::Submission;
 
 use super::{
     Shared,
-    thread::{THREAD_STACK_BYTES, report_panic},
+    thread::{THREAD_STACK_BYTES, report_panic, stop_factorizations_with_pool},
 };
 use crate::{polish::is_accurate, sources::is_large};
 
@@ -39,6 +39,7 @@ impl Shared {
     pub fn spawn_background(self: &Arc<Self>, work: impl FnOnce(&Arc<Self>) + Send + 'static) {
         let shared = self.clone();
         let run = move || {
+            stop_factorizations_with_pool(&shared);
             if let Err(payload) = catch_unwind(AssertUnwindSafe(|| work(&shared))) {
                 report_panic(&shared, &*payload);
             }

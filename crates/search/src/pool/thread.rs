@@ -52,10 +52,17 @@ struct PoolThread<'a> {
 
 /// Runs thread `index` until the pool stops, and turns a panic into [`SearchEvent::Failed`].
 pub(crate) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
+    stop_factorizations_with_pool(shared);
     let run = || PoolThread::new(ThreadContext::new(shared, index, None), None).run_loop();
     if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
         report_panic(shared, &*payload);
     }
+}
+
+/// Applies to the calling thread, which has to end with the pool.
+pub(super) fn stop_factorizations_with_pool(shared: &Shared) {
+    let signals = shared.signals.clone();
+    shunter_relax::set_factorization_stop(move || signals.is_finished.load(Relaxed));
 }
 
 pub(super) fn report_panic(shared: &Shared, payload: &(dyn Any + Send)) {

@@ -101,6 +101,7 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
             Formulation::from_node_engine(columns, COUNT_NODE_WORK, move || engine.clone())
         })
     } else {
+        unbounded::report_early_ray(context, problem);
         match build_formulation(context, input) {
             // A sub-MIP ends by itself, and its root may be kept for a later attempt.
             Err(RootEnd::Abandoned)

@@ -21,35 +21,72 @@ use crate::{
 /// With unbounded integer columns the search for a feasible point need not end.
 const WORK_LIMIT: f64 = 2e7;
 
+/// The estimated cycles for the LP of [`report_early_ray`].
+const EARLY_RAY_CYCLE_LIMIT: u64 = 2_000_000_000;
+
 /// Returns whether the original problem has an improving ray, in exact arithmetic.
 pub(super) fn certify_ray(context: &ThreadContext) -> bool {
+    let (cone, should_stop) = (create_cone(&context.shared.original), || context.should_stop());
+    let mut lp = Simplex::new(&cone);
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    (status == LpStatus::Unbounded && has_ray_in_support(&cone, &lp, &should_stop))
+        || is_unbounded(&cone, &should_stop)
+}
+
+/// The simplex method finds a ray only after a feasible point, which can take hours on a large problem.
+/// The LP of the rays alone has no bounded column, and is often trivial.
+pub(super) fn report_early_ray(context: &ThreadContext, presolved: &Problem) {
     let (problem, should_stop) = (&context.shared.original, || context.should_stop());
+    let can_improve = |column: usize| {
+        let cost = presolved.objective[column];
+        (cost < 0.0 && presolved.column_upper[column] == f64::INFINITY)
+            || (cost > 0.0 && presolved.column_lower[column] == f64::NEG_INFINITY)
+    };
+    if context.shared.settings.sub_mip_depth > 0
+        || !crate::sources::is_large(presolved)
+        || !(0..presolved.column_count()).any(can_improve)
+    {
+        return;
+    }
+    let cone = create_cone(problem);
+    let mut lp = Simplex::new(&cone);
+    let limits = Limits { should_stop: Some(&should_stop), ..Limits::default() };
+    if lp.solve_until_cycle(EARLY_RAY_CYCLE_LIMIT, &limits) == LpStatus::Unbounded
+        && has_ray_in_support(&cone, &lp, &should_stop)
+    {
+        context.shared.emit_event(SearchEvent::ImprovingRay);
+    }
+}
+
+fn create_cone(problem: &Problem) -> Problem {
     let zero_finite_bounds = |bounds: &[f64]| {
         bounds.iter().map(|&bound| if bound.is_finite() { 0.0 } else { bound }).collect()
     };
-    let cone = Problem {
+    Problem {
         column_lower: zero_finite_bounds(&problem.column_lower),
         column_upper: zero_finite_bounds(&problem.column_upper),
         row_lower: zero_finite_bounds(&problem.row_lower),
         row_upper: zero_finite_bounds(&problem.row_upper),
         ..problem.clone()
-    };
-    let is_unbounded =
-        |cone: &Problem| matches!(solve_exactly(cone, &should_stop), ExactResult::Unbounded(_));
-    // The support of an approximate ray is usually small enough for any size of problem.
-    let mut lp = Simplex::new(&cone);
-    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    }
+}
+
+fn is_unbounded(cone: &Problem, should_stop: &dyn Fn() -> bool) -> bool {
+    matches!(solve_exactly(cone, should_stop), ExactResult::Unbounded(_))
+}
+
+/// The support of the approximate ray of `lp` is usually small enough for any size of problem.
+fn has_ray_in_support(cone: &Problem, lp: &Simplex, should_stop: &dyn Fn() -> bool) -> bool {
     let restrict_to_support = |bounds: &[f64]| {
         let entries = bounds.iter().zip(lp.get_unbounded_ray());
         entries.map(|(&bound, &change)| if change == 0.0 { 0.0 } else { bound }).collect()
     };
-    let has_ray_in_support = status == LpStatus::Unbounded
-        && is_unbounded(&Problem {
-            column_lower: restrict_to_support(&cone.column_lower),
-            column_upper: restrict_to_support(&cone.column_upper),
-            ..cone.clone()
-        });
-    has_ray_in_support || is_unbounded(&cone)
+    let restricted = Problem {
+        column_lower: restrict_to_support(&cone.column_lower),
+        column_upper: restrict_to_support(&cone.column_upper),
+        ..cone.clone()
+    };
+    is_unbounded(&restricted, should_stop)
 }
 
 pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {

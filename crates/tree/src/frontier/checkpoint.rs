@@ -41,9 +41,24 @@ impl Frontier {
 
     /// Returns the changes since the previous checkpoint. Running tasks appear as open leaves.
     pub fn take_checkpoint(&mut self) -> Checkpoint {
+        self.take_limited_checkpoint(usize::MAX).0
+    }
+
+    /// As [`Self::take_checkpoint`], but only the oldest changes, in about `node_limit` nodes. Also
+    /// returns whether it has reached that limit. The other changes wait for the next checkpoint.
+    pub fn take_limited_checkpoint(&mut self, mut node_limit: usize) -> (Checkpoint, bool) {
         let mut checkpoint = Checkpoint::default();
-        for root in std::mem::take(&mut self.changed_leaves) {
+        let mut roots = std::mem::take(&mut self.changed_leaves).into_iter();
+        while node_limit > 0
+            && let Some(root) = roots.next()
+        {
             let Some(node) = self.nodes.get(root) else { continue };
+            node_limit -= 1;
+            let expand_within_limit = |_| {
+                let is_expanded = node_limit > 0;
+                node_limit = node_limit.saturating_sub(2);
+                is_expanded
+            };
             match self.get_withheld_bound(root) {
                 Some(bound) => {
                     self.changed_leaves.push(root);
@@ -51,10 +66,11 @@ impl Frontier {
                     let cutoff = self.cutoff.value;
                     checkpoint.refinements.push(Refinement { leaf_id, subtree, cutoff });
                 }
-                None => self.flatten_subtree(root, |_| true, &mut checkpoint),
+                None => self.flatten_subtree(root, expand_within_limit, &mut checkpoint),
             }
         }
-        checkpoint
+        self.changed_leaves.splice(..0, roots);
+        (checkpoint, node_limit == 0)
     }
 
     /// Releases up to `release_count` queued nodes. It ranks them by `get_weight` and releases every
@@ -106,7 +122,7 @@ impl Frontier {
     fn flatten_subtree(
         &mut self,
         root: TaskId,
-        is_expanded: impl Fn(TaskId) -> bool,
+        mut is_expanded: impl FnMut(TaskId) -> bool,
         checkpoint: &mut Checkpoint,
     ) {
         let leaf_id = self.nodes[root].link.id;

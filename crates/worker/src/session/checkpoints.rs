@@ -18,6 +18,9 @@ use crate::Search;
 pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_secs(60);
 /// Bounds what one worker can queue at the leader.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 4;
+/// At most 3 MB, which fits into a frame beside an inventory.
+/// One new cutoff can close millions of held leaves.
+const MAX_CHECKPOINT_NODE_COUNT: usize = 1 << 16;
 /// How long a worker searches a new assignment before it releases any of it. A subtree that ends
 /// sooner is not worth its transfer.
 const RELEASE_DELAY: Duration = Duration::from_millis(2);
@@ -32,8 +35,10 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct Inspection {
     /// With the inventory, if that is due.
     checkpoint: Option<(Checkpoint, Option<Vec<LeafId>>)>,
-    /// Whether the checkpoint holds all changes, and not only the paths of a release.
+    /// Whether the checkpoint holds all kinds of changes, and not only the paths of a release.
     is_complete: bool,
+    /// Some changes did not fit into the checkpoint, so the next one is due at once.
+    has_remainder: bool,
     load: Load,
     /// A checkpoint has to wait for an acknowledgement or for the commit of a solution.
     is_blocked: bool,
@@ -50,8 +55,14 @@ impl<S: Search> Session<S> {
             self.inspect_at = now;
             return;
         };
-        let Inspection { checkpoint, is_complete, mut load, is_blocked, has_only_running_nodes } =
-            inspection;
+        let Inspection {
+            checkpoint,
+            is_complete,
+            has_remainder,
+            mut load,
+            is_blocked,
+            has_only_running_nodes,
+        } = inspection;
         let has_released =
             checkpoint.as_ref().is_some_and(|(taken, _)| !taken.released_leaves.is_empty());
         let is_drained = load.open_node_count == 0;
@@ -68,6 +79,9 @@ impl<S: Search> Session<S> {
             self.raced_leaf.take_if(|_| is_drained);
             let statistics =
                 if is_complete { self.finish_interval(now) } else { Statistics::default() };
+            if has_remainder {
+                (self.checkpoint_at, self.has_final_checkpoint) = (now, false);
+            }
             self.send_checkpoint(checkpoint, inventory, statistics, load, now);
             report_at = None;
         } else if report_at.take_if(|report_at| now >= *report_at).is_some() {
@@ -119,6 +133,7 @@ impl<S: Search> Session<S> {
         let is_blocked = (awaits_solution && !is_enabled(Defect::AcceptUncommittedCutoff))
             || self.unacknowledged.len() >= MAX_UNACKNOWLEDGED_COUNT;
         let release_count = self.count_releasable_leaves(frontier, now);
+        let mut has_remainder = false;
         let is_complete = now >= self.checkpoint_at
             || (is_drained && frontier.has_changes())
             || !self.leaves_to_split.is_empty()
@@ -126,7 +141,12 @@ impl<S: Search> Session<S> {
         let checkpoint = ((is_complete || release_count > 0) && !is_blocked).then(|| {
             let mut checkpoint = match self.raced_leaf {
                 Some(root) if !is_drained => summarize_race(frontier, root),
-                _ if is_complete => frontier.take_checkpoint(),
+                _ if is_complete => {
+                    let (checkpoint, is_limited) =
+                        frontier.take_limited_checkpoint(MAX_CHECKPOINT_NODE_COUNT);
+                    has_remainder = is_limited;
+                    checkpoint
+                }
                 _ => Checkpoint::default(),
             };
             if let Some(request) = self.release_request.as_ref().filter(|_| release_count > 0) {
@@ -144,7 +164,14 @@ impl<S: Search> Session<S> {
             load.lowest_depth = depths.min().unwrap_or(load.lowest_depth);
         }
         let has_only_running_nodes = frontier.queued_count() == 0 && !is_drained;
-        Some(Inspection { checkpoint, is_complete, load, is_blocked, has_only_running_nodes })
+        Some(Inspection {
+            checkpoint,
+            is_complete,
+            has_remainder,
+            load,
+            is_blocked,
+            has_only_running_nodes,
+        })
     }
 
     fn is_final_checkpoint_due(&self, frontier: &Frontier, now: Instant) -> bool {

@@ -193,6 +193,10 @@ impl<S: Search> Session<S> {
         self.search.set_suspended(true);
     }
 
+    pub fn adapt_to_memory(&self) {
+        self.search.adapt_to_memory();
+    }
+
     /// Starts to commit the whole frontier.
     pub fn start_shutdown(&mut self, now: Instant) {
         self.shutdown_flush_limit = Some(now + SHUTDOWN_FLUSH_TIMEOUT);

@@ -2,7 +2,9 @@
 
 use futures::future::OptionFuture;
 use rand::Rng;
-use shunter_protocol::{AssumedState, JobDescription, SharingUpdate, ToCoordinator, ToWorker};
+use shunter_protocol::{
+    AssumedState, JobDescription, MemoryShortage, SharingUpdate, ToCoordinator, ToWorker,
+};
 use shunter_task::{JobEvent as TaskEvent, PublishedState, TaskKind};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -11,6 +13,7 @@ use super::Shell;
 use crate::{
     Search, SearchBackend, SearchEvent,
     job_tasks::{self, TaskResult},
+    memory::measure_memory,
     root_states::RootStates,
     session::Session,
 };
@@ -83,7 +86,8 @@ impl<B: SearchBackend> Shell<B> {
 
     fn set_job(&mut self, description: Option<JobDescription>) {
         let now = Instant::now();
-        let Some(description) = description else {
+        let refused_run = self.get_memory_shortage().map(|shortage| shortage.run_id);
+        let Some(description) = description.filter(|job| Some(job.run_id) != refused_run) else {
             self.job = None;
             self.blobs.retain_blobs(|_| false);
             self.idle_since.get_or_insert(now);
@@ -109,12 +113,16 @@ impl<B: SearchBackend> Shell<B> {
         let mut tasks = JoinSet::new();
         if let Some(presolved_blob) = presolved_blob {
             let (backend, blobs) = (self.backend.clone(), self.blobs.clone());
+            let thread_count = (self.memory_guard.as_ref())
+                .map_or(self.config.thread_count, |guard| {
+                    guard.get_thread_count(description.run_id.job_id)
+                });
             let job = (description.clone(), presolved_blob);
             tasks.spawn(job_tasks::start_search(
                 backend,
                 blobs,
                 job,
-                (self.config.thread_count, self.config.memory_limit_bytes),
+                (thread_count, self.config.memory_limit_bytes),
                 sender,
             ));
         }
@@ -177,6 +185,34 @@ impl<B: SearchBackend> Shell<B> {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn get_memory_shortage(&self) -> Option<MemoryShortage> {
+        self.memory_guard.as_ref()?.get_shortage()
+    }
+
+    /// Restarts or leaves a job that exceeds an enforced memory limit.
+    pub(super) fn enforce_memory_limit(&mut self, now: Instant) {
+        let Some(guard) = self.memory_guard.as_mut().filter(|guard| now >= guard.check_at) else {
+            return;
+        };
+        let measure_bytes = || measure_memory(None).map_or(0, |usage| usage.resident_bytes);
+        if measure_bytes() > guard.limit_bytes / 2 {
+            (self.config.release_free_memory)();
+        }
+        let run = self.job.as_ref().map(|job| (job.description.run_id, job.session.is_some()));
+        if guard.handle_usage(measure_bytes(), run, now) {
+            if let Some(shortage) = guard.get_shortage() {
+                tracing::error!(job = shortage.run_id.job_id.0, "{shortage}; leaving the job");
+                self.set_job(None);
+            } else if let Some(job) = self.job.take() {
+                let thread_count = guard.get_thread_count(job.description.run_id.job_id);
+                tracing::warn!(thread_count, "above --memory-limit; continuing with fewer threads");
+            }
+            // The leader closes the connection, and the next registration carries the change.
+            self.send_message(&ToCoordinator::Goodbye);
+        }
+        self.get_session().inspect(|session| session.adapt_to_memory());
     }
 
     /// The leader closes the connection, and the next one announces the job again.

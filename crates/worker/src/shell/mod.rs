@@ -25,6 +25,7 @@ use crate::{
     blob_store::BlobStore,
     link::{LeaderSearch, Link, Refusals, sleep_until_due},
     members::Members,
+    memory::{MemoryGuard, measure_memory},
     session::Session,
 };
 use job::{JobEvent, JobState};
@@ -49,6 +50,7 @@ struct Shell<B: SearchBackend> {
     history_id: u64,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
+    memory_guard: Option<MemoryGuard>,
     /// Until then, a worker whose threads are all busy does not look for the next leader.
     reconnect_at: Option<Instant>,
     suspend_at: Option<Instant>,
@@ -68,6 +70,12 @@ pub async fn run_worker(
     }
     let WorkerConfig { name, thread_count, memory_limit_bytes, .. } = &config;
     tracing::info!(name, thread_count, memory_limit_bytes, "worker started");
+    let enforced_limit_bytes = memory_limit_bytes.filter(|_| config.is_memory_limit_enforced);
+    if let Some(limit_bytes) = enforced_limit_bytes
+        && let Some(usage) = measure_memory(None).filter(|usage| usage.resident_bytes > limit_bytes)
+    {
+        return Err(WorkerError::MemoryLimit { limit_bytes, resident_bytes: usage.resident_bytes });
+    }
     let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
     let process_id = random.random();
     let open_cache = |path: &std::path::PathBuf| {
@@ -90,6 +98,8 @@ pub async fn run_worker(
     let blobs = BlobStore::new(endpoint.clone(), cache, message_sender);
     let _peer_server = acceptor
         .map(|acceptor| AbortOnDropHandle::new(tokio::spawn(blobs.clone().serve_peers(acceptor))));
+    let memory_guard = enforced_limit_bytes
+        .map(|limit| MemoryGuard::new(limit, config.thread_count, Instant::now()));
     let shell = Shell {
         members: Members::new(config.coordinators.clone(), config.cluster_file.clone()),
         config,
@@ -105,6 +115,7 @@ pub async fn run_worker(
         history_id: 0,
         pacing: Pacing::default(),
         job: None,
+        memory_guard,
         reconnect_at: None,
         suspend_at: None,
         idle_since: Some(Instant::now()),
@@ -164,6 +175,7 @@ impl<B: SearchBackend> Shell<B> {
 
     /// Does what is due, and returns the time of the next deadline, or `None` to exit.
     fn advance(&mut self, now: Instant) -> Option<Instant> {
+        self.enforce_memory_limit(now);
         // A solution event has to be seen before the frontier that depends on it.
         while let Some(event) = self.job.as_mut().and_then(JobState::try_receive_search_event) {
             self.handle_job_event(JobEvent::Search(event));
@@ -190,8 +202,9 @@ impl<B: SearchBackend> Shell<B> {
             return None;
         }
         let session_timeout = self.get_session().and_then(|session| session.poll_timeout());
+        let memory_check_at = self.memory_guard.as_ref().map(|guard| guard.check_at);
         Some(
-            [session_timeout, self.suspend_at, exit_at]
+            [session_timeout, memory_check_at, self.suspend_at, exit_at]
                 .into_iter()
                 .flatten()
                 .fold(link_timeout, Instant::min),
@@ -257,6 +270,7 @@ impl<B: SearchBackend> Shell<B> {
             pacing: self.pacing,
             stored_blobs: self.blobs.list_stored_blobs(),
             presolving_run: presolving.map(|job| job.description.run_id),
+            memory_shortage: self.get_memory_shortage(),
             resumption: self.get_session().map(|session| session.handle_connection(Instant::now())),
         };
         if !resumption::fit_registration(&mut registration) {

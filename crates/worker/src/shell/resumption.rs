@@ -43,6 +43,7 @@ mod tests {
             pacing: Default::default(),
             stored_blobs: Vec::new(),
             presolving_run: None,
+            memory_shortage: None,
             resumption: Some(Resumption {
                 run_id,
                 checkpoints: vec![checkpoint],
