@@ -23,8 +23,10 @@ the log shows as removed is unsound for 3 to 1 to 3 with the same ids. So a remo
 no more lost disks than the log's: then no tolerated loss can hide a change from the log's membership.
 
 A snapshot of format 2 or 3 records no former members, so an outdated file paused the upgrade (`upgrade_waits_for_removed_replica`, found by the operator
-tester). In a cluster from that time, an id below the highest known one counts as removed. The condition on the size still applies, and it alone covers the tolerated losses.
-The unit test of `barrier.rs` shows both.
+tester). The first fix exempted every id below the highest known one, for the whole life of such a cluster. A review found that this included a replica that is
+added later under a lower id. Now only the start that reads a log of format 2 or 3 takes the lower ids of its own file for former members, and records them.
+The condition on the size still applies. A disk from before the upgrade, with a later file that lists a lower id, still exempts that id: its inputs equal those
+of an upgrade with an outdated file. `only_the_upgrade_takes_a_lower_id_for_a_former_member` in `stored_cluster.rs` shows the fix.
 
 The barrier cannot simply skip learners. One that alone received its promotion can campaign with a vote that its giver has forgotten.
 

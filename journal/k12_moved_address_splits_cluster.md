@@ -12,8 +12,11 @@ restarts. The check is repeated after Raft has handled a request, since a report
 
 An entry type for admissions was the first plan. It cannot cover the polling path, where no leader exists. Closing the old connections would only narrow the window.
 
-A member that is itself recovering keeps an admission in memory until it passes. If all other members restart again within that time, and their
-name resolution then returns to the old process, the admission is lost.
+A member that answered a claim kept the admission in memory only: a recovering one cannot write its log, and a running one wrote it with its next
+entry. If all other members restarted in that time and resolved the old process again, both processes ran Raft. The developer of the first fix saw this in
+the code. A member now writes the file `log-admissions` before it answers. Rewriting the log instead would have erased the evidence of a damaged one.
+`admission_survives_a_restart_of_all_other_members` shows it. The cost is one synced file on each member at each start of a peer, and a member with a
+stalled disk no longer answers the polling barrier.
 
 The first version of the fix left a second process with an empty disk at the barrier for ever, since only its own log gave it an address to check.
 It now checks the address in the newest log that it has polled, and exits.

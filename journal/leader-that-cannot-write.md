@@ -4,7 +4,7 @@
 |---|---|---|---|---|
 | `stalled_leader_disk_stops_healthy_cluster` | The stress tester | The solve and all submits hung, and every replica reported healthy. | Heartbeats and commits need no disk on the leader, but every blob does. Nothing watched it. | A disk operation that lasts 10 s marks the replica. As leader it hands over, and its pending blob writes fail. |
 | `stalled_follower_disk_hides_quorum_loss` | The history tester | With one follower down and the other's disk stalled, `submit` hung and the time limit ran. | The follower answered heartbeats without its disk. | A marked replica answers no append or heartbeat, so the leader loses its quorum. The first 10 s still count for the time limit. |
-| `slow_leader_link_blocks_all_writes` | The guards tester | With a round trip of 400 ms, no write ended. | Proposals waited, without a limit, for an acknowledgement younger than 400 ms. Its age includes the round trip. | After a second, 700 ms suffice. Beyond that, openraft's lease allows no write: a proposal is refused within 3 s, and the leader hands over after 5 s. |
+| `slow_leader_link_blocks_all_writes` | The guards tester | With a round trip of 400 ms, no write ended. | Proposals waited, without a limit, for an acknowledgement younger than 400 ms. Its age includes the round trip. | After a second, 700 ms suffice. Beyond that the leader hands over after 5 s; see also `slow_links_refuse_all_writes.md`. |
 | `slow_voter_disk_prevents_election` | The history tester | With an `fsync` of 2.5 s in the remaining majority, terms rose for ever. | The election timeout is fixed, and a vote's timeout was capped at 2 s. | From the third term without a leader, the wait before a campaign doubles. A vote may take 60 s, and no campaign starts while the last one awaits replies. The wait for a barrier entry grows likewise. |
 | `leader_without_quorum_blocks_election` | The history tester | With one of five down and the leader cut from two, the connected majority elected nobody. | The leader's heartbeats renewed the lease of the third follower, which then refused to vote. | Such a leader suspends its heartbeats for 3 s at a time. openraft's own setting for this starts when the lease expires, which a slow link causes at every heartbeat. |
 | `open_file_exhaustion_stops_coordinator` | The replication tester | 1,200 idle connections stopped the leader with a "storage failure". | The log is opened for each write, any error was fatal, and connections could take every descriptor. | Connections leave the last descriptors free. A failed `open` for lack of one is repeated, since forwarded API requests use another connector. |

@@ -2,7 +2,7 @@
 //!
 //! If a member address moves while the old process runs, peers can still reach that process on an
 //! open connection or under a cached name. So a boot passes the barrier only after its admission
-//! is known to the quorum that commits its barrier entry, or to every member that it polls. Raft
+//! is stored by the quorum that commits its barrier entry, or by every member that it polls. Raft
 //! requests carry the admissions: a replaced boot gets no request served, and serves none.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use crate::history::HistoryId;
 
 /// The greater admission replaces the lesser. A boot that loses a tie restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Admission {
+pub(crate) struct Admission {
     sequence_number: u64,
     boot_id: u64,
 }
@@ -24,8 +24,12 @@ struct Admission {
 pub(crate) struct Admissions(BTreeMap<(u64, ReplicaId), Admission>);
 
 impl Admissions {
+    pub fn get_admission(&self, history_id: HistoryId, id: ReplicaId) -> Option<Admission> {
+        self.0.get(&(history_id.0, id)).copied()
+    }
+
     pub fn get_boot_id(&self, history_id: HistoryId, id: ReplicaId) -> Option<u64> {
-        self.0.get(&(history_id.0, id)).map(|admission| admission.boot_id)
+        self.get_admission(history_id, id).map(|admission| admission.boot_id)
     }
 
     /// Returns whether another boot than `boot_id` is admitted as replica `id`.

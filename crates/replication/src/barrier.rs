@@ -281,12 +281,7 @@ fn check_configured_members(newest: &Report, rounds: Rounds) -> Result<(), Obsta
     let voter_count = newest.voter_sets.iter().map(BTreeSet::len).min().unwrap_or(0);
     let was_member = |id: &ReplicaId| {
         let mut reports = rounds.round.values().filter(|report| report.history == newest.history);
-        // A snapshot of format 2 or 3 has no former members. New ones normally get higher ids.
-        let is_below_known = |report: &Report| report.known_member_ids.last() > Some(id);
-        reports.any(|report| {
-            report.known_member_ids.contains(id)
-                || (report.history.began_before_format_4() && is_below_known(report))
-        })
+        reports.any(|report| report.known_member_ids.contains(id))
     };
     for (owner_id, report) in rounds.round.iter().filter(|(id, _)| newest.members.contains_key(id))
     {
@@ -317,32 +312,4 @@ fn check_admission(own_id: ReplicaId, newest: &Report, round: &PollRound) -> Res
 
 pub(crate) fn is_majority(ids: &[ReplicaId], voters: &BTreeSet<ReplicaId>) -> bool {
     2 * ids.iter().filter(|id| voters.contains(id)).count() > voters.len()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::types::create_log_id;
-
-    #[test]
-    fn upgraded_log_exempts_only_lower_ids_of_a_file_that_is_no_larger() {
-        let create_members = |ids: &[u64]| ids.iter().map(|id| (*id, Member::default())).collect();
-        let is_passed = |history: History, configured_ids: &[u64]| {
-            let report = Report {
-                history,
-                last_log_id: Some(create_log_id(1, 1, 9)),
-                voter_sets: vec![[1, 2, 4].into()],
-                members: create_members(&[1, 2, 4]),
-                known_member_ids: [1, 2, 4].into(),
-                configured_members: create_members(configured_ids),
-                ..Report::default()
-            };
-            let round = &[1, 2, 4].map(|id| (id, report.clone())).into();
-            check_configured_members(&report, Rounds { previous_round: round, round }).is_ok()
-        };
-        assert!(is_passed(History::default(), &[1, 2, 3]));
-        assert!(!is_passed(History::default(), &[1, 2, 5]));
-        assert!(!is_passed(History::default(), &[0, 1, 2, 3, 4]));
-        assert!(!is_passed(History::new(HistoryId(7)), &[1, 2, 3]));
-    }
 }

@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use shunter_transport::{Member, ReplicaId};
 
 use crate::barrier::Obstacle;
+use crate::elections::{ELECTION_DELAY_MS, compute_lease};
 use crate::node::Node;
 use crate::types::Metrics;
 
-/// After this long without contact, a leader or a peer counts as gone. It equals the longest
-/// election timeout, after which another leader may exist.
-pub(crate) const CONTACT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Returns the time without contact after which a leader or a peer counts as gone: 1.5 s on fast
+/// links. It equals the longest election timeout, after which another leader may exist.
+pub(crate) fn compute_contact_timeout(node: &Node) -> Duration {
+    compute_lease(node.round_trips.get_maximum()) + Duration::from_millis(ELECTION_DELAY_MS.end)
+}
 
 /// This replica's view of who leads.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,8 +68,8 @@ pub struct Health {
     pub peers: Vec<PeerHealth>,
 }
 
-fn is_recent(time: Option<impl std::ops::Deref<Target: Instant>>) -> bool {
-    time.is_some_and(|time| time.elapsed() < CONTACT_TIMEOUT)
+fn is_recent(node: &Node, time: Option<impl std::ops::Deref<Target: Instant>>) -> bool {
+    time.is_some_and(|time| time.elapsed() < compute_contact_timeout(node))
 }
 
 pub(crate) fn has_heard_from_quorum(metrics: &Metrics, max_age: Duration) -> bool {
@@ -75,15 +78,16 @@ pub(crate) fn has_heard_from_quorum(metrics: &Metrics, max_age: Duration) -> boo
 }
 
 /// A leader with a stalled disk refuses requests, unless it is the only voter and can just wait.
-pub(crate) fn derive_leadership(metrics: &Metrics, is_disk_stalled: bool) -> Leadership {
+pub(crate) fn derive_leadership(node: &Node, metrics: &Metrics) -> Leadership {
+    let is_disk_stalled = *node.disk.is_stalled.borrow();
     let membership = metrics.membership_config.membership();
     let has_applied_own_entry =
         metrics.last_applied.is_some_and(|log_id| log_id.leader_id == *metrics.vote.leader_id());
-    let has_quorum = has_heard_from_quorum(metrics, CONTACT_TIMEOUT);
+    let has_quorum = has_heard_from_quorum(metrics, compute_contact_timeout(node));
     let can_write = has_quorum && (!is_disk_stalled || membership.voter_ids().count() == 1);
     let is_leader = metrics.state == ServerState::Leader && has_applied_own_entry && can_write;
     let leader_id = metrics.current_leader.filter(|id| {
-        if *id == metrics.id { is_leader } else { is_recent(metrics.last_leader_contact) }
+        if *id == metrics.id { is_leader } else { is_recent(node, metrics.last_leader_contact) }
     });
     Leadership {
         term: metrics.current_term,
@@ -93,7 +97,7 @@ pub(crate) fn derive_leadership(metrics: &Metrics, is_disk_stalled: bool) -> Lea
     }
 }
 
-pub(crate) fn list_peers(metrics: &Metrics) -> Vec<PeerHealth> {
+pub(crate) fn list_peers(node: &Node, metrics: &Metrics) -> Vec<PeerHealth> {
     let membership = metrics.membership_config.membership();
     let describe_peer = |(id, member): (&ReplicaId, &Member)| {
         let last_contact = metrics.heartbeat.as_ref().and_then(|times| *times.get(id)?);
@@ -101,7 +105,7 @@ pub(crate) fn list_peers(metrics: &Metrics) -> Vec<PeerHealth> {
         PeerHealth {
             member: member.clone(),
             is_voter: membership.voter_ids().any(|voter| voter == *id),
-            is_reachable: *id == metrics.id || is_recent(last_contact),
+            is_reachable: *id == metrics.id || is_recent(node, last_contact),
             matched_index: matched.map(|log_id| log_id.index),
         }
     };
@@ -125,7 +129,7 @@ pub(crate) fn derive_health(node: &Node) -> Health {
     };
     let leadership = node.leadership.borrow().clone();
     let impairment = *node.impairment.lock();
-    let mut peers = metrics.as_ref().map_or(Vec::new(), list_peers);
+    let mut peers = metrics.as_ref().map_or(Vec::new(), |metrics| list_peers(node, metrics));
     if let Some(own) = peers.iter_mut().find(|peer| peer.member.id == node.id) {
         own.is_reachable = impairment.is_none();
     }

@@ -53,10 +53,6 @@ impl History {
         child
     }
 
-    pub fn began_before_format_4(&self) -> bool {
-        self.bootstrap_id == HistoryId::default()
-    }
-
     pub fn get_id(&self) -> HistoryId {
         self.forks.last().map_or(self.bootstrap_id, |fork| fork.id)
     }

@@ -18,6 +18,7 @@ mod blob_store;
 mod blob_transfer;
 mod disk;
 mod disk_monitor;
+mod elections;
 mod error;
 mod health;
 mod history;
@@ -38,6 +39,7 @@ mod peer_server;
 mod proposals;
 mod recovery;
 mod replica;
+mod round_trips;
 mod rpc_timeout;
 mod state_machine;
 #[cfg(test)]

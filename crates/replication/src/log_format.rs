@@ -12,6 +12,7 @@ use std::io;
 use serde::Serialize;
 use shunter_transport::{ClusterId, ReplicaId, decode_message};
 
+use crate::admission::Admissions;
 use crate::log_image::{LogImage, Record};
 use crate::types::LogId;
 
@@ -21,6 +22,8 @@ pub const STORAGE_FORMAT_VERSION: u32 = 4;
 const OLDEST_STORAGE_FORMAT_VERSION: u32 = 2;
 pub(crate) const LOG_FILE_NAME: &str = "log";
 pub(crate) const LOG_END_FILE_NAME: &str = "log-end";
+/// Holds the admissions that a poll has reported. The log cannot be written during recovery.
+pub(crate) const ADMISSIONS_FILE_NAME: &str = "log-admissions";
 const MAGIC: &[u8; 8] = b"SHNTLOG\0";
 const FILE_HEADER_BYTES: usize = 40;
 const FRAME_HEADER_BYTES: usize = 16;
@@ -39,6 +42,8 @@ pub(crate) struct DecodedLog {
     pub image: LogImage,
     /// Data that had been synced is unreadable. A torn last frame is not damage.
     pub is_damaged: bool,
+    /// The file has format 2 or 3, whose snapshots record no former members.
+    pub lacks_former_members: bool,
 }
 
 fn append_checksum(mut data: Vec<u8>) -> Vec<u8> {
@@ -99,6 +104,11 @@ pub(crate) fn decode_log_end(mut file: &[u8]) -> io::Result<Option<LogId>> {
     Ok(log_id)
 }
 
+/// Returns no admissions if `file` is damaged.
+pub(crate) fn decode_admissions(file: &[u8]) -> io::Result<Admissions> {
+    split_frame(file).map_or(Ok(Admissions::default()), |(payload, _)| decode_message(payload))
+}
+
 /// Fails only for an intact file of another format, or a text file.
 pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     let Some((version, identity)) = decode_header(file) else {
@@ -122,7 +132,7 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     }
     let identity = Some(identity);
     let Some((payload, mut rest)) = split_frame(&file[FILE_HEADER_BYTES..]) else {
-        return Ok(DecodedLog { identity, image: LogImage::default(), is_damaged: true });
+        return Ok(DecodedLog { identity, is_damaged: true, ..DecodedLog::default() });
     };
     let mut image = match version {
         2 | 3 => LogImage::decode_without_history(payload)?,
@@ -135,7 +145,7 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     }
     // A frame is written only after the previous one is synced, so a crash tears only the last.
     let is_damaged = (1..rest.len()).any(|offset| split_frame(&rest[offset..]).is_some());
-    Ok(DecodedLog { identity, image, is_damaged })
+    Ok(DecodedLog { identity, image, is_damaged, lacks_former_members: version < 4 })
 }
 
 #[cfg(test)]

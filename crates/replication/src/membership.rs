@@ -188,7 +188,7 @@ pub(crate) async fn resolve_learners(node: &Arc<Node>, raft: &Raft) {
         sleep(LEARNER_CHECK_INTERVAL).await;
         let Some(metrics) = node.get_metrics() else { continue };
         let is_leader = node.leadership.borrow().is_leader;
-        let mut learners = list_peers(&metrics);
+        let mut learners = list_peers(node, &metrics);
         learners.retain(|peer| is_leader && !peer.is_voter);
         silent_since.retain(|id, _| learners.iter().any(|peer| peer.member.id == *id));
         let membership_index = metrics.membership_config.log_id().map(|log_id| log_id.index);
@@ -314,7 +314,7 @@ pub(crate) async fn hand_over(
 }
 
 fn get_peers(node: &Node) -> Vec<PeerHealth> {
-    node.get_metrics().as_ref().map_or(Vec::new(), list_peers)
+    node.get_metrics().as_ref().map_or(Vec::new(), |metrics| list_peers(node, metrics))
 }
 
 async fn change_members(

@@ -1,5 +1,7 @@
 //! The messages between replicas. A connection carries a [`Hello`], then one request at a time.
 
+use std::time::Duration;
+
 use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -37,7 +39,12 @@ pub(crate) struct Claim {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Raft(RaftRequest, Admissions),
+    Raft {
+        request: RaftRequest,
+        admissions: Admissions,
+        /// What the sender has measured on this link.
+        round_trip: Duration,
+    },
     Poll,
     /// A poll, before which the receiver admits the sender if it answers at its address.
     Claim(Claim),
@@ -64,6 +71,8 @@ pub(crate) enum RaftRequest {
     InstallSnapshot(Vote, Snapshot),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
+    /// The pre-vote of `elections.rs`, with the sender's last log id.
+    CheckCandidacy(Option<LogId>),
     TransferLeader(TransferLeaderRequest<Types>),
 }
 
@@ -78,6 +87,7 @@ pub(crate) enum Reply {
     Append(Result<Option<LogId>, StreamAppendError<Types>>),
     InstallSnapshot(SnapshotResponse<Types>),
     Vote(VoteResponse<Types>),
+    CheckCandidacy(bool),
     TransferLeader(TransferLeaderResponse<Types>),
     Poll(Box<Report>),
     BarrierCommitted(History, LogId),

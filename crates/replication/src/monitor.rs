@@ -9,9 +9,10 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::elections::{ELECTION_DELAY_MS, run_elections};
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
-use crate::leader_health::{back_off_elections, release_followers, watch_impairments};
+use crate::leader_health::{release_followers, watch_impairments};
 use crate::membership::{complete_membership_change, resolve_learners};
 use crate::node::Node;
 use crate::peer_client::PeerClientFactory;
@@ -20,8 +21,9 @@ use crate::state_machine::Applier;
 use crate::types::{Raft, SeededRuntime};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
-/// A follower campaigns after the maximum (its lease) plus a random timeout: 1.05 to 1.5 s.
-const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..750;
+/// openraft refuses writes once the last acknowledgement of a quorum is this old. It exceeds
+/// `MAX_ROUND_TRIP` by the way through openraft's queue.
+const WRITE_LEASE_MS: u64 = 1750;
 /// Contact times age without any event, so the leadership is also derived this often.
 const LEADERSHIP_INTERVAL: Duration = Duration::from_millis(250);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,8 +33,9 @@ const RELEASE_DELAY: Duration = Duration::from_secs(5);
 fn create_raft_config() -> Config {
     Config {
         heartbeat_interval: HEARTBEAT_INTERVAL_MS,
-        election_timeout_min: ELECTION_TIMEOUT_MS.start,
-        election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        election_timeout_min: ELECTION_DELAY_MS.start,
+        election_timeout_max: WRITE_LEASE_MS,
+        enable_elect: false,
         // For each step of a transfer. The receiver decodes the snapshot before it replies.
         install_snapshot_timeout: 80_000,
         enable_pre_vote: Some(true),
@@ -103,7 +106,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = resolve_learners(node, &raft) => Ok(()),
         () = watch_impairments(node, &raft) => Ok(()),
         () = release_followers(node, &raft) => Ok(()),
-        () = back_off_elections(node, &raft) => Ok(()),
+        () = run_elections(node, &raft) => Ok(()),
     }
 }
 
@@ -112,7 +115,10 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
 fn should_campaign_at_once(node: &Node) -> bool {
     let report = node.create_report();
     let was_leader_known = report.vote.is_some_and(|vote| vote.is_committed());
-    !was_leader_known && report.voter_sets.iter().flatten().min() == Some(&node.id)
+    let was_leader = report.vote.is_some_and(|vote| vote.leader_id().node_id == node.id);
+    let is_only_voter = report.voter_sets.iter().flatten().all(|id| *id == node.id);
+    (!was_leader_known || is_only_voter && !was_leader)
+        && report.voter_sets.iter().flatten().min() == Some(&node.id)
 }
 
 /// Returns the error with which Raft stopped.
@@ -123,7 +129,7 @@ async fn publish_leadership(node: &Node, raft: &Raft) -> io::Error {
             openraft::RaftMetrics { running_state: Err(error), .. } => {
                 return io::Error::other(error.clone());
             }
-            metrics => derive_leadership(metrics, *node.disk.is_stalled.borrow()),
+            metrics => derive_leadership(node, metrics),
         };
         if leadership.leader.is_some() {
             *node.obstacle.lock() = None;

@@ -13,19 +13,22 @@ use shunter_transport::{Endpoint, Member, ReplicaId, run_blocking};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
+use crate::admission::Admissions;
 use crate::barrier::{Obstacle, Report};
 use crate::blob_store::{BlobStore, is_partial_blob};
-use crate::disk::{Disk, TEMPORARY_PREFIX};
+use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
 use crate::disk_monitor::MonitoredDisk;
 use crate::error::StopSignal;
 use crate::health::Leadership;
 use crate::history::{History, HistoryId};
 use crate::leader_health::Impairment;
 use crate::log_format::{
-    DecodedLog, Identity, LOG_END_FILE_NAME, LOG_FILE_NAME, decode_log, decode_log_end,
+    ADMISSIONS_FILE_NAME, DecodedLog, Identity, LOG_END_FILE_NAME, LOG_FILE_NAME,
+    decode_admissions, decode_log, decode_log_end, encode_frame,
 };
 use crate::log_store::LogStore;
 use crate::replica::ReplicaOptions;
+use crate::round_trips::RoundTrips;
 use crate::rpc_timeout::ResponseTime;
 use crate::state_machine::{ErasedState, Storage};
 use crate::types::{Metrics, Raft};
@@ -62,6 +65,9 @@ pub(crate) struct Node {
     /// This replica's address in the newest log that it has polled.
     pub claimed_address: Mutex<Option<String>>,
     pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
+    pub round_trips: RoundTrips,
+    /// The contents of [`ADMISSIONS_FILE_NAME`]. Held while that file is written.
+    saved_admissions: tokio::sync::Mutex<Admissions>,
     /// Why the recovery barrier has not been passed, or why the leader is refused.
     pub obstacle: Mutex<Option<Obstacle>>,
     /// Each vote request in progress holds a clone.
@@ -105,7 +111,8 @@ impl Node {
         let (disk, stop_signal) =
             (Arc::new(MonitoredDisk::new(options.disk.clone())), StopSignal::default());
         let file_names = disk.list_files().await?;
-        let (log, blobs) = load_directory(disk.clone(), &file_names, stop_signal.clone()).await?;
+        let (mut log, blobs) =
+            load_directory(disk.clone(), &file_names, stop_signal.clone()).await?;
         let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
         check_log(&log, options, is_forced)?;
         for name in file_names.iter().filter(|name| is_temporary_file(name)) {
@@ -120,9 +127,21 @@ impl Node {
             snapshot_bytes: Default::default(),
             release_index: Default::default(),
         };
-        storage.log.replace_image(log.image);
         let configured_members: BTreeMap<_, _> =
             options.configured_members.iter().map(|member| (member.id, member.clone())).collect();
+        if log.lacks_former_members {
+            // At the upgrade, a listed id below the highest known one is taken for a former member.
+            // The upgraded log records it, so this never applies to a replica that is added later.
+            let known_ids = &mut log.image.known_member_ids;
+            let highest_id = known_ids.last().copied().unwrap_or(0);
+            known_ids.extend(configured_members.range(..highest_id).map(|(id, _)| *id));
+        }
+        storage.log.replace_image(log.image);
+        let mut saved_admissions = Admissions::default();
+        if file_names.iter().any(|name| name == ADMISSIONS_FILE_NAME) {
+            saved_admissions = decode_admissions(&disk.read_file(ADMISSIONS_FILE_NAME).await?)?;
+            storage.log.merge_admissions(&saved_admissions);
+        }
         Ok(Self {
             id: options.id,
             seed: options.seed,
@@ -138,6 +157,8 @@ impl Node {
             peer_boot_ids: Default::default(),
             claimed_address: Default::default(),
             peer_response_times: Default::default(),
+            round_trips: Default::default(),
+            saved_admissions: saved_admissions.into(),
             obstacle: Default::default(),
             pending_votes: Default::default(),
             impairment: Default::default(),
@@ -159,6 +180,22 @@ impl Node {
             let temporary_name = format!("{TEMPORARY_PREFIX}{FORCE_FILE_NAME}");
             self.disk.rename_file(FORCE_FILE_NAME, &temporary_name).await?;
             self.disk.remove_file(&temporary_name).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the admission of replica `id` durable. A disk error stops the replica.
+    pub async fn save_admission(&self, history_id: HistoryId, id: ReplicaId) -> io::Result<()> {
+        let mut saved = self.saved_admissions.lock().await;
+        if let Some(error) = self.stop_signal.get_error() {
+            return Err(io::Error::other(error));
+        }
+        let current = self.storage.log.get_admissions();
+        if saved.get_admission(history_id, id) != current.get_admission(history_id, id) {
+            let write =
+                replace_file(&*self.disk, ADMISSIONS_FILE_NAME, encode_frame(&current).into());
+            self.stop_signal.stop_on_error(write.await)?;
+            *saved = current;
         }
         Ok(())
     }
@@ -272,7 +309,8 @@ impl Node {
 /// Returns whether `name` is an incomplete file of a replica. The directory may hold others.
 fn is_temporary_file(name: &str) -> bool {
     name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|name| {
-        [LOG_FILE_NAME, LOG_END_FILE_NAME, FORCE_FILE_NAME].contains(&name) || is_partial_blob(name)
+        [LOG_FILE_NAME, LOG_END_FILE_NAME, ADMISSIONS_FILE_NAME, FORCE_FILE_NAME].contains(&name)
+            || is_partial_blob(name)
     })
 }
 

@@ -13,7 +13,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use shunter_transport::{Connection, Member, ReplicaId, Role};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::Report;
 use crate::blob_transfer::send_blob;
@@ -21,12 +21,14 @@ use crate::identity::restart_replaced_boot;
 use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
+use crate::round_trips::{CONNECT_ROUND_TRIP_COUNT, MAX_ROUND_TRIP};
 use crate::rpc_timeout::ResponseTime;
 use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
 
 /// For connecting, and for a request that carries no data. After it, a new connection replaces one
 /// on which TCP would back off for minutes.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONNECT_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(CONNECT_ROUND_TRIP_COUNT);
 /// The limit of the adaptive timeout.
 pub(crate) const MAX_DATA_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -62,9 +64,30 @@ impl PeerClient {
         &self.address
     }
 
+    /// Returns the timeout of a poll and of its connection. Callers wait for it if the peer is silent.
+    fn compute_poll_timeout(&self) -> Duration {
+        let round_trip = self.node.round_trips.get_round_trip(self.peer_id);
+        CONTROL_TIMEOUT.max((CONNECT_ROUND_TRIP_COUNT + 1) * round_trip)
+    }
+
+    /// Connects also over a link that is not yet known to be slow. A second attempt starts
+    /// meanwhile, in case the first one was lost.
     pub async fn open_connection(&self) -> io::Result<Connection> {
-        let connect = self.node.endpoint.connect(&self.address, Role::Coordinator);
-        let mut connection = timeout(CONTROL_TIMEOUT, connect).await??;
+        let connect_again = async {
+            sleep(CONTROL_TIMEOUT).await;
+            self.connect_once().await
+        };
+        tokio::select! {
+            biased;
+            result = timeout(MAX_CONNECT_TIMEOUT, self.connect_once()) => result?,
+            result = connect_again => result,
+        }
+    }
+
+    async fn connect_once(&self) -> io::Result<Connection> {
+        let start = Instant::now();
+        let mut connection = self.node.endpoint.connect(&self.address, Role::Coordinator).await?;
+        self.record_round_trip(start.elapsed() / CONNECT_ROUND_TRIP_COUNT);
         connection.writer.enqueue(&Hello {
             sender_id: self.node.id,
             sender_boot_id: self.node.seed,
@@ -73,6 +96,18 @@ impl PeerClient {
             receiver_id: self.peer_id,
         })?;
         Ok(connection)
+    }
+
+    fn record_round_trip(&self, round_trip: Duration) {
+        if self.peer_id != self.node.id {
+            self.node.round_trips.record_sample(self.peer_id, round_trip);
+        }
+    }
+
+    async fn ensure_connection(&mut self) -> Result<(), Unreachable<Types>> {
+        let connection = self.take_connection().await.map_err(|error| Unreachable::new(&error))?;
+        *self.idle_connection.get_mut() = Some(connection);
+        Ok(())
     }
 
     async fn take_connection(&mut self) -> io::Result<Connection> {
@@ -109,7 +144,11 @@ impl PeerClient {
 
     /// `request` is a poll, a claim or a fence.
     pub async fn request_report(&mut self, request: &Request) -> io::Result<Report> {
-        match self.call_peer(request, CONTROL_TIMEOUT).await? {
+        if self.idle_connection.get_mut().is_none() {
+            let connection = timeout(self.compute_poll_timeout(), self.connect_once()).await??;
+            *self.idle_connection.get_mut() = Some(connection);
+        }
+        match self.call_peer(request, self.compute_poll_timeout()).await? {
             Reply::Poll(report) => {
                 self.node.peer_boot_ids.lock().insert(self.peer_id, report.boot_id);
                 Ok(*report)
@@ -118,12 +157,26 @@ impl PeerClient {
         }
     }
 
+    /// Returns whether the peer would vote for this replica now.
+    pub async fn request_pre_vote(&mut self) -> bool {
+        if self.ensure_connection().await.is_err() {
+            return false;
+        }
+        let last_log_id = self.node.storage.log.with_image(LogImage::get_last_log_id);
+        let reply = self.call_raft(RaftRequest::CheckCandidacy(last_log_id), CONTROL_TIMEOUT);
+        matches!(reply.await, Ok(Reply::CheckCandidacy(true)))
+    }
+
     async fn call_raft(
         &mut self,
         request: RaftRequest,
         step_timeout: Duration,
     ) -> Result<Reply, Unreachable<Types>> {
-        let request = Request::Raft(request, self.node.storage.log.get_admissions());
+        let request = Request::Raft {
+            request,
+            admissions: self.node.storage.log.get_admissions(),
+            round_trip: self.node.round_trips.get_round_trip(self.peer_id),
+        };
         let result = self.call_peer(&request, step_timeout).await;
         if matches!(result, Ok(Reply::Replaced)) {
             restart_replaced_boot(&self.node);
@@ -139,24 +192,29 @@ impl PeerClient {
         option: RPCOption,
     ) -> Result<Reply, Unreachable<Types>> {
         // Connecting comes first, because its failure says nothing about the peer's speed.
-        let connection = self.take_connection().await.map_err(|error| Unreachable::new(&error))?;
-        *self.idle_connection.get_mut() = Some(connection);
+        self.ensure_connection().await?;
         let has_entries =
             matches!(&request, RaftRequest::Append(append) if !append.entries.is_empty());
+        let is_heartbeat = matches!(request, RaftRequest::Append(_)) && !has_entries;
         // A vote waits for an fsync too, and each election has new clients.
         let max_timeout = match request {
             RaftRequest::Vote(_) | RaftRequest::PreVote(_) => MAX_DATA_TIMEOUT,
             _ => self.append_timeout,
         };
+        let round_trip = self.node.round_trips.get_round_trip(self.peer_id);
+        let min_timeout = option.soft_ttl().max(2 * round_trip);
         let step_timeout = match has_entries {
             true => self.append_timeout,
-            false => self.lock_response_time().compute_timeout(option.soft_ttl(), max_timeout),
+            false => self.lock_response_time().compute_timeout(min_timeout, max_timeout),
         };
         let start = Instant::now();
         let reply = self.call_raft(request, step_timeout).await;
         self.append_timeout = (2 * start.elapsed()).clamp(CONTROL_TIMEOUT, MAX_DATA_TIMEOUT);
         if !has_entries {
             self.lock_response_time().record_duration(start.elapsed());
+        }
+        if is_heartbeat && matches!(reply, Ok(Reply::Append(_))) {
+            self.record_round_trip(start.elapsed());
         }
         reply
     }
@@ -175,6 +233,8 @@ impl PeerClient {
         if !self.node.is_voter() {
             return Err(Unreachable::new(&io::Error::other("this replica was removed")).into());
         }
+        // A replica that cannot be reached must not delay the next campaign.
+        self.ensure_connection().await?;
         let _pending = self.node.pending_votes.clone();
         match self.call_with_deadline(request, option).await? {
             Reply::Vote(response) => Ok(response),

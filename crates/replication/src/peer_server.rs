@@ -13,6 +13,7 @@ use crate::admission::Admissions;
 use crate::barrier::{Obstacle, Report};
 use crate::blob_store::BlobReference;
 use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, receive_blob, send_blob};
+use crate::elections::{has_valid_lease, would_grant_vote};
 use crate::history::History;
 use crate::identity::{may_admit_sender, restart_replaced_boot, verify_sender};
 use crate::log_image::LogImage;
@@ -74,7 +75,8 @@ impl PeerSession {
         self.node.add_contacts(contact);
         loop {
             match timeout(IDLE_TIMEOUT, self.connection.reader.receive()).await?? {
-                Request::Raft(request, admissions) => {
+                Request::Raft { request, admissions, round_trip } => {
+                    self.node.round_trips.record_sample(hello.sender_id, round_trip);
                     let reply = self.serve_raft_request(&hello, request, &admissions).await?;
                     self.send_reply(&reply).await?;
                 }
@@ -85,7 +87,9 @@ impl PeerSession {
                     if may_admit_sender(&self.node, &hello, history_id, &address).await {
                         self.node.storage.log.merge_admissions(&admissions);
                     }
-                    self.send_reply(&Reply::Poll(self.node.create_report().into())).await?;
+                    let report = self.node.create_report();
+                    self.node.save_admission(history_id, hello.sender_id).await?;
+                    self.send_reply(&Reply::Poll(report.into())).await?;
                 }
                 Request::Fence { overridden_history } => {
                     let report = handle_fence(&self.node, &hello, overridden_history)?;
@@ -152,7 +156,17 @@ impl PeerSession {
                 let install = raft.install_full_snapshot(vote, snapshot.into_raft_snapshot());
                 install.await.map(Reply::InstallSnapshot).ok()
             }
-            RaftRequest::Vote(request) => raft.vote(request).await.map(Reply::Vote).ok(),
+            RaftRequest::Vote(mut request) => {
+                if !has_valid_lease(&self.node, raft) {
+                    // This makes openraft ignore its own, longer lease.
+                    let vote = self.node.storage.log.with_image(|image| image.vote);
+                    request.leadership_transfer_from = vote;
+                }
+                raft.vote(request).await.map(Reply::Vote).ok()
+            }
+            RaftRequest::CheckCandidacy(last_log_id) => {
+                Some(Reply::CheckCandidacy(would_grant_vote(&self.node, raft, last_log_id)))
+            }
             RaftRequest::PreVote(request) => raft.pre_vote(request).await.map(Reply::Vote).ok(),
             RaftRequest::TransferLeader(request) => {
                 raft.handle_transfer_leader(request).await.map(Reply::TransferLeader).ok()

@@ -1,7 +1,7 @@
 //! Passes proposals to Raft in the order of their calls, and holds them through late heartbeats.
 //!
-//! openraft refuses writes 750 ms after the last acknowledgement of a quorum, which is before any
-//! follower campaigns. A refusal restarts the scheduler and disconnects every worker, whose
+//! A leader appends nothing without a recent acknowledgement of a quorum, so that it can refuse a
+//! write for certain. But a refusal restarts the scheduler and disconnects every worker, whose
 //! handshakes then delay the heartbeats again.
 
 use std::sync::Arc;
@@ -15,13 +15,13 @@ use tokio::time::{Instant, timeout};
 
 use crate::health::has_heard_from_quorum;
 use crate::node::Node;
+use crate::round_trips::MAX_ROUND_TRIP;
 use crate::types::{Proposal, Raft, Types};
 
-/// Leaves the rest of openraft's 750 ms for the way through its queue.
 const PREFERRED_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(400);
-/// The age counts from the sending of a heartbeat, so it is never below the round trip. This limit
-/// applies once the preferred one was not met for [`SLOW_LINK_DELAY`].
-pub(crate) const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(700);
+/// The age counts from the sending of a heartbeat, so it is never below the round trip. Once the
+/// preferred age was not met for [`SLOW_LINK_DELAY`], the round trip is added, up to this limit.
+pub(crate) const MAX_ACKNOWLEDGEMENT_AGE: Duration = MAX_ROUND_TRIP;
 const SLOW_LINK_DELAY: Duration = Duration::from_secs(1);
 /// Proposals are refused after waiting this long for a recent acknowledgement.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
@@ -64,8 +64,12 @@ async fn wait_for_quorum(node: &Node, raft: &Raft, slow_since: &mut Option<Insta
             *slow_since = None;
             return true;
         }
+        let max_age = PREFERRED_ACKNOWLEDGEMENT_AGE + node.round_trips.get_maximum();
         if slow_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_LINK_DELAY
-            && has_heard_from_quorum(&metrics.borrow_watched(), MAX_ACKNOWLEDGEMENT_AGE)
+            && has_heard_from_quorum(
+                &metrics.borrow_watched(),
+                max_age.min(MAX_ACKNOWLEDGEMENT_AGE),
+            )
         {
             return true;
         }

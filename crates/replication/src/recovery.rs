@@ -157,7 +157,8 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
             }
             Err(obstacle) => obstacle,
         };
-        claim = create_claim(node, &round);
+        // Only the answer to a claim implies that the admission is durable.
+        claim = create_claim(node, &round).or(claim);
         *node.claimed_address.lock() = claim.as_ref().map(|claim| claim.address.clone());
         let has_new_answer = round.keys().any(|id| !previous_round.contains_key(id));
         previous_round = round;

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::blob_store::{BlobId, BlobReference, format_blob_id};
 use crate::disk::Disk;
 use crate::error::ReplicaError;
-use crate::health::{CONTACT_TIMEOUT, Health, Leadership, derive_health};
+use crate::health::{Health, Leadership, compute_contact_timeout, derive_health};
 use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
@@ -198,8 +198,8 @@ impl<M: StateMachine> Replica<M> {
         }
         let (raft, _) = self.check_leading()?;
         // The confirming heartbeat may queue behind another, so it can take two round trips.
-        let option =
-            LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(CONTACT_TIMEOUT);
+        let option = LinearizerOption::from(ReadPolicy::ReadIndex)
+            .with_wait_timeout(compute_contact_timeout(&self.node));
         match timeout(READ_TIMEOUT, raft.ensure_linearizable(option)).await {
             Ok(Ok(_)) => Ok(self.with_state(read)),
             _ => Err(explain_refusal(&self.node)),

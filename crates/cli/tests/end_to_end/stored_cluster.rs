@@ -7,7 +7,7 @@ use std::{path::Path, process::Command, sync::Arc};
 
 use shunter_coordinator::LedgerMachine;
 use shunter_replication::{FileDisk, Replica, ReplicaOptions};
-use shunter_transport::{ClusterConfig, Endpoint, MemoryNetwork, Role};
+use shunter_transport::{ClusterConfig, Endpoint, Member, MemoryNetwork, Role};
 
 use crate::process::wait_until;
 
@@ -15,30 +15,63 @@ fn copy_directory(source: &Path, destination: &Path) {
     assert!(Command::new("cp").arg("-rT").args([source, destination]).status().unwrap().success());
 }
 
-/// Runs the replicas in `directory` until each has the acknowledged jobs and no others.
-fn run_cluster(directory: &Path) {
+/// Runs the replicas in `directory`, whose files list `configured_ids`, and calls `check` for each.
+fn check_cluster(directory: &Path, configured_ids: &[u64], check: fn(&Replica<LedgerMachine>)) {
     let config = ClusterConfig::load(&directory.join("cluster.toml")).unwrap();
     let (runtime, network) = (tokio::runtime::Runtime::new().unwrap(), MemoryNetwork::default());
     let endpoint =
         Endpoint::new_in_process(Arc::new(network), config.cluster_id, Role::Coordinator);
+    let find_member = |&id: &u64| {
+        let member = config.replicas.iter().find(|member| member.id == id);
+        member.cloned().unwrap_or(Member { id, address: format!("absent:{id}") })
+    };
     let replicas = config.replicas.iter().map(|member| {
         let disk = FileDisk::open(directory.join(format!("replica-{}", member.id))).unwrap();
         let mut options =
             ReplicaOptions::new(member.id, &member.address, endpoint.clone(), Arc::new(disk));
-        options.configured_members = config.replicas.clone();
+        options.configured_members = configured_ids.iter().map(find_member).collect();
         runtime.block_on(Replica::start(options, LedgerMachine::default())).unwrap()
     });
     let replicas: Vec<_> = replicas.collect();
-    for replica in &replicas {
-        wait_until("the acknowledged jobs", || {
-            let names = replica.with_state(|state| {
-                let jobs = state.0.iter_jobs().map(|job| shunter_api::describe_job(&job.record));
-                Vec::from_iter(jobs.filter_map(|job| job.unwrap().name))
-            });
-            replica.get_health().leader_id.filter(|_| names == ["week_1", "week_2"])
-        });
-    }
+    replicas.iter().for_each(check);
     replicas.iter().for_each(|replica| runtime.block_on(replica.shutdown()));
+}
+
+fn wait_for_jobs(replica: &Replica<LedgerMachine>) {
+    wait_until("the acknowledged jobs, and no others", || {
+        let names = replica.with_state(|state| {
+            let jobs = state.0.iter_jobs().map(|job| shunter_api::describe_job(&job.record));
+            Vec::from_iter(jobs.filter_map(|job| job.unwrap().name))
+        });
+        replica.get_health().leader_id.filter(|_| names == ["week_1", "week_2"])
+    });
+}
+
+fn wait_for_pause(replica: &Replica<LedgerMachine>) {
+    wait_until("a pause for a listed replica", || {
+        replica.get_health().reason.filter(|reason| reason.contains("cluster.toml"))
+    });
+}
+
+fn run_cluster(directory: &Path) {
+    check_cluster(directory, &[1, 2, 3], wait_for_jobs);
+}
+
+#[test]
+fn only_the_upgrade_takes_a_lower_id_for_a_former_member() {
+    for name in ["cluster-format-2", "cluster-format-3"] {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name);
+        let [outdated, current] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        copy_directory(&fixture, outdated.path());
+        check_cluster(outdated.path(), &[1, 2, 4], wait_for_pause);
+        for _ in 0..2 {
+            check_cluster(outdated.path(), &[0, 1, 2], wait_for_jobs);
+        }
+        // Replica 0 replaces replica 3 after the upgrade, and then the earlier disks return.
+        copy_directory(&fixture, current.path());
+        run_cluster(current.path());
+        check_cluster(current.path(), &[0, 1, 2], wait_for_pause);
+    }
 }
 
 #[test]

@@ -22,6 +22,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub struct Faults {
     /// The round trip of every link of a host.
     pub round_trips: BTreeMap<u64, Duration>,
+    /// The round trips before a new connection carries data: 2 with TCP and TLS.
+    pub handshake_round_trip_count: u32,
     /// These hosts reach only each other. Other bytes wait until the set changes.
     pub isolated_hosts: BTreeSet<u64>,
     /// Likewise for the bytes between the two hosts of each pair.
@@ -44,6 +46,14 @@ impl Network for FaultyNetwork {
         Box::pin(async move {
             let id = address.trim_start_matches("replica").trim_end_matches(":1").parse().unwrap();
             let target = *self.faults.lock().moved_addresses.get(&(self.host, id)).unwrap_or(&id);
+            let handshake_duration = {
+                let Faults { round_trips, handshake_round_trip_count, .. } = &*self.faults.lock();
+                let round_trip = round_trips.get(&self.host).max(round_trips.get(&target));
+                round_trip.copied().unwrap_or_default() * *handshake_round_trip_count
+            };
+            if !handshake_duration.is_zero() {
+                sleep(handshake_duration).await;
+            }
             let remote = self.network.connect(&create_member(target).address).await?;
             let (client, local) = tokio::io::duplex(CHUNK_BYTES);
             let (local_reader, local_writer) = tokio::io::split(Box::new(local) as BoxStream);

@@ -202,6 +202,42 @@ async fn old_process_at_a_moved_address_completes_no_quorum() {
     }
 }
 
+/// The other members admit the new process while they can commit nothing. Then they restart, and
+/// find the old process at its address again.
+#[tokio::test(start_paused = true)]
+async fn admission_survives_a_restart_of_all_other_members() {
+    for are_recovering in [true, false] {
+        let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+        cluster.append_value(1, None).await;
+        cluster.assert_converges(&[1], None).await;
+        let move_address =
+            |hosts: &[u64]| hosts.iter().map(|host| ((*host, 3), DUPLICATE_HOST)).collect();
+        cluster.faults.lock().cut_links = vec![[1, 2], [1, 3], [2, 3]];
+        cluster.faults.lock().moved_addresses = move_address(&[1, 2, DUPLICATE_HOST]);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        for id in [1, 2].into_iter().filter(|_| are_recovering) {
+            cluster.stop_replica(id).await;
+            cluster.start_replica(id).await;
+        }
+        let duplicate = start_duplicate(&cluster, 3).await;
+        wait_until("the new process runs Raft", async || duplicate.get_history_id()).await;
+
+        cluster.stop_replica(1).await;
+        cluster.stop_replica(2).await;
+        cluster.faults.lock().cut_links.clear();
+        cluster.faults.lock().isolated_hosts = [DUPLICATE_HOST].into();
+        cluster.faults.lock().moved_addresses = move_address(&[DUPLICATE_HOST]);
+        cluster.start_replicas(1..=2).await;
+        cluster.restart_on_request(3).await;
+        cluster.append_value(2, None).await;
+        cluster.assert_converges(&[1, 2], None).await;
+
+        cluster.faults.lock().isolated_hosts.clear();
+        let is_stopped = async || duplicate.is_restart_required().then_some(());
+        wait_until("the replaced process stops", is_stopped).await;
+    }
+}
+
 #[tokio::test]
 async fn single_voter_notices_any_loss_at_the_end_of_its_log() {
     let mut cluster = Cluster::new().bootstrap_replicas(3).await;

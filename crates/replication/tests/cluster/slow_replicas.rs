@@ -51,10 +51,79 @@ async fn leader_writes_over_links_that_are_slower_than_the_preferred_age() {
     }
 }
 
+/// Checks that one leader answers every write and read for a minute, after at most 30 s.
+async fn assert_stable_leader(cluster: &Cluster, description: &str) {
+    sleep(Duration::from_secs(30)).await;
+    let leader = cluster.wait_for_leader().await;
+    for value in 0..20 {
+        let count = leader.propose((value, None)).await;
+        assert!(count.is_ok(), "{description}: {count:?}");
+        assert_eq!(leader.read(|state| state.values.len()).await, count, "{description}");
+        sleep(Duration::from_millis(1000 + 70 * value)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
-async fn leader_whose_link_allows_no_write_hands_over() {
+async fn cluster_with_slow_links_writes_fails_over_and_restarts() {
+    for (replica_count, round_trip_ms) in [(3, 720), (3, 1000), (5, 1000), (3, 1300), (5, 1300)] {
+        for is_gradual in [false, true] {
+            let mut cluster = Cluster::new().bootstrap_replicas(replica_count).await;
+            let ids: Vec<_> = (1..=replica_count).collect();
+            let case = format!("{replica_count} replicas, {round_trip_ms} ms, {is_gradual}");
+            cluster.faults.lock().handshake_round_trip_count = 2;
+            if is_gradual {
+                slow_down_links(&cluster, &ids, round_trip_ms).await;
+            }
+            cluster.faults.lock().round_trips =
+                ids.iter().map(|id| (*id, Duration::from_millis(round_trip_ms))).collect();
+            assert_stable_leader(&cluster, &case).await;
+            let leader_id = cluster.wait_for_leader().await.get_id();
+            cluster.stop_replica(leader_id).await;
+            assert_stable_leader(&cluster, &format!("{case}, failover")).await;
+            cluster.start_replica(leader_id).await;
+            let has_passed = async || cluster.replicas[&leader_id].get_history_id();
+            wait_until("the replica passes the barrier", has_passed).await;
+            cluster.stop_replicas().await;
+            cluster.start_replicas(ids).await;
+            assert_stable_leader(&cluster, &format!("{case}, restart")).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failover_on_fast_links_takes_one_election_timeout() {
+    for (replica_count, is_isolated) in [(3, false), (3, true), (5, false), (5, true)].repeat(5) {
+        let mut cluster = Cluster::new().bootstrap_replicas(replica_count).await;
+        cluster.append_value(1, None).await;
+        cluster.assert_converges(&[1], None).await;
+        let leader_id = cluster.wait_for_leader().await.get_id();
+        match is_isolated {
+            true => cluster.faults.lock().isolated_hosts = [leader_id].into(),
+            false => cluster.stop_replica(leader_id).await,
+        }
+        sleep(Duration::from_millis(1600)).await;
+        let mut others = cluster.replicas.values().filter(|r| r.get_id() != leader_id);
+        assert!(others.any(|replica| replica.watch_leadership().borrow().is_leader));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_is_cut_from_the_leader_starts_no_election() {
+    let (cluster, leader) = create_cluster().await;
+    let term = leader.get_health().term;
+    cluster.faults.lock().cut_links = vec![[leader.get_id(), leader.get_id() % 3 + 1]];
+    sleep(Duration::from_secs(30)).await;
+    cluster.faults.lock().cut_links.clear();
+    sleep(Duration::from_secs(10)).await;
+    assert!(cluster.replicas.values().all(|replica| replica.get_health().term == term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_whose_link_becomes_slow_hands_over() {
     let (cluster, leader) = create_cluster().await;
     slow_down_links(&cluster, &[leader.get_id()], 740).await;
+    // The round trip has exceeded 700 ms for 4 s, and the handover is due after 5 s.
+    sleep(Duration::from_secs(2)).await;
     assert_ne!(retry_proposal(&cluster, 2).await, leader.get_id());
 }
 
@@ -62,7 +131,7 @@ async fn leader_whose_link_allows_no_write_hands_over() {
 async fn leader_that_cannot_write_or_hand_over_refuses_and_says_why() {
     let (mut cluster, leader) = create_cluster().await;
     cluster.stop_replica(leader.get_id() % 3 + 1).await;
-    slow_down_links(&cluster, &[leader.get_id()], 740).await;
+    slow_down_links(&cluster, &[leader.get_id()], 1440).await;
     let result = timeout(Duration::from_secs(4), leader.propose((2, None))).await;
     assert_eq!(result, Ok(Err(ReplicaError::NoQuorum)));
     cluster.wait_for_reason(leader.get_id(), "allows no write").await;

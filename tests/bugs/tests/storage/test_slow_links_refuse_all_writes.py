@@ -5,8 +5,6 @@ With --control, the round trip is 0.1 s.
 
 import time
 
-import pytest
-
 from support.base import describe_result, find_free_ports, wait_until
 from support.command_cluster import Cluster, require_success
 from support.delay_proxy import DelayProxy
@@ -16,10 +14,6 @@ SUBMIT_TIMEOUT_SECONDS = 30
 MODEL = "Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
 
 
-@pytest.mark.xfail(
-    reason="No write is possible with a round trip above 0.7 s between all replicas",
-    raises=AssertionError,
-)
 def test_slow_links_refuse_all_writes(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)
