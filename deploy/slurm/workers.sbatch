@@ -17,8 +17,20 @@ set -euo pipefail
 
 cluster_file=${1:?usage: sbatch workers.sbatch CLUSTER_TOML}
 
-# The cache has to be on each node's local disk.
+# Runs on each node. The cache has to be on its local disk: SHUNTER_CACHE_DIR, which is kept, or
+# else a temporary directory.
+run_worker() {
+    cache_directory=${SHUNTER_CACHE_DIR:-}
+    if [ -z "$cache_directory" ]; then
+        cache_directory=$(mktemp -d -t "shunter-$SLURM_JOB_ID-XXXXXX") || return
+        trap 'rm -rf "$cache_directory"' EXIT
+    fi
+    shunter worker --cluster "$1" --cache-dir "$cache_directory" \
+        --listen 0.0.0.0:0 --exit-when-idle 120 &
+    worker_pid=$!
+    trap 'kill -TERM "$worker_pid"; wait "$worker_pid"; exit $?' INT TERM
+    wait "$worker_pid"
+}
+
 exec srun --no-kill --kill-on-bad-exit=0 --wait=0 --whole --cpu-bind=none \
-    shunter worker --cluster "$cluster_file" \
-    --cache-dir "${SHUNTER_CACHE_DIR:-/tmp/shunter-$SLURM_JOB_ID}" \
-    --listen 0.0.0.0:0 --exit-when-idle 120
+    bash -c "$(declare -f run_worker); run_worker \"\$1\"" shunter-worker "$cluster_file"

@@ -12,6 +12,7 @@ pub enum Defect {
     DropStolenNode,
     ApplyRefinementTwice,
     AcceptUncommittedCutoff,
+    GrantEveryRestart,
     AcknowledgeWithoutBlob,
     SkipRecoveryBarrier,
     IgnoreHistories,

@@ -19,7 +19,11 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Fault, Monitor, Region, SyntheticTree, tasks::EmulatedTasks, threads::Threads};
+use crate::{
+    Fault, Monitor, Region, SyntheticTree,
+    tasks::{EmulatedTasks, RestartObserver},
+    threads::Threads,
+};
 
 type DecodedModel = (Bytes, Arc<SyntheticTree>);
 
@@ -29,6 +33,8 @@ pub struct EmulatedBackend {
     /// Divides the node times.
     pub speed: f64,
     pub monitor: Arc<Monitor>,
+    /// For checkers. Receives the seed of the tree. Default: does nothing.
+    pub on_restart_request: RestartObserver,
     latest_tree: Arc<Mutex<Option<DecodedModel>>>,
 }
 
@@ -42,7 +48,12 @@ pub struct EmulatedSearch {
 
 impl EmulatedBackend {
     pub fn new(speed: f64) -> Self {
-        Self { speed, monitor: Arc::default(), latest_tree: Arc::default() }
+        Self {
+            speed,
+            monitor: Arc::default(),
+            on_restart_request: Arc::new(|_| {}),
+            latest_tree: Arc::default(),
+        }
     }
 
     fn load_tree(&self, model: Bytes) -> Result<Arc<SyntheticTree>, String> {
@@ -82,7 +93,9 @@ impl SearchBackend for EmulatedBackend {
     async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {
         let tree = self.load_tree(setup.model.clone())?;
         let has_tasks = tree.parameters.has_tasks && !setup.cutoff_rule.is_counting;
-        let tasks = has_tasks.then(|| Arc::new(EmulatedTasks::new(&setup, self.speed)));
+        let tasks = has_tasks.then(|| {
+            Arc::new(EmulatedTasks::new(&setup, self.speed, self.on_restart_request.clone()))
+        });
         let threads =
             Arc::new(Mutex::new(Threads::new(tree, setup, self.speed, self.monitor.clone())));
         self.monitor.register_search(&threads);

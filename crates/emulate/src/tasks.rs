@@ -19,19 +19,28 @@ const TASK_DURATION: Duration = Duration::from_millis(200);
 const FIRST_ROUND_SLACK: f64 = 50_000.0;
 const RESTART_PROBABILITY: f64 = 0.1;
 
+pub type RestartObserver = Arc<dyn Fn(u64) + Send + Sync>;
+
 pub(crate) struct EmulatedTasks {
     pub job: Job,
     root_bound: Mutex<f64>,
     speed: f64,
     seed: u64,
+    on_restart_request: RestartObserver,
 }
 
 impl EmulatedTasks {
-    pub fn new(setup: &SearchSetup, speed: f64) -> Self {
+    pub fn new(setup: &SearchSetup, speed: f64, on_restart_request: RestartObserver) -> Self {
         let events = setup.events.clone();
         let on_event = move |event| _ = events.send(SearchEvent::Task(event));
         let job = Job::new(setup.thread_count, false, on_event);
-        Self { job, root_bound: f64::NEG_INFINITY.into(), speed, seed: setup.seed }
+        Self {
+            job,
+            root_bound: f64::NEG_INFINITY.into(),
+            speed,
+            seed: setup.seed,
+            on_restart_request,
+        }
     }
 
     pub fn get_status(&self) -> MemberStatus {
@@ -77,6 +86,7 @@ impl EmulatedTasks {
                 && random.random_bool(RESTART_PROBABILITY)
             {
                 has_restarted = true;
+                (self.on_restart_request)(tree.parameters.seed);
                 job.request_restart();
             }
         }

@@ -40,6 +40,10 @@ impl Instance {
         self.0.encode_model().into()
     }
 
+    pub fn get_seed(&self) -> u64 {
+        self.0.parameters.seed
+    }
+
     pub fn get_optimum(&self) -> f64 {
         self.find_best_objective(&[])
     }

@@ -12,6 +12,7 @@ use shunter_ledger::{
 use shunter_tree::{Decision, LeafId, Refinement, SubtreeNode};
 
 use crate::instance::Instance;
+use crate::restart_checker::RestartChecker;
 
 type Verdict = Result<(), String>;
 
@@ -29,6 +30,7 @@ macro_rules! require {
 pub struct LedgerChecker {
     pub ledger: Ledger,
     jobs: BTreeMap<String, JobChecker>,
+    leader_term: u64,
 }
 
 struct JobChecker {
@@ -38,6 +40,7 @@ struct JobChecker {
     /// `None` before presolve.
     open_leaves: Option<BTreeMap<LeafId, Vec<Decision>>>,
     root: RootState,
+    restarts: RestartChecker,
     applied_batches: BTreeSet<(WorkerId, u64)>,
     objective: f64,
     bound: f64,
@@ -53,6 +56,7 @@ impl LedgerChecker {
             id: None,
             open_leaves: None,
             root: RootState::default(),
+            restarts: RestartChecker::default(),
             applied_batches: BTreeSet::new(),
             objective: f64::INFINITY,
             bound: f64::NEG_INFINITY,
@@ -60,6 +64,28 @@ impl LedgerChecker {
             reported_node_count: 0,
         };
         self.jobs.insert(request_id, checker);
+    }
+
+    /// Returns the running seconds of each submitted job.
+    pub fn list_running_times(&self) -> BTreeMap<JobId, f64> {
+        self.ledger.iter_jobs().map(|job| (job.record.id, job.record.running_seconds)).collect()
+    }
+
+    /// `start_times` is [`Self::list_running_times`] at the start of the requesting process.
+    pub fn record_restart_request(&mut self, tree_seed: u64, start_times: &BTreeMap<JobId, f64>) {
+        for job in self.jobs.values_mut().filter(|job| job.instance.get_seed() == tree_seed) {
+            job.restarts
+                .record_request(job.id.and_then(|id| start_times.get(&id).copied()).unwrap_or(0.0));
+        }
+    }
+
+    pub fn record_leader(&mut self, term: u64) {
+        for job in self.ledger.iter_jobs().filter(|_| term > self.leader_term) {
+            if let Some(checker) = self.jobs.get_mut(&job.record.spec.request_id) {
+                checker.restarts.record_interruption(job);
+            }
+        }
+        self.leader_term = self.leader_term.max(term);
     }
 
     pub fn check_command(&mut self, command: Command) -> Verdict {
@@ -76,6 +102,9 @@ impl LedgerChecker {
                     results.try_for_each(|(batch, outcome)| checker.check_batch(batch, outcome))?;
                 }
                 checker.check_record(&job.record)?;
+                if checker.restarts.check_restart(&command.action, job)? {
+                    checker.open_leaves = None;
+                }
                 checker.check_root(job)?;
                 checker.check_tree(job)?;
                 checker.check_status(&job.record)
@@ -190,10 +219,6 @@ impl JobChecker {
 
     fn check_root(&mut self, Job { root, tree, .. }: &Job) -> Verdict {
         let previous = std::mem::replace(&mut self.root, root.clone());
-        if root.tree_epoch != previous.tree_epoch {
-            require!(!self.options.is_counting, "P4: a counting job restarted");
-            self.open_leaves = None;
-        }
         for (kind, old) in previous.parts.into_iter().filter(|_| tree.is_some()) {
             let (new, Some(old)) = (root.parts[kind], old) else { continue };
             require!(

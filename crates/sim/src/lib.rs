@@ -19,6 +19,7 @@ mod log_workload;
 mod network;
 mod pipe;
 mod process;
+mod restart_checker;
 mod scenario;
 mod solve_workload;
 mod world;

@@ -162,6 +162,16 @@ impl SolveWorkload {
             Err(error) => return self.context.report_violation(format!("cannot start: {error}")),
         };
         tokio::spawn(self.clone().run_client(coordinator.clone()));
+        let (history, mut leadership) =
+            (self.history.clone(), coordinator.get_replica().watch_leadership());
+        tokio::spawn(async move {
+            while leadership.changed().await.is_ok() {
+                let view = leadership.borrow();
+                if view.is_leader {
+                    history.lock().checker.record_leader(view.term);
+                }
+            }
+        });
         self.cluster.supervise_replica(coordinator.get_replica()).await;
     }
 
@@ -180,7 +190,13 @@ impl SolveWorkload {
         };
         let shutdown = CancellationToken::new();
         tokio::spawn(self.clone().preempt_worker(shutdown.clone()));
-        let backend = EmulatedBackend::new(self.context.draw_log_uniform(25..400) as f64 / 100.0);
+        let mut backend =
+            EmulatedBackend::new(self.context.draw_log_uniform(25..400) as f64 / 100.0);
+        let (history, start_times) =
+            (self.history.clone(), self.history.lock().checker.list_running_times());
+        backend.on_restart_request = Arc::new(move |tree_seed| {
+            history.lock().checker.record_restart_request(tree_seed, &start_times);
+        });
         if let Err(error) = run_worker(config, boot.endpoint, backend, shutdown).await {
             self.context.report_violation(format!("worker {} failed: {error}", boot.host));
         }

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
+import pytest
 from helpers import ENDLESS_MODEL, get_cpu_ticks, get_status, run_json, submit_count, wait_until
 
 from faultcheck.client import HttpClient
@@ -41,19 +42,18 @@ def test_outage_suspends_workers_and_counts_for_the_deadline_only(cluster, tmp_p
     wait_until(lambda: get_status(cluster, queued_id)["status"] == "time_limit")
 
 
-def test_worker_crash_loop_loses_no_leaf(cluster, tmp_path):
-    """Leaves whose holders keep dying are split and quarantined. `resume` then solves them."""
-    spec, worker = ModelSpec("count", 23, 1), cluster.workers[0]
+@pytest.mark.parametrize("item_count, kill_count, uptime_seconds", [(24, 25, 0.15), (23, 60, 0.05)])
+def test_repeated_worker_kills_do_not_fail_the_job(
+    cluster, tmp_path, item_count, kill_count, uptime_seconds
+):
+    """Preemptions that keep hitting the holder of a leaf must not pass for a poisonous leaf."""
+    spec, worker = ModelSpec("count", item_count, 1), cluster.workers[0]
     job_id = submit_count(cluster, tmp_path, spec)
-    for _ in range(60):
-        time.sleep(0.05)
+    for _ in range(kill_count):
+        time.sleep(uptime_seconds)
         worker.kill()
         worker.start()
     status = run_json(cluster, "wait", job_id)
-    if status["status"] == "failed":
-        assert status["quarantined_leaf_count"] > 0 and status["is_resumable"], status
-        run_json(cluster, "resume", job_id)
-        status = run_json(cluster, "wait", job_id)
     assert (status["status"], status["solution_count"]) == ("counted", get_answer(spec)), status
 
 

@@ -137,9 +137,9 @@ fn audit_export_partitions_the_root() {
 fn job_without_workers_keeps_its_time_limit_but_not_its_deadline() {
     let cluster = Cluster::start(1, 0);
     cluster.write_file("small.lp", SMALL_MODEL);
-    let deadline = jiff::Timestamp::now() + std::time::Duration::from_secs(3);
-    let job = cluster.run_json(&format!("solve small.lp --time-limit 1.5 --deadline {deadline}"));
+    let deadline = jiff::Timestamp::now() + std::time::Duration::from_secs(2);
+    let job = cluster.run_json(&format!("solve small.lp --time-limit 0.1 --deadline {deadline}"));
     let finished_at: jiff::Timestamp = job["finished_at"].as_str().unwrap().parse().unwrap();
-    assert_eq!(job["status"], "time_limit");
+    assert_eq!((&job["status"], &job["elapsed_seconds"]), (&"time_limit".into(), &0.0.into()));
     assert!(finished_at.as_millisecond() >= deadline.as_millisecond(), "{job}");
 }

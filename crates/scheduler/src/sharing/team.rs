@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use shunter_defects::{Defect, is_enabled};
 use shunter_ledger::{Action, Job, RootPart};
 use shunter_policy::{ByKind, Policy, TaskKind};
 use shunter_protocol::{MemberStatus, SharingUpdate, Team, ToWorker};
@@ -82,7 +83,8 @@ impl TeamState {
         outbox: &mut Outbox,
     ) {
         self.restart_guard.follow_job(job, self.policy.get_combiner(TaskKind::Tree));
-        if std::mem::take(&mut self.is_restart_requested) && self.restart_guard.allows_restart(job)
+        if std::mem::take(&mut self.is_restart_requested)
+            && (self.restart_guard.allows_restart(job) || is_enabled(Defect::GrantEveryRestart))
         {
             tracing::info!(job = record.id.0, "restarting the tree");
             outbox.propose_action(Action::RestartTree {
