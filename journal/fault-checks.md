@@ -116,3 +116,13 @@ replica's directory grew by 40 MB a minute, and stayed at 570 MB from minute 11 
 `cut_off_leader_refuses_everything_and_wait_continues` failed once under heavy load: a submit succeeded right after SIGSTOP had
 been sent to both followers. The likely cause is that `kill` returns before the stop, which begins only when one particular thread is
 scheduled. The failed run has no record of the threads' states. The tests now wait until every thread is stopped, with the same assertions.
+That wait leaves the first moments after the cut untested, so `leader_answers_nothing_from_the_instant_at_which_it_is_cut_off` covers them in virtual time.
+
+## Two tests that had been loosened
+
+A review of the history found both.
+
+| Test | Loosening | With its original limits |
+|---|---|---|
+| `test_repeated_worker_kills_do_not_fail_the_job` | It accepted `failed`, and had another workload. | It passes with both workloads, since the fix in `poison-leaves.md`. |
+| `job_without_workers_keeps_its_time_limit_but_not_its_deadline` | It lost `elapsed_seconds == 0`, and its limit rose from 0.1 to 1.5 s. | It failed. Each proposal added the age of the clock's last reading, up to 1 s, also while the clock was paused. Now only a running clock is extrapolated. |

@@ -71,7 +71,8 @@ pub(crate) struct Shared {
     pub term: watch::Sender<Option<term::TermHandle>>,
     pub summary: Mutex<Arc<ClusterSummary>>,
     /// The scheduler's latest reading, and its time.
-    pub job_clock: Mutex<Option<(JobClock, Instant)>>,
+    /// A clock that is paused has no time.
+    pub job_clock: Mutex<Option<(JobClock, Option<Instant>)>>,
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, (Problem, Penalties))>>,
     pub served_blobs: ServedBlobs,
@@ -126,7 +127,8 @@ impl Coordinator {
         action: Action,
     ) -> impl Future<Output = Result<Reply, CoordinatorError>> + Send + use<> {
         let clock = self.shared.job_clock.lock().map(|(clock, read_at)| {
-            let age_seconds = read_at.elapsed().min(MAX_CLOCK_AGE).as_secs_f64();
+            let age_seconds =
+                read_at.map_or(0.0, |time| time.elapsed().min(MAX_CLOCK_AGE).as_secs_f64());
             JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
         });
         let commit =

@@ -174,7 +174,13 @@ impl<'a> Term<'a> {
             }
             Ok::<_, CoordinatorError>(())
         })?;
-        *shared.job_clock.lock() = self.scheduler.get_job_clock().map(|clock| (clock, now));
+        let previous = shared.job_clock.lock().map(|(clock, _)| clock);
+        *shared.job_clock.lock() = self.scheduler.get_job_clock().map(|clock| {
+            let is_running = previous.is_some_and(|previous| {
+                previous.job_id == clock.job_id && previous.running_seconds < clock.running_seconds
+            });
+            (clock, is_running.then_some(now))
+        });
         while let Some(output) = self.scheduler.poll_output() {
             self.execute_output(output);
         }

@@ -19,6 +19,12 @@ pub struct Ledger {
     submitted_count: u64,
     #[serde(skip)]
     pub(crate) requests: RequestLog,
+    /// The deadlines of the queued jobs, and outdated ones until they pass.
+    #[serde(skip)]
+    deadlines: BTreeSet<(u64, JobId)>,
+    /// The queued jobs that the current command may have ended or given a deadline.
+    #[serde(skip)]
+    changed_ids: Vec<JobId>,
 }
 
 impl Ledger {
@@ -187,9 +193,10 @@ impl Ledger {
         self.jobs.insert(id, job);
         // A replacement does not preempt a third job.
         let running_count =
-            self.iter_queue().filter(|job| job.record.status == JobStatus::Running).count();
+            self.iter_queue().take(1).filter(|job| job.record.status == JobStatus::Running).count();
         let index = if replaced_job.is_some() { running_count } else { self.queue.len() };
         self.queue.insert(index, id);
+        self.changed_ids.push(id);
         Ok(id)
     }
 
@@ -255,28 +262,51 @@ impl Ledger {
         (job.record.status, job.record.finished_unix_ms) = (JobStatus::Queued, None);
         job.record.message = None;
         self.queue.push_back(id);
+        self.changed_ids.push(id);
         Ok(())
     }
 
     /// Ends the jobs that are finished or past their deadline, and starts the next one.
     fn advance_queue(&mut self, unix_ms: u64) {
-        let mut is_first = true;
-        self.queue.retain(|id| {
+        while let Some(id) = self.queue.front() {
             let job = self.jobs.get_mut(id).expect("a queued job exists");
-            if is_first && job.record.status == JobStatus::Queued {
+            if job.record.status == JobStatus::Queued {
                 job.record.status = JobStatus::Running;
                 job.record.epoch += 1;
             }
-            match job.record.status {
-                JobStatus::Running => job.settle_job(unix_ms),
-                JobStatus::Queued if job.is_past_deadline(unix_ms) => {
-                    job.finish_job(JobStatus::TimeLimit, unix_ms);
-                }
-                _ => {}
+            if job.record.status == JobStatus::Running {
+                job.settle_job(unix_ms);
             }
-            is_first &= !job.record.status.is_active();
-            job.record.status.is_active()
-        });
+            if job.record.status.is_active() {
+                break;
+            }
+            self.queue.pop_front();
+        }
+        let mut ended_ids = BTreeSet::new();
+        for job in self.changed_ids.drain(..).filter_map(|id| self.jobs.get(&id)) {
+            let (id, deadline) = (job.record.id, job.record.spec.options.deadline_unix_ms);
+            match job.record.status.is_active() {
+                true => self.deadlines.extend(deadline.map(|deadline| (deadline, id))),
+                false => _ = ended_ids.insert(id),
+            }
+        }
+        for (_, id) in self.deadlines.extract_if(..=(unix_ms, JobId(u64::MAX)), |_| true) {
+            if let Some(job) = self.jobs.get_mut(&id)
+                && job.record.status == JobStatus::Queued
+                && job.is_past_deadline(unix_ms)
+            {
+                job.finish_job(JobStatus::TimeLimit, unix_ms);
+                ended_ids.insert(id);
+            }
+        }
+        if !ended_ids.is_empty() {
+            self.queue.retain(|id| !ended_ids.contains(id));
+        }
+    }
+
+    /// Makes the next command rebuild `deadlines`, which a snapshot does not store.
+    pub(crate) fn mark_queue_changed(&mut self) {
+        self.changed_ids.extend(&self.queue);
     }
 
     fn get_running_job_mut(&mut self, id: JobId) -> Result<&mut Job, LedgerError> {
@@ -292,6 +322,7 @@ impl Ledger {
         if !is_allowed(job.record.status) {
             return Err(LedgerError::InvalidStatus(id, job.record.status));
         }
+        self.changed_ids.extend((job.record.status == JobStatus::Queued).then_some(id));
         Ok(job)
     }
 }

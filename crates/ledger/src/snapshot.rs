@@ -69,6 +69,7 @@ impl Ledger {
             .take_job_field("audit_archives", &mut ledger, |job| &mut job.audit_log.archives)?;
         ledger.requests = sections.take_value("requests")?;
         ledger.requests.deleted_jobs = sections.take_value("deleted_jobs")?;
+        ledger.mark_queue_changed();
         if sections.0.is_empty() {
             Ok(ledger)
         } else {

@@ -107,6 +107,18 @@ async fn failover_on_fast_links_takes_one_election_timeout() {
     }
 }
 
+/// The leader's lease is still valid at each of these delays, or has just expired.
+#[tokio::test(start_paused = true)]
+async fn leader_answers_nothing_from_the_instant_at_which_it_is_cut_off() {
+    for delay_ms in [0, 1, 50, 390, 740, 1490] {
+        let (cluster, leader) = create_cluster().await;
+        cluster.faults.lock().isolated_hosts = [leader.get_id()].into();
+        tokio::time::advance(Duration::from_millis(delay_ms)).await;
+        let (read, write) = tokio::join!(leader.read(|_| ()), leader.propose((2, None)));
+        assert!(read.is_err() && write.is_err(), "{read:?} and {write:?} after {delay_ms} ms");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn follower_that_is_cut_from_the_leader_starts_no_election() {
     let (cluster, leader) = create_cluster().await;

@@ -19,7 +19,10 @@ pub(super) fn create_special_formulation<Engine: NodeEngine + 'static>(
     create_engine: impl Fn() -> Engine + Send + Sync + 'static,
 ) -> Formulation {
     let (columns, fallback) = (fallback.input.columns.clone(), Arc::new(fallback));
-    let factory = move |_: &mut ThreadContext| -> Box<dyn TaskEngine> {
+    let factory = move |context: &mut ThreadContext| -> Box<dyn TaskEngine> {
+        if context.shared.settings.sub_mip_depth == 0 {
+            tracing::debug!(engine = std::any::type_name::<Engine>(), "starting a special engine");
+        }
         let special = UniformEngine { engine: create_engine(), node_work };
         Box::new(EngineWithFallback { special, general: None, fallback: fallback.clone() })
     };
