@@ -307,3 +307,29 @@ def test_count_with_a_fixed_continuous_variable(hours, expected_count):
         solver.solve(model)
     solver.solve(model, options={"fix": {"hours": hours}})
     assert solver.result.job.solution_count == expected_count
+
+
+def test_constraints_with_equal_names_are_solved_and_relaxed():
+    class Train:
+        def __init__(self, demand):
+            self.demand = demand
+
+        def __str__(self):
+            return "ICE"
+
+    trains, model = [Train(2), Train(5), Train(4)], pyo.ConcreteModel()
+    model.crews = pyo.Var(within=pyo.NonNegativeIntegers)
+    model.cost = pyo.Objective(expr=model.crews)
+    model.cover = pyo.Constraint(trains, rule=lambda model, train: model.crews >= train.demand)
+    assert {constraint.name for constraint in model.cover.values()} == {"cover[ICE]"}
+    solver = pyo.SolverFactory("shunter", threads=1)
+    solver.solve(model)
+    assert model.crews.value == 5
+    model.crews.setub(3)
+    solver.solve(model, options={"relax_rows": "cover[ICE]"})
+    rows = solver.result.job.plan["violated_rows"]
+    assert [(row["name"], row["limit"]) for row in rows] == [("cover[ICE]", 5), ("cover[ICE]", 4)]
+    model.extra = pyo.Var(trains, within=pyo.Binary)
+    model.limit = pyo.Constraint(expr=sum(model.extra.values()) <= 1)
+    with pytest.raises(shunter.ShunterError, match=r"3 variables have the name extra\[ICE\]"):
+        solver.solve(model)

@@ -13,6 +13,7 @@ from pyomo.repn.plugins.lp_writer import LPWriter
 from .errors import ShunterError
 from .plugins import list_relaxations
 from .pyomo_labels import (
+    append_hash,
     assign_labels,
     decompress_content,
     match_constraints,
@@ -110,9 +111,10 @@ class ModelFile:
     def _create_symbolic_labels(self, references: Mapping[str, set[str]]) -> list[str]:
         names = [str(component.name) for component in self._components]
         types = [component.ctype for component in self._components]
-        for (name, _), count in Counter(zip(names, types, strict=True)).items():
-            if count > 1:
-                message = f"{count} components have the name {name}; give them distinct names"
+        for (name, ctype), count in Counter(zip(names, types, strict=True)).items():
+            # Starts and fixings could not tell such variables apart.
+            if count > 1 and ctype is Var:
+                message = f"{count} variables have the name {name}; give them distinct names"
                 raise ShunterError("bad_input", message)
         labels_by_type = {
             ctype: assign_labels(
@@ -121,7 +123,13 @@ class ModelFile:
             )
             for ctype in set(types)
         }
-        return [labels_by_type[ctype][name] for name, ctype in zip(names, types, strict=True)]
+        labels = []
+        counts: Counter[tuple[str, type]] = Counter()
+        for name, ctype in zip(names, types, strict=True):
+            label, count = labels_by_type[ctype][name], counts[name, ctype]
+            labels.append(append_hash(label, f"{count} {name}") if count else label)
+            counts[name, ctype] += 1
+        return labels
 
     def _mark_relaxed_rows(
         self, model: Any, labels: list[str], relaxations: list[str]
