@@ -45,9 +45,12 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         return;
     }
     let problem = &shared.original;
-    if problem.nonzero_count() <= SMALL_NONZERO_COUNT {
-        let should_stop = || shared.signals.is_finished.load(Relaxed);
-        let result = solve_exactly(&widen_problem(problem, FARKAS_TOLERANCE), &should_stop);
+    let is_finished = || shared.signals.is_finished.load(Relaxed);
+    // The rational solve can take seconds, and a certified ray already has its result.
+    if problem.nonzero_count() <= SMALL_NONZERO_COUNT
+        && solve_for_ray(problem, &is_finished).is_none()
+    {
+        let result = solve_exactly(&widen_problem(problem, FARKAS_TOLERANCE), &is_finished);
         if matches!(result, ExactResult::Optimal(_) | ExactResult::Unbounded(_)) {
             return;
         }
