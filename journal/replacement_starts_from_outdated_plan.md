@@ -18,9 +18,11 @@ after each improvement may never end early in a search.
 
 `replacement_after_lost_leadership` was found by reading that fix. A leader was paused during a submit, the next one committed a better plan,
 and the first was elected again before its preparation ended. Its lock had held back only its own commits.
+The history tester found `replacement_misses_abandoned_start`, which needs no election: an `update --start` whose connection closes releases
+the lock while its entry goes on to commit. So the first version of the fix, which answered `no_quorum`, was wrong on a healthy cluster.
 
 The entry now names the objective that the leader read, and the ledger applies it only if the replaced job still has that objective.
-Otherwise nothing is recorded, and the submit gets `no_quorum`, which clients retry. Comparing terms on the leader was rejected: the term can
+Otherwise nothing is recorded, and the leader prepares the submit again. Comparing terms on the leader was rejected: the term can
 change between that test and the append.
 
 `test_replacement_after_lost_leadership` failed in 4 of 4 runs without the fix. `crates/ledger/tests/requests.rs` has the deterministic case.

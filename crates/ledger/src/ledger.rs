@@ -163,6 +163,13 @@ impl Ledger {
                 Reply::Done
             }),
             Operation::RecordResult(result) => result,
+            Operation::Resubmit { job: id, start } => self.get_job_mut(id, |_| true).map(|job| {
+                match job.record.status.is_active() {
+                    true => job.add_checked_start(start, unix_ms),
+                    false => job.add_start_after_end(start, unix_ms),
+                }
+                Reply::Submitted(id)
+            }),
         };
         if let Some(key) = key {
             self.requests.record_result(key, result.clone(), unix_ms);

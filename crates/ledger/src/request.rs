@@ -38,6 +38,11 @@ pub enum Operation {
         job: NewJob,
         replaced_objective: Option<f64>,
     },
+    /// Repeats the submit of `job` with a new start. A stopped job takes it without resuming.
+    Resubmit {
+        job: JobId,
+        start: CheckedStart,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +84,7 @@ impl Operation {
             Self::Change { change, start, .. } => {
                 start.iter().flat_map(CheckedStart::list_blobs).chain(change.start).collect()
             }
+            Self::Resubmit { start, .. } => start.list_blobs(),
             Self::Cancel(_) | Self::Delete(_) | Self::RecordResult(_) => Vec::new(),
         }
     }

@@ -86,7 +86,7 @@ impl Job {
         }
     }
 
-    /// As [`Self::add_checked_start`], for a job that has nothing left to search.
+    /// As [`Self::add_checked_start`], for a job that stays stopped.
     pub(crate) fn add_start_after_end(&mut self, checked: CheckedStart, unix_ms: u64) {
         let previous_objective = self.record.get_objective();
         self.add_checked_start(checked, unix_ms);

@@ -72,11 +72,12 @@ impl Service {
     pub async fn compare_with_start(&self, job_id: &str) -> Result<Option<PlanChanges>, ApiError> {
         let record = &self.read_record(parse_job_id(job_id)?).await?;
         // After a local restart, the earlier run's solution comes before the user's start.
-        let start_index = JobMetadata::decode(record)?.start_index;
-        let Some(start) = record.starts.get(start_index) else { return Ok(None) };
+        let Some(start_hash) = JobMetadata::decode(record)?.get_start_blob(record) else {
+            return Ok(None);
+        };
         let Some(values) = self.load_values(record).await? else { return Ok(None) };
         let model = self.load_model(record).await?;
-        let start_blob = self.get_blob(start.blob).await?;
+        let start_blob = self.get_blob(start_hash).await?;
         let start_values = decode_solution(&start_blob, values.len()).map_err(ApiError::failed)?;
         let decided =
             (0..model.get_user_column_count()).filter(|&column| !start_values[column].is_nan());

@@ -21,7 +21,9 @@ pub struct JobMetadata {
     /// The options as submitted. The ledger has the current limits.
     pub options: JobOptions,
     pub start_match: Option<StartMatch>,
-    /// The index among the job's starts of the one that `start_match` describes.
+    /// The start that `start_match` describes. Older jobs have only `start_index`.
+    pub start_blob: Option<ledger::BlobHash>,
+    /// Its index at the submit. A start that is given again moves to the end.
     #[serde(default)]
     pub start_index: usize,
     pub warnings: Vec<String>,
@@ -32,6 +34,10 @@ impl JobMetadata {
         serde_json::from_slice(&record.spec.metadata).map_err(|error| {
             ApiError::failed(format!("cannot decode the metadata of job {}: {error}", record.id))
         })
+    }
+
+    pub fn get_start_blob(&self, record: &JobRecord) -> Option<ledger::BlobHash> {
+        self.start_blob.or(record.starts.get(self.start_index).map(|start| start.blob))
     }
 }
 

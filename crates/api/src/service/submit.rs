@@ -5,7 +5,8 @@ use shunter_client::{
     ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
 };
 use shunter_ledger::{
-    self as ledger, BlobHash, Job, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply,
+    self as ledger, BlobHash, Job, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob,
+    Operation, Reply,
 };
 use shunter_model::{Model, NamedSolution, ParsedModel};
 use shunter_reformulate::{
@@ -120,16 +121,24 @@ impl Service {
                 }
                 _ => None,
             };
-            let operation = self.prepare_submit(submission, files_hash).await;
-            match self.commit_request(key, operation).await? {
-                (Reply::Submitted(id), _guard) => {
-                    Ok(self.read_written_job(id).await.map_err(convert_error_after_commit)?.1)
+            loop {
+                let retry = submission.options.replace.then(|| submission.clone());
+                let operation = self.prepare_submit(submission, files_hash).await;
+                match (self.commit_request(key, operation).await?, retry) {
+                    ((Reply::Submitted(id), _guard), _) => {
+                        return Ok(self
+                            .read_written_job(id)
+                            .await
+                            .map_err(convert_error_after_commit)?
+                            .1);
+                    }
+                    ((Reply::Ignored, _), Some(retry)) => submission = retry,
+                    _ => {
+                        return Err(ApiError::failed(
+                            "the ledger did not reply to a submit with a job id",
+                        ));
+                    }
                 }
-                (Reply::Ignored, _) => Err(ApiError::new(
-                    ErrorCode::NoQuorum,
-                    "the leader changed during the submit, and start_job has improved; try again",
-                )),
-                _ => Err(ApiError::failed("the ledger did not reply to a submit with a job id")),
             }
         };
         submit.await.map_err(|error| error.with_request_id(&request_id))
@@ -171,14 +180,11 @@ impl Service {
         let prepare = move |cancellation: &_| {
             prepare_job(submission, job_solution, version_0_model.as_deref(), cancellation)
         };
-        let PreparedJob { model_blob, mut metadata, starts } = run_preparation(prepare).await?;
-        if let Some(JobRecord { id, .. }) = earlier_job {
-            let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
-            let spec = build_spec(model, &metadata)?;
-            let result =
-                self.read_job(id, |job| job.match_submission(&spec, submission_hash)).await?;
-            return Ok(Operation::RecordResult(result.map(Reply::Submitted)));
+        let prepared = run_preparation(prepare).await?;
+        if let Some(record) = earlier_job {
+            return self.prepare_resubmit(record, prepared, submission_hash).await;
         }
+        let PreparedJob { model_blob, mut metadata, starts } = prepared;
         let model = self.put_blob(model_blob).await?;
         metadata.model.hash = model.to_string();
         let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
@@ -188,10 +194,38 @@ impl Service {
             let checked = self.check_start(&job.spec, start).await?;
             job.starts.push(checked);
         }
-        // The solution lock does not cover the commits of another leader.
+        // The solution lock covers neither the commits of another leader nor those of abandoned requests.
         Ok(match options.replace {
             true => Operation::Replace { job, replaced_objective: start_objective },
             false => Operation::Submit(job),
+        })
+    }
+
+    /// `record` is the job that has the request id of `prepared`.
+    async fn prepare_resubmit(
+        &self,
+        record: JobRecord,
+        prepared: PreparedJob,
+        submission_hash: Option<BlobHash>,
+    ) -> Result<Operation, ApiError> {
+        let PreparedJob { model_blob, metadata, mut starts } = prepared;
+        let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
+        let (spec, job) = (build_spec(model, &metadata)?, record.id);
+        let (options, earlier_options) = (&metadata.options, JobMetadata::decode(&record)?.options);
+        if options.start_job.is_some() && options.start_job != earlier_options.start_job
+            || options.replace && !earlier_options.replace
+        {
+            let error = LedgerError::RequestIdConflict { request_id: spec.request_id, job };
+            return Ok(Operation::RecordResult(Err(error)));
+        }
+        let result = self.read_job(job, |job| job.match_submission(&spec, submission_hash)).await?;
+        let is_start_new =
+            record.starts.iter().all(|start| Some(start.blob) != metadata.start_blob);
+        Ok(match starts.pop().filter(|_| is_start_new && result.is_ok()) {
+            Some(start) => {
+                Operation::Resubmit { job, start: self.check_start(&record.spec, start).await? }
+            }
+            None => Operation::RecordResult(result.map(Reply::Submitted)),
         })
     }
 
@@ -281,6 +315,7 @@ fn prepare_job(
         model: summary,
         options: submission.options,
         start_match: starts.last().map(|start| start.name_match.clone()),
+        start_blob: starts.last().map(|start| BlobHash::hash_bytes(&start.blob)),
         start_index: starts.len().saturating_sub(1),
         warnings,
     };
