@@ -1,5 +1,7 @@
 //! Adds integer columns for sums of other columns to a presolved problem, so that a search can branch on them.
 
+mod implied;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
 use shunter_presolve::{CliqueTable, Presolved, find_integral_scale, is_integer};
@@ -35,16 +37,26 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
     append_definitions(presolved, sums.map(|terms| Sum { terms, replacement: None }).collect());
 }
 
-/// Appends a column for the sum of the unbounded integer columns of each row in which they can cancel.
+/// Appends a column for the sum of the unbounded integer columns of each row in which they can cancel, and
+/// for each such sum that several rows imply.
 /// A branch on one of them can leave the LP's objective unchanged for ever, and one on the sum cannot.
 pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
     let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
     let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
-    let (rows, sums): (Vec<_>, Vec<_>) = (0..problem.row_count()).filter_map(find_sum).unzip();
+    let (rows, mut sums): (Vec<_>, Vec<_>) = (0..problem.row_count()).filter_map(find_sum).unzip();
+    for terms in implied::find_implied_sums(problem) {
+        let negated = Terms::from_iter(terms.iter().map(|&(column, value)| (column, -value)));
+        if sums.len() < MAX_UNBOUNDED_SUM_COUNT
+            && sums.iter().all(|sum| sum.terms != terms && sum.terms != negated)
+        {
+            sums.push(Sum { terms, replacement: None });
+        }
+    }
     if cardinality_column.is_none() && (1..=MAX_UNBOUNDED_SUM_COUNT).contains(&sums.len()) {
         tracing::debug!(sum_count = sums.len(), "added columns for unbounded sums");
         if !row_blocks.is_empty() {
             rows.into_iter().for_each(|row| row_blocks.push(row_blocks[row]));
+            row_blocks.resize(problem.row_count() + sums.len(), None);
         }
         append_definitions(presolved, sums);
     }

@@ -111,3 +111,50 @@ fn unbounded_model_is_decided_with_a_limit_between_lattice_points() {
         }
     }
 }
+
+/// Each sum of integers is 0 on a planted ray. It is limited only through a chain of continuous columns.
+fn create_chained_sums(seed: u64, upper: f64) -> Problem {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let (mut builder, integer_count) = (ProblemBuilder::default(), random.random_range(2..5));
+    let (cost, is_elastic) = ((seed % 2) as f64, seed.is_multiple_of(4));
+    (0..integer_count).for_each(|_| _ = builder.add_column(cost, 0.0, upper, true));
+    for _ in 0..random.random_range(1..integer_count) {
+        let mut factors = Vec::from_iter((1..integer_count).map(|_| random.random_range(-2..=2)));
+        factors.push(-factors.iter().sum::<i32>());
+        let (period, mut previous) = (random.random_range(10..60), None);
+        for (column, factor) in factors.into_iter().enumerate() {
+            let next = (column + 1 < integer_count)
+                .then(|| builder.add_column(0.0, -INFINITY, INFINITY, false));
+            let mut entries = vec![(column, f64::from(period * factor))];
+            entries.extend(previous.map(|column| (column, 1.0)));
+            entries.extend(next.map(|column| (column, -1.0)));
+            for sign in [1.0, -1.0].into_iter().filter(|_| is_elastic && next.is_none()) {
+                entries.push((builder.add_column(1.0, 0.0, INFINITY, false), sign));
+            }
+            entries.retain(|entry| entry.1 != 0.0);
+            let lower = f64::from(random.random_range(-30..30));
+            builder.add_row(lower, INFINITY, entries.clone());
+            builder.add_row(-INFINITY, lower + f64::from(random.random_range(1..12)), entries);
+            previous = next;
+        }
+    }
+    builder.build()
+}
+
+/// About 1% of these models stay undecided, and 30% without the columns for their sums.
+#[test]
+fn sums_that_several_rows_imply_are_decided_as_with_bounds() {
+    let options = SolveOptions { time_limit: Some(Duration::from_secs(3)), ..Default::default() };
+    let mut undecided_count = 0;
+    for seed in 0..200 {
+        let expected = solve_problem(&create_chained_sums(seed, 60.0), false, None);
+        let actual = solve(&create_chained_sums(seed, INFINITY), &options);
+        if actual.status == SolveStatus::TimeLimit {
+            undecided_count += 1;
+            assert!(undecided_count <= 10, "{undecided_count} of {seed} models are undecided");
+            continue;
+        }
+        let difference = expected.objective.unwrap_or(0.0) - actual.objective.unwrap_or(0.0);
+        assert!(actual.status == expected.status && difference.abs() < 1e-5, "{seed}: {actual:?}");
+    }
+}

@@ -22,11 +22,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="No column is added for a sum of unbounded integers that only several rows imply",
-    strict=True,
-    raises=AssertionError,
-)
 def test_integers_that_cancel_across_rows_never_end(directory, is_control):
     model_path = directory / "model.lp"
     bounds = " departure <= 100\n arrival <= 100\n" if is_control else ""
@@ -34,4 +29,33 @@ def test_integers_that_cancel_across_rows_never_end(directory, is_control):
     status = solve_model(directory, model_path, "--time-limit", 5)
     assert status["status"] == "infeasible", (
         f"expected infeasible; actual {status['status']} after {status.get('node_count')} nodes"
+    )
+
+
+#: The factor of each integer, and the sides of its row. The chains force x0 - 2 x1 + 2 x2 - x3 = 2 and
+#: 2 x0 + x1 - x2 - 2 x3 = 0, and so 5 (x2 - x1) = 4.
+CHAINS = {
+    "a": [(-72, 15, 26), (-36, -27, -17), (36, -21, -16), (72, 26, 32)],
+    "b": [(29, 20, 23), (-58, 17, 27), (58, 3, 5), (-29, 15, 26)],
+}
+
+
+@pytest.mark.xfail(
+    reason="The search follows a ray whose cost raises the bound", raises=AssertionError
+)
+def test_contradicting_sums_of_unbounded_integers_never_end(directory, is_control):
+    rows, bounds = [], [f" x{index} <= 100" for index in range(4 if is_control else 0)]
+    for name, links in CHAINS.items():
+        bounds += [f" {name}{index} free" for index in range(3)]
+        for index, (factor, lower, upper) in enumerate(links):
+            terms = f"{factor} x{index}" + f" + {name}{index - 1}" * (index > 0)
+            terms += f" - {name}{index}" * (index < 3)
+            rows += [
+                f" min_{name}{index}: {terms} >= {lower}",
+                f" max_{name}{index}: {terms} <= {upper}",
+            ]
+    lines = ["Minimize", " cost: x0 + x1 + x2 + x3", "Subject To", *rows, "Bounds", *bounds]
+    (directory / "model.lp").write_text("\n".join([*lines, "General", " x0 x1 x2 x3", "End\n"]))
+    assert (
+        solve_model(directory, directory / "model.lp", "--time-limit", 5)["status"] == "infeasible"
     )
