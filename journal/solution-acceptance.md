@@ -45,8 +45,8 @@ the dual simplex method passes any limit on its way to a ray, and it stopped the
 The first version presolved a strict model without dual reductions. The exact tester showed that one unrelated bound of 1e-6 then kept a colouring
 model from ending that had taken 0.1 s (`epsilon_bound_stalls_unrelated_model`).
 
-The same tester undid a margin with a big-M of 1e9 (`strict_inequality_with_long_side_undone`). Margins are now recognized up to 4e9. One beside
-a number with 4 decimal places, such as 0.062501, still is not: 2% of all numbers with 6 places would then lose their tolerance.
+The same tester undid a margin with a big-M of 1e9 (`strict_inequality_with_long_side_undone`). Margins are now recognized up to 4e9. For one beside
+a number with 4 or 5 decimal places, see [margins.md](margins.md).
 
 A correction that stays inaccurate is repeated in rational arithmetic, up to 100 continuous columns. Nearly parallel rows had kept a gain of 0.03.
 

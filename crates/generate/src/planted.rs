@@ -8,7 +8,7 @@ use rand::{
     seq::{IndexedRandom, index::sample},
 };
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::{Model, Problem, ProblemBuilder, Sense};
+use shunter_model::{Model, ProblemBuilder, Sense};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DataKind {
@@ -64,7 +64,7 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
         draft.builder.add_row(f64::NEG_INFINITY, f64::INFINITY, entries);
     }
     let mut values: Vec<f64> = (0..column_count).map(|column| draft.get_value(column)).collect();
-    let problem = restore_shifts(draft.builder.build(), &mut values);
+    let problem = draft.builder.build();
     let objective = (problem.verify_solution(&mut values))
         .unwrap_or_else(|violations| panic!("seed {seed}: the planted point has {violations:?}"));
     let model = Model {
@@ -82,16 +82,6 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
         values,
         objective,
     }
-}
-
-/// Moves each side above 1e9 outward by one ulp if its rounding to binary has dropped a shift.
-fn restore_shifts(problem: Problem, values: &mut [f64]) -> Problem {
-    let (mut lower, mut upper) = (problem.row_lower.to_vec(), problem.row_upper.to_vec());
-    let violations = problem.verify_solution(values).err().unwrap_or_default();
-    for row in violations.iter().filter(|row| row.limit.abs() > 1e9).map(|row| row.index) {
-        (lower[row], upper[row]) = (lower[row].next_down(), upper[row].next_up());
-    }
-    Problem { row_lower: lower.into(), row_upper: upper.into(), ..problem }
 }
 
 fn create_fraction(numerator: i64, denominator: i64) -> RBig {
@@ -230,7 +220,7 @@ impl Draft {
         };
         let (lower, upper) = (draw_side(-1), draw_side(1));
         let side = self.round_to_digits(&activity);
-        let (lower, upper) = match self.random.random_range(0..9) {
+        let (mut lower, mut upper) = match self.random.random_range(0..9) {
             _ if self.random.random_bool(equality_share) => (side, side),
             0 => (lower, upper),
             1..5 => (lower, f64::INFINITY),
@@ -240,6 +230,19 @@ impl Draft {
             entries.iter().map(|(column, value)| (*column, self.round_to_digits(value))).collect();
         let get_term = |&(column, value): &(usize, f64)| value * self.get_value(column);
         let rounded_activity: f64 = rounded.iter().map(get_term).sum();
+        // A side above 1e10 can lose a shift in its rounding, and is then a short number that the point violates.
+        let continuous = rounded.iter().filter(|entry| !self.builder.is_integer[entry.0]);
+        let term_error =
+            0.5 * f64::EPSILON * continuous.map(|entry| get_term(entry).abs()).sum::<f64>();
+        let short_side = RBig::from((side * 1e3).round() as i128) / RBig::from(1000);
+        let lost_shift = convert_to_float(&(&activity - short_side));
+        if format!("{side:.12e}").parse() == Ok(side) && side.abs() > 1e9 {
+            if lost_shift > 9e-7 + term_error && upper == side {
+                upper = upper.next_up();
+            } else if -lost_shift > 9e-7 + term_error && lower == side {
+                lower = lower.next_down();
+            }
+        }
         if self.kind != DataKind::RoundedFraction
             || (lower - rounded_activity).max(rounded_activity - upper) <= 4e-7
         {

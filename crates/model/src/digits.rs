@@ -28,18 +28,21 @@ impl Digits {
         if is_short_decimal(value) {
             return Self::Short;
         }
-        let millionths = (value.abs() * 1e6).round();
-        // Beside a large big-M, only the nearest `f64` identifies the last decimal place.
-        let noise = Some(1e-11 + 4.0 * f64::EPSILON * value.abs()).filter(|&noise| noise <= 2e-7);
-        let noise = noise.unwrap_or(0.0);
-        match millionths as u64 % 1000 {
-            _ if millionths == 0.0 || value.abs() > 4e9 => Self::Long,
-            _ if (value.abs() - millionths / 1e6).abs() > noise => Self::Long,
-            1 | 999 => Self::Margin,
-            remainder if remainder % 10 == 0 => Self::Short,
+        match convert_to_millionths(value).map(|millionths| millionths % 1000) {
+            Some(1 | 999) => Self::Margin,
+            Some(remainder) if remainder % 10 == 0 => Self::Short,
             _ => Self::Long,
         }
     }
+}
+
+/// Returns the magnitude of `value` in millionths, if that is a positive integer apart from noise.
+pub(crate) fn convert_to_millionths(value: f64) -> Option<u64> {
+    let millionths = (value.abs() * 1e6).round();
+    // Beside a large big-M, only the nearest `f64` identifies the last decimal place.
+    let noise = Some(1e-11 + 4.0 * f64::EPSILON * value.abs()).filter(|&noise| noise <= 2e-7);
+    let is_near = (value.abs() - millionths / 1e6).abs() <= noise.unwrap_or(0.0);
+    (is_near && millionths > 0.0 && value.abs() <= 4e9).then_some(millionths as u64)
 }
 
 /// Returns the decimal number of at most 15 digits that rounds to `value`, minus `value`. Returns

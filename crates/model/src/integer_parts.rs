@@ -162,14 +162,16 @@ impl Problem {
 
     /// Multiplies each all-integer row that has a margin in a coefficient, and no long number, by 10.
     fn scale_strict_integer_rows(&mut self) {
-        let has_margin = |&value: &f64| Digits::classify_number(value) == Digits::Margin;
-        let is_strict = |&row: &usize| {
+        let is_short = |&value: &f64| Digits::classify_number(value) == Digits::Short;
+        let mut strict_rows = Vec::from_iter((0..self.row_count()).filter(|&row| {
             let entries = self.get_row(row);
-            entries.values.iter().any(has_margin)
+            !entries.values.iter().all(is_short)
                 && entries.iter().all(|(column, _)| self.is_integer[column])
-                && self.classify_row(row) == Digits::Margin
-        };
-        let strict_rows = Vec::from_iter((0..self.row_count()).filter(is_strict));
+        }));
+        if !strict_rows.is_empty() {
+            let digits = self.classify_digits();
+            strict_rows.retain(|&row| digits.rows[row] == Digits::Margin);
+        }
         if strict_rows.is_empty() {
             return;
         }
@@ -185,17 +187,6 @@ impl Problem {
         self.rows = SparseMatrix { values: values.into(), ..self.rows.clone() };
         self.columns = self.rows.transpose(self.column_count());
         (self.row_lower, self.row_upper) = (lower.into(), upper.into());
-    }
-
-    /// Returns the longest class among the sides and coefficients of `row`. The coefficient of a
-    /// continuous column, such as a unit factor of 1e-6, is never a margin.
-    pub fn classify_row(&self, row: usize) -> Digits {
-        let classify_entry = |(column, value): (usize, f64)| match Digits::classify_number(value) {
-            Digits::Margin if !self.is_integer[column] => Digits::Long,
-            digits => digits,
-        };
-        let sides = [self.row_lower[row], self.row_upper[row]].map(Digits::classify_number);
-        self.get_row(row).iter().map(classify_entry).fold(sides[0].max(sides[1]), Digits::max)
     }
 }
 

@@ -10,6 +10,7 @@ mod digits;
 mod integer_parts;
 mod locality;
 mod logic;
+mod margins;
 mod matrix;
 mod named_solution;
 mod problem;
@@ -31,6 +32,7 @@ pub use locality::order_by_clusters;
 pub use logic::{
     Condition, Indicator, Logic, LogicViolation, OrderedSet, Semicontinuous, is_nonzero,
 };
+pub use margins::ProblemDigits;
 pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
 pub use problem::{Model, Problem, ProblemBuilder, Sense};

@@ -205,9 +205,19 @@ impl Problem {
         self.iterate_violations(values).map(describe).collect()
     }
 
-    fn iterate_violations(
+    /// Yields those violations as their kind, row or column, and amount.
+    pub fn iterate_violations(
         &self,
         values: &[f64],
+    ) -> impl Iterator<Item = (ViolationKind, usize, f64)> {
+        self.iterate_violations_beyond(values, 2.0)
+    }
+
+    /// Yields the violations beyond `error_factor` times the error that the rounding to binary leaves.
+    pub fn iterate_violations_beyond(
+        &self,
+        values: &[f64],
+        error_factor: f64,
     ) -> impl Iterator<Item = (ViolationKind, usize, f64)> {
         let columns = values.iter().enumerate().map(|(column, value)| {
             let amount = (self.column_lower[column] - value).max(value - self.column_upper[column]);
@@ -215,8 +225,8 @@ impl Problem {
         });
         let rows = (self.estimate_rows(values).into_iter().enumerate())
             .filter(|&(row, estimate)| !self.is_row_certainly_satisfied(row, estimate, 0.0))
-            .map(|(row, _)| {
-                let (lower, upper) = self.compute_activity_range(row, values, 2.0);
+            .map(move |(row, _)| {
+                let (lower, upper) = self.compute_activity_range(row, values, error_factor);
                 // Twice the working precision leaves this much error in a sum of decimal numbers.
                 let error = 1e-28 * self.compute_activity_and_magnitude(row, values).1;
                 (ViolationKind::Row, row, lower.max(-upper) - error)

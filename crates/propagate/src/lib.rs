@@ -15,6 +15,6 @@ pub use implied_bounds::ImpliedBounds;
 pub use shunter_model::is_short_decimal;
 pub use slack::{Slack, derive_bound, get_rounding_error_factor};
 pub use tolerance::{
-    RowTolerance, find_sensitive_columns, get_representation_error, get_side_error,
-    has_rounded_digits, is_rounded_number,
+    RowTolerance, compute_rounding_share, find_sensitive_columns, get_representation_error,
+    get_side_error, has_rounded_digits, is_rounded_number,
 };

@@ -42,6 +42,20 @@ pub fn get_side_error(lower: f64, upper: f64) -> f64 {
     if error > 0.1 * FEASIBILITY_TOLERANCE { error } else { 0.0 }
 }
 
+/// Returns the share of the tolerance of `row` that the rounding of its numbers can explain, if no column
+/// exceeds its `get_magnitude`. A long coefficient of a column at 0 explains none.
+pub fn compute_rounding_share(
+    problem: &Problem,
+    row: usize,
+    get_magnitude: impl Fn(usize) -> f64,
+) -> f64 {
+    if !(is_short_decimal(problem.row_lower[row]) && is_short_decimal(problem.row_upper[row])) {
+        return 1.0;
+    }
+    let entries = problem.get_row(row).iter().filter(|entry| !is_short_decimal(entry.1));
+    entries.map(|(column, _)| get_magnitude(column)).sum::<f64>().min(1.0)
+}
+
 /// Returns for each column whether it is *sensitive*: continuous, and such that reductions and cuts
 /// carry the tolerance of its bounds and of all its rows. That rules out most reductions on it.
 ///

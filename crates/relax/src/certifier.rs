@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use shunter_model::Problem;
 use shunter_propagate::get_side_error;
+use shunter_propagate::{compute_rounding_share, is_short_decimal};
 
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
 use crate::{
@@ -102,6 +103,8 @@ pub struct Certifier {
     reduced_costs: ReducedCosts,
     /// The violation of each row and bound that a ray covers.
     pub(crate) farkas_tolerance: f64,
+    /// If set, a ray covers only what the rounding of long numbers can explain at these column values.
+    pub(crate) ray_point: Option<Vec<f64>>,
     ray_tolerance: f64,
     /// By column. All zeros between calls.
     ray_row: Vec<f64>,
@@ -125,6 +128,7 @@ impl Certifier {
             objective_implied_bounds: None,
             reduced_costs: ReducedCosts::default(),
             farkas_tolerance: FARKAS_TOLERANCE,
+            ray_point: None,
             ray_tolerance: 0.0,
             ray_row: Vec::new(),
         }
@@ -262,7 +266,10 @@ impl Certifier {
                 continue;
             }
             let side_error = get_side_error(problem.row_lower[row], problem.row_upper[row]);
-            weight += multiplier.abs() * (1.0 + side_error / FARKAS_TOLERANCE);
+            let share = (self.ray_point.as_ref()).map_or(1.0, |point| {
+                compute_rounding_share(problem, row, |column| point[column].abs())
+            });
+            weight += multiplier.abs() * (share + side_error / FARKAS_TOLERANCE);
             for (column, value) in problem.get_row(row).iter() {
                 if !problem.is_integer[column] {
                     continuous_columns.extend((ray_row[column] == 0.0).then_some(column));
@@ -270,8 +277,16 @@ impl Certifier {
                 }
             }
         }
-        let entries = continuous_columns.into_iter();
-        weight + entries.map(|column| std::mem::take(&mut ray_row[column]).abs()).sum::<f64>()
+        let get_bound_weight = |column: usize| {
+            let weight = std::mem::take(&mut ray_row[column]).abs();
+            let bounds = [problem.column_lower[column], problem.column_upper[column]];
+            if self.ray_point.is_some() && bounds.into_iter().all(is_short_decimal) {
+                0.0
+            } else {
+                weight
+            }
+        };
+        weight + continuous_columns.into_iter().map(get_bound_weight).sum::<f64>()
     }
 
     /// Sums the terms that are finite, and lists the others in `unbounded_columns`.

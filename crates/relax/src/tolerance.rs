@@ -54,6 +54,8 @@ pub struct RoundedRows {
     pub(crate) rounded: CoveredTolerances,
     /// Whether only exactly feasible points are of interest.
     pub(crate) refuses_inexact_points: bool,
+    /// Whether the points of interest satisfy the rows and bounds with short numbers exactly.
+    pub(crate) are_short_rows_exact: bool,
 }
 
 impl RoundedRows {
@@ -63,7 +65,7 @@ impl RoundedRows {
             true => covered.clone(),
             false => CoveredTolerances::from_rounded_numbers(problem),
         };
-        Self { covered, rounded, refuses_inexact_points: false }
+        Self { covered, rounded, ..Self::default() }
     }
 
     /// Returns the violation that a Farkas ray has to cover.

@@ -1,127 +1,117 @@
 //! Decides a leaf whose integer columns are all fixed, in rational arithmetic on the original problem.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{
+    cell::RefCell,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
-use shunter_engine::Submission;
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder};
-use shunter_propagate::get_side_error;
-use shunter_relax::{ExactResult, has_row_tolerance, solve_exactly, widen_problem};
+use rand::Rng;
+use shunter_engine::{Request, SearchContext, Submission};
+use shunter_relax::{ExactResult, solve_exactly};
 
-use crate::{SearchEvent, polish::fix_integer_columns, pool::Shared, strict::StrictRule};
+use crate::{
+    SearchEvent,
+    least_violation::Tolerances,
+    nested_search::{decide_rule, exhaust_unreduced_model},
+    polish::fix_integer_columns,
+    pool::{Shared, ThreadContext},
+};
 
-/// The largest violation of a point that is not exactly feasible. The rest is left for its rounding.
-const MAX_VIOLATION: f64 = 0.99 * FEASIBILITY_TOLERANCE;
-/// The cost of a unit of violation, relative to the largest cost.
-const VIOLATION_PENALTY: f64 = 1e12;
+#[derive(Clone, Copy)]
+enum LeafOutcome {
+    Closed,
+    Open,
+    /// The job accepts no point of the leaf, but presolve may have dropped others in its favour.
+    Refused,
+    /// The outcome depends on whether the strict rule applies.
+    NeedsDecision,
+}
 
 /// Submits the best point with the integer columns of `presolved_values`. Returns whether no better
 /// one is left.
-pub(crate) fn solve_leaf(shared: &Shared, presolved_values: Vec<f64>) -> bool {
+pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>) -> bool {
+    let shared = context.shared;
+    let mut outcome = decide_leaf(shared, presolved_values.clone());
+    if let (LeafOutcome::NeedsDecision, Some(rule)) = (&outcome, &shared.strict_rule) {
+        let (seed, context) = (context.random.random(), RefCell::new(context));
+        let should_stop = || {
+            let mut context = context.borrow_mut();
+            // This blocks while the pool is suspended. A preemption must not leave the leaf undecided.
+            _ = shared.signals.is_suspended.load(Relaxed) && context.should_stop();
+            context.poll_request() == Request::Stop
+        };
+        decide_rule(shared, rule, seed, &should_stop);
+        outcome = decide_leaf(shared, presolved_values);
+    }
+    match outcome {
+        LeafOutcome::Closed => true,
+        LeafOutcome::Refused => exhaust_unreduced_model(shared),
+        LeafOutcome::Open | LeafOutcome::NeedsDecision => false,
+    }
+}
+
+fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome {
     // The data of a sub-MIP are rounded, so its exact optimum would prove nothing about the job.
     if shared.settings.sub_mip_depth > 0
         && shared.original.objective.iter().any(|&cost| cost != 0.0)
     {
-        return false;
+        return LeafOutcome::Open;
     }
     let should_stop = || shared.signals.is_finished.load(Relaxed);
     // Postsolve can derive integer columns from continuous ones, so it needs their optimal values.
     let leaf = fix_integer_columns(shared.prepared.get_problem(), &presolved_values);
     let leaf_result = solve_exactly(&leaf, &should_stop);
-    let rule = shared.strict_rule.as_ref();
+    let decision = shared.strict_rule.as_ref().map_or(Some(false), |rule| rule.get_decision());
     // Dual reductions may have dropped other points in favour of an exact one of the presolved problem.
-    let may_replace_others =
-        leaf_result != ExactResult::Infeasible && shared.settings.sub_mip_depth == 0;
+    let may_replace_others = leaf_result != ExactResult::Infeasible
+        && shared.settings.sub_mip_depth == 0
+        && !shared.settings.keeps_every_point;
+    let refused = if may_replace_others { LeafOutcome::Refused } else { LeafOutcome::Closed };
+    // The caller goes on in floating point, and submits points that need the tolerance.
+    let interrupted =
+        if decision.is_some() { LeafOutcome::Open } else { LeafOutcome::NeedsDecision };
     let values = shared.prepared.restore_solution(match leaf_result {
         ExactResult::Optimal(values) | ExactResult::Unbounded(values) => values,
         ExactResult::Infeasible => presolved_values,
-        ExactResult::Interrupted => return false,
+        ExactResult::Interrupted => return interrupted,
     });
     let problem = fix_integer_columns(&shared.original, &values);
     let mut result = solve_exactly(&problem, &should_stop);
     let is_exactly_infeasible = result == ExactResult::Infeasible;
-    if is_exactly_infeasible {
-        let is_refused = |rule: &StrictRule| {
-            let widened = fix_integer_columns(&rule.widened, &values);
-            solve_exactly(&widened, &should_stop) == ExactResult::Infeasible
-        };
-        if rule.is_some_and(is_refused) {
-            return !may_replace_others;
+    let solve_without_rule =
+        || Tolerances::from_problem(&problem).solve_exactly(&problem, &should_stop);
+    let rule = shared.strict_rule.as_ref().filter(|_| decision != Some(false));
+    if let Some(rule) = rule.filter(|_| is_exactly_infeasible) {
+        result = rule.tolerances.solve_strictly(&problem, &values, &should_stop);
+        if result == ExactResult::Infeasible
+            && (rule.has_strict_inequality || solve_without_rule() != ExactResult::Infeasible)
+        {
+            shared.record_refusal();
+            return if decision.is_some() { refused } else { LeafOutcome::NeedsDecision };
         }
-        result = solve_within_tolerance(&problem, &should_stop);
+    } else if is_exactly_infeasible {
+        result = solve_without_rule();
     }
     // Presolve widens rows with continuous columns by their rounding error, so that they may admit
     // integer values that the verifier refuses.
-    let may_be_empty = !may_replace_others || leaf.is_integer.contains(&false);
+    let empty = if leaf.is_integer.contains(&false) { LeafOutcome::Closed } else { refused };
     match result {
-        ExactResult::Optimal(values) if !shared.is_within_limit(&values) => true,
+        ExactResult::Optimal(values) if !shared.is_within_limit(&values) => LeafOutcome::Closed,
         ExactResult::Optimal(values) => match shared.submit_original_solution(values) {
-            Submission::Feasible { .. } => true,
-            Submission::Rejected => is_exactly_infeasible && may_be_empty,
+            Submission::Feasible { .. } => LeafOutcome::Closed,
+            _ if !is_exactly_infeasible => LeafOutcome::Open,
+            Submission::Rejected => empty,
             // Without an incumbent, the job would end as infeasible.
-            Submission::BelowBound => {
-                is_exactly_infeasible
-                    && !may_replace_others
-                    && shared.lock_state().incumbent_objective.is_some()
-            }
+            Submission::BelowBound if shared.lock_state().incumbent_objective.is_some() => refused,
+            Submission::BelowBound => LeafOutcome::Open,
         },
         ExactResult::Unbounded(values) => {
             let submission = shared.submit_original_solution(values);
             let is_feasible = matches!(submission, Submission::Feasible { .. });
             shared.emit_event(SearchEvent::Unbounded { is_feasible });
-            false
+            LeafOutcome::Open
         }
-        ExactResult::Infeasible => may_be_empty,
-        ExactResult::Interrupted => false,
+        ExactResult::Infeasible => empty,
+        ExactResult::Interrupted => interrupted,
     }
-}
-
-/// Returns the best of the points of `problem` with the least total violation.
-pub(crate) fn solve_within_tolerance(
-    problem: &Problem,
-    should_stop: &dyn Fn() -> bool,
-) -> ExactResult {
-    // The widened problem is much smaller, and most leaves are infeasible.
-    let widened_result = solve_exactly(&widen_problem(problem, MAX_VIOLATION), should_stop);
-    if matches!(widened_result, ExactResult::Optimal(_))
-        && let ExactResult::Optimal(mut values) =
-            solve_exactly(&penalize_violations(problem), should_stop)
-    {
-        values.truncate(problem.column_count());
-        return ExactResult::Optimal(values);
-    }
-    widened_result
-}
-
-/// Returns `problem` with further columns for the violation of each side and continuous bound.
-fn penalize_violations(problem: &Problem) -> Problem {
-    let largest_cost = problem.objective.iter().fold(1.0, |largest, cost| cost.abs().max(largest));
-    let (penalty, mut builder) = (VIOLATION_PENALTY * largest_cost, ProblemBuilder::default());
-    let add_elastic_row = |builder: &mut ProblemBuilder,
-                           [lower, upper]: [f64; 2],
-                           limit: f64,
-                           mut entries: Vec<_>| {
-        for (side, sign) in [(lower, 1.0), (upper, -1.0)] {
-            if side.is_finite() && limit > 0.0 {
-                entries.push((builder.add_column(penalty, 0.0, limit, false), sign));
-            }
-        }
-        builder.add_row(lower, upper, entries);
-    };
-    let get_bounds = |column: usize| [problem.column_lower[column], problem.column_upper[column]];
-    for (column, &is_integer) in problem.is_integer.iter().enumerate() {
-        let ([lower, upper], margin) = (get_bounds(column), f64::from(!is_integer));
-        builder.add_column(problem.objective[column], lower - margin, upper + margin, is_integer);
-    }
-    for column in (0..problem.column_count()).filter(|&column| !problem.is_integer[column]) {
-        add_elastic_row(&mut builder, get_bounds(column), MAX_VIOLATION, vec![(column, 1.0)]);
-    }
-    for row in 0..problem.row_count() {
-        let sides @ [lower, upper] = [problem.row_lower[row], problem.row_upper[row]];
-        let limit = match has_row_tolerance(problem, row) {
-            true => MAX_VIOLATION + get_side_error(lower, upper),
-            false => 0.0,
-        };
-        add_elastic_row(&mut builder, sides, limit, problem.get_row(row).iter().collect());
-    }
-    builder.build()
 }

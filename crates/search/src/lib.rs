@@ -6,7 +6,9 @@
 //! - Only a certified bound closes a node. A numerical failure leads to a branch or an open leaf.
 //! - A solution prunes only after it passed the verifier in the original columns and was reported.
 
+mod amplification;
 mod atomic_float;
+mod completion;
 mod conflict_message;
 mod count;
 mod exact_leaf;
@@ -14,6 +16,8 @@ mod formulation;
 mod general;
 mod heuristics;
 mod learning;
+mod least_violation;
+mod nested_search;
 mod polish;
 mod pool;
 mod prepare;

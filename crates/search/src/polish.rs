@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use shunter_model::{Problem, SparseVector, Violation};
+use shunter_model::{Problem, SparseVector, Violation, ViolationKind};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
 use shunter_tree::get_optimality_tolerance;
@@ -15,6 +15,8 @@ use shunter_tree::get_optimality_tolerance;
 const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
 /// A solution with a larger violation is always refined.
 const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
+/// So is one whose violation, relative to its terms, exceeds the error of numbers with 12 digits.
+const RELATIVE_NOISE: f64 = 1e-11;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 
@@ -48,17 +50,50 @@ impl Polisher {
     }
 }
 
-/// Returns whether the violations of `values` are tiny, and worth much less than the optimality
-/// tolerance at the largest cost of a continuous column.
-pub(crate) fn is_accurate(problem: &Problem, values: &[f64]) -> bool {
-    let violation = problem.compute_largest_violation(values);
-    violation == 0.0
-        || violation <= NEGLIGIBLE_VIOLATION && {
-            let costs = problem.objective.iter().zip(&*problem.is_integer).filter(|entry| !entry.1);
-            let largest_cost = costs.fold(0.0, |largest, entry| entry.0.abs().max(largest));
-            problem.compute_total_violation(values) * largest_cost
-                <= 0.1 * get_optimality_tolerance(problem.compute_objective(values))
+/// Returns the gain from the feasibility tolerance that is far below the optimality tolerance.
+pub(crate) fn get_negligible_gain(objective: f64) -> f64 {
+    0.1 * get_optimality_tolerance(objective)
+}
+
+/// Returns whether the violations of `values` are noise, and worth at most `negligible_gain` at the
+/// largest cost and the largest coefficient of a continuous column.
+pub(crate) fn are_violations_negligible(
+    problem: &Problem,
+    values: &[f64],
+    negligible_gain: f64,
+) -> bool {
+    let mut total_violation = 0.0;
+    for (kind, index, amount) in problem.iterate_violations(values) {
+        let magnitude = match kind {
+            ViolationKind::Row => problem.compute_activity_and_magnitude(index, values).1,
+            _ => values[index].abs(),
+        };
+        if amount > NEGLIGIBLE_VIOLATION.min(RELATIVE_NOISE * magnitude.max(1.0)) {
+            return false;
         }
+        total_violation += amount;
+    }
+    total_violation == 0.0 || {
+        let columns = (0..values.len()).filter(|&column| !problem.is_integer[column]);
+        let largest_cost =
+            columns.map(|column| problem.objective[column].abs()).fold(0.0, f64::max);
+        total_violation * find_largest_coefficient(problem) * largest_cost <= negligible_gain
+    }
+}
+
+/// Returns the largest magnitude among the coefficients of continuous columns, and at least 1.
+pub(crate) fn find_largest_coefficient(problem: &Problem) -> f64 {
+    let columns = (0..problem.column_count()).filter(|&column| !problem.is_integer[column]);
+    let coefficients = columns.flat_map(|column| problem.get_column(column).values);
+    coefficients.fold(1.0, |largest, value| value.abs().max(largest))
+}
+
+pub(crate) fn is_accurate(problem: &Problem, values: &[f64]) -> bool {
+    are_violations_negligible(
+        problem,
+        values,
+        get_negligible_gain(problem.compute_objective(values)),
+    )
 }
 
 /// Returns a more accurate solution if the verified `values` uses the feasibility tolerance.

@@ -40,7 +40,8 @@ pub fn prepare_with_blocks(
 ) -> Prepared {
     let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
     // A dual reduction could otherwise keep only points that undo a strict inequality.
-    let magnified = StrictRule::from_problem(original).map(|_| magnify_exact_rows(original));
+    let rule = StrictRule::from_problem(original).filter(|rule| rule.has_strict_inequality);
+    let magnified = rule.map(|_| magnify_exact_rows(original));
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
     Prepared::from_outcome(
         match presolve_with_blocks(

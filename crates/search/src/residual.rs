@@ -10,8 +10,8 @@ use shunter_relax::{CertifiedBound, Limits, LpStatus, Simplex};
 const MAGNIFICATION: f64 = 16_384.0;
 
 pub(crate) enum Correction {
-    /// The objective and the values of the best verified point with the same integer columns.
-    Solved(f64, Vec<f64>),
+    /// The best verified point with the same integer columns.
+    Solved(Vec<f64>),
     /// No point with these integer columns is exactly feasible.
     Infeasible,
     Undecided,
@@ -29,7 +29,7 @@ pub(crate) fn correct_solution(problem: &Problem, values: &[f64], stop: &AtomicB
                 values[column] += change / MAGNIFICATION;
             }
             let verdict = problem.verify_solution(&mut values);
-            verdict.map_or(Correction::Undecided, |objective| Correction::Solved(objective, values))
+            verdict.map_or(Correction::Undecided, |_| Correction::Solved(values))
         }
         LpStatus::Infeasible if lp.certify(f64::INFINITY).bound == CertifiedBound::INFEASIBLE => {
             Correction::Infeasible

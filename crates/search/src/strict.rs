@@ -1,62 +1,74 @@
 //! Keeps the feasibility tolerance from undoing a strict inequality, such as `share >= 0.150001`
-//! against `share <= 0.15`.
+//! against `share <= 0.15`, and from passing through a large coefficient, as in `flow <= 1e9 share`.
 //!
-//! In a model with such a row or bound, integer values are accepted only if they have a completion in
-//! which only rows and bounds with long numbers, such as 2.66666667, use the tolerance.
+//! In such a model, integer values are accepted only if they have a completion in which only rows and
+//! bounds with long numbers, such as 2.66666667, use the tolerance.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{OnceLock, atomic::AtomicBool};
 
 use shunter_model::{
-    Digits, FEASIBILITY_TOLERANCE, Problem, SparseMatrix, Violation, compute_decimal_residual,
-    is_short_decimal,
+    Digits, FEASIBILITY_TOLERANCE, Problem, ProblemDigits, SparseMatrix, Violation,
+    compute_decimal_residual, is_short_decimal,
 };
 use shunter_propagate::has_rounded_digits;
-use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
-    polish::fix_integer_columns,
-    residual::{Correction, correct_solution},
+    amplification::estimate_amplification, completion::remove_violations,
+    least_violation::Tolerances,
 };
 
-/// [`correct_solution`] does not reliably remove a smaller violation.
-const MAX_UNRESOLVED_VIOLATION: f64 = 1e-11;
+/// Floating-point arithmetic does not reliably remove a smaller violation.
+pub(crate) const MAX_UNRESOLVED_VIOLATION: f64 = 1e-11;
+/// From this factor on, the tolerance of one row or bound is worth 0.01 in another row.
+const MIN_STRICT_AMPLIFICATION: f64 = 1e4;
 
-/// The acceptance rule of a model with a strict inequality.
+/// The acceptance rule of a model with a strict inequality, or with coefficients that amplify the tolerance.
 pub(crate) struct StrictRule {
-    /// The model with the tolerance added to each row and bound that has a long number.
-    pub widened: Problem,
+    pub tolerances: Tolerances,
+    pub has_strict_inequality: bool,
     /// If not, the long numbers have full precision, so that the intended points are exactly feasible
     /// up to rounding error.
     pub has_rounded_numbers: bool,
+    /// Whether the rule applies. Without a strict inequality, it does if any solution meets it.
+    decision: OnceLock<bool>,
+}
+
+/// Returns the violation of a side or bound `limit` that the rule grants. A number that is short or a
+/// margin has only its floating-point noise.
+fn get_limit_tolerance(limit: f64, digits: Digits) -> f64 {
+    match digits {
+        Digits::Long => FEASIBILITY_TOLERANCE,
+        _ if is_short_decimal(limit) => 0.0,
+        // The factor covers the rounding of both numbers.
+        _ => 2.0 * (limit - (limit * 1e6).round() / 1e6).abs(),
+    }
 }
 
 impl StrictRule {
-    /// Returns `None` if `problem` has no strict inequality with a continuous column. The others are
-    /// left to [`Problem::normalize_integer_parts`].
+    /// Returns `None` if `problem` neither amplifies the tolerance nor has a strict inequality with a
+    /// continuous column. The others are left to [`Problem::normalize_integer_parts`].
     pub fn from_problem(problem: &Problem) -> Option<Self> {
-        let classify_bounds = |bounds: &[f64]| {
-            let entries = bounds.iter().zip(&*problem.is_integer);
-            Vec::from_iter(entries.map(|(&bound, &is_integer)| match is_integer {
-                true => Digits::Short,
-                false => Digits::classify_number(bound),
-            }))
-        };
-        let (lower, upper) =
-            (classify_bounds(&problem.column_lower), classify_bounds(&problem.column_upper));
-        let rows = Vec::from_iter((0..problem.row_count()).map(|row| problem.classify_row(row)));
-        let is_strict_row = |row: usize| {
-            rows[row] == Digits::Margin
-                && (problem.row_lower[row].is_finite() || problem.row_upper[row].is_finite())
-                && problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column])
-        };
-        let has_strict_bound = lower.contains(&Digits::Margin) || upper.contains(&Digits::Margin);
-        if !has_strict_bound && !(0..rows.len()).any(is_strict_row) {
+        if !problem.is_integer.contains(&false) {
             return None;
         }
-        let widen_limits = |limits: &[f64], classes: &[Digits], sign: f64| {
-            let get_shift = |class| f64::from(class == Digits::Long) * sign * FEASIBILITY_TOLERANCE;
-            limits.iter().zip(classes).map(|(limit, &class)| limit + get_shift(class)).collect()
+        let ProblemDigits { rows, lower, upper } = problem.classify_digits();
+        let get_sides = |row: usize| [problem.row_lower[row], problem.row_upper[row]];
+        let has_continuous_column =
+            |row: usize| problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column]);
+        let is_strict_row = |row: usize| {
+            rows[row] == Digits::Margin
+                && get_sides(row).iter().any(|side| side.is_finite())
+                && has_continuous_column(row)
         };
+        let has_strict_inequality = lower.contains(&Digits::Margin)
+            || upper.contains(&Digits::Margin)
+            || (0..rows.len()).any(is_strict_row);
+        // The factor covers the rounding of the estimate.
+        if !has_strict_inequality
+            && estimate_amplification(problem) * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION
+        {
+            return None;
+        }
         let is_rounded = |&value: &f64| {
             has_rounded_digits(value)
                 || value.abs() > 10.0
@@ -64,44 +76,40 @@ impl StrictRule {
                     && compute_decimal_residual(value).is_some()
         };
         let is_rounded_row = |row: usize| {
-            let sides = [problem.row_lower[row], problem.row_upper[row]];
-            let mut numbers = problem.get_row(row).values.iter().chain(&sides);
-            rows[row] == Digits::Long && numbers.any(is_rounded)
+            rows[row] == Digits::Long
+                && problem.get_row(row).values.iter().chain(&get_sides(row)).any(is_rounded)
+        };
+        let get_row_tolerance = |row: usize| {
+            // The verifier alone decides a row of integer columns.
+            let digits = if has_continuous_column(row) { rows[row] } else { Digits::Long };
+            let [lower, upper] = get_sides(row).map(|side| get_limit_tolerance(side, digits));
+            lower.max(upper)
+        };
+        let get_bound_tolerances = |bounds: &[f64], classes: &[Digits]| {
+            let entries = bounds.iter().zip(classes);
+            entries.map(|(&bound, &digits)| get_limit_tolerance(bound, digits)).collect()
         };
         Some(Self {
-            widened: Problem {
-                column_lower: widen_limits(&problem.column_lower, &lower, -1.0),
-                column_upper: widen_limits(&problem.column_upper, &upper, 1.0),
-                row_lower: widen_limits(&problem.row_lower, &rows, -1.0),
-                row_upper: widen_limits(&problem.row_upper, &rows, 1.0),
-                ..problem.clone()
+            tolerances: Tolerances {
+                rows: (0..rows.len()).map(get_row_tolerance).collect(),
+                lower: get_bound_tolerances(&problem.column_lower, &lower),
+                upper: get_bound_tolerances(&problem.column_upper, &upper),
             },
+            has_strict_inequality,
             // A bound may be a value of another solver that `--fix` gives, with any number of digits.
             has_rounded_numbers: lower.iter().chain(&upper).any(|&class| class == Digits::Long)
                 || (0..rows.len()).any(is_rounded_row),
+            decision: if has_strict_inequality { true.into() } else { OnceLock::new() },
         })
     }
 
-    /// Returns whether `values` uses the tolerance only where the rule grants it.
-    pub fn is_met(&self, values: &[f64]) -> bool {
-        self.widened.compute_largest_violation(values) <= MAX_UNRESOLVED_VIOLATION
+    pub fn get_decision(&self) -> Option<bool> {
+        self.decision.get().copied()
     }
 
-    /// Returns a point that meets the rule and has the integer columns of `values`.
-    pub fn complete_values(&self, values: &[f64], stop: &AtomicBool) -> Correction {
-        match correct_solution(&self.widened, values, stop) {
-            Correction::Undecided => {}
-            Correction::Solved(_, values) if !self.is_met(&values) => {}
-            correction => return correction,
-        }
-        let fixed = fix_integer_columns(&self.widened, values);
-        match solve_exactly(&fixed, &|| stop.load(Relaxed)) {
-            ExactResult::Optimal(values) | ExactResult::Unbounded(values) => {
-                Correction::Solved(fixed.compute_objective(&values), values)
-            }
-            ExactResult::Infeasible => Correction::Infeasible,
-            ExactResult::Interrupted => Correction::Undecided,
-        }
+    /// Has no effect after the first call.
+    pub fn record_decision(&self, is_applied: bool) {
+        _ = self.decision.set(is_applied);
     }
 }
 
@@ -110,9 +118,10 @@ impl StrictRule {
 pub(crate) fn magnify_exact_rows(problem: &Problem) -> Problem {
     let (mut lower, mut upper) = (problem.row_lower.to_vec(), problem.row_upper.to_vec());
     let mut values = problem.rows.values.to_vec();
+    let digits = problem.classify_digits();
     let is_magnified = |&row: &usize| {
         problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column])
-            && problem.classify_row(row) != Digits::Long
+            && digits.rows[row] != Digits::Long
     };
     for row in (0..problem.row_count()).filter(is_magnified) {
         let range = problem.rows.starts[row] as usize..problem.rows.starts[row + 1] as usize;
@@ -130,11 +139,18 @@ pub(crate) fn magnify_exact_rows(problem: &Problem) -> Problem {
 /// Returns the violations by which `values`, which has passed the verifier, undoes a strict
 /// inequality. There are none if a solve accepts its integer columns.
 pub fn find_strict_violations(problem: &Problem, values: &[f64]) -> Vec<Violation> {
-    let Some(rule) = StrictRule::from_problem(problem) else { return Vec::new() };
-    if rule.is_met(values)
-        || matches!(rule.complete_values(values, &AtomicBool::new(false)), Correction::Solved(..))
+    let rule = StrictRule::from_problem(problem).filter(|rule| rule.has_strict_inequality);
+    let Some(rule) = rule else { return Vec::new() };
+    let solution = (problem.compute_objective(values), values.to_vec());
+    if rule.tolerances.compute_excess(problem, values) == 0.0
+        || remove_violations(problem, Some(&rule), solution, &AtomicBool::new(false)).is_ok()
     {
         return Vec::new();
     }
-    rule.widened.list_exact_violations(values)
+    (problem.list_exact_violations(values).into_iter().zip(problem.iterate_violations(values)))
+        .filter(|&(_, (kind, index, amount))| {
+            amount > rule.tolerances.get_tolerance(problem, values, (kind, index))
+        })
+        .map(|(violation, _)| violation)
+        .collect()
 }

@@ -6,10 +6,12 @@ use std::sync::{
 };
 
 use shunter_engine::Submission;
+use shunter_model::Problem;
 use shunter_tree::get_optimality_tolerance;
 
 use crate::{
-    pool::ThreadContext,
+    polish::get_negligible_gain,
+    pool::{Shared, ThreadContext},
     sub_mip::{SubMipEnd, SubMipSearch},
 };
 
@@ -20,20 +22,24 @@ pub(crate) fn exhaust_region(context: &mut ThreadContext, search: &SubMipSearch)
     let (submit_solution, flag) = (context.create_solution_sink(), is_solution_lost.clone());
     let searched_problem = search.sub_mip.problem.clone();
     let end = search.solve(context, move |values| {
-        // The sub-MIP prunes with this objective, but polishing may give the pool a worse one.
-        let expected = searched_problem.compute_objective(values);
-        let limit = expected + 0.1 * get_optimality_tolerance(expected);
-        let is_kept = matches!(
-            submit_solution(values),
-            Submission::Feasible { objective } if objective <= limit
-        );
+        let is_kept = is_solution_kept(&searched_problem, values, submit_solution(values));
         flag.fetch_or(!is_kept, Relaxed);
     });
-    // A sub-MIP that misses the objective lattice prunes with the tolerance, which has to be
-    // far below one step.
-    let step = context.shared.prepared.get_lattice().map_or(f64::INFINITY, |lattice| lattice.step);
-    let incumbent = context.shared.lock_state().incumbent_objective;
-    let is_exact =
-        incumbent.is_none_or(|objective| get_optimality_tolerance(objective) < 0.01 * step);
-    end == SubMipEnd::Exhausted && is_exact && !is_solution_lost.load(Relaxed)
+    end == SubMipEnd::Exhausted
+        && is_tolerance_below_step(context.shared)
+        && !is_solution_lost.load(Relaxed)
+}
+
+/// A sub-MIP prunes with the objective of `values`, but polishing may give the pool a worse one.
+pub(crate) fn is_solution_kept(problem: &Problem, values: &[f64], submission: Submission) -> bool {
+    let expected = problem.compute_objective(values);
+    let limit = expected + get_negligible_gain(expected);
+    matches!(submission, Submission::Feasible { objective } if objective <= limit)
+}
+
+/// A sub-MIP that misses the objective lattice prunes with the tolerance, which has to be far below one step.
+pub(crate) fn is_tolerance_below_step(shared: &Shared) -> bool {
+    let step = shared.prepared.get_lattice().map_or(f64::INFINITY, |lattice| lattice.step);
+    let incumbent = shared.lock_state().incumbent_objective;
+    incumbent.is_none_or(|objective| get_optimality_tolerance(objective) < 0.01 * step)
 }

@@ -8,19 +8,17 @@ use shunter_relax::{ExactResult, solve_exactly};
 use shunter_tree::is_bound_undercut;
 
 use crate::{
-    exact_leaf::solve_within_tolerance,
+    completion::{Refusal, remove_violations},
+    least_violation::{MAX_VIOLATION, Tolerances},
     polish::{
         add_objective_row, complete_solution, fix_integer_columns, is_accurate, refine_solution,
     },
     pool::Shared,
-    residual::{Correction, correct_solution},
     strict::StrictRule,
 };
 
 /// A larger problem is solved again in floating point.
 const MAX_EXACT_NONZERO_COUNT: usize = 5_000;
-/// With more continuous columns, the rational solve of a solution would mostly reach its work limit.
-const MAX_EXACT_COLUMN_COUNT: usize = 100;
 /// A larger sub-MIP leaves the refinement of its solutions to its parent, which repeats it anyway.
 const MAX_SUB_MIP_REFINEMENT_NONZERO_COUNT: usize = 20_000;
 
@@ -45,7 +43,9 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
     let solution = complete_solution(problem, values, stop);
     let given_objective = problem.compute_objective(values);
     let rule = StrictRule::from_problem(problem);
-    match solution.and_then(|solution| remove_violations(problem, rule.as_ref(), solution, stop)) {
+    match solution
+        .and_then(|solution| remove_violations(problem, rule.as_ref(), solution, stop).ok())
+    {
         Some((objective, values)) if is_bound_undercut(objective, given_objective) => {
             StartAccuracy::GainsFromTolerance { gain: objective - given_objective, values }
         }
@@ -73,55 +73,17 @@ pub(crate) fn remove_tolerance_gain(
     if is_sub_mip {
         return Some(solution);
     }
-    let (objective, values) =
-        remove_violations(problem, shared.strict_rule.as_ref(), solution, stop)?;
-    resolve_undercut(shared, objective, values)
-}
-
-/// Returns an exactly feasible solution with the same integer columns, or else one that uses the
-/// tolerance. Returns `None` if `rule` refuses those columns, or if the solve is interrupted.
-fn remove_violations(
-    problem: &Problem,
-    rule: Option<&StrictRule>,
-    solution: (f64, Vec<f64>),
-    stop: &AtomicBool,
-) -> Option<(f64, Vec<f64>)> {
-    let broken_rule = rule.filter(|rule| !rule.is_met(&solution.1));
-    if !problem.is_integer.contains(&false)
-        || broken_rule.is_none() && is_accurate(problem, &solution.1)
-    {
-        return Some(solution);
-    }
-    let mut correction = correct_solution(problem, &solution.1, stop);
-    let is_confirmed = match &correction {
-        Correction::Solved(_, values) => is_accurate(problem, values),
-        Correction::Infeasible => true,
-        Correction::Undecided => false,
-    };
-    let continuous_count = problem.is_integer.iter().filter(|&&is_integer| !is_integer).count();
-    // Nearly parallel rows can leave a violation that only rational arithmetic removes.
-    if !is_confirmed && continuous_count <= MAX_EXACT_COLUMN_COUNT {
-        let fixed = fix_integer_columns(problem, &solution.1);
-        if let ExactResult::Optimal(mut values) = solve_exactly(&fixed, &|| stop.load(Relaxed))
-            && let Ok(objective) = problem.verify_solution(&mut values)
-        {
-            correction = Correction::Solved(objective, values);
+    let rule = shared.get_strict_rule();
+    match remove_violations(problem, rule, solution, stop) {
+        Ok((objective, values)) => {
+            rule.inspect(|rule| rule.record_decision(true));
+            resolve_undercut(shared, objective, values)
         }
-    }
-    match correction {
-        Correction::Solved(objective, values) if rule.is_none_or(|rule| rule.is_met(&values)) => {
-            return Some((objective, values));
+        Err(Refusal::BreaksRule) => {
+            shared.record_refusal();
+            None
         }
-        Correction::Undecided if stop.load(Relaxed) => return None,
-        _ => {}
-    }
-    match broken_rule.map(|rule| rule.complete_values(&solution.1, stop)) {
-        None => Some(solution),
-        // The completion may lie on the edge of the tolerance.
-        Some(Correction::Solved(_, mut values)) => {
-            Some(problem.verify_solution(&mut values).map_or(solution, |value| (value, values)))
-        }
-        Some(Correction::Infeasible | Correction::Undecided) => None,
+        Err(Refusal::Interrupted) => None,
     }
 }
 
@@ -146,7 +108,13 @@ fn resolve_undercut(shared: &Shared, objective: f64, values: Vec<f64>) -> Option
             }
             ExactResult::Infeasible => {
                 let fixed = add_objective_row(&fixed, leaf_bound, f64::INFINITY);
-                let ExactResult::Optimal(mut values) = solve_within_tolerance(&fixed, &should_stop)
+                let mut tolerances = match shared.get_strict_rule() {
+                    Some(rule) => rule.tolerances.restrict_to_point(problem, &values),
+                    None => Tolerances::from_problem(problem),
+                };
+                tolerances.rows.push(MAX_VIOLATION);
+                let ExactResult::Optimal(mut values) =
+                    tolerances.solve_exactly(&fixed, &should_stop)
                 else {
                     return None;
                 };

@@ -3,16 +3,18 @@
 //! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed.
 
 mod seeds;
+mod strict_oracle;
 
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::planted::generate_planted_model;
-use shunter_model::{Digits, Problem, ProblemBuilder};
+use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{ExactResult, FARKAS_TOLERANCE, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
+use strict_oracle::StrictOracle;
 
 const INFINITY: f64 = f64::INFINITY;
 const MAX_ASSIGNMENT_COUNT: f64 = 100.0;
@@ -96,30 +98,7 @@ fn enumerate_optimum(problem: &Problem) -> Option<f64> {
 
 /// In a model with a strict inequality, only rows and bounds with long numbers have a tolerance.
 fn widen_by_covered_tolerance(problem: &Problem) -> Problem {
-    let widened = widen_problem(problem, 0.98 * FARKAS_TOLERANCE);
-    let rows = Vec::from_iter((0..problem.row_count()).map(|row| problem.classify_row(row)));
-    let has_continuous_column =
-        |row: usize| problem.get_row(row).iter().any(|entry| !problem.is_integer[entry.0]);
-    let is_strict =
-        (0..rows.len()).any(|row| rows[row] == Digits::Margin && has_continuous_column(row));
-    let select_sides = |exact: &[f64], wide: &[f64]| {
-        let has_tolerance =
-            |row: usize| rows[row] == Digits::Long || rows[row] == Digits::Short && !is_strict;
-        (0..rows.len()).map(|row| if has_tolerance(row) { wide[row] } else { exact[row] }).collect()
-    };
-    let select_bounds = |exact: &[f64], wide: &[f64]| {
-        let has_tolerance =
-            |bound: f64| !is_strict || Digits::classify_number(bound) == Digits::Long;
-        let bounds = exact.iter().zip(wide);
-        bounds.map(|(&exact, &wide)| if has_tolerance(exact) { wide } else { exact }).collect()
-    };
-    Problem {
-        row_lower: select_sides(&problem.row_lower, &widened.row_lower),
-        row_upper: select_sides(&problem.row_upper, &widened.row_upper),
-        column_lower: select_bounds(&problem.column_lower, &widened.column_lower),
-        column_upper: select_bounds(&problem.column_upper, &widened.column_upper),
-        ..widened
-    }
+    StrictOracle::new(problem).select_limits(&widen_problem(problem, 0.98 * FARKAS_TOLERANCE))
 }
 
 fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
@@ -149,7 +128,7 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
 
 fn check_models(perturbation: Perturbation) {
     let failures =
-        Vec::from_iter(seeds::list_seeds(300).filter_map(|seed| find_failure(seed, perturbation)));
+        Vec::from_iter(seeds::list_seeds(1000).filter_map(|seed| find_failure(seed, perturbation)));
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
 }
 
@@ -163,9 +142,8 @@ fn nearly_parallel_rows_give_the_exact_result() {
     check_models(Perturbation::NearlyParallelRows);
 }
 
-/// Open bug: presolve keeps a point that a strict row with terms of 1e9 refuses, so its leaf stays open.
+/// Presolve keeps a point that a strict row with terms of 1e9 refuses.
 #[test]
-#[should_panic(expected = "seed 1988: Failed")]
 fn strict_model_with_large_terms_is_infeasible() {
     assert_eq!(find_failure(1988, Perturbation::MovedSides), None);
 }

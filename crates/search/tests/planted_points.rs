@@ -4,14 +4,16 @@
 //! that fail are written to `SHUNTER_FAILURE_DIRECTORY` if it is set.
 
 mod seeds;
+mod strict_oracle;
 
 use std::{path::Path, time::Duration};
 
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
-use shunter_model::{Problem, write_mps_file};
-use shunter_relax::{ExactResult, solve_exactly};
-use shunter_search::{Settings, SolveOptions, SolveStatus, find_strict_violations, solve};
+use shunter_model::{Problem, SparseMatrix, write_mps_file};
+use shunter_relax::{ExactResult, solve_exactly, widen_problem};
+use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
+use strict_oracle::StrictOracle;
 
 /// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound,
 /// leaves that only rational arithmetic closes, and a bound just above a lattice point.
@@ -34,13 +36,8 @@ fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
 }
 
-/// Returns the objective value that an optimal result may not exceed.
-fn get_objective_limit(planted: &PlantedModel) -> f64 {
-    // Bounds cover the integer values of a point that needs the tolerance, but not its objective.
-    let problem = &planted.model.problem;
-    if !planted.uses_tolerance || !problem.is_integer.contains(&false) {
-        return planted.objective + 2.0 * get_optimality_tolerance(planted.objective);
-    }
+/// Solves `problem` with the integer values of the planted point.
+fn complete_planted_point(problem: &Problem, planted: &PlantedModel) -> ExactResult {
     let fix_integers = |bounds: &[f64]| {
         let select = |column: usize| {
             if problem.is_integer[column] { planted.values[column] } else { bounds[column] }
@@ -49,8 +46,46 @@ fn get_objective_limit(planted: &PlantedModel) -> f64 {
     };
     let (column_lower, column_upper) =
         (fix_integers(&problem.column_lower), fix_integers(&problem.column_upper));
-    let fixed = Problem { column_lower, column_upper, ..problem.clone() };
-    let objective = match solve_exactly(&fixed, &|| false) {
+    solve_exactly(&Problem { column_lower, column_upper, ..problem.clone() }, &|| false)
+}
+
+/// A number that lies 1e-6 from a short one by chance states a strict inequality. If the planted point
+/// undoes one, returns the problem with more decimal places in those numbers.
+fn remove_undone_margins(planted: &PlantedModel) -> Option<Problem> {
+    let problem = &planted.model.problem;
+    let (oracle, widened) = (StrictOracle::new(problem), widen_problem(problem, 1e-6));
+    let strict = oracle.select_limits(&widened);
+    let is_refused = planted.uses_tolerance
+        && strict != widened
+        && complete_planted_point(&strict, planted) == ExactResult::Infeasible;
+    let lengthen_numbers = |numbers: &[f64]| {
+        let lengthen = |&value: &f64| match oracle.is_margin(value) {
+            true => value + 1e-10 + 8.0 * f64::EPSILON * value.abs(),
+            false => value,
+        };
+        numbers.iter().map(lengthen).collect()
+    };
+    let rows =
+        SparseMatrix { values: lengthen_numbers(&problem.rows.values), ..problem.rows.clone() };
+    is_refused.then(|| Problem {
+        row_lower: lengthen_numbers(&problem.row_lower),
+        row_upper: lengthen_numbers(&problem.row_upper),
+        column_lower: lengthen_numbers(&problem.column_lower),
+        column_upper: lengthen_numbers(&problem.column_upper),
+        columns: rows.transpose(problem.column_count()),
+        rows,
+        ..problem.clone()
+    })
+}
+
+/// Returns the objective value that an optimal result may not exceed.
+fn get_objective_limit(planted: &PlantedModel) -> f64 {
+    // Bounds cover the integer values of a point that needs the tolerance, but not its objective.
+    let problem = &planted.model.problem;
+    if !planted.uses_tolerance || !problem.is_integer.contains(&false) {
+        return planted.objective + 2.0 * get_optimality_tolerance(planted.objective);
+    }
+    let objective = match complete_planted_point(problem, planted) {
         ExactResult::Optimal(values) => problem.compute_objective(&values),
         _ if planted.is_shifted => return f64::INFINITY,
         _ => planted.objective + 1e-2,
@@ -64,13 +99,14 @@ fn optimum_is_no_worse_than_the_planted_point() {
         let settings = Settings { uses_special_engines: seed / 4 % 2 == 0, ..Settings::default() };
         let time_limit = Some(Duration::from_secs(10));
         let options = SolveOptions { seed, time_limit, settings, ..SolveOptions::default() };
-        let result = solve(&planted.model.problem, &options);
+        let mut result = solve(&planted.model.problem, &options);
+        if result.status == SolveStatus::Infeasible
+            && let Some(problem) = remove_undone_margins(planted)
+        {
+            result = solve(&problem, &options);
+        }
         let (status, bound, limit) = (result.status, result.bound, get_objective_limit(planted));
-        // A side that lies 1e-6 from a short number by chance states a strict inequality.
-        let is_refused = planted.uses_tolerance
-            && !find_strict_violations(&planted.model.problem, &planted.values).is_empty();
         match result.objective {
-            None if status == SolveStatus::Infeasible && is_refused => Ok(()),
             Some(objective) if status == SolveStatus::Optimal && objective > limit => {
                 Err(format!("wrong optimum {objective}, planted {}", planted.objective))
             }

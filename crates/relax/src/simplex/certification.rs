@@ -36,6 +36,11 @@ impl Simplex {
         self.rounded_rows.refuses_inexact_points = true;
     }
 
+    /// From now on, a ray covers only the violations that numbers with over 5 decimal places can explain.
+    pub fn omit_short_row_tolerances(&mut self) {
+        self.rounded_rows.are_short_rows_exact = true;
+    }
+
     /// Certifies the result of the last solve, whatever its status. If that result reaches
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
@@ -143,6 +148,10 @@ impl Simplex {
 
     fn certify_ray(&mut self, precision: Precision) -> CertifiedBound {
         self.certifier.farkas_tolerance = self.rounded_rows.get_farkas_tolerance();
+        if self.rounded_rows.are_short_rows_exact {
+            self.publish_basic_values();
+            self.certifier.ray_point = Some(self.get_column_values().to_vec());
+        }
         self.certifier.set_precision(precision);
         self.certifier.certify_ray(&self.column_lower, &self.column_upper, &self.farkas_ray)
     }

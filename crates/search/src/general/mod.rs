@@ -3,6 +3,7 @@
 mod basis_cache;
 mod branching;
 mod dispatch;
+mod exact_node;
 mod hint;
 mod history;
 mod kernel;

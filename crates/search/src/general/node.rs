@@ -1,16 +1,19 @@
 //! The evaluation of one node: propagate, solve, certify, fix, and branch.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
 use shunter_tree::{Branch, Side};
 
-use super::{GeneralEngine, branching::Choice, hint::BranchingPoint, kernel::schedule_kernel};
+use super::{
+    GeneralEngine, branching::Choice, exact_node::solve_node_exactly, hint::BranchingPoint,
+    kernel::schedule_kernel,
+};
 use crate::{
     count::bisect_range,
     domain::Infeasible,
-    relaxation::{Fractional, INTEGRALITY_TOLERANCE},
+    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
 };
 
 /// With slower iterations, the first node of a task reports its bound before it branches.
@@ -26,6 +29,9 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<NodeResult, Infeasible> {
         self.propagate_entry()?;
+        if self.shared.signals.are_short_rows_exact.load(Relaxed) {
+            self.relaxation.lp.omit_short_row_tolerances();
+        }
         if let Some(proofs) = &mut self.relaxation.proofs {
             proofs.propagate(&mut self.relaxation.domain, context.get_threshold())?;
         }
@@ -190,6 +196,9 @@ impl GeneralEngine {
         &mut self,
         context: &mut dyn SearchContext,
     ) -> Result<NodeResult, Infeasible> {
+        if let Some(result) = self.branch_on_exact_solution(context)? {
+            return Ok(result);
+        }
         let (problem, domain) = (&self.relaxation.problem, &self.relaxation.domain);
         let (lower, upper) = (domain.get_lower(), domain.get_upper());
         let values = self.relaxation.lp.get_column_values();
@@ -223,6 +232,47 @@ impl GeneralEngine {
             }
         };
         if is_decided { Err(Infeasible) } else { Ok(NodeResult::abandon_node(self.entry.bound)) }
+    }
+
+    /// Returns `None` if the node needs no rational solve, or if that names no column to branch on.
+    fn branch_on_exact_solution(
+        &mut self,
+        context: &mut dyn SearchContext,
+    ) -> Result<Option<NodeResult>, Infeasible> {
+        let (signals, Relaxation { problem, domain, .. }) =
+            (&self.shared.signals, &self.relaxation);
+        let columns = (0..problem.column_count())
+            .filter(|&column| problem.is_integer[column] && !domain.is_fixed(column));
+        if !signals.are_short_rows_exact.load(Relaxed)
+            || signals.has_exact_node_failed.load(Relaxed)
+            || columns.clone().next().is_none()
+        {
+            return Ok(None);
+        }
+        let Some((bound, values)) = solve_node_exactly(&self.relaxation, &signals.is_finished)
+        else {
+            signals.has_exact_node_failed.store(true, Relaxed);
+            return Ok(None);
+        };
+        if bound.get_value() > context.get_threshold() {
+            return Err(Infeasible);
+        }
+        let get_distance = |column: usize| (values[column] - values[column].round()).abs();
+        let fractionals = columns.filter(|&column| get_distance(column) > 0.0);
+        match fractionals
+            .max_by(|&first, &second| get_distance(first).total_cmp(&get_distance(second)))
+        {
+            Some(column) => {
+                let fractional =
+                    Fractional { column, value: values[column], floor: values[column].floor() };
+                let branch = Branch { column: column as u32, value: fractional.floor as i64 };
+                Ok(Some(self.push_plain_branch(branch, fractional.get_nearest_side())))
+            }
+            None => {
+                context.submit_solution(&values);
+                if bound.get_value() > context.get_threshold() { Err(Infeasible) } else { Ok(None) }
+            }
+        }
     }
 
     fn push_plain_branch(&mut self, branch: Branch, first_side: Side) -> NodeResult {

@@ -194,6 +194,10 @@ pub(crate) struct Signals {
     pub idle_count: AtomicUsize,
     /// The pool is stopped, the root bound leaves nothing to search, or the parent of this sub-MIP is finished.
     pub is_finished: AtomicBool,
+    /// Whether rays may omit the tolerance of rows and bounds that have only short numbers.
+    pub are_short_rows_exact: AtomicBool,
+    /// Whether the rational solve of a node gave no result, so that no other node tries it.
+    pub has_exact_node_failed: AtomicBool,
     sub_mips: Mutex<Vec<Weak<Signals>>>,
     pub is_suspended: AtomicBool,
     requests: Box<[AtomicU8]>,
@@ -205,6 +209,7 @@ impl Signals {
         let mut sub_mips = self.sub_mips.lock();
         sub_mips.retain(|other| other.strong_count() > 0);
         sub_mips.push(Arc::downgrade(sub_mip));
+        sub_mip.are_short_rows_exact.store(self.are_short_rows_exact.load(Relaxed), Relaxed);
         if self.is_finished.load(Relaxed) {
             sub_mip.set_finished();
         }
@@ -247,6 +252,8 @@ pub(crate) struct Shared {
     pub margin_rule: CutoffRule,
     /// A sub-MIP has none: its parent decides on its solutions.
     pub strict_rule: Option<StrictRule>,
+    /// The result of [`crate::nested_search::exhaust_unreduced_model`].
+    pub is_model_exhausted: std::sync::OnceLock<bool>,
     pub(super) polisher: Polisher,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
@@ -260,8 +267,9 @@ impl Shared {
     ) -> Arc<Self> {
         let is_job = config.settings.sub_mip_depth == 0;
         let strict_rule = is_job.then(|| StrictRule::from_problem(&config.original)).flatten();
-        config.settings.refuses_inexact_points |=
-            strict_rule.as_ref().is_some_and(|rule| !rule.has_rounded_numbers);
+        config.settings.refuses_inexact_points |= strict_rule
+            .as_ref()
+            .is_some_and(|rule| rule.has_strict_inequality && !rule.has_rounded_numbers);
         let create_thread = |_| ThreadState {
             task: None,
             must_yield: false,
@@ -311,6 +319,8 @@ impl Shared {
             has_shared_step: AtomicBool::new(false),
             idle_count: AtomicUsize::new(0),
             is_finished: AtomicBool::new(false),
+            are_short_rows_exact: AtomicBool::new(false),
+            has_exact_node_failed: AtomicBool::new(false),
             sub_mips: Mutex::default(),
             is_suspended: AtomicBool::new(false),
             requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
@@ -336,6 +346,7 @@ impl Shared {
             reservation_changed: Condvar::new(),
             job: config.job,
             strict_rule,
+            is_model_exhausted: Default::default(),
             polisher: Polisher::default(),
             submissions: Mutex::default(),
             state: Mutex::new(state),
@@ -360,6 +371,18 @@ impl Shared {
     /// Returns the point of the debug mode, unless the cutoff has excluded it.
     pub fn get_witness(&self) -> Option<&Witness> {
         self.settings.witness.as_ref()?.filter_by_threshold(self.signals.threshold.load())
+    }
+
+    /// Returns the strict rule, unless it is known not to apply.
+    pub fn get_strict_rule(&self) -> Option<&StrictRule> {
+        self.strict_rule.as_ref().filter(|rule| rule.get_decision() != Some(false))
+    }
+
+    /// Records that the strict rule refused a point, so that the search does not meet the others leaf by leaf.
+    pub fn record_refusal(&self) {
+        if self.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(true)) {
+            self.signals.are_short_rows_exact.store(true, Relaxed);
+        }
     }
 
     pub fn emit_event(&self, event: SearchEvent) {

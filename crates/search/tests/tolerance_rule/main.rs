@@ -93,20 +93,40 @@ fn check_result(
     };
     let own = assignments.iter().find(has_same_integers).ok_or(format!("refused {values:?}"))?;
     let tolerance = 1.01 * get_optimality_tolerance(objective);
-    // Nearly parallel rows turn the tolerance into any gain, and rounding error into a visible one.
-    let is_gain_bounded = !model.features.contains(&Feature::NearlyParallelRows);
-    let completion =
-        own.exact.as_ref().and(if is_gain_bounded { &own.exact } else { &own.accurate }.as_ref());
-    let lowest = completion.unwrap_or(&own.loose).objective;
-    let own_covered = own.covered.as_ref().map_or(objective, |own| own.objective.min(objective));
+    let lowest = match &own.exact {
+        Some(exact) => exact.objective,
+        // Where such rows conflict, each point between them needs the tolerance.
+        None if model.features.contains(&Feature::NearlyParallelRows) => own.loose.objective,
+        None => own.loose.objective.max(own.least.objective - MAX_TOLERANCE_GAIN),
+    };
     if objective < lowest - tolerance {
         Err(format!("objective {objective} gains from the tolerance; expected {lowest}"))
     } else if objective > exact + tolerance || result.bound > objective.min(exact + tolerance) {
         Err(format!("objective {objective}, bound {}; exact {exact}", result.bound))
-    } else if is_gain_bounded && own_covered > covered + MAX_TOLERANCE_GAIN {
+    } else if objective > covered + MAX_TOLERANCE_GAIN {
         Err(format!("objective {objective}; covered {covered}"))
     } else {
         Ok(())
+    }
+}
+
+/// Returns the assignments that the rule accepts. There are two alternatives if only a chain of columns
+/// amplifies the tolerance, since a solve does not examine every chain, or if no proof covers a strict solution.
+fn list_solution_sets(model: &FixedModel) -> Vec<Vec<Assignment>> {
+    if model.has_strict_continuous_part() {
+        return vec![model.enumerate_assignments(true)];
+    }
+    let loose = model.enumerate_assignments(false);
+    if !model.amplifies_tolerance(model.columns.len()) {
+        return vec![loose];
+    }
+    let strict = model.enumerate_assignments(true);
+    if strict.is_empty() {
+        vec![loose]
+    } else if model.amplifies_tolerance(1) && strict.iter().any(|one| one.meets_strict_rule) {
+        vec![strict]
+    } else {
+        vec![loose, strict]
     }
 }
 
@@ -115,10 +135,11 @@ fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     let mut failures = Vec::new();
     for seed in seeds {
         let model = FixedModel::generate_from_seed(seed);
-        let assignments = model.enumerate_assignments();
+        let alternatives = list_solution_sets(&model);
         for variant in [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, FourThreads] {
-            let result = solve_variant(&model, &assignments, variant, seed);
-            if let Err(message) = check_result(&model, &assignments, &result) {
+            let result = solve_variant(&model, &alternatives[0], variant, seed);
+            let verdicts = alternatives.iter().map(|set| check_result(&model, set, &result));
+            if let Err(message) = verdicts.reduce(Result::or).unwrap() {
                 eprintln!("{model:?} gives {:?}", result.values);
                 failures.push(format!("seed {seed} {:?} {variant:?}: {message}", model.features));
             }
@@ -132,25 +153,27 @@ fn every_variant_has_the_optimum_of_the_rule() {
     check_seeds(seeds::list_seeds(600));
 }
 
-/// Open bug: a conflict of 1e-11 between strict, nearly parallel rows is accepted.
+/// Strict, nearly parallel rows conflict by 1e-11.
 #[test]
-#[should_panic(expected = "Plain: refused")]
 fn tiny_strict_conflict_is_refused() {
     check_seeds([19_194, 27_034]);
 }
 
-/// Open bug: such rows keep a gain of 27 from a violation near 1e-9.
+/// A violation of 8e-10 is worth 27.
 #[test]
-#[should_panic(expected = "gains from the tolerance")]
 fn rows_parallel_within_their_rounding_give_no_gain() {
     check_seeds([30_595]);
 }
 
-/// Open bug: the solve for the least violation is interrupted, and its fallback gains 5e-5.
+/// The pool finishes during the solve for the least violation.
 #[test]
-#[should_panic(expected = "bound -330.97;")]
 fn solution_near_the_tolerance_is_not_below_the_bound() {
     check_seeds([87_676]);
+}
+
+#[test]
+fn better_point_that_needs_the_tolerance_is_found() {
+    check_seeds([25_337, 88_454]);
 }
 
 #[test]
@@ -160,7 +183,7 @@ fn count_is_that_of_the_rule() {
         if model.columns.iter().any(|column| !column.is_integer) {
             continue;
         }
-        let assignments = model.enumerate_assignments();
+        let assignments = model.enumerate_assignments(false);
         let objectives = Vec::from_iter(assignments.iter().map(|one| one.loose.objective));
         let middle = objectives.get(objectives.len() / 2).copied().unwrap_or(0.0);
         for objective_limit in [None, Some(middle), Some(middle - 3e-7 - 1e-14 * middle.abs())] {

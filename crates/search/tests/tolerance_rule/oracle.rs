@@ -23,8 +23,10 @@ pub struct Assignment {
     /// With it, no result may exclude these values.
     pub covered: Option<Completion>,
     pub exact: Option<Completion>,
-    /// The best completion within 1e-9.
-    pub accurate: Option<Completion>,
+    /// The best completion among those with the least total violation.
+    pub least: Completion,
+    /// Whether it has a completion in which only rows with long numbers use the tolerance.
+    pub meets_strict_rule: bool,
 }
 
 fn is_short(value: Fixed) -> bool {
@@ -48,7 +50,7 @@ impl FixedModel {
             || row.entries.iter().any(|entry| is_long(entry.1, self.columns[entry.0].is_integer))
     }
 
-    fn has_strict_continuous_part(&self) -> bool {
+    pub fn has_strict_continuous_part(&self) -> bool {
         let is_strict = |row: &Row| {
             let coefficients = row.entries.iter().map(|entry| entry.1);
             let mut numbers = coefficients.chain(row.sides.into_iter().flatten());
@@ -59,60 +61,111 @@ impl FixedModel {
                 .any(|column| !column.is_integer && column.bounds.into_iter().any(is_margin))
     }
 
+    /// Returns the largest activity that a unit change of `column` causes in a row, through chains of at most
+    /// `depth` further columns.
+    fn find_largest_activity(&self, column: usize, depth: usize, visited: &mut Vec<usize>) -> f64 {
+        let mut largest = 0.0f64;
+        visited.push(column);
+        for row in &self.rows {
+            let Some(own) = row.entries.iter().find(|entry| entry.0 == column) else { continue };
+            largest = largest.max(convert_to_float(own.1.abs()));
+            for &(other, value) in row.entries.iter().filter(|_| depth > 0) {
+                if !self.columns[other].is_integer && !visited.contains(&other) {
+                    let activity = self.find_largest_activity(other, depth - 1, visited);
+                    largest = largest.max(activity * (own.1 as f64 / value as f64).abs());
+                }
+            }
+        }
+        visited.pop();
+        largest
+    }
+
+    /// Returns whether a chain of at most `column_count` columns multiplies a violation by 10,000.
+    pub fn amplifies_tolerance(&self, column_count: usize) -> bool {
+        (0..self.columns.len()).filter(|&column| !self.columns[column].is_integer).any(|column| {
+            let entries = self.rows.iter().flat_map(|row| &row.entries);
+            let values = entries.filter(|entry| entry.0 == column).map(|entry| entry.1.abs());
+            let smallest = convert_to_float(values.fold(ONE, Fixed::min));
+            self.find_largest_activity(column, column_count - 1, &mut Vec::new())
+                >= 9999.999 * smallest
+        })
+    }
+
+    /// Returns whether `row` has a side that is not short, or such a coefficient on a column of `used_columns`.
+    fn uses_long_number(row: &Row, used_columns: &[bool]) -> bool {
+        row.sides.iter().flatten().any(|&side| !is_short(side))
+            || row.entries.iter().any(|&(column, value)| used_columns[column] && !is_short(value))
+    }
+
     /// Returns the largest violation of `row`, if a row with a tolerance may have `tolerance`.
-    fn get_row_allowance(&self, row: &Row, tolerance: Fixed) -> Fixed {
+    fn get_row_allowance(&self, row: &Row, tolerance: Fixed, is_strict: bool) -> Fixed {
         let has_only = |test: fn(Fixed) -> bool| row.entries.iter().all(|entry| test(entry.1));
         match self.is_integer_row(row) {
             true if has_only(|value| value % ONE == 0) => 1,
             true if has_only(is_short) => TOLERANCE - 1,
             _ if self.has_long_number(row) => tolerance,
             true => 0,
-            false if self.has_strict_continuous_part() => 0,
+            false if is_strict => 0,
             false => tolerance,
         }
     }
 
-    /// `point` has 0 in its continuous columns.
-    fn complete_point(&self, point: &[Fixed], tolerance: Fixed) -> Option<Completion> {
+    /// `point` has 0 in its continuous columns. A unit of violation costs `penalty`.
+    fn complete_point(
+        &self,
+        point: &[Fixed],
+        (tolerance, is_strict): (Fixed, bool),
+        used_columns: &[bool],
+        penalty: f64,
+    ) -> Option<Completion> {
         let (mut builder, mut fixed_cost) = (ProblemBuilder::default(), 0);
-        let bound_tolerance = if self.has_strict_continuous_part() { 0 } else { tolerance };
-        for (column, &value) in self.columns.iter().zip(point) {
-            let [lower, upper] = column.bounds;
-            let (cost, lower, upper) = match column.is_integer {
-                true => (0, value * ONE, value * ONE),
-                false => (column.cost, lower - bound_tolerance, upper + bound_tolerance),
-            };
-            let [cost, lower, upper] = [cost, lower, upper].map(convert_to_float);
-            builder.add_column(cost, lower, upper, false);
-            fixed_cost += value * column.cost;
+        let mut rows = Vec::new();
+        for (index, (column, &value)) in self.columns.iter().zip(point).enumerate() {
+            if column.is_integer {
+                builder.add_column(0.0, value as f64, value as f64, false);
+                fixed_cost += value * column.cost;
+            } else {
+                builder.add_column(convert_to_float(column.cost), -99.0, 99.0, false);
+                let row = Row { entries: vec![(index, ONE)], sides: column.bounds.map(Some) };
+                rows.push((row, if is_strict { 0 } else { tolerance }));
+            }
         }
-        for row in &self.rows {
+        let get_allowance = |row| match is_strict && !Self::uses_long_number(row, used_columns) {
+            true => 0,
+            false => self.get_row_allowance(row, tolerance, is_strict),
+        };
+        rows.extend(self.rows.iter().map(|row| (row.clone(), get_allowance(row))));
+        for (row, allowance) in rows {
             let activity: Fixed = row.entries.iter().map(|entry| entry.1 * point[entry.0]).sum();
-            let allowance = self.get_row_allowance(row, tolerance);
-            let lower = row.sides[0].map(|side| side - activity - allowance);
-            let upper = row.sides[1].map(|side| side - activity + allowance);
-            if !self.is_integer_row(row) {
+            let [lower, upper] = row.sides.map(|side| side.map(|side| side - activity));
+            if !self.is_integer_row(&row) {
+                let violations = [1.0, -1.0].map(|sign| {
+                    (builder.add_column(penalty, 0.0, convert_to_float(allowance), false), sign)
+                });
                 let entries = row.entries.iter().filter(|entry| !self.columns[entry.0].is_integer);
                 builder.add_row(
                     lower.map_or(f64::NEG_INFINITY, convert_to_float),
                     upper.map_or(f64::INFINITY, convert_to_float),
-                    entries.map(|&(column, value)| (column, convert_to_float(value))),
+                    entries
+                        .map(|&(column, value)| (column, convert_to_float(value)))
+                        .chain(violations),
                 );
-            } else if lower.unwrap_or(0) > 0 || upper.unwrap_or(0) < 0 {
+            } else if lower.unwrap_or(0) > allowance || upper.unwrap_or(0) < -allowance {
                 return None;
             }
         }
         let problem = builder.build();
-        let values = match solve_exactly(&problem, &|| false) {
+        let mut values = match solve_exactly(&problem, &|| false) {
             ExactResult::Optimal(values) => values,
             ExactResult::Infeasible => return None,
             result => panic!("the completion of {point:?} is {result:?}"),
         };
+        values.truncate(point.len());
         let cost: f64 = problem.objective.iter().zip(&values).map(|(cost, x)| cost * x).sum();
         Some(Completion { objective: convert_to_float(fixed_cost) + cost, values })
     }
 
-    pub fn enumerate_assignments(&self) -> Vec<Assignment> {
+    pub fn enumerate_assignments(&self, is_strict: bool) -> Vec<Assignment> {
         let mut points = vec![Vec::new()];
         for column in &self.columns {
             let [lower, upper] = column.bounds;
@@ -126,11 +179,26 @@ impl FixedModel {
             points = points.iter().flat_map(extend_point).collect();
         }
         let classify_point = |point: &Vec<Fixed>| {
+            let columns = self.columns.iter().zip(point);
+            let nonzero = Vec::from_iter(columns.map(|(column, &x)| !column.is_integer || x != 0));
+            let complete_point =
+                |rule, penalty| self.complete_point(point, rule, &nonzero, penalty);
+            // Under the strict rule, a long coefficient explains half the tolerance from a value of 0.5 on.
+            let find_covered = |is_strict: bool| {
+                let rule = (COVERED_VIOLATION, is_strict);
+                let values = complete_point(rule, 1e15)?.values;
+                let large = Vec::from_iter(values.iter().map(|value| value.abs() >= 0.5));
+                self.complete_point(point, rule, &large, 1e15)
+            };
+            let loose = complete_point((TOLERANCE, is_strict), 0.0)?;
+            let exact = complete_point((0, is_strict), 0.0);
+            let find_least = || complete_point((TOLERANCE, is_strict), 1e15);
             Some(Assignment {
-                loose: self.complete_point(point, TOLERANCE)?,
-                covered: self.complete_point(point, COVERED_VIOLATION),
-                accurate: self.complete_point(point, 1),
-                exact: self.complete_point(point, 0),
+                loose,
+                covered: exact.clone().or_else(|| find_covered(is_strict)),
+                least: exact.clone().or_else(find_least).unwrap(),
+                meets_strict_rule: exact.is_some() || find_covered(true).is_some(),
+                exact,
             })
         };
         points.iter().filter_map(classify_point).collect()

@@ -3,8 +3,6 @@
 The prices cancel through r32 to r34, so the exact optimum does not depend on them. --control uses 100.
 """
 
-import pytest
-
 from support.solves import solve_model
 
 MODEL = """min
@@ -101,18 +99,13 @@ end
 EXACT_OPTIMUM = 715
 
 
-@pytest.mark.xfail(
-    reason="A coefficient of 5e10 turns a violation of 3e-8 into a gain of 700",
-    strict=True,
-    raises=AssertionError,
-)
 def test_solution_gains_from_tolerance_in_cost_row(directory, is_control):
     first, second, third = (100, 100, 100) if is_control else (52012027313, 446950806, 52617699961)
     model_path = directory / "model.lp"
     model_path.write_text(MODEL.format(first=first, second=second, third=third, setup=third + 87))
     for seed in range(4):
         status = solve_model(directory, model_path, "--seed", seed)
-        assert status["status"] == "optimal" and abs(status["objective"] - EXACT_OPTIMUM) < 1, (
+        assert status["status"] == "optimal" and abs(status["objective"] - EXACT_OPTIMUM) < 1e-5, (
             f"expected optimal at {EXACT_OPTIMUM}; actual {status['status']} at "
             f"{status.get('objective')} with seed={seed}"
         )

@@ -1,4 +1,4 @@
-"""A strict inequality with a margin of 1e-6 is undone by a big-M of 1e9, or a threshold with 4 decimals.
+"""A strict inequality with a margin of 1e-6 is undone by a big-M of 1e9, or a threshold with 4 or 5 decimals.
 
 --control uses a big-M of 1e8, and a threshold with 3 decimals.
 """
@@ -21,19 +21,14 @@ CASES = {
         ("0.0625", "share - 0.062501 bonus >= 0", "0"),
         ("0.062", "share - 0.062001 bonus >= 0", "0"),
     ],
+    "five_decimals": [
+        ("0.03125", "bonus = 1 -> share >= 0.031251", "-1000"),
+        ("0.031", "bonus = 1 -> share >= 0.031001", "-1000"),
+    ],
 }
 
 
-OPEN_BUG = pytest.mark.xfail(
-    reason="A margin beside a number with 4 decimals is taken for a rounded number",
-    strict=True,
-    raises=AssertionError,
-)
-
-
-@pytest.mark.parametrize(
-    "case", ["big_m", "indicator", pytest.param("four_decimals", marks=OPEN_BUG)]
-)
+@pytest.mark.parametrize("case", CASES)
 def test_strict_inequality_with_long_side_undone(directory, is_control, case):
     threshold, strict_row, lower_bound = CASES[case][is_control]
     model_path = directory / "model.lp"

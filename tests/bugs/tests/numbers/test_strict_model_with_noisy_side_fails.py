@@ -3,8 +3,6 @@
 --control replaces the unrelated side 0.150001 by 0.15.
 """
 
-import pytest
-
 from support.base import describe_result
 from support.solves import check_witness, solve_model
 
@@ -89,7 +87,6 @@ WITNESS = {f"x{column}": "0" for column in range(22)} | {
 }
 
 
-@pytest.mark.xfail(reason="A strict model gives no tolerance to sides that are one ulp off")
 def test_strict_model_with_noisy_side_fails(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL.replace("0.150001", "0.15") if is_control else MODEL)

@@ -1,0 +1,271 @@
+//! Removes the violations of a solution, with its integer columns fixed.
+//!
+//! The continuous columns then fall into components that rows connect. Each is solved by itself, so that
+//! neither the size of the others nor their need of the tolerance changes its values.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder, ViolationKind, is_integer};
+use shunter_relax::{ExactResult, solve_exactly};
+
+use crate::{
+    least_violation::Tolerances,
+    polish::{are_violations_negligible, find_largest_coefficient, get_negligible_gain},
+    residual::{Correction, correct_solution},
+    strict::{MAX_UNRESOLVED_VIOLATION, StrictRule},
+};
+
+/// With more continuous columns, the rational solve of a component would mostly reach its work limit.
+const MAX_EXACT_COLUMN_COUNT: usize = 100;
+
+pub(crate) enum Refusal {
+    /// No completion of the integer columns meets the strict rule, or none was found.
+    BreaksRule,
+    Interrupted,
+}
+
+/// Returns `solution` with exactly feasible values in each component that has some. The other components
+/// use the tolerance, as far as `rule` grants it.
+pub(crate) fn remove_violations(
+    problem: &Problem,
+    rule: Option<&StrictRule>,
+    (objective, mut values): (f64, Vec<f64>),
+    stop: &AtomicBool,
+) -> Result<(f64, Vec<f64>), Refusal> {
+    if !problem.is_integer.contains(&false) {
+        return Ok((objective, values));
+    }
+    let components = find_violated_components(problem, &values);
+    let negligible_gain = get_negligible_gain(objective) / components.len() as f64;
+    for component in components {
+        let solver = ComponentSolver {
+            problem: component.extract_problem(problem, &values),
+            strict_tolerances: rule.map(|rule| component.select_tolerances(&rule.tolerances)),
+            has_strict_inequality: rule.is_some_and(|rule| rule.has_strict_inequality),
+            negligible_gain,
+            stop,
+        };
+        let completed = solver.complete_values(select_values(&values, &component.columns))?;
+        component.columns.iter().zip(completed).for_each(|(&column, value)| values[column] = value);
+    }
+    Ok((problem.compute_objective(&values), values))
+}
+
+struct Component {
+    /// Ascending, with the integer columns of `rows`.
+    columns: Vec<usize>,
+    rows: Vec<usize>,
+}
+
+/// Returns the components in which `values` violates a row or a bound, also by mere rounding error.
+fn find_violated_components(problem: &Problem, values: &[f64]) -> Vec<Component> {
+    let mut is_visited = problem.is_integer.to_vec();
+    let (mut is_row_visited, mut components) = (vec![false; problem.row_count()], Vec::new());
+    let iterate_columns = |row: usize| problem.get_row(row).iter().map(|(column, _)| column);
+    for (kind, index, _) in problem.iterate_violations_beyond(values, 0.0) {
+        let first_column = match kind {
+            ViolationKind::Row => iterate_columns(index).find(|&column| !is_visited[column]),
+            _ => Some(index).filter(|&column| !is_visited[column]),
+        };
+        let Some(first_column) = first_column else { continue };
+        is_visited[first_column] = true;
+        let (mut pending, mut columns, mut rows) =
+            (vec![first_column], vec![first_column], Vec::new());
+        while let Some(column) = pending.pop() {
+            for (row, _) in problem.get_column(column).iter() {
+                let is_free =
+                    problem.row_lower[row].is_infinite() && problem.row_upper[row].is_infinite();
+                if !is_free && !std::mem::replace(&mut is_row_visited[row], true) {
+                    rows.push(row);
+                    columns.extend(iterate_columns(row));
+                    let is_new = |&other: &usize| !std::mem::replace(&mut is_visited[other], true);
+                    pending.extend(iterate_columns(row).filter(is_new));
+                }
+            }
+        }
+        rows.sort_unstable();
+        columns.sort_unstable();
+        columns.dedup();
+        components.push(Component { columns, rows });
+    }
+    components
+}
+
+fn select_values(values: &[f64], indices: &[usize]) -> Vec<f64> {
+    indices.iter().map(|&index| values[index]).collect()
+}
+
+impl Component {
+    /// The integer columns are fixed at `values`, and have no cost.
+    fn extract_problem(&self, problem: &Problem, values: &[f64]) -> Problem {
+        let mut builder = ProblemBuilder::default();
+        for &column in &self.columns {
+            let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+            match problem.is_integer[column] {
+                true => builder.add_column(0.0, values[column], values[column], true),
+                false => builder.add_column(problem.objective[column], lower, upper, false),
+            };
+        }
+        let map_entry =
+            |(column, value)| (self.columns.partition_point(|&other| other < column), value);
+        for &row in &self.rows {
+            let entries = problem.get_row(row).iter().map(map_entry);
+            builder.add_row(problem.row_lower[row], problem.row_upper[row], entries);
+        }
+        builder.build()
+    }
+
+    fn select_tolerances(&self, tolerances: &Tolerances) -> Tolerances {
+        Tolerances {
+            rows: select_values(&tolerances.rows, &self.rows),
+            lower: select_values(&tolerances.lower, &self.columns),
+            upper: select_values(&tolerances.upper, &self.columns),
+        }
+    }
+}
+
+/// Returns whether `value` is an integer or has at most 11 significant digits. Modelling tools write
+/// computed numbers with 12 or more, so their last digit says nothing about the intended points.
+fn is_literal_number(value: f64) -> bool {
+    is_integer(value) || value.is_infinite() || {
+        let scale = 10f64.powi(10 - value.abs().log10().floor() as i32);
+        (value * scale).round() / scale == value
+    }
+}
+
+struct ComponentSolver<'a> {
+    problem: Problem,
+    strict_tolerances: Option<Tolerances>,
+    has_strict_inequality: bool,
+    negligible_gain: f64,
+    stop: &'a AtomicBool,
+}
+
+impl ComponentSolver<'_> {
+    fn complete_values(&self, values: Vec<f64>) -> Result<Vec<f64>, Refusal> {
+        let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = &self.problem;
+        let numbers = [&rows.values, row_lower, row_upper, column_lower, column_upper];
+        let has_violation = self.problem.compute_largest_violation(&values) > 0.0;
+        // Nearly parallel rows turn even rounding error into a gain.
+        let needs_exact_solve = self.is_small()
+            && (has_violation || self.count_columns().min(self.problem.row_count()) > 1)
+            && numbers.iter().all(|numbers| numbers.iter().copied().all(is_literal_number));
+        let correction = match needs_exact_solve.then(|| self.solve_exactly()) {
+            None | Some(Correction::Undecided) if self.is_accurate(&values) => return Ok(values),
+            None | Some(Correction::Undecided) => self.correct_values(&values),
+            Some(correction) => correction,
+        };
+        let values = match correction {
+            Correction::Solved(values) => values,
+            Correction::Undecided if self.stop.load(Relaxed) => return Err(Refusal::Interrupted),
+            Correction::Undecided | Correction::Infeasible => values,
+        };
+        match self.strict_tolerances.as_ref().filter(|_| !self.is_rule_met(&values)) {
+            Some(tolerances) => self.meet_rule(tolerances, values),
+            None => Ok(values),
+        }
+    }
+
+    fn count_columns(&self) -> usize {
+        self.problem.is_integer.iter().filter(|&&is_integer| !is_integer).count()
+    }
+
+    fn is_small(&self) -> bool {
+        self.count_columns() <= MAX_EXACT_COLUMN_COUNT
+    }
+
+    fn is_rule_met(&self, values: &[f64]) -> bool {
+        self.strict_tolerances.as_ref().is_none_or(|tolerances| {
+            let excess = tolerances.compute_excess(&self.problem, values);
+            excess == 0.0
+                || excess <= MAX_UNRESOLVED_VIOLATION
+                    && !self.is_small()
+                    && excess * find_largest_coefficient(&self.problem) <= FEASIBILITY_TOLERANCE
+        })
+    }
+
+    fn is_accurate(&self, values: &[f64]) -> bool {
+        are_violations_negligible(&self.problem, values, self.negligible_gain)
+            && self.is_rule_met(values)
+    }
+
+    fn solve_exactly(&self) -> Correction {
+        match solve_exactly(&self.problem, &|| self.stop.load(Relaxed)) {
+            ExactResult::Optimal(mut values) => match self.problem.verify_solution(&mut values) {
+                Ok(_) => Correction::Solved(values),
+                Err(_) => Correction::Undecided,
+            },
+            ExactResult::Infeasible => Correction::Infeasible,
+            ExactResult::Unbounded(_) | ExactResult::Interrupted => Correction::Undecided,
+        }
+    }
+
+    fn correct_values(&self, values: &[f64]) -> Correction {
+        let correction = correct_solution(&self.problem, values, self.stop);
+        let is_confirmed = match &correction {
+            Correction::Solved(values) => self.is_accurate(values),
+            Correction::Infeasible => true,
+            Correction::Undecided => false,
+        };
+        match (!is_confirmed && self.is_small()).then(|| self.solve_exactly()) {
+            Some(exact @ Correction::Solved(..)) => exact,
+            _ => correction,
+        }
+    }
+
+    /// The least violation can be far from `given`, and then cost much of its objective.
+    fn recover_objective(
+        &self,
+        tolerances: &Tolerances,
+        least: Vec<f64>,
+        given: &[f64],
+    ) -> Vec<f64> {
+        let (problem, should_stop) = (&self.problem, || self.stop.load(Relaxed));
+        let objective = problem.compute_objective(given);
+        if problem.compute_objective(&least) > objective + self.negligible_gain
+            && let ExactResult::Optimal(values) = (tolerances.restrict_to_point(problem, given))
+                .solve_above_objective(problem, objective, &should_stop)
+            && self.is_rule_met(&values)
+        {
+            return values;
+        }
+        least
+    }
+
+    /// Returns values whose violations are within `tolerances`.
+    fn meet_rule(&self, tolerances: &Tolerances, values: Vec<f64>) -> Result<Vec<f64>, Refusal> {
+        let (problem, should_stop) = (&self.problem, || self.stop.load(Relaxed));
+        let mut completed = values.clone();
+        for is_exact in [self.is_small(), !self.is_small()] {
+            let correction =
+                match is_exact.then(|| tolerances.solve_strictly(problem, &values, &should_stop)) {
+                    None => tolerances
+                        .restrict_to_point(problem, &values)
+                        .correct_solution(problem, &values, self.stop),
+                    Some(ExactResult::Optimal(least)) => {
+                        Correction::Solved(self.recover_objective(tolerances, least, &values))
+                    }
+                    Some(ExactResult::Unbounded(values)) => Correction::Solved(values),
+                    Some(ExactResult::Infeasible) => Correction::Infeasible,
+                    Some(ExactResult::Interrupted) => Correction::Undecided,
+                };
+            match correction {
+                Correction::Solved(values) => completed = values,
+                Correction::Infeasible => return Err(Refusal::BreaksRule),
+                Correction::Undecided if should_stop() => return Err(Refusal::Interrupted),
+                Correction::Undecided => {}
+            }
+            if self.is_rule_met(&completed) {
+                break;
+            }
+        }
+        // Without a strict inequality, only a proof refuses integer values.
+        if self.has_strict_inequality
+            && tolerances.compute_excess(problem, &completed) > MAX_UNRESOLVED_VIOLATION
+        {
+            return Err(Refusal::BreaksRule);
+        }
+        // The completion may lie on the edge of the tolerance.
+        Ok(if problem.verify_solution(&mut completed).is_ok() { completed } else { values })
+    }
+}

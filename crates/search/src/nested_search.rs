@@ -1,0 +1,147 @@
+//! Searches of the whole model on the calling thread, for what the job's own tree cannot decide.
+//!
+//! Unlike a sub-MIP, such a search has the original data and applies the job's acceptance rule itself.
+
+use std::cell::Cell;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use shunter_model::Problem;
+use shunter_presolve::{Mode, Options, presolve};
+use shunter_relax::CertifiedBound;
+use shunter_tree::CutoffRule;
+
+use crate::{
+    PoolConfig, PrepareOptions, Prepared, SearchEvent, Settings,
+    completion::{Refusal, remove_violations},
+    pool::{Shared, run_thread},
+    prepare,
+    root::process_root,
+    solve::add_root_leaf,
+    strict::{StrictRule, magnify_exact_rows},
+    sub_mip_proof::{is_solution_kept, is_tolerance_below_step},
+};
+
+/// The estimated microseconds for the search without presolve. Other threads may wait for it.
+const UNREDUCED_WORK_LIMIT: f64 = 2e7;
+
+/// Decides whether `rule` applies, from the incumbent or else by a search for any solution that meets it.
+/// It stays undecided only if the pool finishes or `should_stop` holds.
+pub(crate) fn decide_rule(
+    shared: &Arc<Shared>,
+    rule: &StrictRule,
+    seed: u64,
+    should_stop: &dyn Fn() -> bool,
+) {
+    let (stop, is_stopped) = (&shared.signals.is_finished, Cell::new(false));
+    let get_incumbent = || shared.lock_state().best_solution.clone();
+    let should_end = || {
+        is_stopped.set(is_stopped.get() || stop.load(Relaxed) || should_stop());
+        is_stopped.get() || rule.get_decision().is_some() || get_incumbent().is_some()
+    };
+    if !should_end() {
+        search_strict_solution(shared, seed, &should_end);
+    }
+    if let Some(incumbent) = get_incumbent().filter(|_| rule.get_decision().is_none()) {
+        let solution = (incumbent.objective, incumbent.values.to_vec());
+        match remove_violations(&shared.original, Some(rule), solution, stop) {
+            Err(Refusal::Interrupted) => {}
+            result => rule.record_decision(result.is_ok()),
+        }
+    } else if !should_end() {
+        rule.record_decision(false);
+    }
+}
+
+fn search_strict_solution(shared: &Arc<Shared>, seed: u64, should_stop: &dyn Fn() -> bool) {
+    let objective = vec![0.0; shared.original.column_count()].into();
+    let original = Problem { objective, objective_offset: 0.0, ..shared.original.clone() };
+    let stop = &shared.signals.is_finished;
+    let prepared = prepare(&magnify_exact_rows(&original), &PrepareOptions::default(), stop);
+    let parent = shared.clone();
+    let on_solution = move |values: &[f64]| {
+        parent.strict_rule.iter().for_each(|rule| rule.record_decision(true));
+        parent.submit_original_solution(values.to_vec());
+    };
+    let config = PoolConfig { seed, ..create_config(original, prepared) };
+    let nested = create_pool(shared, config, on_solution);
+    run_thread(&nested, f64::INFINITY, should_stop);
+}
+
+/// Searches the model without dual reductions, which may have kept only points that the job refuses.
+/// Returns whether no point below the cutoff is left, and then closes the root. It runs once for each pool.
+pub(crate) fn exhaust_unreduced_model(shared: &Arc<Shared>) -> bool {
+    let is_exhausted = *shared.is_model_exhausted.get_or_init(|| search_unreduced_model(shared));
+    if is_exhausted {
+        shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+    }
+    is_exhausted
+}
+
+fn search_unreduced_model(shared: &Arc<Shared>) -> bool {
+    let (job_rule, incumbent_objective) = {
+        let state = shared.lock_state();
+        (state.cutoff_rule, state.incumbent_objective)
+    };
+    if job_rule.is_counting {
+        return false;
+    }
+    let options = Options::new(Mode::ColumnPreserving);
+    let Ok(presolved) = presolve(&shared.original, &options, &AtomicBool::new(true)) else {
+        return true;
+    };
+    let mut config = create_config(shared.original.clone(), presolved.into());
+    config.cutoff_rule.objective_limit = job_rule.objective_limit;
+    config.settings.keeps_every_point = true;
+    let is_solution_lost = Arc::new(AtomicBool::new(false));
+    let (parent, flag) = (shared.clone(), is_solution_lost.clone());
+    let nested = create_pool(shared, config, move |values| {
+        let submission = parent.submit_original_solution(values.to_vec());
+        flag.fetch_or(!is_solution_kept(&parent.original, values, submission), Relaxed);
+    });
+    incumbent_objective.inspect(|&objective| nested.set_incumbent(objective, None));
+    run_thread(&nested, UNREDUCED_WORK_LIMIT, &|| false);
+    let is_exhausted = {
+        let frontier = &mut nested.lock_state().frontier;
+        frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty()
+    };
+    is_exhausted && is_tolerance_below_step(shared) && !is_solution_lost.load(Relaxed)
+}
+
+fn create_config(original: Problem, prepared: Prepared) -> PoolConfig {
+    PoolConfig {
+        job: None,
+        original,
+        cutoff_rule: CutoffRule { lattice: prepared.get_lattice(), ..CutoffRule::default() },
+        prepared: Arc::new(prepared),
+        thread_count: 1,
+        seed: 0,
+        settings: Settings::default(),
+        max_open_node_count: 100_000,
+    }
+}
+
+/// Returns a pool that holds its root, and that applies the strict rule unless `parent` has dropped it.
+fn create_pool(
+    parent: &Shared,
+    config: PoolConfig,
+    on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
+) -> Arc<Shared> {
+    let forward_solution = move |event| {
+        if let SearchEvent::Solution { values, .. } = event {
+            on_solution(&values);
+        }
+    };
+    let nested = Shared::new(config, Box::new(forward_solution));
+    parent.signals.add_sub_mip(&nested.signals);
+    let is_rule_applied = parent.get_strict_rule().is_some();
+    nested.strict_rule.iter().for_each(|rule| rule.record_decision(is_rule_applied));
+    nested.signals.are_short_rows_exact.store(is_rule_applied, Relaxed);
+    nested.update_state(|state| {
+        state.jobs.push_back(Box::new(process_root));
+        add_root_leaf(&mut state.frontier);
+    });
+    nested
+}

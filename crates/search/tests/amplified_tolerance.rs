@@ -1,0 +1,102 @@
+//! A closed depot ships nothing, whichever continuous columns and large coefficients link it to its switch.
+//!
+//! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed.
+
+mod seeds;
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_search::{SolveOptions, SolveStatus, solve};
+
+const INFINITY: f64 = f64::INFINITY;
+
+/// Limits the sum of `flows` to 0 unless `switch` is 1, in the way that `kind` selects.
+fn add_switch(builder: &mut ProblemBuilder, flows: &[usize], switch: usize, kind: u64, big_m: f64) {
+    let [share, other] = [(); 2].map(|()| builder.add_column(0.0, 0.0, INFINITY, false));
+    let (capacity, links) = match kind {
+        0 => (vec![(share, -big_m)], vec![[(share, 1.0), (switch, -1.0)]]),
+        1 => (vec![(share, -big_m)], vec![[(share, 1.0), (switch, -0.333333333)]]),
+        2 => (vec![(share, -big_m)], vec![[(share, 1.0 / 60.0), (switch, -1.0)]]),
+        3 => (vec![(share, -100.0)], vec![[(share, 1e-5), (switch, -1.0)]]),
+        4 => (
+            vec![(share, -5000.0)],
+            vec![[(share, 1.0), (other, -5000.0)], [(other, 1.0), (switch, -1.0)]],
+        ),
+        _ => (
+            vec![(switch, -200.0), (share, big_m), (other, -big_m)],
+            vec![[(share, -1.0), (other, 1.0)]],
+        ),
+    };
+    builder.add_row(-INFINITY, 0.0, flows.iter().map(|&flow| (flow, 1.0)).chain(capacity));
+    links.into_iter().for_each(|entries| _ = builder.add_row(-INFINITY, 0.0, entries));
+}
+
+/// Returns a facility location problem and its optimum.
+fn generate_problem(seed: u64) -> (Problem, f64) {
+    let (random, mut builder) =
+        (&mut Xoshiro256PlusPlus::seed_from_u64(seed), ProblemBuilder::default());
+    let (depot_count, customer_count) = *[(3, 3), (6, 8), (6, 20)].choose(random).unwrap();
+    let big_m = *[1e5, 1e6, 1e7, 1e9, 5e10].choose(random).unwrap();
+    let divisor = *[1.0, 10.0].choose(random).unwrap();
+    let mut draw_integer =
+        |lowest: i32, highest: i32| f64::from(random.random_range(lowest..=highest));
+    let depots = Vec::from_iter((0..depot_count).map(|_| {
+        let switch = builder.add_column(draw_integer(20, 90), 0.0, 1.0, true);
+        let add_flow = |_| builder.add_column(draw_integer(1, 30), 0.0, INFINITY, false);
+        let flows = Vec::from_iter((0..customer_count).map(add_flow));
+        add_switch(&mut builder, &flows, switch, seed % 6, big_m);
+        (switch, flows)
+    }));
+    let demands = Vec::from_iter((0..customer_count).map(|_| draw_integer(1, 9) / divisor));
+    for (customer, &demand) in demands.iter().enumerate() {
+        builder.add_row(demand, demand, depots.iter().map(|depot| (depot.1[customer], 1.0)));
+    }
+    if seed % 5 < 2 {
+        // Every solution needs the tolerance of this rounded row.
+        let share = builder.add_column(0.0, 0.0, 3.0, false);
+        builder.add_row(1.0, INFINITY, [(share, 0.33333333)]);
+    }
+    let compute_cost = |mask: usize| {
+        let open =
+            (0..depot_count).filter(|depot| mask >> depot & 1 == 1).map(|depot| &depots[depot]);
+        let get_shipping_cost = |(customer, demand): (usize, &f64)| {
+            let prices = open.clone().map(|depot| builder.objective[depot.1[customer]]);
+            demand * prices.fold(INFINITY, f64::min)
+        };
+        open.clone().map(|depot| builder.objective[depot.0]).sum::<f64>()
+            + demands.iter().enumerate().map(get_shipping_cost).sum::<f64>()
+    };
+    let optimum = (1..1 << depot_count).map(compute_cost).fold(INFINITY, f64::min);
+    (builder.build(), optimum)
+}
+
+#[test]
+fn optimum_owes_nothing_to_an_amplified_violation() {
+    for seed in seeds::list_seeds(120) {
+        let (problem, expected) = generate_problem(seed);
+        let plain = SolveOptions { seed, ..SolveOptions::default() };
+        let below = SolveOptions { objective_limit: Some(expected - 0.05), ..plain.clone() };
+        assert_eq!(solve(&problem, &below).status, SolveStatus::Infeasible, "seed {seed}");
+        for options in [SolveOptions { thread_count: 4, ..plain.clone() }, plain] {
+            let result = solve(&problem, &options);
+            let is_expected =
+                result.objective.is_some_and(|value| (value - expected).abs() <= 2e-6);
+            assert!(
+                result.status == SolveStatus::Optimal && is_expected,
+                "seed {seed}: {:?} at {:?}, expected {expected}",
+                result.status,
+                result.objective
+            );
+        }
+    }
+}
+
+#[test]
+fn model_without_another_solution_keeps_the_tolerance() {
+    let mut builder = ProblemBuilder::default();
+    let flow = builder.add_column(0.0, 1.0, 1.0, false);
+    let switch = builder.add_column(0.0, 0.0, 0.0, true);
+    add_switch(&mut builder, &[flow], switch, 0, 1e7);
+    assert_eq!(solve(&builder.build(), &SolveOptions::default()).status, SolveStatus::Optimal);
+}

@@ -1,0 +1,21 @@
+# Tiny violations decided answers
+
+**Found by** 100,000 seeds of `crates/search/tests/tolerance_rule`.
+
+| Test | How it showed | Cause |
+|---|---|---|
+| `rows_parallel_within_their_rounding_give_no_gain` | A violation of 8e-10 gained 27 | A violation up to 1e-9 was valued at the largest cost, but its dual was 3e10 |
+| `tiny_strict_conflict_is_refused` | Strict rows that conflict by 1e-11 both held | The floating-point correction does not resolve that, so it counted as no violation |
+| `solution_near_the_tolerance_is_not_below_the_bound` | The objective was 5e-5 below the bound | The pool finished during the solve for the least violation, which then returned the optimum of the widened LP |
+
+**Fix** (`completion.rs`). With the integer columns fixed, each component of continuous columns is completed by itself. One of up to 100 columns
+is solved in rational arithmetic at any violation. Other violations are skipped only below 1e-11 of their terms, and are valued at the largest cost times
+the largest coefficient. An interrupted solve returns no point.
+
+The rational solve is skipped for a negligible violation if a number has 12 or more digits. PuLP writes a third as 0.333333333333, and three such
+shares of a total have only the exact solution 0. With 9 to 11 digits that is now the answer at any total; before, only above a violation of 1e-9.
+
+**Wrong guess.** The point of least violation looked like the right completion where none is exact. But rows that are parallel up to their rounding are
+violated least at one end, which cost up to 18 of the objective in 5 of 10,000 models. Such a component keeps the LP's point.
+
+**Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).
