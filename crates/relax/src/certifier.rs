@@ -103,8 +103,10 @@ pub struct Certifier {
     reduced_costs: ReducedCosts,
     /// The violation of each row and bound that a ray covers.
     pub(crate) farkas_tolerance: f64,
-    /// If set, a ray covers only what the rounding of long numbers can explain at these column values.
-    pub(crate) ray_point: Option<Vec<f64>>,
+    /// Whether a ray covers only what the rounding of long numbers can explain.
+    pub(crate) are_short_rows_exact: bool,
+    /// Bounds the magnitude of each column in the current region. It is empty if that is unknown.
+    pub(crate) column_magnitudes: Vec<f64>,
     ray_tolerance: f64,
     /// By column. All zeros between calls.
     ray_row: Vec<f64>,
@@ -128,7 +130,8 @@ impl Certifier {
             objective_implied_bounds: None,
             reduced_costs: ReducedCosts::default(),
             farkas_tolerance: FARKAS_TOLERANCE,
-            ray_point: None,
+            are_short_rows_exact: false,
+            column_magnitudes: Vec::new(),
             ray_tolerance: 0.0,
             ray_row: Vec::new(),
         }
@@ -236,7 +239,10 @@ impl Certifier {
     ) -> CertifiedBound {
         let mut objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
         self.ray_tolerance = self.farkas_tolerance * self.compute_tolerance_weight();
-        objective.loss += self.ray_tolerance;
+        objective.loss += match self.column_magnitudes.is_empty() {
+            true => self.ray_tolerance,
+            false => self.farkas_tolerance * self.sum_tolerance_weights(true),
+        };
         if self.unbounded_columns.is_empty() {
             return objective.get_bound().into_infeasibility_bound();
         }
@@ -258,6 +264,13 @@ impl Certifier {
 
     /// Returns the loss of the last multipliers per unit of tolerance on rows and column bounds.
     pub(crate) fn compute_tolerance_weight(&mut self) -> f64 {
+        self.sum_tolerance_weights(false)
+    }
+
+    /// With `is_local`, the result holds only in the region of `column_magnitudes`.
+    fn sum_tolerance_weights(&mut self, is_local: bool) -> f64 {
+        let get_magnitude =
+            |column: usize| if is_local { self.column_magnitudes[column] } else { 1.0 };
         let (problem, ray_row) = (&self.problem, &mut self.ray_row);
         ray_row.resize(problem.column_count(), 0.0);
         let (mut weight, mut continuous_columns) = (0.0, Vec::new());
@@ -266,9 +279,10 @@ impl Certifier {
                 continue;
             }
             let side_error = get_side_error(problem.row_lower[row], problem.row_upper[row]);
-            let share = (self.ray_point.as_ref()).map_or(1.0, |point| {
-                compute_rounding_share(problem, row, |column| point[column].abs())
-            });
+            let share = match self.are_short_rows_exact {
+                true => compute_rounding_share(problem, row, get_magnitude),
+                false => 1.0,
+            };
             weight += multiplier.abs() * (share + side_error / FARKAS_TOLERANCE);
             for (column, value) in problem.get_row(row).iter() {
                 if !problem.is_integer[column] {
@@ -280,7 +294,7 @@ impl Certifier {
         let get_bound_weight = |column: usize| {
             let weight = std::mem::take(&mut ray_row[column]).abs();
             let bounds = [problem.column_lower[column], problem.column_upper[column]];
-            if self.ray_point.is_some() && bounds.into_iter().all(is_short_decimal) {
+            if self.are_short_rows_exact && bounds.into_iter().all(is_short_decimal) {
                 0.0
             } else {
                 weight

@@ -49,8 +49,7 @@ pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
 pub struct RoundedRows {
     /// What the bound of an open node covers. A point below that bound would be refused.
     pub covered: CoveredTolerances,
-    /// The part that numbers such as 2.66666667 call for. Pruning covers it where it can move an
-    /// integer column.
+    /// The part that numbers such as 2.66666667 call for.
     pub(crate) rounded: CoveredTolerances,
     /// Whether only exactly feasible points are of interest.
     pub(crate) refuses_inexact_points: bool,
@@ -66,6 +65,15 @@ impl RoundedRows {
             false => CoveredTolerances::from_rounded_numbers(problem),
         };
         Self { covered, rounded, ..Self::default() }
+    }
+
+    /// Returns the tolerances that pruning covers where they can move an integer column.
+    pub(crate) fn get_pruning_cover(&self) -> &CoveredTolerances {
+        if self.are_short_rows_exact || self.refuses_inexact_points {
+            &self.rounded
+        } else {
+            &self.covered
+        }
     }
 
     /// Returns the violation that a Farkas ray has to cover.

@@ -19,7 +19,7 @@ pub(crate) const MAX_VIOLATION: f64 = 0.99 * FEASIBILITY_TOLERANCE;
 const DOMINANT_PENALTY: f64 = 1e12;
 const MODERATE_PENALTY: f64 = 1e3;
 /// The tolerance of a row depends on the point, so a solve may have to be repeated at its result.
-const MAX_STRICT_SOLVE_COUNT: usize = 5;
+const MAX_STRICT_SOLVE_COUNT: usize = 8;
 
 /// The violation that each row and each column bound may have.
 #[derive(Clone)]
@@ -87,13 +87,23 @@ impl Tolerances {
         values: &[f64],
         should_stop: &dyn Fn() -> bool,
     ) -> ExactResult {
+        let mut remaining = self.clone();
         let mut tolerances = self.clone().add_data_errors(problem, values);
-        for _ in 0..MAX_STRICT_SOLVE_COUNT {
+        for solve_index in 0..MAX_STRICT_SOLVE_COUNT {
             match tolerances.solve_exactly(problem, should_stop) {
                 ExactResult::Optimal(values) | ExactResult::Unbounded(values)
                     if self.compute_excess(problem, &values) > 0.0 =>
                 {
-                    tolerances = self.restrict_to_point(problem, &values);
+                    // A row whose tolerance keeps shrinking with the point has none in the limit.
+                    for (kind, index, amount) in problem.iterate_violations(&values) {
+                        if solve_index > 0
+                            && kind == ViolationKind::Row
+                            && amount > self.get_tolerance(problem, &values, (kind, index))
+                        {
+                            remaining.rows[index] = 0.0;
+                        }
+                    }
+                    tolerances = remaining.restrict_to_point(problem, &values);
                 }
                 result => return result,
             }

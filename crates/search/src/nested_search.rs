@@ -42,32 +42,47 @@ pub(crate) fn decide_rule(
         is_stopped.get() || rule.get_decision().is_some() || get_incumbent().is_some()
     };
     if !should_end() {
-        search_strict_solution(shared, seed, &should_end);
+        search_any_solution(shared, &shared.original, seed, f64::INFINITY, &should_end);
     }
     if let Some(incumbent) = get_incumbent().filter(|_| rule.get_decision().is_none()) {
         let solution = (incumbent.objective, incumbent.values.to_vec());
         match remove_violations(&shared.original, Some(rule), solution, stop) {
             Err(Refusal::Interrupted) => {}
-            result => rule.record_decision(result.is_ok()),
+            result => shared.record_rule_decision(result.is_ok()),
         }
     } else if !should_end() {
-        rule.record_decision(false);
+        shared.record_rule_decision(false);
     }
 }
 
-fn search_strict_solution(shared: &Arc<Shared>, seed: u64, should_stop: &dyn Fn() -> bool) {
-    let objective = vec![0.0; shared.original.column_count()].into();
-    let original = Problem { objective, objective_offset: 0.0, ..shared.original.clone() };
-    let stop = &shared.signals.is_finished;
-    let prepared = prepare(&magnify_exact_rows(&original), &PrepareOptions::default(), stop);
+/// Submits any point of `problem`, which has the original columns, that the job accepts. An undecided strict
+/// rule counts as applied. Returns whether there is no such point.
+pub(crate) fn search_any_solution(
+    shared: &Arc<Shared>,
+    problem: &Problem,
+    seed: u64,
+    work_limit: f64,
+    should_stop: &dyn Fn() -> bool,
+) -> bool {
+    let objective = vec![0.0; problem.column_count()].into();
+    let original = Problem { objective, objective_offset: 0.0, ..problem.clone() };
+    let magnified = shared.get_strict_rule().map(|_| magnify_exact_rows(&original));
+    let (options, stop) = (PrepareOptions::default(), &shared.signals.is_finished);
+    let prepared = prepare(magnified.as_ref().unwrap_or(&original), &options, stop);
     let parent = shared.clone();
     let on_solution = move |values: &[f64]| {
-        parent.strict_rule.iter().for_each(|rule| rule.record_decision(true));
+        parent.record_rule_decision(true);
         parent.submit_original_solution(values.to_vec());
     };
     let config = PoolConfig { seed, ..create_config(original, prepared) };
     let nested = create_pool(shared, config, on_solution);
-    run_thread(&nested, f64::INFINITY, should_stop);
+    run_thread(&nested, work_limit, should_stop);
+    is_tree_closed(&nested) && nested.lock_state().incumbent_objective.is_none()
+}
+
+fn is_tree_closed(nested: &Shared) -> bool {
+    let frontier = &mut nested.lock_state().frontier;
+    frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty()
 }
 
 /// Searches the model without dual reductions, which may have kept only points that the job refuses.
@@ -103,11 +118,7 @@ fn search_unreduced_model(shared: &Arc<Shared>) -> bool {
     });
     incumbent_objective.inspect(|&objective| nested.set_incumbent(objective, None));
     run_thread(&nested, UNREDUCED_WORK_LIMIT, &|| false);
-    let is_exhausted = {
-        let frontier = &mut nested.lock_state().frontier;
-        frontier.queued_count() == 0 && frontier.take_checkpoint().unsolvable_leaves.is_empty()
-    };
-    is_exhausted && is_tolerance_below_step(shared) && !is_solution_lost.load(Relaxed)
+    is_tree_closed(&nested) && is_tolerance_below_step(shared) && !is_solution_lost.load(Relaxed)
 }
 
 fn create_config(original: Problem, prepared: Prepared) -> PoolConfig {
@@ -136,9 +147,7 @@ fn create_pool(
     };
     let nested = Shared::new(config, Box::new(forward_solution));
     parent.signals.add_sub_mip(&nested.signals);
-    let is_rule_applied = parent.get_strict_rule().is_some();
-    nested.strict_rule.iter().for_each(|rule| rule.record_decision(is_rule_applied));
-    nested.signals.are_short_rows_exact.store(is_rule_applied, Relaxed);
+    nested.record_rule_decision(parent.get_strict_rule().is_some());
     nested.update_state(|state| {
         state.jobs.push_back(Box::new(process_root));
         add_root_leaf(&mut state.frontier);

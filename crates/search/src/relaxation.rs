@@ -69,6 +69,8 @@ pub(crate) struct Relaxation {
     pub domain: Domain,
     pub proofs: Option<Box<ProofPool>>,
     pub has_continuous_column: bool,
+    /// Whether rays use the propagated bounds of continuous columns, at the cost of a pass for each solve.
+    pub tracks_magnitudes: bool,
     solve_count: u64,
     /// The estimated microseconds spent outside `lp`.
     extra_work: f64,
@@ -95,6 +97,7 @@ impl Relaxation {
             accounted_approximation_cycles: lp.get_approximation_cycles(),
             lp,
             has_continuous_column: problem.is_integer.contains(&false),
+            tracks_magnitudes: false,
             solve_count: 0,
             extra_work: 0.0,
         }
@@ -173,7 +176,13 @@ impl Relaxation {
         self.solve_count += 1;
         let context = RefCell::new(context);
         let should_stop = || context.borrow_mut().poll_request() == Request::Stop;
-        self.lp.solve(&Limits { should_stop: Some(&should_stop), ..limits })
+        if self.tracks_magnitudes {
+            let bounds = self.domain.get_lower().iter().zip(self.domain.get_upper());
+            self.lp.set_column_magnitudes(bounds.map(|(lower, upper)| upper.max(-lower)).collect());
+        }
+        let status = self.lp.solve(&Limits { should_stop: Some(&should_stop), ..limits });
+        self.lp.set_column_magnitudes(Vec::new());
+        status
     }
 
     /// Returns the bound that the duals of the last solve prove.

@@ -107,9 +107,9 @@ impl StrictRule {
         self.decision.get().copied()
     }
 
-    /// Has no effect after the first call.
-    pub fn record_decision(&self, is_applied: bool) {
-        _ = self.decision.set(is_applied);
+    /// Returns the first recorded decision.
+    pub fn record_decision(&self, is_applied: bool) -> bool {
+        *self.decision.get_or_init(|| is_applied)
     }
 }
 

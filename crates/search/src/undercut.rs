@@ -76,7 +76,7 @@ pub(crate) fn remove_tolerance_gain(
     let rule = shared.get_strict_rule();
     match remove_violations(problem, rule, solution, stop) {
         Ok((objective, values)) => {
-            rule.inspect(|rule| rule.record_decision(true));
+            shared.record_rule_decision(rule.is_some());
             resolve_undercut(shared, objective, values)
         }
         Err(Refusal::BreaksRule) => {

@@ -10,6 +10,8 @@ use shunter_model::{Problem, ProblemBuilder};
 use shunter_search::{SolveOptions, SolveStatus, solve};
 
 const INFINITY: f64 = f64::INFINITY;
+/// The tolerance of a row shrinks with each solve, and never reaches 0.
+const REGRESSION_SEEDS: [u64; 4] = [230, 506, 626, 836];
 
 /// Limits the sum of `flows` to 0 unless `switch` is 1, in the way that `kind` selects.
 fn add_switch(builder: &mut ProblemBuilder, flows: &[usize], switch: usize, kind: u64, big_m: f64) {
@@ -73,7 +75,7 @@ fn generate_problem(seed: u64) -> (Problem, f64) {
 
 #[test]
 fn optimum_owes_nothing_to_an_amplified_violation() {
-    for seed in seeds::list_seeds(120) {
+    for seed in seeds::list_seeds(120).chain(REGRESSION_SEEDS) {
         let (problem, expected) = generate_problem(seed);
         let plain = SolveOptions { seed, ..SolveOptions::default() };
         let below = SolveOptions { objective_limit: Some(expected - 0.05), ..plain.clone() };

@@ -8,7 +8,7 @@ use crate::{CertifiedBound, Precision, ReducedCosts, work_vector::WorkVector};
 /// Pruning ignores what the tolerance of rounded rows gains, if the gain or the change that it causes
 /// in each integer column is at most this.
 const NEGLIGIBLE_GAIN: f64 = 1e-3;
-const NEGLIGIBLE_INTEGER_CHANGE: f64 = 0.01;
+const NEGLIGIBLE_CHANGE: f64 = 0.01;
 
 /// A bound this close to the objective, relatively, is good enough for a node that stays open.
 const ACCEPTABLE_LOSS: f64 = 1e-6;
@@ -41,6 +41,12 @@ impl Simplex {
         self.rounded_rows.are_short_rows_exact = true;
     }
 
+    /// Bounds the magnitude of each column at the points of interest, and so what its long coefficients can
+    /// explain. An empty vector removes the bounds.
+    pub fn set_column_magnitudes(&mut self, magnitudes: Vec<f64>) {
+        self.certifier.column_magnitudes = magnitudes;
+    }
+
     /// Certifies the result of the last solve, whatever its status. If that result reaches
     /// `threshold` and the first bound does not, this works harder and may move to another optimal basis.
     pub fn certify(&mut self, threshold: f64) -> Certificate {
@@ -49,7 +55,7 @@ impl Simplex {
         let is_ill_conditioned = rounded_gain > NEGLIGIBLE_GAIN
             && self.status != Some(LpStatus::Infeasible)
             && bound.get_value().is_finite()
-            && self.does_tolerance_move_integer_column();
+            && (self.is_basic_solution_distant() || self.does_tolerance_move_integer_column());
         if is_ill_conditioned {
             self.certifier.clear_reduced_costs();
             self.cached_bound = None;
@@ -60,12 +66,23 @@ impl Simplex {
         Certificate { bound: bound.cover_tolerance(gain, threshold) }
     }
 
+    /// Returns whether a variable with a widened tolerance is far beyond its bound. The basic solution then
+    /// says nothing about the objective of the points that the verifier accepts.
+    fn is_basic_solution_distant(&self) -> bool {
+        !self.widened_tolerances.is_empty()
+            && self.basic_variables.iter().zip(&self.basic.values).any(|(&index, value)| {
+                let variable = &self.variables[index as usize];
+                let infeasibility = (variable.lower - value).max(value - variable.upper);
+                infeasibility * self.scaled.scales[index as usize] > NEGLIGIBLE_CHANGE
+            })
+    }
+
     /// Returns whether the tolerance of the rounded rows admits other integer values than the basic
     /// solution has. That happens if two rows are parallel up to their rounding.
     fn does_tolerance_move_integer_column(&mut self) -> bool {
         self.ensure_factorized();
         let (column_scales, row_scales) = self.scaled.scales.split_at(self.column_count());
-        let covered = &self.rounded_rows.rounded;
+        let covered = self.rounded_rows.get_pruning_cover();
         let mut change = WorkVector::new(row_scales.len());
         for (row, &dual) in self.certifier.get_multipliers().iter().enumerate() {
             let tolerance = if dual == 0.0 { 0.0 } else { covered.get_tolerance(row) };
@@ -75,7 +92,7 @@ impl Simplex {
         change.iter().any(|(position, value)| {
             let column = self.basic_variables[position] as usize;
             self.scaled.problem.is_integer.get(column) == Some(&true)
-                && (value * column_scales[column]).abs() > NEGLIGIBLE_INTEGER_CHANGE
+                && (value * column_scales[column]).abs() > NEGLIGIBLE_CHANGE
         })
     }
 
@@ -84,7 +101,7 @@ impl Simplex {
     fn compute_objective_gains(&mut self) -> (f64, f64) {
         if self.widened_tolerances.is_empty() {
             let (rows, duals) = (&self.rounded_rows, self.certifier.get_multipliers());
-            let rounded_gain = rows.rounded.compute_objective_gain(duals);
+            let rounded_gain = rows.get_pruning_cover().compute_objective_gain(duals);
             return (rows.covered.compute_objective_gain(duals), rounded_gain);
         }
         // Every point of this region needs the tolerance.
@@ -148,10 +165,7 @@ impl Simplex {
 
     fn certify_ray(&mut self, precision: Precision) -> CertifiedBound {
         self.certifier.farkas_tolerance = self.rounded_rows.get_farkas_tolerance();
-        if self.rounded_rows.are_short_rows_exact {
-            self.publish_basic_values();
-            self.certifier.ray_point = Some(self.get_column_values().to_vec());
-        }
+        self.certifier.are_short_rows_exact = self.rounded_rows.are_short_rows_exact;
         self.certifier.set_precision(precision);
         self.certifier.certify_ray(&self.column_lower, &self.column_upper, &self.farkas_ray)
     }

@@ -196,6 +196,8 @@ pub(crate) struct Signals {
     pub is_finished: AtomicBool,
     /// Whether rays may omit the tolerance of rows and bounds that have only short numbers.
     pub are_short_rows_exact: AtomicBool,
+    /// Whether the strict rule applies and has refused a point.
+    pub has_refusal: AtomicBool,
     /// Whether the rational solve of a node gave no result, so that no other node tries it.
     pub has_exact_node_failed: AtomicBool,
     sub_mips: Mutex<Vec<Weak<Signals>>>,
@@ -319,7 +321,11 @@ impl Shared {
             has_shared_step: AtomicBool::new(false),
             idle_count: AtomicUsize::new(0),
             is_finished: AtomicBool::new(false),
-            are_short_rows_exact: AtomicBool::new(false),
+            are_short_rows_exact: strict_rule
+                .as_ref()
+                .is_some_and(|rule| rule.has_strict_inequality)
+                .into(),
+            has_refusal: AtomicBool::new(false),
             has_exact_node_failed: AtomicBool::new(false),
             sub_mips: Mutex::default(),
             is_suspended: AtomicBool::new(false),
@@ -380,7 +386,12 @@ impl Shared {
 
     /// Records that the strict rule refused a point, so that the search does not meet the others leaf by leaf.
     pub fn record_refusal(&self) {
-        if self.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(true)) {
+        self.signals.has_refusal.fetch_or(self.signals.are_short_rows_exact.load(Relaxed), Relaxed);
+    }
+
+    /// Records whether the strict rule applies, unless that is known.
+    pub fn record_rule_decision(&self, is_applied: bool) {
+        if self.strict_rule.as_ref().is_some_and(|rule| rule.record_decision(is_applied)) {
             self.signals.are_short_rows_exact.store(true, Relaxed);
         }
     }

@@ -13,6 +13,7 @@ use shunter_task::SubMip;
 
 use crate::{
     SearchEvent,
+    nested_search::search_any_solution,
     polish::add_objective_row,
     pool::ThreadContext,
     sub_mip::{SubMipEnd, SubMipSearch},
@@ -98,12 +99,16 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     let limit = rule.objective_limit.map(|limit| limit.min(rule.get_cutoff(None).threshold));
     // Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
     // is well within it, so the row keeps a feasible problem feasible.
-    let problem = limit.map_or_else(
-        || problem.clone(),
-        |limit| add_objective_row(problem, f64::NEG_INFINITY, limit - 1e-3 - 1e-8 * limit.abs()),
-    );
+    let add_limit = |problem: &Problem| {
+        limit.map_or_else(
+            || problem.clone(),
+            |limit| {
+                add_objective_row(problem, f64::NEG_INFINITY, limit - 1e-3 - 1e-8 * limit.abs())
+            },
+        )
+    };
     let objective = vec![0.0; problem.column_count()].into();
-    let problem = Problem { objective, objective_offset: 0.0, ..problem };
+    let problem = Problem { objective, objective_offset: 0.0, ..add_limit(problem) };
     let shared = context.shared;
     let has_solution =
         |_: &dyn shunter_task::TaskContext| shared.lock_state().incumbent_objective.is_some();
@@ -117,9 +122,19 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
         return RootEnd::Closed;
     }
     if let Some(values) = candidate
-        && context.submit_solution(&values) == Submission::Rejected
+        && !matches!(context.submit_solution(&values), Submission::Feasible { .. })
     {
         context.solve_leaf_exactly(&values);
+        // The sub-MIP does not know which points a strict rule refuses.
+        if shared.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(true))
+            && !has_solution(context)
+        {
+            let (problem, should_stop) =
+                (add_limit(&shared.original), || context.should_stop() || has_solution(context));
+            if search_any_solution(shared, &problem, shared.seed, WORK_LIMIT, &should_stop) {
+                return RootEnd::Closed;
+            }
+        }
     }
     let is_feasible = context.shared.lock_state().incumbent_objective.is_some();
     if !context.should_stop() {

@@ -9,7 +9,7 @@ mod seeds;
 
 use std::time::Duration;
 
-use model::{Feature, FixedModel};
+use model::FixedModel;
 use oracle::{Assignment, Completion};
 use shunter_model::ProblemBuilder;
 use shunter_search::{SolveOptions, SolveResult, SolveStatus, solve};
@@ -96,7 +96,7 @@ fn check_result(
     let lowest = match &own.exact {
         Some(exact) => exact.objective,
         // Where such rows conflict, each point between them needs the tolerance.
-        None if model.features.contains(&Feature::NearlyParallelRows) => own.loose.objective,
+        None if model.has_nearly_parallel_rows() => own.loose.objective,
         None => own.loose.objective.max(own.least.objective - MAX_TOLERANCE_GAIN),
     };
     if objective < lowest - tolerance {
@@ -173,7 +173,7 @@ fn solution_near_the_tolerance_is_not_below_the_bound() {
 
 #[test]
 fn better_point_that_needs_the_tolerance_is_found() {
-    check_seeds([25_337, 88_454]);
+    check_seeds([25_337, 58_288, 88_454, 93_185].repeat(20));
 }
 
 #[test]

@@ -80,6 +80,25 @@ impl FixedModel {
         largest
     }
 
+    /// Returns whether two rows have ratios between two continuous columns that differ, but by under 1e-4.
+    pub fn has_nearly_parallel_rows(&self) -> bool {
+        let mut ratios = Vec::new();
+        for row in &self.rows {
+            let entries = row.entries.iter().filter(|entry| !self.columns[entry.0].is_integer);
+            for first in entries.clone() {
+                let get_ratio = |second: &(usize, Fixed)| {
+                    ((first.0, second.0), first.1 as f64 / second.1 as f64)
+                };
+                ratios.extend(entries.clone().map(get_ratio));
+            }
+        }
+        ratios.iter().any(|first| {
+            let mut others =
+                ratios.iter().filter(|second| first.0 == second.0 && first.1 != second.1);
+            others.any(|second| (first.1 / second.1 - 1.0).abs() < 1e-4)
+        })
+    }
+
     /// Returns whether a chain of at most `column_count` columns multiplies a violation by 10,000.
     pub fn amplifies_tolerance(&self, column_count: usize) -> bool {
         (0..self.columns.len()).filter(|&column| !self.columns[column].is_integer).any(|column| {
