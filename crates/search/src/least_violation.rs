@@ -87,7 +87,7 @@ impl Tolerances {
         values: &[f64],
         should_stop: &dyn Fn() -> bool,
     ) -> ExactResult {
-        let mut remaining = self.clone();
+        let mut exact_rows: Vec<usize> = Vec::new();
         let mut tolerances = self.clone().add_data_errors(problem, values);
         for solve_index in 0..MAX_STRICT_SOLVE_COUNT {
             match tolerances.solve_exactly(problem, should_stop) {
@@ -95,15 +95,21 @@ impl Tolerances {
                     if self.compute_excess(problem, &values) > 0.0 =>
                 {
                     // A row whose tolerance keeps shrinking with the point has none in the limit.
-                    for (kind, index, amount) in problem.iterate_violations(&values) {
-                        if solve_index > 0
+                    let is_shrinking = |&(kind, row, amount): &(ViolationKind, usize, f64)| {
+                        solve_index > 0
                             && kind == ViolationKind::Row
-                            && amount > self.get_tolerance(problem, &values, (kind, index))
-                        {
-                            remaining.rows[index] = 0.0;
-                        }
-                    }
-                    tolerances = remaining.restrict_to_point(problem, &values);
+                            && amount > self.get_tolerance(problem, &values, (kind, row))
+                            && compute_rounding_share(problem, row, |column| values[column].abs())
+                                < 1.0
+                    };
+                    exact_rows.extend(
+                        problem
+                            .iterate_violations(&values)
+                            .filter(is_shrinking)
+                            .map(|entry| entry.1),
+                    );
+                    tolerances = self.restrict_to_point(problem, &values);
+                    exact_rows.iter().for_each(|&row| tolerances.rows[row] = 0.0);
                 }
                 result => return result,
             }

@@ -66,14 +66,15 @@ impl Simplex {
         Certificate { bound: bound.cover_tolerance(gain, threshold) }
     }
 
-    /// Returns whether a variable with a widened tolerance is far beyond its bound. The basic solution then
+    /// Returns whether a column with a widened tolerance is far beyond its bound. The basic solution then
     /// says nothing about the objective of the points that the verifier accepts.
     fn is_basic_solution_distant(&self) -> bool {
         !self.widened_tolerances.is_empty()
             && self.basic_variables.iter().zip(&self.basic.values).any(|(&index, value)| {
                 let variable = &self.variables[index as usize];
                 let infeasibility = (variable.lower - value).max(value - variable.upper);
-                infeasibility * self.scaled.scales[index as usize] > NEGLIGIBLE_CHANGE
+                (index as usize) < self.column_count()
+                    && infeasibility * self.scaled.scales[index as usize] > NEGLIGIBLE_CHANGE
             })
     }
 
