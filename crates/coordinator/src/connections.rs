@@ -3,15 +3,20 @@
 
 use std::{io, time::Duration};
 
+use futures::future::OptionFuture;
 use shunter_ledger::{Action, BlobHash, JobId, Preparation, Reply, RootPart};
 use shunter_protocol::{
-    Admission, AssumedState, BlobSource, LeaderIdentity, Request, ToCoordinator, ToWorker,
-    receive_blob,
+    Admission, AssumedState, BlobSource, LeaderIdentity, Pacing, Registration, Request,
+    ToCoordinator, ToWorker, receive_blob,
 };
 use shunter_scheduler::{Departure, find_state_mismatch};
-use shunter_transport::Connection;
+use shunter_transport::{Connection, Input};
 use shunter_tree::ObjectiveLattice;
-use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, timeout, timeout_at},
+};
 
 use crate::{
     Coordinator, CoordinatorError,
@@ -24,6 +29,8 @@ const ELECTION_WAIT: Duration = Duration::from_secs(2);
 /// A worker that falls this far behind is disconnected.
 const MAX_QUEUED_MESSAGES: usize = 4096;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A worker's heartbeats wait behind a long upload, so this many bytes count as one.
+const BYTES_PER_HEARTBEAT: usize = 16 << 10;
 const MAX_INLINE_BLOB_BYTES: usize = 64 << 10;
 
 pub(crate) async fn accept_workers(coordinator: Coordinator) {
@@ -153,13 +160,47 @@ async fn commit_presolve(
     }
 }
 
+/// Turns the bytes of a worker into heartbeats, at no more than their usual rate.
+#[derive(Default)]
+struct UploadMonitor {
+    byte_count: usize,
+    next_heartbeat_at: Option<Instant>,
+}
+
+impl UploadMonitor {
+    fn is_heartbeat_due(&mut self, new_byte_count: usize) -> bool {
+        self.byte_count += new_byte_count;
+        let is_due = self.byte_count >= BYTES_PER_HEARTBEAT
+            && self.next_heartbeat_at.is_none_or(|time| Instant::now() >= time);
+        if is_due {
+            let next_heartbeat_at = Some(Instant::now() + Pacing::default().heartbeat_interval);
+            *self = Self { byte_count: 0, next_heartbeat_at };
+        }
+        is_due
+    }
+}
+
+/// A registration lists the worker's leaves, and can have many megabytes.
+async fn receive_registration(connection: &mut Connection) -> io::Result<Registration> {
+    let mut upload = UploadMonitor::default();
+    loop {
+        match timeout(REQUEST_TIMEOUT, connection.reader.receive_input()).await?? {
+            Input::Message(registration) => return Ok(registration),
+            Input::ByteCount(count) if upload.is_heartbeat_due(count) => {
+                timeout(WRITE_TIMEOUT, connection.writer.send(&ToWorker::Heartbeat)).await??;
+            }
+            Input::ByteCount(_) => {}
+        }
+    }
+}
+
 async fn serve_worker(
     coordinator: &Coordinator,
     term: &TermHandle,
     mut connection: Connection,
     mut member_addresses: Vec<String>,
 ) -> io::Result<()> {
-    let registration = timeout(REQUEST_TIMEOUT, connection.reader.receive()).await??;
+    let registration = receive_registration(&mut connection).await?;
     let id = term.allocate_connection_id();
     let (sender, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
     term.send_event(id, WorkerEvent::Registration(Box::new(registration), sender)).await?;
@@ -168,10 +209,17 @@ async fn serve_worker(
     // The membership may have changed since the admission.
     leadership.mark_changed();
     let relay = async {
+        // It reads during a write, so that a long download does not make the worker appear silent.
+        let (mut upload, mut flush_deadline) = (UploadMonitor::default(), None);
         loop {
             tokio::select! {
                 biased;
-                message = outgoing.recv() => {
+                Some(result) = OptionFuture::from(flush_deadline.map(|time| timeout_at(time, writer.flush()))) => {
+                    result??;
+                    flush_deadline = None;
+                    continue;
+                }
+                message = outgoing.recv(), if flush_deadline.is_none() => {
                     let Some(message) = message else { return Ok(()) };
                     writer.enqueue(&message)?;
                     while let Ok(message) = outgoing.try_recv() {
@@ -186,15 +234,22 @@ async fn serve_worker(
                     member_addresses.clone_from(&addresses);
                     writer.enqueue(&ToWorker::SetMembers(addresses))?;
                 }
-                message = reader.receive() => match answer_locally(coordinator, message?).await {
-                    Ok(reply) => writer.enqueue(&reply)?,
-                    Err(message) => {
-                        term.send_event(id, WorkerEvent::Message(Box::new(message))).await?;
-                        continue;
+                input = reader.receive_input() => {
+                    let message = match input? {
+                        Input::Message(message) => message,
+                        Input::ByteCount(count) if upload.is_heartbeat_due(count) => ToCoordinator::Heartbeat,
+                        Input::ByteCount(_) => continue,
+                    };
+                    match answer_locally(coordinator, message).await {
+                        Ok(reply) => writer.enqueue(&reply)?,
+                        Err(message) => {
+                            term.send_event(id, WorkerEvent::Message(Box::new(message))).await?;
+                            continue;
+                        }
                     }
-                },
+                }
             }
-            timeout(WRITE_TIMEOUT, writer.flush()).await??;
+            flush_deadline.get_or_insert_with(|| Instant::now() + WRITE_TIMEOUT);
         }
     };
     let result: io::Result<()> = relay.await;

@@ -64,22 +64,51 @@ impl FrameReader {
     /// Returns the payload of the next frame. Cancel safe.
     pub async fn receive_payload(&mut self) -> io::Result<Bytes> {
         loop {
-            let mut missing_bytes = 0;
-            if let Some(header) = self.buffer.first_chunk::<HEADER_BYTES>() {
-                let length = u32::from_le_bytes(*header) as usize;
-                check_frame_length(length)?;
-                missing_bytes = (HEADER_BYTES + length).saturating_sub(self.buffer.len());
-                if missing_bytes == 0 {
-                    self.buffer.advance(HEADER_BYTES);
-                    return Ok(self.buffer.split_to(length).freeze());
-                }
-            }
-            self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed"));
-            }
+            match self.take_payload()? {
+                Some(payload) => return Ok(payload),
+                None => self.read_bytes().await?,
+            };
         }
     }
+
+    /// As [`Self::receive`], but it also returns after each read. A frame can take longer than the timeout
+    /// of a connection, and its bytes show that the peer is alive.
+    pub async fn receive_input<T: DeserializeOwned>(&mut self) -> io::Result<Input<T>> {
+        match self.take_payload()? {
+            Some(payload) => decode_message(&payload).map(Input::Message),
+            None => self.read_bytes().await.map(Input::ByteCount),
+        }
+    }
+
+    /// Without a complete frame, it makes room for the next read.
+    fn take_payload(&mut self) -> io::Result<Option<Bytes>> {
+        let mut missing_bytes = 0;
+        if let Some(header) = self.buffer.first_chunk::<HEADER_BYTES>() {
+            let length = u32::from_le_bytes(*header) as usize;
+            check_frame_length(length)?;
+            missing_bytes = (HEADER_BYTES + length).saturating_sub(self.buffer.len());
+            if missing_bytes == 0 {
+                self.buffer.advance(HEADER_BYTES);
+                return Ok(Some(self.buffer.split_to(length).freeze()));
+            }
+        }
+        self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
+        Ok(None)
+    }
+
+    async fn read_bytes(&mut self) -> io::Result<usize> {
+        match self.stream.read_buf(&mut self.buffer).await? {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed")),
+            byte_count => Ok(byte_count),
+        }
+    }
+}
+
+/// The result of [`FrameReader::receive_input`].
+pub enum Input<T> {
+    Message(T),
+    /// This many bytes of later messages have arrived.
+    ByteCount(usize),
 }
 
 /// The sending half of a connection.

@@ -21,7 +21,7 @@ pub use blocking::{run_blocking, set_inline_blocking};
 pub use config::{ClusterConfig, ClusterId, ConfigError, Member, ReplicaId, split_address};
 pub use credentials::Credentials;
 pub use endpoint::{Acceptor, ApiClient, Connection, Endpoint, is_refusal};
-pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_message, encode_message};
+pub use frame::{FrameReader, FrameWriter, Input, MAX_FRAME_BYTES, decode_message, encode_message};
 pub use handshake::{PROTOCOL_VERSION, Role};
 pub use memory::MemoryNetwork;
 pub use network::{BoxStream, Listener, Network, Stream, TcpNetwork};

@@ -14,7 +14,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_protocol::{
     Admission, AssumedState, LeaderIdentity, Pacing, Request, ToCoordinator, ToWorker,
 };
-use shunter_transport::{Connection, Endpoint, Role, is_refusal};
+use shunter_transport::{Connection, Endpoint, Input, Role, is_refusal};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::members::Members;
@@ -57,9 +57,11 @@ impl Link {
                     result?;
                     self.has_unflushed_messages = false;
                 }
-                message = self.connection.reader.receive() => {
+                input = self.connection.reader.receive_input() => {
                     self.received_at = Instant::now();
-                    return message;
+                    if let Input::Message(message) = input? {
+                        return Ok(message);
+                    }
                 }
             }
         }
