@@ -146,6 +146,14 @@ impl Ledger {
             return result;
         }
         let result = match operation {
+            Operation::WithPreparation { operation, running_seconds } => {
+                let new_id = JobId(self.submitted_count + 1);
+                let result = self.apply_request(Request { key, operation: *operation }, unix_ms);
+                if let Some(job) = self.jobs.get_mut(&new_id) {
+                    job.record.running_seconds = running_seconds;
+                }
+                return result;
+            }
             Operation::Replace { job, replaced_objective }
                 if self.is_replacement_outdated(&job, replaced_objective) =>
             {

@@ -43,6 +43,11 @@ pub enum Operation {
         job: JobId,
         start: CheckedStart,
     },
+    /// As `operation`. A job that it creates begins with this running time.
+    WithPreparation {
+        operation: Box<Operation>,
+        running_seconds: f64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,6 +90,7 @@ impl Operation {
                 start.iter().flat_map(CheckedStart::list_blobs).chain(change.start).collect()
             }
             Self::Resubmit { start, .. } => start.list_blobs(),
+            Self::WithPreparation { operation, .. } => operation.list_blobs(),
             Self::Cancel(_) | Self::Delete(_) | Self::RecordResult(_) => Vec::new(),
         }
     }

@@ -46,6 +46,8 @@ struct PreparedJob {
     model_blob: Bytes,
     metadata: JobMetadata,
     starts: Vec<PreparedStart>,
+    /// The time for relaxing rows, whose default penalty takes LP solves.
+    penalty_seconds: Option<f64>,
 }
 
 impl Submission {
@@ -184,7 +186,7 @@ impl Service {
         if let Some(record) = earlier_job {
             return self.prepare_resubmit(record, prepared, submission_hash).await;
         }
-        let PreparedJob { model_blob, mut metadata, starts } = prepared;
+        let PreparedJob { model_blob, mut metadata, starts, penalty_seconds } = prepared;
         let model = self.put_blob(model_blob).await?;
         metadata.model.hash = model.to_string();
         let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
@@ -195,9 +197,15 @@ impl Service {
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
-        Ok(match options.replace {
+        let operation = match options.replace {
             true => Operation::Replace { job, replaced_objective: start_objective },
             false => Operation::Submit(job),
+        };
+        Ok(match penalty_seconds {
+            Some(running_seconds) => {
+                Operation::WithPreparation { operation: operation.into(), running_seconds }
+            }
+            None => operation,
         })
     }
 
@@ -208,7 +216,7 @@ impl Service {
         prepared: PreparedJob,
         submission_hash: Option<BlobHash>,
     ) -> Result<Operation, ApiError> {
-        let PreparedJob { model_blob, metadata, mut starts } = prepared;
+        let PreparedJob { model_blob, metadata, mut starts, .. } = prepared;
         let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
         let (spec, job) = (build_spec(model, &metadata)?, record.id);
         let (options, earlier_options) = (&metadata.options, JobMetadata::decode(&record)?.options);
@@ -293,6 +301,7 @@ fn prepare_job(
             .map_err(ApiError::bad_file)
     };
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
+    let started_at = tokio::time::Instant::now();
     let mut model = match is_version_0 {
         true => reformulate_version_0_model(model, &logic, &options),
         false => {
@@ -300,6 +309,8 @@ fn prepare_job(
         }
     }
     .map_err(ApiError::bad_input)?;
+    let penalty_seconds =
+        (!options.relaxed_rows.is_empty()).then(|| started_at.elapsed().as_secs_f64());
     if !is_version_0 {
         model.linear.problem = model.linear.problem.normalize_integer_parts();
     }
@@ -320,6 +331,7 @@ fn prepare_job(
         warnings,
     };
     Ok(PreparedJob {
+        penalty_seconds,
         model_blob: model.encode_blob_with_blocks(&row_blocks.unwrap_or_default()).into(),
         metadata,
         starts,
