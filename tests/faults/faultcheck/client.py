@@ -14,6 +14,7 @@ from pathlib import Path
 
 from .history import COMMAND_LINE, JsonObject, Operation, get_time
 from .models import ModelSpec, format_mps
+from .plan_models import PlanSpec, create_plan_model
 
 #: Above the promised 10 s, so that a late reply is recorded as late.
 REQUEST_TIMEOUT_SECONDS = 15.0
@@ -29,6 +30,7 @@ STATUS_FIELDS = (
     "detail",
     "elapsed_seconds",
 )
+PLAN_FIELDS = ("true_cost", "total_violation", "change_count")
 ROUTES = {
     "submit": ("POST", "/v1/jobs"),
     "list": ("GET", "/v1/jobs"),
@@ -63,11 +65,15 @@ def summarize_status(status: JsonObject) -> JsonObject:
     summary["time_limit"] = status["options"]["time_limit"]
     summary["options"] = status["options"]
     summary["search_seconds"] = round(status["thread_seconds"]["search"], 3)
+    if status.get("plan"):
+        summary["plan"] = {name: status["plan"][name] for name in PLAN_FIELDS}
     return summary
 
 
 def format_model(model: JsonObject) -> str:
-    """`model` holds the `path` of a file, or the fields of a ModelSpec."""
+    """`model` holds the `path` of a file, or the fields of a PlanSpec or a ModelSpec."""
+    if "plan_seed" in model:
+        return create_plan_model(PlanSpec(**model)).format_lp()
     return Path(model["path"]).read_text() if "path" in model else format_mps(ModelSpec(**model))
 
 
@@ -79,7 +85,7 @@ def encode_body(kind: str, request: JsonObject) -> tuple[str | None, str]:
         "options": json.dumps(request["options"]),
         "model": format_model(request["model"]),
     }
-    fields |= {name: request[name] for name in ("start", "decomposition") if name in request}
+    fields |= {name: request[name] for name in ("start", "fix", "decomposition") if name in request}
     parts = [
         f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{name}"'
         + ('; filename="model.mps"' if name == "model" else "")
@@ -109,14 +115,23 @@ class HttpClient:
         self._connections: dict[str, http.client.HTTPSConnection] = {}
 
     def send(
-        self, address: str, kind: str, job_id: str | None = None, request: JsonObject | None = None
+        self,
+        address: str,
+        kind: str,
+        job_id: str | None = None,
+        request: JsonObject | None = None,
+        request_id: str | None = None,
+        is_truncated: bool = False,
     ) -> Operation:
+        """With `is_truncated`, the connection closes before the end of the request."""
         method, path = ROUTES[kind]
         body, content_type = encode_body(kind, request or {})
         headers = {
             "Authorization": f"Bearer {self._credentials.token}",
             "Content-Type": content_type,
         }
+        if request_id:
+            headers["Shunter-Request-Id"] = request_id
         operation = Operation(kind, address, get_time(), 0.0, "not_sent", job_id, request or {})
         connection = self._connections.pop(address, None) or http.client.HTTPSConnection(
             address, timeout=self._timeout, context=self._credentials.context
@@ -125,6 +140,11 @@ class HttpClient:
             if connection.sock is None:
                 connection.connect()
             operation.outcome = "disconnected"
+            if is_truncated:
+                if body:
+                    headers["Content-Length"] = str(len(body))
+                    connection.request(method, path.format(job_id), body[: len(body) // 2], headers)
+                raise ConnectionAbortedError
             connection.request(method, path.format(job_id), body, headers)
             response = connection.getresponse()
             text = response.read().decode()

@@ -42,10 +42,16 @@ class ClientPool:
         self._last_write_start = 0.0
         self._progress_count = 0
 
-    def expect(self, promise: str, description: str, condition: Callable[[], bool]) -> None:
+    def expect(
+        self,
+        promise: str,
+        description: str,
+        condition: Callable[[], bool],
+        timeout_seconds: float = LIVENESS_TIMEOUT_SECONDS,
+    ) -> None:
         """Waits for `condition`, records the result, and raises LivenessError on a timeout."""
         start = get_time()
-        while not (is_met := condition()) and get_time() - start < LIVENESS_TIMEOUT_SECONDS:
+        while not (is_met := condition()) and get_time() - start < timeout_seconds:
             time.sleep(0.05)
         self._recorder.append(Expectation(promise, description, is_met, start, get_time()))
         if not is_met:

@@ -19,6 +19,13 @@ from .network import LOOPBACK, Network
 EXIT_TIMEOUT_SECONDS = 60.0
 
 
+def find_memory_option(binary: Path) -> str:
+    """Returns the memory limit that refuses no job. In earlier releases it is `--memory-limit`."""
+    command = [str(binary), "worker", "--default-memory-limit", "1MiB", "--help"]
+    is_known = subprocess.run(command, capture_output=True).returncode == 0
+    return "--default-memory-limit" if is_known else "--memory-limit"
+
+
 class Node:
     """One process that can be restarted. `address` is where clients reach a replica."""
 
@@ -133,7 +140,7 @@ class LocalCluster:
         self.workers.append(worker)
         if len(self.workers) == 2:
             # Room for few open nodes makes this worker search depth-first.
-            worker.command += ["--default-memory-limit", "1MiB"]
+            worker.command += [find_memory_option(self.binary), "1MiB"]
         return worker
 
     def create_replica(self) -> Node:

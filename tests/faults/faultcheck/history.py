@@ -131,6 +131,11 @@ class Recorder:
         with self._lock:
             self._file.write(line + "\n")
 
+    def switch_file(self, path: Path) -> None:
+        with self._lock:
+            self._file.close()
+            self._file = path.open("w", buffering=1)
+
     def record_check(self, promise: str, description: str, is_met: bool) -> None:
         self.append(Expectation(promise, description, is_met, get_time(), get_time()))
 

@@ -61,14 +61,29 @@ class LocalRun:
     recorder: Recorder
 
 
-def record_local_run(options: RunOptions) -> None:
+def record_local_run(options: RunOptions, workload_type: type[Workload] = Workload) -> None:
     """Writes the history, the audit exports and the nodes' files to `output_directory`."""
-    with open_local_run(options) as run:
+    with open_local_run(options, workload_type) as run:
         run_faults(options, run)
 
 
 @contextmanager
-def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
+def open_cluster(options: RunOptions) -> Iterator[tuple[LocalCluster, Recorder]]:
+    directory = options.output_directory
+    directory.mkdir(parents=True, exist_ok=True)
+    with (
+        closing(Recorder(directory / "history.jsonl")) as recorder,
+        closing(LocalCluster(options.binary, directory / "cluster", recorder)) as cluster,
+    ):
+        cluster.start(options.replica_count, choose_thread_counts(options))
+        bootstrap_cluster(cluster)
+        yield cluster, recorder
+
+
+@contextmanager
+def open_local_run(
+    options: RunOptions, workload_type: type[Workload] = Workload
+) -> Iterator[LocalRun]:
     """Starts the cluster and its clients."""
     binary, seed, directory = options.binary, options.seed, options.output_directory
     directory.mkdir(parents=True)
@@ -78,15 +93,10 @@ def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
     if options.has_medium_models:
         shape_indices = range(len(MODEL_SHAPES))
         large_models += [create_medium_model(directory, seed, index) for index in shape_indices]
-    with ExitStack() as stack:
-        recorder = stack.enter_context(closing(Recorder(directory / "history.jsonl")))
-        cluster = LocalCluster(binary, directory / "cluster", recorder)
-        stack.callback(cluster.close)
-        cluster.start(options.replica_count, choose_thread_counts(options))
+    with open_cluster(options) as (cluster, recorder), ExitStack() as stack:
         if options.is_soak:
             for node in [*cluster.replicas[: options.replica_count // 2], *cluster.workers[:2]]:
                 node.is_long_lived = True
-        bootstrap_cluster(cluster)
         workload_options = WorkloadOptions(
             seed,
             cluster.credentials,
@@ -96,7 +106,7 @@ def open_local_run(options: RunOptions) -> Iterator[LocalRun]:
             tuple(large_models),
             should_delete_old_jobs=options.is_soak,
         )
-        workload = Workload(workload_options, recorder)
+        workload = workload_type(workload_options, recorder)
         stack.callback(workload.stop)
         workload.start([replica.address for replica in cluster.replicas])
         yield LocalRun(cluster, workload, recorder)
@@ -118,16 +128,24 @@ def run_faults(options: RunOptions, run: LocalRun) -> None:
         run.workload.drain()
 
 
-def inject_faults(options: RunOptions, run: LocalRun) -> None:
-    seed, pause_seconds, cluster = options.seed, options.pause_seconds, run.cluster
-    replica_faults = ReplicaFaults(cluster, run.workload, run.recorder, seed, pause_seconds)
+@contextmanager
+def inject_worker_faults(
+    options: RunOptions, cluster: LocalCluster, recorder: Recorder
+) -> Iterator[None]:
     with ThreadPoolExecutor(len(cluster.workers)) as executor, ExitStack() as stack:
         for worker in cluster.workers:
             # Long pauses spare the first worker, so that the others return to a changed tree.
-            seconds = None if worker is cluster.workers[0] else pause_seconds
-            worker_faults = WorkerFaults(cluster, worker, run.recorder, seed, seconds)
+            seconds = None if worker is cluster.workers[0] else options.pause_seconds
+            worker_faults = WorkerFaults(cluster, worker, recorder, options.seed, seconds)
             stack.callback(executor.submit(worker_faults.run).result)
             stack.callback(worker_faults.stop)
+        yield
+
+
+def inject_faults(options: RunOptions, run: LocalRun) -> None:
+    seed, pause_seconds, cluster = options.seed, options.pause_seconds, run.cluster
+    replica_faults = ReplicaFaults(cluster, run.workload, run.recorder, seed, pause_seconds)
+    with inject_worker_faults(options, cluster, run.recorder):
         deadline = time.monotonic() + options.fault_seconds
         for name in options.fault_names:
             replica_faults.inject(name)

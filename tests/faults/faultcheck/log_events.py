@@ -7,13 +7,18 @@ from pathlib import Path
 #: The value of SHUNTER_LOG that includes all events below.
 LOG_FILTER = (
     "info,shunter_search::root::exchange=debug,shunter_worker::root_states=debug,"
-    "shunter_search::root::portable=debug,shunter_decompose=debug"
+    "shunter_search::root::portable=debug,shunter_decompose=debug,"
+    "shunter_search::root::special=debug"
 )
 EVENT_PATTERNS = {
     "races": r"a racer has won",
     "probed shards": r"probed a shard",
     "pooled roots": r"merged roots",
     "tree restarts": r"restarting the tree",
+    "knapsack engines": r"special engine.*shunter_knapsack",
+    "cover engines": r"special engine.*shunter_cover",
+    "dense engines": r"special engine.*shunter_dense",
+    "window engines": r"special engine.*WindowEngine",
     "decomposition evaluations": r"new evaluation",
     "committed tree states": r"root state kind=Tree .*is_taken=true",
     "committed relaxation states": r"root state kind=Relax .*is_taken=true",

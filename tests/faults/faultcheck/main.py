@@ -17,11 +17,12 @@ from pathlib import Path
 from .checks import Violation
 from .client import CommandClient, read_credentials
 from .history import Recorder
-from .local_run import RunOptions, record_local_run
+from .local_run import RunOptions
 from .observer import Observer
 from .remote_run import CommandFault, record_remote_run
 from .replica_faults import REPLICA_FAULT_WEIGHTS
 from .report import RESOURCE_FILE_NAME, Report, check_run
+from .scenarios import SCENARIOS
 from .soak import run_soak
 from .workload import WorkloadOptions
 
@@ -33,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="run and check seeded fault schedules on this machine")
+    run.add_argument("--scenario", choices=list(SCENARIOS), default="mixed")
     run.add_argument("--run-count", type=int, default=1, help="runs, with consecutive seeds")
     run.add_argument("--parallel", type=int, default=1, help="runs at a time; each uses 4 cores")
     run.add_argument("--replicas", type=int, choices=[3, 5], help="default: 5 for odd seeds")
@@ -114,7 +116,7 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> tuple[int, Report]:
         has_medium_models=arguments.medium_models,
     )
     try:
-        record_local_run(options)
+        SCENARIOS[arguments.scenario](options)
         report = check_run(directory, arguments.audit_sample)
     except Exception:
         return seed, Report([Violation("harness", traceback.format_exc())])

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .checks import Violation, check_history
+from .checks.index import HistoryIndex
 from .history import History, read_history
 from .log_events import count_log_events
 from .resources import Trend, check_trends, list_trends, read_samples
@@ -79,9 +80,23 @@ def check_audits(paths: list[Path], sample_size: int | None) -> Report:
     return Report([], Counter({f"audit {name}": int(count) for name, _, count in totals}))
 
 
+def check_epoch(directory: Path, audit_sample_size: int | None) -> Report:
+    """Also requires that each job was submitted in this epoch, or restored at its start."""
+    report, index = check_run(directory, audit_sample_size), HistoryIndex(read_history(directory))
+    for job_id, request_id in index.observations:
+        if request_id not in index.submits:
+            message = f"{directory.name} has the job {job_id} ({request_id}) of another history"
+            report.violations.append(Violation("durability", message))
+    return report
+
+
 def check_run(directory: Path, audit_sample_size: int | None) -> Report:
     """Checks the histories, the exports and the resource samples in `directory`."""
     history = read_history(directory)
+    if epoch_directories := sorted(directory.glob("epoch-*")):
+        reports = [check_epoch(path, audit_sample_size) for path in epoch_directories]
+        violations = [violation for report in reports for violation in report.violations]
+        return Report(violations, sum((report.counts for report in reports), Counter[str]()))
     report = check_audits(sorted(directory.glob("audit-*.jsonl")), audit_sample_size)
     report.violations += check_history(history)
     report.counts += count_coverage(history) + count_log_events(directory / "cluster")

@@ -6,6 +6,7 @@ build. A third owner submits the large and medium models in turn, if any. The ot
 read, update, cancel, resume, submit and delete.
 """
 
+import itertools
 import math
 import random
 import threading
@@ -49,9 +50,10 @@ class WorkloadOptions:
 
 
 class Workload(ClientPool):
-    def __init__(self, options: WorkloadOptions, recorder: Recorder) -> None:
+    def __init__(self, options: WorkloadOptions, recorder: Recorder, first_number: int = 1) -> None:
         super().__init__(options.seed, options.credentials, options.output_directory, recorder)
         self._options = options
+        self._unique_numbers = itertools.count(first_number)
         self._owner_threads: list[threading.Thread] = []
         self._long_job_ids: dict[str, str] = {}
         self._short_job_ids: list[str] = []

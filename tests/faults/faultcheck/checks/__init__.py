@@ -7,6 +7,7 @@ from .index import HistoryIndex, Violation
 CHECKS = (
     answers.check_statuses,
     answers.check_solutions,
+    answers.check_plans,
     answers.check_starts,
     ordering.check_monotonicity,
     ordering.check_lifecycle,

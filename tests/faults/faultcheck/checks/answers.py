@@ -2,8 +2,10 @@
 
 import math
 from collections.abc import Iterator
+from contextlib import suppress
 
 from ..history import SOLUTION_KINDS, JsonObject
+from ..plan_models import PlanSpec, create_plan_model
 from .index import HistoryIndex, Job, Violation
 
 UNFINISHED_STATUSES = ("queued", "running", "cancelled")
@@ -97,6 +99,26 @@ def check_solutions(index: HistoryIndex) -> Iterator[Violation]:
             if operation.outcome == "no_solution" and operation.start > solved_time:
                 message = f"{operation.describe()} follows an objective seen at {solved_time:.3f}"
                 yield Violation("P2", message)
+
+
+def check_plans(index: HistoryIndex) -> Iterator[Violation]:
+    """Checks the `plan` of each job with penalties against the solution file of the same reply."""
+    for job in index.jobs:
+        if (
+            job.request["options"].keys().isdisjoint(["relax_rows", "change_penalty"])
+            or "plan_seed" not in job.request["model"]
+        ):
+            continue
+        model = create_plan_model(PlanSpec(**job.request["model"]))
+        for seen in job.observations:
+            if seen.operation.kind not in SOLUTION_KINDS or not seen.operation.text:
+                continue
+            # `check_solutions` reports an infeasible solution.
+            with suppress(ValueError):
+                expected = model.describe_plan(model.parse_plan(seen.operation.text))
+                if seen.job.get("plan") != expected:
+                    message = f"has the plan {seen.job.get('plan')}, expected {expected}"
+                    yield Violation("P1", f"{seen.operation.describe()} {message}")
 
 
 def check_starts(index: HistoryIndex) -> Iterator[Violation]:

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from ..history import SOLUTION_KINDS, History, JsonObject, Operation
 from ..models import ModelSpec
-from .oracles import Oracle, create_file_oracle, create_generated_oracle
+from ..plan_models import PlanSpec
+from .oracles import Oracle, create_file_oracle, create_generated_oracle, create_plan_oracle
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,8 @@ class HistoryIndex:
 
     def _get_oracle(self, request: JsonObject) -> Oracle:
         model = request["model"]
+        if "plan_seed" in model:
+            return create_plan_oracle(PlanSpec(**model))
         if "path" not in model:
             return create_generated_oracle(ModelSpec(**model))
         if model["path"] not in self._file_oracles:

@@ -16,6 +16,7 @@ from ..models import (
     is_counting,
 )
 from ..mps import LinearModel, compute_objective, parse_solution, read_mps
+from ..plan_models import PlanSpec, create_plan_model
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,17 @@ def create_generated_oracle(spec: ModelSpec) -> Oracle:
         return Oracle(*known, best_profit=-math.inf, is_optimal=False, point_count=int(answer))
     best_profit = model.sign * model.to_objective(answer)
     return Oracle(*known, best_profit=best_profit, is_optimal=True, point_count=None)
+
+
+def create_plan_oracle(spec: PlanSpec) -> Oracle:
+    model = create_plan_model(spec)
+
+    def evaluate(text: str) -> float:
+        return model.compute_objective(model.parse_plan(text))
+
+    best_profit = model.sign * model.compute_objective(model.optimum)
+    tolerance = max(1e-6, 1e-9 * abs(best_profit))
+    return Oracle(str(spec), model.sign, tolerance, evaluate, best_profit, True, None)
 
 
 def create_file_oracle(

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from itertools import pairwise
 
@@ -99,6 +100,20 @@ def check_existence(index: HistoryIndex) -> Iterator[Violation]:
                 yield Violation("linearizability", f"{message} {seen.operation.describe()}")
 
 
+def merge_attempts(job: Job) -> dict[float, Operation]:
+    """Returns the write of each time limit, from its first attempt to its first answer."""
+    attempts: dict[float, list[Operation]] = defaultdict(list)
+    for write in job.list_writes("update") + job.list_writes("resume"):
+        if "time_limit" in write.request:
+            attempts[write.request["time_limit"]].append(write)
+    return {
+        value: replace(
+            min(writes, key=lambda write: write.latest_effect_time), start=writes[0].start
+        )
+        for value, writes in attempts.items()
+    }
+
+
 def check_register(index: HistoryIndex) -> Iterator[Violation]:
     """Decides whether each job's time limit is a linearizable register.
 
@@ -107,8 +122,7 @@ def check_register(index: HistoryIndex) -> Iterator[Violation]:
     overlap, and a value without a zone needs an instant outside the zones of all others.
     """
     for job in index.jobs:
-        updates = [write for write in job.list_writes("update") if "time_limit" in write.request]
-        writes = {write.request["time_limit"]: write for write in updates}
+        writes = merge_attempts(job)
         first_value = job.request["options"].get("time_limit")
         reads: dict[float | None, list[Operation]] = defaultdict(list)
         for seen in job.observations:
