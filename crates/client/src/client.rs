@@ -256,13 +256,17 @@ impl Client {
     pub async fn add_replica(&self, replica: &NewReplica) -> Result<(), ApiError> {
         let member = Member { id: replica.id, address: replica.address.clone() };
         self.wait_for_replica(&member, Instant::now() + STARTUP_TIMEOUT).await?;
-        let attach_body = |request: RequestBuilder| request.json(replica);
+        let request_id = generate_request_id();
+        let attach_body =
+            |request: RequestBuilder| request.json(replica).header(REQUEST_ID_HEADER, &request_id);
         self.router.deliver_request(Method::POST, "/v1/replicas", attach_body).await.map(drop)
     }
 
     pub async fn remove_replica(&self, id: u64) -> Result<(), ApiError> {
         let path = format!("/v1/replicas/{id}");
-        self.router.deliver_request(Method::DELETE, &path, |request| request).await.map(drop)
+        let request_id = generate_request_id();
+        let attach_id = |request: RequestBuilder| request.header(REQUEST_ID_HEADER, &request_id);
+        self.router.deliver_request(Method::DELETE, &path, attach_id).await.map(drop)
     }
 
     /// Starts a new cluster of `members`, as soon as all of them respond.

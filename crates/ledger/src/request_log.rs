@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHash, JobId, JobRecord, LedgerError, Reply, RequestKey};
+use crate::{BlobHash, JobId, JobRecord, Ledger, LedgerError, Reply, RequestKey};
 
 /// A result is forgotten when it is this old, and this many later ones exist. The count protects
 /// against a clock that jumps.
@@ -28,6 +28,13 @@ pub(crate) struct DeletedJob {
     record: JobRecord,
     /// The serde form of `record` lacks it.
     rule_version: u8,
+}
+
+impl Ledger {
+    /// Returns the result of the first attempt of the request `key`.
+    pub fn find_request_result(&self, key: RequestKey) -> Option<Result<Reply, LedgerError>> {
+        self.requests.find_result(key)
+    }
 }
 
 impl RequestLog {

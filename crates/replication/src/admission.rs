@@ -12,6 +12,10 @@ use shunter_transport::ReplicaId;
 
 use crate::history::HistoryId;
 
+/// A claim raises the sequence number by 1, and a leader to a multiple of these.
+const LEADER_STEP: u64 = 1 << 16;
+const TERM_STEP: u64 = 1 << 31;
+
 /// The greater admission replaces the lesser. A boot that loses a tie restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Admission {
@@ -43,6 +47,23 @@ impl Admissions {
         if admission.boot_id != boot_id {
             *admission = Admission { sequence_number: admission.sequence_number + 1, boot_id };
         }
+    }
+
+    /// Also replaces the admissions that the leader of `term` may not know: the claims that only
+    /// followers received, and what an earlier leader admitted without committing it.
+    pub fn admit_boot_as_leader(
+        &mut self,
+        history_id: HistoryId,
+        id: ReplicaId,
+        boot_id: u64,
+        term: u64,
+    ) {
+        self.admit_boot(history_id, id, boot_id);
+        self.0.entry((history_id.0, id)).and_modify(|Admission { sequence_number, .. }| {
+            *sequence_number = sequence_number
+                .next_multiple_of(LEADER_STEP)
+                .max(term.min(u32::MAX.into()) * TERM_STEP);
+        });
     }
 
     pub fn includes_all(&self, other: &Self) -> bool {

@@ -1,53 +1,50 @@
-//! Sends a blob over a connection: its length, then raw chunks.
+//! Sends a blob over a connection: its length, then chunks.
 //!
 //! Heartbeats use connections of their own, so a transfer does not delay them.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
-
-use shunter_transport::Connection;
-use tokio::time::timeout;
 
 use crate::blob_store::{BlobId, BlobReference, BlobStore, format_blob_id};
+use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 
 const CHUNK_BYTES: usize = 1 << 20;
-/// Applies to each step of a transfer, so the total time is not limited.
-pub(crate) const TRANSFER_STEP_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) async fn send_blob(
-    connection: &mut Connection,
+    connection: &mut PeerLink,
     store: &BlobStore,
     id: BlobId,
 ) -> io::Result<()> {
-    let data = store.read_blob(id).await?;
-    connection.writer.enqueue(&(data.len() as u64))?;
-    for chunk in data.chunks(CHUNK_BYTES) {
-        connection.writer.enqueue_payload(chunk)?;
-        timeout(TRANSFER_STEP_TIMEOUT, connection.writer.flush()).await??;
+    let mut data = store.read_blob(id).await?;
+    connection.enqueue_message(&(data.len() as u64))?;
+    // An empty blob has one empty chunk.
+    loop {
+        let chunk = data.split_to(data.len().min(CHUNK_BYTES));
+        connection.send_message(&chunk, TRANSFER_STEP_TIMEOUT).await?;
+        if data.is_empty() {
+            return Ok(());
+        }
     }
-    timeout(TRANSFER_STEP_TIMEOUT, connection.writer.flush()).await?
 }
 
 /// Receives the blob `id`, stores it durably and returns a pinned reference.
 pub(crate) async fn receive_blob(
-    connection: &mut Connection,
+    connection: &mut PeerLink,
     store: &Arc<BlobStore>,
     id: BlobId,
 ) -> io::Result<BlobReference> {
-    let length: u64 = timeout(TRANSFER_STEP_TIMEOUT, connection.reader.receive()).await??;
+    let length: u64 = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
     let (mut writer, mut hasher) = (store.create_writer(), blake3::Hasher::new());
-    let mut chunk = bytes::Bytes::new();
-    while hasher.count() < length {
-        if !chunk.is_empty() {
-            writer.write_chunk(chunk).await?;
+    let chunk = loop {
+        let chunk: bytes::Bytes = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
+        if hasher.update(&chunk).count() >= length {
+            break chunk;
         }
-        chunk = timeout(TRANSFER_STEP_TIMEOUT, connection.reader.receive_payload()).await??;
-        hasher.update(&chunk);
-    }
+        connection.report_during(writer.write_chunk(chunk)).await?;
+    };
     if hasher.finalize() != id {
         let message = format!("received data does not match blob {}", format_blob_id(&id));
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    writer.finish_blob(chunk, id).await
+    connection.report_during(writer.finish_blob(chunk, id)).await
 }

@@ -35,6 +35,7 @@ mod monitor;
 mod node;
 mod offline;
 mod peer_client;
+mod peer_link;
 mod peer_server;
 mod proposals;
 mod recovery;
@@ -44,6 +45,7 @@ mod rpc_timeout;
 mod state_machine;
 #[cfg(test)]
 mod storage_suite;
+mod transfer_failures;
 mod types;
 
 pub use blob_store::BlobId;

@@ -3,15 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
-use shunter_transport::Connection;
-use tokio::time::timeout;
-
 use crate::barrier::{FORCED_TERM_INCREMENT, Obstacle, Plan, select_higher_vote};
-use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, receive_blob};
+use crate::blob_transfer::receive_blob;
 use crate::log_image::{LogImage, Record};
 use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, PeerClient, create_unexpected_reply_error};
+use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::types::LogId;
 
 #[derive(Debug, thiserror::Error)]
@@ -64,13 +62,13 @@ fn find_missing_commit(own: &LogImage, copy: &LogImage) -> Option<LogId> {
 }
 
 /// Returns the peer's log, reusing the prefix that `own` has in common with it.
-async fn fetch_entries(connection: &mut Connection, mut own: LogImage) -> io::Result<LogImage> {
+async fn fetch_entries(connection: &mut PeerLink, mut own: LogImage) -> io::Result<LogImage> {
     let known_log_ids = [own.get_last_log_id(), own.committed].into_iter().flatten();
     let known_log_ids = known_log_ids.filter(|log_id| own.contains_log_id(*log_id)).collect();
     let request = Request::CopyLog { known_log_ids };
-    timeout(CONTROL_TIMEOUT, connection.writer.send(&request)).await??;
+    connection.send_message(&request, CONTROL_TIMEOUT).await?;
     let Reply::CopyLog { mut image, common_log_id, entry_count } =
-        timeout(TRANSFER_STEP_TIMEOUT, connection.reader.receive()).await??
+        connection.receive_message(TRANSFER_STEP_TIMEOUT).await?
     else {
         return Err(create_unexpected_reply_error());
     };
@@ -79,13 +77,13 @@ async fn fetch_entries(connection: &mut Connection, mut own: LogImage) -> io::Re
         (image.snapshot, image.entries) = (own.snapshot, own.entries);
     }
     for _ in 0..entry_count {
-        image.append_entry(timeout(TRANSFER_STEP_TIMEOUT, connection.reader.receive()).await??);
+        image.append_entry(connection.receive_message(TRANSFER_STEP_TIMEOUT).await?);
     }
     Ok(*image)
 }
 
 async fn fetch_blobs(
-    connection: &mut Connection,
+    connection: &mut PeerLink,
     node: &Node,
     image: &mut LogImage,
 ) -> io::Result<()> {
@@ -93,7 +91,7 @@ async fn fetch_blobs(
     for reference in image.list_blobs_mut().collect::<Vec<_>>() {
         if !blobs.pin_blob(reference) {
             let request = Request::CopyBlob(reference.id);
-            timeout(CONTROL_TIMEOUT, connection.writer.send(&request)).await??;
+            connection.send_message(&request, CONTROL_TIMEOUT).await?;
             *reference = receive_blob(connection, blobs, reference.id).await?;
         }
     }

@@ -31,6 +31,7 @@ use crate::replica::ReplicaOptions;
 use crate::round_trips::RoundTrips;
 use crate::rpc_timeout::ResponseTime;
 use crate::state_machine::{ErasedState, Storage};
+use crate::transfer_failures::TransferFailures;
 use crate::types::{Metrics, Raft};
 
 /// The operator's override of the recovery barrier, valid for one boot.
@@ -66,6 +67,7 @@ pub(crate) struct Node {
     pub claimed_address: Mutex<Option<String>>,
     pub peer_response_times: Mutex<BTreeMap<ReplicaId, ResponseTime>>,
     pub round_trips: RoundTrips,
+    pub transfer_failures: TransferFailures,
     /// The contents of [`ADMISSIONS_FILE_NAME`]. Held while that file is written.
     saved_admissions: tokio::sync::Mutex<Admissions>,
     /// Why the recovery barrier has not been passed, or why the leader is refused.
@@ -158,6 +160,7 @@ impl Node {
             claimed_address: Default::default(),
             peer_response_times: Default::default(),
             round_trips: Default::default(),
+            transfer_failures: Default::default(),
             saved_admissions: saved_admissions.into(),
             obstacle: Default::default(),
             pending_votes: Default::default(),

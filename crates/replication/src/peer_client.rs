@@ -12,7 +12,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::{MappedMutexGuard, MutexGuard};
-use shunter_transport::{Connection, Member, ReplicaId, Role};
+use shunter_transport::{Member, ReplicaId, Role};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::Report;
@@ -21,6 +21,7 @@ use crate::identity::restart_replaced_boot;
 use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
+use crate::peer_link::PeerLink;
 use crate::round_trips::{CONNECT_ROUND_TRIP_COUNT, MAX_ROUND_TRIP};
 use crate::rpc_timeout::ResponseTime;
 use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
@@ -37,12 +38,13 @@ pub(crate) struct PeerClient {
     node: Arc<Node>,
     peer_id: ReplicaId,
     address: String,
+    is_for_heartbeats: bool,
     /// Twice the duration of the last append, failed or not, so that a dead connection is given up
     /// quickly and a slow disk or link still makes progress.
     append_timeout: Duration,
     /// Taken out during a call, so that a failed or cancelled call discards it. The mutex only
     /// makes the client `Sync`.
-    idle_connection: parking_lot::Mutex<Option<Connection>>,
+    idle_connection: parking_lot::Mutex<Option<PeerLink>>,
 }
 
 pub(crate) fn create_unexpected_reply_error() -> io::Error {
@@ -55,6 +57,7 @@ impl PeerClient {
             node,
             peer_id,
             address,
+            is_for_heartbeats: false,
             append_timeout: CONTROL_TIMEOUT,
             idle_connection: Default::default(),
         }
@@ -72,7 +75,7 @@ impl PeerClient {
 
     /// Connects also over a link that is not yet known to be slow. A second attempt starts
     /// meanwhile, in case the first one was lost.
-    pub async fn open_connection(&self) -> io::Result<Connection> {
+    pub async fn open_connection(&self) -> io::Result<PeerLink> {
         let connect_again = async {
             sleep(CONTROL_TIMEOUT).await;
             self.connect_once().await
@@ -84,11 +87,12 @@ impl PeerClient {
         }
     }
 
-    async fn connect_once(&self) -> io::Result<Connection> {
+    async fn connect_once(&self) -> io::Result<PeerLink> {
         let start = Instant::now();
-        let mut connection = self.node.endpoint.connect(&self.address, Role::Coordinator).await?;
+        let mut connection =
+            PeerLink::new(self.node.endpoint.connect(&self.address, Role::Coordinator).await?);
         self.record_round_trip(start.elapsed() / CONNECT_ROUND_TRIP_COUNT);
-        connection.writer.enqueue(&Hello {
+        connection.enqueue_message(&Hello {
             sender_id: self.node.id,
             sender_boot_id: self.node.seed,
             sender_address: self.node.find_own_address(),
@@ -105,12 +109,15 @@ impl PeerClient {
     }
 
     async fn ensure_connection(&mut self) -> Result<(), Unreachable<Types>> {
-        let connection = self.take_connection().await.map_err(|error| Unreachable::new(&error))?;
+        let connection = self.take_connection().await.map_err(|error| {
+            self.node.transfer_failures.clear_failures(self.peer_id);
+            Unreachable::new(&error)
+        })?;
         *self.idle_connection.get_mut() = Some(connection);
         Ok(())
     }
 
-    async fn take_connection(&mut self) -> io::Result<Connection> {
+    async fn take_connection(&mut self) -> io::Result<PeerLink> {
         match self.idle_connection.get_mut().take() {
             Some(connection) => Ok(connection),
             None => self.open_connection().await,
@@ -124,9 +131,9 @@ impl PeerClient {
         step_timeout: Duration,
     ) -> io::Result<Reply> {
         let mut connection = self.take_connection().await?;
-        timeout(step_timeout, connection.writer.send(request)).await??;
+        connection.send_message(request, step_timeout).await?;
         loop {
-            match timeout(step_timeout, connection.reader.receive()).await?? {
+            match connection.receive_message(step_timeout).await? {
                 Reply::NeedBlob(id) => {
                     send_blob(&mut connection, &self.node.storage.blobs, id).await?;
                 }
@@ -172,12 +179,27 @@ impl PeerClient {
         request: RaftRequest,
         step_timeout: Duration,
     ) -> Result<Reply, Unreachable<Types>> {
+        let transfer_term = match &request {
+            RaftRequest::Append(append) if !append.entries.is_empty() => {
+                Some(append.vote.leader_id().term)
+            }
+            RaftRequest::InstallSnapshot(vote, _) => Some(vote.leader_id().term),
+            _ => None,
+        };
+        self.ensure_connection().await?;
         let request = Request::Raft {
             request,
             admissions: self.node.storage.log.get_admissions(),
             round_trip: self.node.round_trips.get_round_trip(self.peer_id),
         };
         let result = self.call_peer(&request, step_timeout).await;
+        match (transfer_term, &result) {
+            (Some(term), Err(error)) => {
+                self.node.transfer_failures.record_failure(self.peer_id, term, error)
+            }
+            (Some(_), Ok(_)) => self.node.transfer_failures.clear_failures(self.peer_id),
+            (None, _) => {}
+        }
         if matches!(result, Ok(Reply::Replaced)) {
             restart_replaced_boot(&self.node);
         }
@@ -255,6 +277,13 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.is_for_heartbeats
+            && self.node.transfer_failures.is_failing(self.peer_id, request.vote.leader_id().term)
+        {
+            return Err(
+                Unreachable::new(&io::Error::other("the replica receives no entries")).into()
+            );
+        }
         match self.call_with_deadline(RaftRequest::Append(request), option).await? {
             Reply::Append(result) => Ok(result.map_err(Into::into)),
             _ => Err(create_unavailable_error().into()),
@@ -313,5 +342,9 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
 
     async fn new_client(&mut self, peer_id: ReplicaId, member: &Member) -> PeerClient {
         PeerClient::new(self.0.clone(), peer_id, member.address.clone())
+    }
+
+    async fn new_heartbeat_client(&mut self, peer_id: ReplicaId, member: &Member) -> PeerClient {
+        PeerClient { is_for_heartbeats: true, ..self.new_client(peer_id, member).await }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use crate::admission::Admissions;
 use crate::barrier::{Obstacle, Report};
 use crate::blob_store::BlobReference;
-use crate::blob_transfer::{TRANSFER_STEP_TIMEOUT, receive_blob, send_blob};
+use crate::blob_transfer::{receive_blob, send_blob};
 use crate::elections::{has_valid_lease, would_grant_vote};
 use crate::history::History;
 use crate::identity::{may_admit_sender, restart_replaced_boot, verify_sender};
@@ -20,6 +20,7 @@ use crate::log_image::LogImage;
 use crate::messages::{Claim, Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::peer_client::MAX_DATA_TIMEOUT;
+use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::types::{LogId, Raft, list_entry_blobs_mut};
 
 /// Frees the connections of peers that vanished without closing them.
@@ -40,7 +41,11 @@ pub(crate) async fn dispatch_connections(
             // A full queue closes the connection, and the worker retries.
             Role::Worker => drop(workers.try_send(connection)),
             Role::Coordinator => {
-                let session = PeerSession { node: node.clone(), connection, copied_log: None };
+                let session = PeerSession {
+                    node: node.clone(),
+                    connection: PeerLink::new(connection),
+                    copied_log: None,
+                };
                 node.spawn_task(async {
                     if let Err(error) = session.serve_requests().await {
                         tracing::debug!(%error, "peer connection ended");
@@ -53,15 +58,14 @@ pub(crate) async fn dispatch_connections(
 
 struct PeerSession {
     node: Arc<Node>,
-    connection: Connection,
+    connection: PeerLink,
     /// Pins the blobs of the log that the peer is copying.
     copied_log: Option<LogImage>,
 }
 
 impl PeerSession {
     async fn serve_requests(mut self) -> io::Result<()> {
-        let hello: Hello =
-            timeout(TRANSFER_STEP_TIMEOUT, self.connection.reader.receive()).await??;
+        let hello: Hello = self.connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
         if hello.receiver_id != self.node.id {
             let Hello { sender_id, receiver_id, .. } = hello;
             tracing::warn!(
@@ -74,7 +78,7 @@ impl PeerSession {
         let contact = hello.sender_address.clone().map(|address| (hello.sender_id, address));
         self.node.add_contacts(contact);
         loop {
-            match timeout(IDLE_TIMEOUT, self.connection.reader.receive()).await?? {
+            match self.connection.receive_message(IDLE_TIMEOUT).await? {
                 Request::Raft { request, admissions, round_trip } => {
                     self.node.round_trips.record_sample(hello.sender_id, round_trip);
                     let reply = self.serve_raft_request(&hello, request, &admissions).await?;
@@ -108,7 +112,7 @@ impl PeerSession {
     }
 
     async fn send_reply(&mut self, reply: &impl serde::Serialize) -> io::Result<()> {
-        timeout(TRANSFER_STEP_TIMEOUT, self.connection.writer.send(reply)).await?
+        self.connection.send_message(reply, TRANSFER_STEP_TIMEOUT).await
     }
 
     /// Passes `request` to Raft if both boots are admitted in the same history.
@@ -148,13 +152,16 @@ impl PeerSession {
                     let blobs = request.entries.iter_mut().flat_map(list_entry_blobs_mut);
                     self.obtain_blobs(blobs.collect()).await?;
                 }
-                let result = raft.append_entries(request).await.ok();
-                result.map(|result| Reply::Append(result.map_err(Into::into)))
+                let result = match request.entries.is_empty() {
+                    true => raft.append_entries(request).await,
+                    false => self.connection.report_during(raft.append_entries(request)).await,
+                };
+                result.ok().map(|result| Reply::Append(result.map_err(Into::into)))
             }
             RaftRequest::InstallSnapshot(vote, mut snapshot) => {
                 self.obtain_blobs(snapshot.list_blobs_mut().collect()).await?;
                 let install = raft.install_full_snapshot(vote, snapshot.into_raft_snapshot());
-                install.await.map(Reply::InstallSnapshot).ok()
+                self.connection.report_during(install).await.map(Reply::InstallSnapshot).ok()
             }
             RaftRequest::Vote(mut request) => {
                 if !has_valid_lease(&self.node, raft) {
@@ -263,7 +270,8 @@ async fn commit_barrier(
         return None;
     }
     admissions.merge_from(&node.storage.log.get_admissions());
-    admissions.admit_boot(history.get_id(), hello.sender_id, hello.sender_boot_id);
+    let term = node.get_metrics()?.current_term;
+    admissions.admit_boot_as_leader(history.get_id(), hello.sender_id, hello.sender_boot_id, term);
     node.storage.log.merge_admissions(&admissions);
     let response = timeout(MAX_DATA_TIMEOUT, raft.write_blank()).await;
     Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id))

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use super::{
     ErrorResponse, JsonResult,
-    upload::{JsonBody, QueryString},
+    upload::{JsonBody, QueryString, RequestId},
 };
 use crate::Service;
 
@@ -36,21 +36,27 @@ pub async fn get_cluster(State(service): State<Service>) -> JsonResult<ClusterSt
 }
 
 /// Add a running coordinator as a voter. The reply comes when it has caught up.
-#[utoipa::path(post, path = "/v1/replicas", request_body = NewReplica,
+#[utoipa::path(post, path = "/v1/replicas", params(RequestId), request_body = NewReplica,
     responses((status = NO_CONTENT)))]
 pub async fn add_replica(
     State(service): State<Service>,
+    RequestId(request_id): RequestId,
     JsonBody(replica): JsonBody<NewReplica>,
 ) -> EmptyResult {
-    service.add_replica(replica).await?;
+    service.add_replica(replica, request_id.as_deref()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Remove a replica from the membership.
-#[utoipa::path(delete, path = "/v1/replicas/{id}", responses((status = NO_CONTENT)))]
-pub async fn remove_replica(State(service): State<Service>, Path(id): Path<String>) -> EmptyResult {
+#[utoipa::path(delete, path = "/v1/replicas/{id}", params(RequestId),
+    responses((status = NO_CONTENT)))]
+pub async fn remove_replica(
+    State(service): State<Service>,
+    RequestId(request_id): RequestId,
+    Path(id): Path<String>,
+) -> EmptyResult {
     let describe = |_| ApiError::bad_input(format!("replica id {id:?} is not an integer"));
-    service.remove_replica(id.parse().map_err(describe)?).await?;
+    service.remove_replica(id.parse().map_err(describe)?, request_id.as_deref()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -5,10 +5,15 @@ use std::{collections::BTreeMap, time::Duration};
 use shunter_client::{
     ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
 };
-use shunter_replication::{Health, Leadership, PeerHealth, Phase};
+use shunter_ledger::{Operation, Reply, RequestKey};
+use shunter_replication::{Health, Leadership, PeerHealth, Phase, ReplicaError};
 use shunter_transport::{Member, split_address};
 
-use super::{Service, error::convert_error};
+use super::{
+    Service,
+    error::convert_error,
+    request::{convert_error_after_commit, create_key},
+};
 
 impl Service {
     /// Succeeds if this replica is the leader, and a quorum confirms it.
@@ -101,19 +106,48 @@ impl Service {
     pub async fn add_replica(
         &self,
         NewReplica { id, address }: NewReplica,
+        request_id: Option<&str>,
     ) -> Result<(), ApiError> {
         if split_address(&address).is_none() {
             return Err(ApiError::bad_input(format!("address is {address:?}; expected HOST:PORT")));
         }
-        self.coordinator
-            .get_replica()
-            .add_member(Member { id, address })
-            .await
-            .map_err(convert_error)
+        let key = create_key(request_id, &[b"add replica", &id.to_le_bytes(), address.as_bytes()])?;
+        let change = self.coordinator.get_replica().add_member(Member { id, address });
+        self.change_members_once(key, change).await
     }
 
-    pub async fn remove_replica(&self, id: u64) -> Result<(), ApiError> {
-        self.coordinator.get_replica().remove_member(id).await.map_err(convert_error)
+    pub async fn remove_replica(&self, id: u64, request_id: Option<&str>) -> Result<(), ApiError> {
+        let key = create_key(request_id, &[b"remove replica", &id.to_le_bytes()])?;
+        self.change_members_once(key, self.coordinator.get_replica().remove_member(id)).await
+    }
+
+    /// Runs the idempotent `change`, unless or until another attempt with `key` has a result. The
+    /// result is committed before the reply, so no attempt takes effect after that.
+    async fn change_members_once(
+        &self,
+        key: Option<RequestKey>,
+        change: impl Future<Output = Result<(), ReplicaError>>,
+    ) -> Result<(), ApiError> {
+        let Some(key) = key else { return change.await.map_err(convert_error) };
+        self.confirm_leader().await?;
+        let replica = self.coordinator.get_replica();
+        let mut applied_index = replica.watch_applied_index();
+        let wait_for_result = async {
+            while replica.with_state(|state| state.0.find_request_result(key).is_none()) {
+                applied_index.changed().await.ok();
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            () = wait_for_result => Ok(()),
+            result = change => result.map_err(convert_error),
+        };
+        let is_changed = result.is_ok();
+        let operation = result.map(|()| Operation::RecordResult(Ok(Reply::Done)));
+        match self.commit_request(Some(key), operation).await {
+            Err(error) if is_changed => Err(convert_error_after_commit(error)),
+            result => result.map(drop),
+        }
     }
 }
 

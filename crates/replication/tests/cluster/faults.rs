@@ -30,6 +30,10 @@ pub struct Faults {
     pub cut_links: Vec<[u64; 2]>,
     /// The host at which a source host finds a replica, by source and replica id.
     pub moved_addresses: BTreeMap<(u64, u64), u64>,
+    /// The rate of each direction of each connection.
+    pub bytes_per_second: Option<u32>,
+    /// A connection stalls once one of these hosts has sent over 1,400 bytes at once on it.
+    pub small_packet_hosts: BTreeSet<u64>,
     /// The duration of each write of a host.
     pub write_delays: BTreeMap<u64, Duration>,
 }
@@ -58,13 +62,11 @@ impl Network for FaultyNetwork {
             let (client, local) = tokio::io::duplex(CHUNK_BYTES);
             let (local_reader, local_writer) = tokio::io::split(Box::new(local) as BoxStream);
             let (remote_reader, remote_writer) = tokio::io::split(remote);
-            for (reader, writer) in [(local_reader, remote_writer), (remote_reader, local_writer)] {
-                tokio::spawn(forward_bytes(
-                    reader,
-                    writer,
-                    [self.host, target],
-                    self.faults.clone(),
-                ));
+            for (reader, writer, hosts) in [
+                (local_reader, remote_writer, [self.host, target]),
+                (remote_reader, local_writer, [target, self.host]),
+            ] {
+                tokio::spawn(forward_bytes(reader, writer, hosts, self.faults.clone()));
             }
             Ok(Box::new(client) as BoxStream)
         })
@@ -89,7 +91,7 @@ async fn forward_bytes(
             || cut_links.iter().any(|link| hosts.iter().all(|host| link.contains(host)))
     };
     let read = async {
-        let (sender, mut buffer) = (sender, vec![0; 1 << 16]);
+        let (sender, mut buffer) = (sender, vec![0; 1 << 14]);
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
             let arrival = get_delay().into_iter().max().flatten().map(|d| Instant::now() + d / 2);
             sender.send((arrival, buffer[..length].to_vec())).ok();
@@ -100,7 +102,13 @@ async fn forward_bytes(
             if let Some(arrival) = arrival {
                 sleep_until(arrival).await;
             }
-            while is_cut() {
+            let rate = faults.lock().bytes_per_second;
+            if let Some(rate) = rate {
+                sleep(Duration::from_secs(chunk.len() as u64) / rate).await;
+            }
+            while is_cut()
+                || chunk.len() > 1400 && faults.lock().small_packet_hosts.contains(&hosts[0])
+            {
                 sleep(Duration::from_millis(50)).await;
             }
             writer.write_all(&chunk).await.ok();

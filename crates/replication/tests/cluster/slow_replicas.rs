@@ -241,3 +241,38 @@ async fn leader_without_a_quorum_lets_its_last_follower_vote() {
     cluster.faults.lock().cut_links = follower_ids[2..].iter().map(|id| [leader_id, *id]).collect();
     timeout(Duration::from_secs(15), retry_proposal(&cluster, 2)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn blob_takes_one_attempt_on_a_link_with_a_low_rate() {
+    let (mut cluster, leader) = create_cluster().await;
+    let (blob, term) = (vec![7; 3_000_000], leader.get_health().term);
+    cluster.faults.lock().bytes_per_second = Some(20_000);
+    timeout(Duration::from_secs(160), cluster.append_value(2, Some(&blob))).await.unwrap();
+    let follower_id = leader.get_id() % 3 + 1;
+    cluster.stop_replica(follower_id).await;
+    cluster.empty_disks([follower_id]);
+    cluster.start_replica(follower_id).await;
+    sleep(Duration::from_secs(150)).await;
+    cluster.assert_converges(&[1, 2], Some(&blob)).await;
+    assert_eq!(leader.get_health().term, term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_whose_entries_do_not_arrive_stops_leading() {
+    for has_other_majority in [true, false] {
+        let (mut cluster, leader) = create_cluster().await;
+        if !has_other_majority {
+            cluster.stop_replica(leader.get_id() % 3 + 1).await;
+        }
+        cluster.faults.lock().small_packet_hosts = [leader.get_id()].into();
+        let blob_id = leader.put_blob(vec![7; 5000].into()).await.unwrap();
+        let result = timeout(Duration::from_secs(10), leader.propose((2, Some(blob_id)))).await;
+        assert_eq!(result, Ok(Err(ReplicaError::OutcomeUnknown)));
+        if has_other_majority {
+            assert_ne!(retry_proposal(&cluster, 3).await, leader.get_id());
+        }
+        sleep(Duration::from_secs(100)).await;
+        cluster.faults.lock().small_packet_hosts.clear();
+        retry_proposal(&cluster, 4).await;
+    }
+}
