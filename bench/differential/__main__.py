@@ -7,12 +7,14 @@ files of a case with a finding stay in OUTPUT_DIRECTORY. The exit code is 1 if a
 """
 
 import copy
+import itertools
 import json
 import math
 import shutil
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from fractions import Fraction
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -199,18 +201,33 @@ class Case:
             values = range(int(column.lower), int(column.upper) + 1)
             if radius:
                 points = [[*p[:index], value, *p[index + 1 :]] for p in points for value in values]
-        objectives = [
-            model.compute_objective(p) for p in points if model.compute_violation(p) < 1e-7
+        points = [p for p in points if model.compute_violation(p) < 1e-7]
+        self.compare_count(model, points, None)
+        # A cost with over 15 digits has a rounding error, so this cutoff is between two objectives.
+        pairs = itertools.pairwise(sorted(map(model.compute_objective, points)))
+        midpoints = [
+            (low + high) / 2 for low, high in pairs if high - low > get_tolerance(low) / 100
         ]
-        cutoff = self.random.choice(objectives)
-        excesses = [model.sign * (value - cutoff) for value in objectives]
-        within = [sum(x <= limit for x in excesses) for limit in (0, get_tolerance(cutoff))]
+        if midpoints:
+            self.compare_count(model, points, repr(self.random.choice(midpoints)))
+        model.offset = round(model.offset, 3)
+        for column in model.columns:
+            column.cost = round(column.cost, 3)
+        objective = model.compute_decimal_objective(self.random.choice(points))
+        self.compare_count(model, points, f"{float(objective):.15g}")
+
+    def compare_count(self, model: Model, points: list[list[float]], cutoff: str | None) -> None:
+        options, expected = ["--count"], len(points)
+        if cutoff is not None:
+            options.append(f"--cutoff={cutoff}")
+            excesses = (model.compute_decimal_objective(p) - Fraction(cutoff) for p in points)
+            expected = sum(model.sign * excess <= 0 for excess in excesses)
         self.path = self.directory / "count.mps"
         self.path.write_text(model.format_mps())
-        for options, counts in (([], [len(objectives)]), ([f"--cutoff={cutoff!r}"], within)):
-            actual = self.run_solver("--count", *options)["solution_count"]
-            require(counts[0] <= int(actual) <= counts[-1], f"counted {actual}, expected {counts}")
-        self.path = self.directory / "model.mps"
+        self.model, original = model, self.model
+        actual = self.run_solver(*options)["solution_count"]
+        require(int(actual) == expected, f"counted {actual}, expected {expected}")
+        self.model, self.path = original, self.directory / "model.mps"
 
 
 def check_case(binary: str, output_directory: Path, key: tuple[str, int]) -> bool:

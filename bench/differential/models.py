@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from fractions import Fraction
 from random import Random
 
 INF = math.inf
@@ -44,6 +45,12 @@ class Model:
     def compute_objective(self, point: list[float]) -> float:
         costs = (column.cost * value for column, value in zip(self.columns, point, strict=True))
         return math.fsum([self.offset, *costs])
+
+    def compute_decimal_objective(self, point: list[float]) -> Fraction:
+        """Returns the exact objective for the numbers that `format_mps` writes."""
+        pairs = zip(self.columns, point, strict=True)
+        costs = (Fraction(repr(column.cost)) * Fraction(value) for column, value in pairs if value)
+        return sum(costs, Fraction(repr(self.offset)))
 
     def compute_violation(self, point: list[float]) -> float:
         violations = [0.0]

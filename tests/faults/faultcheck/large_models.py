@@ -10,6 +10,8 @@ most rows of `banded` have an integral relaxation, and the surcharge makes the p
 """
 
 import random
+import resource
+import signal
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,7 +33,9 @@ BANDED_WINDOW_SIZES = (11, 12, 13)
 WEIGHTED_ROW_COUNTS = (300, 600, 1000, 1600)
 RAIL_VARIABLE_COUNT = 12_000
 SURCHARGE_FRACTIONS = (0.0, 0.1, 0.3, 1.0)
-REFERENCE_SOLVE_SECONDS = 4
+#: The kernel ends the reference solve after this much work, whatever the load of the machine.
+REFERENCE_CPU_SECONDS = 8
+REFERENCE_TIMEOUT_SECONDS = 600
 
 
 @dataclass(frozen=True)
@@ -156,12 +160,17 @@ def generate_rail_model(
     subprocess.run([binary, "generate", "rail", *options], check=True, capture_output=True)
     options = ["--threads", "2", "--solution", str(plan_path)]
     options += ["--data-dir", str(path.with_suffix(".state"))]
-    # A resumed solve starts its dive again, so a loaded machine needs a longer limit.
-    for factor in (1, 2, 4, 8, 16, 32):
-        command = ["solve", str(path), "--time-limit", str(factor * REFERENCE_SOLVE_SECONDS)]
-        subprocess.run([binary, *command, *options], check=True, capture_output=True)
-        if plan_path.exists():
-            break
+    command = [str(binary), "solve", str(path), *options]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
+        resource.prlimit(process.pid, resource.RLIMIT_CPU, (REFERENCE_CPU_SECONDS,) * 2)
+        try:
+            log = process.communicate(timeout=REFERENCE_TIMEOUT_SECONDS)[1]
+        finally:
+            process.kill()
+    if process.returncode not in (0, -signal.SIGKILL) or not plan_path.exists():
+        raise RuntimeError(
+            f"{command} gave no plan in {REFERENCE_CPU_SECONDS} CPU seconds: {log!r}"
+        )
     return read_mps(path), parse_solution(plan_path.read_text())[1]
 
 
