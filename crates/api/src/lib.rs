@@ -11,7 +11,7 @@ mod http;
 mod pages;
 mod service;
 
-pub use http::ApiServer;
+pub use http::{ApiServer, find_memory_limit};
 pub use pages::render_report;
 pub use service::{Service, Submission, describe_job, format_solution};
 pub use shunter_search::find_strict_violations;

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use futures::TryStreamExt;
 use serde_json::json;
 use shunter_api::Service;
 use shunter_client::ApiError;
@@ -73,6 +74,6 @@ async fn create_export(
 ) -> Result<Vec<u8>, ApiError> {
     match export {
         Export::Report => shunter_api::render_report(service, job_id).await.map(Into::into),
-        Export::Audit => service.export_audit(job_id).await,
+        Export::Audit => service.export_audit(job_id).await?.try_concat().await,
     }
 }

@@ -21,7 +21,6 @@ use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, Role, split_address};
 use shunter_worker::{SolverBackend, WorkerConfig, WorkerError};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::{
     CommandResult,
@@ -161,7 +160,7 @@ pub fn create_worker_config(
 ) -> WorkerConfig {
     let thread_count = thread_count.map_or_else(count_cores, Into::into);
     WorkerConfig {
-        memory_limit_bytes: find_memory_limit(),
+        memory_limit_bytes: shunter_api::find_memory_limit(),
         ..WorkerConfig::new(coordinators, thread_count, rand::random())
     }
 }
@@ -240,14 +239,4 @@ fn find_default_cache_directory() -> Result<PathBuf, ApiError> {
     let directory = dirs::cache_dir().map(|directory| directory.join("shunter"));
     directory
         .ok_or_else(|| ApiError::bad_input("this user has no home directory; pass --cache-dir"))
-}
-
-/// Returns the memory limit of this process's cgroup, or else the memory of the machine.
-pub fn find_memory_limit() -> Option<u64> {
-    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
-    system.refresh_memory();
-    let (processes, details) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());
-    system.refresh_processes_specifics(processes, false, details);
-    let cgroup = system.process(pid)?.cgroup_limits();
-    Some(cgroup.map_or(system.total_memory(), |limits| limits.total_memory))
 }

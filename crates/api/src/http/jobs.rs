@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::{
     Json,
+    body::Body,
     extract::{Path, Request, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
@@ -17,7 +18,8 @@ use utoipa::IntoParams;
 
 use super::{
     ErrorResponse, JsonResult,
-    upload::{JsonBody, QueryString, RequestId, SubmitForm, receive_submission},
+    memory::Reservation,
+    upload::{QueryString, RequestId, SubmitForm, receive_submission, receive_update},
 };
 use crate::Service;
 
@@ -53,7 +55,8 @@ pub async fn submit_job(
     RequestId(request_id): RequestId,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let submission = receive_submission(request).await?;
+    let memory = Reservation::default();
+    let submission = receive_submission(request, &memory).await?;
     Ok(Json(service.submit_job(submission, request_id.as_deref()).await?))
 }
 
@@ -82,8 +85,10 @@ pub async fn update_job(
     State(service): State<Service>,
     RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
-    JsonBody(update): JsonBody<JobUpdate>,
+    request: Request,
 ) -> JsonResult<JobStatus> {
+    let memory = Reservation::default();
+    let update = receive_update(request, &memory).await?;
     Ok(Json(service.update_job(&job_id, update, request_id.as_deref()).await?))
 }
 
@@ -117,8 +122,10 @@ pub async fn resume_job(
     State(service): State<Service>,
     RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
-    JsonBody(update): JsonBody<JobUpdate>,
+    request: Request,
 ) -> JsonResult<JobStatus> {
+    let memory = Reservation::default();
+    let update = receive_update(request, &memory).await?;
     Ok(Json(service.resume_job(&job_id, update, request_id.as_deref()).await?))
 }
 
@@ -185,6 +192,6 @@ pub async fn get_audit(
     State(service): State<Service>,
     Path(job_id): Path<String>,
 ) -> Result<Response, ErrorResponse> {
-    let export = service.export_audit(&job_id).await?;
+    let export = Body::from_stream(service.export_audit(&job_id).await?);
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], export).into_response())
 }

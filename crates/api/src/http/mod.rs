@@ -4,6 +4,7 @@ mod cluster;
 mod draining;
 mod identity;
 mod jobs;
+mod memory;
 mod middleware;
 mod polling;
 mod server;
@@ -19,6 +20,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
+pub use memory::find_memory_limit;
 pub use server::ApiServer;
 use shunter_client::{ApiError, ErrorCode, HttpTransport, MAX_JSON_BYTES, MAX_UPLOAD_BYTES};
 use tower_http::cors::{Any, CorsLayer};

@@ -1,6 +1,7 @@
 //! Request bodies and query strings. Every rejection is a JSON error that names the cause.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     error::Error,
     io::{self, Seek, Write},
@@ -16,17 +17,18 @@ use axum::{
 use bytes::Bytes;
 use clap::ValueEnum;
 use futures::{
-    SinkExt,
+    SinkExt, TryStreamExt,
     channel::{mpsc, oneshot},
 };
 use serde::de::DeserializeOwned;
 use shunter_client::{
-    ApiError, JobOptions, MAX_UPLOAD_BYTES, REQUEST_ID_HEADER, Upload, format_error_chain,
+    ApiError, JobOptions, JobUpdate, MAX_UPLOAD_BYTES, REQUEST_ID_HEADER, Upload,
+    format_error_chain,
 };
-use shunter_model::{Format, parse_model};
+use shunter_model::{Format, ParsedModel};
 use shunter_transport::run_blocking;
 use tempfile::SpooledTempFile;
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::{
     io::{StreamReader, SyncIoBridge},
     sync::CancellationToken,
@@ -35,6 +37,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     MAX_JSON_BYTES,
+    memory::{BUFFER_COPY_COUNT, Reservation},
     middleware::{ErrorResponse, get_body_bytes},
 };
 use crate::Submission;
@@ -47,6 +50,9 @@ const FIELD_NAMES: [&str; 5] = ["model", "options", "start", "fix", "decompositi
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
 /// The rest of a model that cannot be parsed yet goes to a temporary file.
 const MAX_BUFFERED_MODEL_BYTES: usize = 16 << 20;
+const RESERVATION_STEP_BYTES: usize = 1 << 20;
+/// A JSON list of empty strings takes up to this multiple of its text in the copies of the options.
+const OPTIONS_EXPANSION: usize = 64;
 
 /// The file name of a model, and its content, which may still be arriving.
 type ModelStream = (String, Box<dyn io::Read + Send>);
@@ -88,7 +94,10 @@ pub struct SubmitForm {
 }
 
 /// Receives and parses the files of a submit.
-pub async fn receive_submission(request: Request) -> Result<Submission, ApiError> {
+pub async fn receive_submission(
+    request: Request,
+    memory: &Reservation,
+) -> Result<Submission, ApiError> {
     reject_declared_length(&request, MAX_UPLOAD_BYTES)?;
     let multipart = Multipart::from_request(request, &()).await.map_err(|rejection| {
         ApiError::bad_input(format!("{rejection}; send multipart/form-data with a `model` field"))
@@ -105,13 +114,20 @@ pub async fn receive_submission(request: Request) -> Result<Submission, ApiError
         let cancellation = CancellationToken::new();
         let _guard = cancellation.clone().drop_guard();
         let input = CancellableReader { input, cancellation };
-        let model = run_blocking(move || (parse_model(input, &file_name, format), permit)).await.0;
-        Ok::<_, ApiError>((options, model.map_err(ApiError::bad_file)?))
+        let memory = memory.clone();
+        run_blocking(move || {
+            let _permit = permit;
+            parse_model(input, &file_name, format, &options, &memory).map(|model| (options, model))
+        })
+        .await
     };
     // A broken body is the better explanation of a parse error, so it is read to its end.
     let (uploads, parsed) =
-        tokio::join!(receive_fields(multipart, options_sender, model_sender), parse);
+        tokio::join!(receive_fields(multipart, options_sender, model_sender, memory), parse);
     let (mut uploads, (options, model)) = (uploads?, parsed?);
+    for upload in ["start", "fix"].into_iter().filter_map(|name| uploads.get(name)) {
+        memory.add_solution_file(upload.content.clone()).await?;
+    }
     Ok(Submission {
         model,
         options,
@@ -121,11 +137,40 @@ pub async fn receive_submission(request: Request) -> Result<Submission, ApiError
     })
 }
 
+/// Parses a model, and reserves its memory as it grows. This blocks.
+fn parse_model(
+    input: impl io::Read,
+    file_name: &str,
+    format: Option<Format>,
+    options: &JobOptions,
+    memory: &Reservation,
+) -> Result<ParsedModel, ApiError> {
+    let reserved_bytes = Cell::new(0);
+    let reserve_memory = |estimate: usize| {
+        let byte_count = estimate.next_multiple_of(RESERVATION_STEP_BYTES);
+        if byte_count <= reserved_bytes.get() {
+            return Ok(());
+        }
+        let added_bytes = byte_count - reserved_bytes.replace(byte_count);
+        Handle::current().block_on(memory.add_bytes(added_bytes)).map_err(|error| error.to_string())
+    };
+    let result =
+        ParsedModel::parse_with_limit(input, file_name, format, &|size| {
+            reserve_memory(size.estimate_job_bytes(
+                !options.relax_rows.is_empty(),
+                options.change_penalty.is_some(),
+            ))
+        });
+    memory.check_limit()?;
+    result.map_err(ApiError::bad_file)
+}
+
 /// Passes on the options and the model as they arrive, and returns the other fields.
 async fn receive_fields(
     mut multipart: Multipart,
     options_sender: oneshot::Sender<Bytes>,
     model_sender: oneshot::Sender<ModelStream>,
+    memory: &Reservation,
 ) -> Result<BTreeMap<String, Upload>, ApiError> {
     let (mut options_sender, mut model_sender) = (Some(options_sender), Some(model_sender));
     let (mut uploads, mut missing_names) = (BTreeMap::new(), BTreeSet::from(FIELD_NAMES));
@@ -153,6 +198,8 @@ async fn receive_fields(
         }
         let mut content = Vec::new();
         while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
+            let factor = if name == "options" { OPTIONS_EXPANSION } else { BUFFER_COPY_COUNT };
+            memory.add_bytes(factor * chunk.len()).await?;
             content.extend_from_slice(&chunk);
         }
         match options_sender.take_if(|_| name == "options") {
@@ -222,15 +269,37 @@ fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
 /// A JSON body of any content type, so that `curl -d` works.
 pub struct JsonBody<T>(pub T);
 
+async fn receive_json<T: DeserializeOwned>(
+    request: Request,
+    memory: &Reservation,
+) -> Result<T, ApiError> {
+    reject_declared_length(&request, MAX_JSON_BYTES)?;
+    let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
+    let convert_error = |error| convert_body_error(StatusCode::BAD_REQUEST, &error, MAX_JSON_BYTES);
+    while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+        if body.len() + chunk.len() > MAX_JSON_BYTES {
+            return Err(ApiError::too_large(MAX_JSON_BYTES));
+        }
+        memory.add_bytes(BUFFER_COPY_COUNT * chunk.len()).await?;
+        body.extend_from_slice(&chunk);
+    }
+    parse_json(&body)
+}
+
+/// Receives the body of an update or a resume, and reserves the memory for its start.
+pub async fn receive_update(request: Request, memory: &Reservation) -> Result<JobUpdate, ApiError> {
+    let update: JobUpdate = receive_json(request, memory).await?;
+    if let Some(content) = update.clone().take_start_file()? {
+        memory.add_solution_file(content.into()).await?;
+    }
+    Ok(update)
+}
+
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = ErrorResponse;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorResponse> {
-        reject_declared_length(&request, MAX_JSON_BYTES)?;
-        let body = Bytes::from_request(request, state).await.map_err(|rejection| {
-            convert_body_error(rejection.status(), &rejection, MAX_JSON_BYTES)
-        })?;
-        Ok(Self(parse_json(&body)?))
+    async fn from_request(request: Request, _: &S) -> Result<Self, ErrorResponse> {
+        Ok(Self(receive_json(request, &Reservation::default()).await?))
     }
 }
 

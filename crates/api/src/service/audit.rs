@@ -1,24 +1,30 @@
 //! The audit export: JSON Lines that a checker can replay without the cluster. See `docs/audit.md`.
 
 use bytes::Bytes;
+use futures::Stream;
 use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
 use shunter_decompose::read_certificate;
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
-use shunter_model::{
-    Array, Model, Problem, Sense, list_mps_column_names, write_mps, write_solution,
-};
+use shunter_model::{Array, Model, Problem, Sense, list_mps_column_names, write_solution};
 use shunter_search::{Prepared, presolve_proof};
-use shunter_transport::run_blocking;
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
-    Service, audit_decomposition::convert_certificate, parse_job_id, solution::format_text,
+    Service,
+    audit_decomposition::convert_certificate,
+    parse_job_id,
+    solution::format_text,
     status::cap_bound,
+    streaming::{MpsText, stream_output},
 };
 
 const AUDIT_FORMAT_VERSION: u32 = 2;
+
+/// Bounds the memory that the models of exports occupy. Further requests wait.
+static EXPORT_PERMITS: Semaphore = Semaphore::const_new(2);
 
 /// The state of a job at one instant.
 struct AuditSnapshot {
@@ -48,8 +54,8 @@ pub(super) enum AuditLine {
         objective_limit: Option<f64>,
         objective_lattice: Option<shunter_tree::ObjectiveLattice>,
         root_leaf_id: Option<String>,
-        original_mps: String,
-        presolved_mps: Option<String>,
+        original_mps: MpsText,
+        presolved_mps: Option<MpsText>,
         solution: Option<String>,
     },
     Refinement {
@@ -70,7 +76,12 @@ pub(super) enum AuditLine {
 }
 
 impl Service {
-    pub async fn export_audit(&self, job_id: &str) -> Result<Vec<u8>, ApiError> {
+    /// Returns the chunks of the export.
+    pub async fn export_audit(
+        &self,
+        job_id: &str,
+    ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
+        let permit = EXPORT_PERMITS.acquire().await;
         let snapshot = self.read_job(parse_job_id(job_id)?, take_snapshot).await?;
         let record = &snapshot.record;
         if !record.spec.options.is_audited {
@@ -91,11 +102,9 @@ impl Service {
         if let Some(hash) = snapshot.decomposition_blob {
             decomposition_state = Some(self.get_blob(hash).await?);
         }
-        let mut archives = Vec::new();
-        for hash in snapshot.refinements.iter_blobs() {
-            archives.push(self.get_blob(hash).await?);
-        }
-        run_blocking(move || {
+        let service = self.clone();
+        Ok(stream_output(move |output| {
+            let _permit = permit;
             let certificate = (decomposition_state.zip(presolved.as_ref()))
                 .and_then(|(state, problem)| read_certificate(&state, problem, presolve_proof));
             let decomposition = certificate
@@ -115,15 +124,16 @@ impl Service {
                 objective_limit: snapshot.record.spec.options.objective_limit,
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
-                original_mps: format_mps(&original)?,
-                presolved_mps: presolved.map(format_presolved_mps).transpose()?,
+                presolved_mps: presolved.map(format_presolved_mps),
                 solution: values
                     .map(|values| format_text(|text| write_solution(&original, &values, text)))
                     .transpose()?,
+                original_mps: MpsText(original.into()),
             };
-            encode_lines(header, archives, &snapshot, decomposition)
-        })
-        .await
+            let load_archive = |hash| Handle::current().block_on(service.get_blob(hash));
+            let archives = snapshot.refinements.iter_blobs().map(load_archive);
+            encode_lines(header, archives, &snapshot, decomposition, output)
+        }))
     }
 }
 
@@ -140,10 +150,11 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
 
 fn encode_lines(
     header: AuditLine,
-    archives: Vec<Bytes>,
+    archives: impl Iterator<Item = Result<Bytes, ApiError>>,
     snapshot: &AuditSnapshot,
     decomposition: Option<Value>,
-) -> Result<Vec<u8>, ApiError> {
+    output: &mut dyn std::io::Write,
+) -> Result<(), ApiError> {
     let open_leaves = snapshot.open_leaves.iter().map(convert_open_leaf);
     let end = AuditLine::End {
         decomposition_count: decomposition.iter().count(),
@@ -151,20 +162,17 @@ fn encode_lines(
         open_leaf_count: snapshot.open_leaves.len(),
     };
     let refinements = snapshot.refinements.iter_refinements().map(convert_refinement);
-    let mut export = Vec::new();
     let mut write_line = |line: AuditLine| {
-        serde_json::to_writer(&mut export, &line).map_err(ApiError::failed)?;
-        export.push(b'\n');
-        Ok::<_, ApiError>(())
+        serde_json::to_writer(&mut *output, &line).map_err(ApiError::failed)?;
+        writeln!(output).map_err(ApiError::failed)
     };
     write_line(header)?;
     for archive in archives {
-        let archived = AuditLog::decode_archive(&archive).map_err(ApiError::failed)?;
+        let archived = AuditLog::decode_archive(&archive?).map_err(ApiError::failed)?;
         archived.iter().map(convert_refinement).try_for_each(&mut write_line)?;
     }
     let lines = refinements.chain(open_leaves).chain(decomposition.map(AuditLine::Decomposition));
-    lines.chain([end]).try_for_each(write_line)?;
-    Ok(export)
+    lines.chain([end]).try_for_each(write_line)
 }
 
 pub(super) fn convert_open_leaf(&(id, bound): &(LeafId, f64)) -> AuditLine {
@@ -195,16 +203,12 @@ pub(super) fn encode_number(value: f64) -> Value {
     if value.is_finite() { json!(value) } else { json!(value.to_string()) }
 }
 
-pub(super) fn format_presolved_mps(problem: Problem) -> Result<String, ApiError> {
-    format_mps(&Model {
+pub(super) fn format_presolved_mps(problem: Problem) -> MpsText {
+    MpsText(Box::new(Model {
         name: "presolved".to_owned(),
         sense: Sense::Minimize,
         column_names: (0..problem.column_count()).map(|column| format!("c{column}")).collect(),
         row_names: (0..problem.row_count()).map(|row| format!("r{row}")).collect(),
         problem,
-    })
-}
-
-fn format_mps(model: &Model) -> Result<String, ApiError> {
-    format_text(|text| write_mps(model, text))
+    }))
 }

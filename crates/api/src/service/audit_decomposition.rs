@@ -55,7 +55,7 @@ fn convert_tree(tree: TreeRecord) -> Result<Value, ApiError> {
     Ok(json!({
         "factor": tree.factor,
         "offset": tree.offset,
-        "presolved_mps": format_presolved_mps(tree.presolved)?,
+        "presolved_mps": format_presolved_mps(tree.presolved),
         "root_leaf_id": tree.root_id.to_string(),
         "refinements": Vec::from_iter(tree.refinements.iter().map(convert_refinement)),
         "open_leaves": Vec::from_iter(tree.open_leaves.iter().map(convert_open_leaf)),

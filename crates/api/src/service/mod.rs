@@ -8,11 +8,13 @@ mod error;
 mod estimate;
 mod events;
 mod metrics;
+mod model_cache;
 mod plan;
 mod request;
 mod solution;
 mod start;
 mod status;
+mod streaming;
 mod submit;
 
 use std::{sync::Arc, time::Duration};
@@ -22,7 +24,6 @@ use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
 use shunter_coordinator::Coordinator;
 use shunter_ledger::{BlobHash, Job, JobId, JobRecord, Ledger};
-use shunter_reformulate::JobModel;
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
@@ -30,16 +31,13 @@ pub use submit::Submission;
 
 use self::error::convert_error;
 
-type CachedModel = (BlobHash, Arc<JobModel>);
-
 /// The user-facing operations of one coordinator. Clones are cheap.
 #[derive(Clone)]
 pub struct Service {
     coordinator: Coordinator,
     /// The replicas that a bootstrap starts the cluster with.
     initial_members: Arc<[Member]>,
-    /// The model that was used last. Waiting clients need its names at each improvement.
-    cached_model: Arc<Mutex<Option<CachedModel>>>,
+    cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,

@@ -10,10 +10,11 @@ use std::{
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
 use shunter_ledger::{CheckedStart, Incumbent, JobId, JobRecord, JobSpec, Start, StartOutcome};
-use shunter_model::{Array, FEASIBILITY_TOLERANCE, decode_solution, write_named_values};
+use shunter_model::{FEASIBILITY_TOLERANCE, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
 use shunter_search::{StartAccuracy, check_start_accuracy};
 use shunter_transport::run_blocking;
+use tokio::sync::Semaphore;
 
 use super::{
     Service,
@@ -24,6 +25,9 @@ use super::{
 };
 
 const START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bounds the memory in which solution files are built. Further requests wait.
+static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
 
 /// How the best solution differs from the first starting solution that the user gave.
 pub struct PlanChanges {
@@ -60,7 +64,9 @@ pub(super) fn format_text(
 
 impl Service {
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
-        let (record, model, values) = self.load_solution(parse_job_id(job_id)?).await?;
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        let _permit = SOLUTION_PERMITS.acquire().await;
+        let (record, model, values) = self.decode_job_solution(record).await?;
         let job = self.build_status(&record).await?;
         Ok(JobSolution {
             job,
@@ -153,7 +159,14 @@ impl Service {
         &self,
         id: JobId,
     ) -> Result<(JobRecord, Arc<JobModel>, Vec<f64>), ApiError> {
-        let record = self.read_record(id).await?;
+        self.decode_job_solution(self.read_record(id).await?).await
+    }
+
+    async fn decode_job_solution(
+        &self,
+        record: JobRecord,
+    ) -> Result<(JobRecord, Arc<JobModel>, Vec<f64>), ApiError> {
+        let id = record.id;
         let values = self.load_values(&record).await?.ok_or_else(|| {
             let state = convert_state(record.status);
             let remedy = if state.is_finished() { "" } else { " yet; try again later" };
@@ -172,18 +185,5 @@ impl Service {
     ) -> Result<Option<Vec<f64>>, ApiError> {
         let Some(incumbent) = &record.incumbent else { return Ok(None) };
         self.load_incumbent(incumbent).await.map(Some)
-    }
-
-    pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
-        let hash = record.spec.model;
-        let cached = self.cached_model.lock().clone();
-        if let Some((_, model)) = cached.filter(|(cached_hash, _)| *cached_hash == hash) {
-            return Ok(model);
-        }
-        let blob = Array::from_owner(self.get_blob(hash).await?);
-        let model =
-            Arc::new(run_blocking(|| JobModel::decode_blob(blob)).await.map_err(ApiError::failed)?);
-        *self.cached_model.lock() = Some((hash, model.clone()));
-        Ok(model)
     }
 }

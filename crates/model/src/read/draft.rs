@@ -6,9 +6,10 @@ use super::{
     ParsedModel,
     encoding::{ComposedNames, FileEncoding},
     error::{ParseResult, bail, try_push},
-    lines::check_expansion,
+    lines::{LineReader, check_expansion},
     logic_draft::LogicDraft,
     names::NameTable,
+    size::ModelSize,
     text::{check_visible, quote_text},
 };
 use crate::{Logic, Model, Problem, Sense, SparseMatrix};
@@ -54,6 +55,8 @@ pub(super) struct ModelDraft {
     pub row_lower: Vec<f64>,
     pub row_upper: Vec<f64>,
     pub row_names: NameTable,
+    /// All N rows of MPS, the objective included.
+    pub free_rows: NameTable,
     pub logic: LogicDraft,
     pub layout: Layout,
     pub encoding: FileEncoding,
@@ -119,8 +122,24 @@ impl ModelDraft {
         self.indices.len()
     }
 
-    /// Refuses a small compressed file that expands to a model that needs much memory.
-    pub fn check_density(&self, stored_byte_count: u64) -> ParseResult {
+    pub fn get_size(&self) -> ModelSize {
+        let LogicDraft { indicators, sets, member_count, semicontinuous_columns, .. } = &self.logic;
+        ModelSize {
+            row_count: self.row_lower.len() + self.free_rows.count_names(),
+            column_count: self.objective.len(),
+            nonzero_count: self.indices.len(),
+            row_name_bytes: self.row_names.count_bytes() + self.free_rows.count_bytes(),
+            column_name_bytes: self.column_names.count_bytes() + self.logic.set_name_bytes,
+            indicator_count: indicators.len(),
+            disjunction_count: sets.len() + member_count + semicontinuous_columns.len(),
+            line_buffer_bytes: 0,
+        }
+    }
+
+    /// Refuses a small compressed file that expands to a large model, and what the caller refuses.
+    pub fn check_density(&self, lines: &LineReader) -> ParseResult {
+        lines.check_size(self.get_size())?;
+        let stored_byte_count = lines.get_stored_byte_count();
         // The linear form has a row for each member of a set.
         let row_count = self.row_lower.len() + self.logic.sets.len() + self.logic.member_count;
         check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT, stored_byte_count)?;

@@ -9,7 +9,10 @@ use std::{
 
 use flate2::read::MultiGzDecoder;
 
-use super::error::{OUT_OF_MEMORY, ParseError, ParseResult, ReadError, bail};
+use super::{
+    error::{OUT_OF_MEMORY, ParseError, ParseResult, ReadError, bail},
+    size::{ModelSize, SizeCheck},
+};
 
 /// 130 times the full-size weekly model. It also keeps every count below 2^32 in MPS.
 const MAX_INPUT_BYTES: u64 = 16 << 30;
@@ -44,9 +47,18 @@ pub(crate) fn parse_stream<T>(
     file_name: &str,
     parse: impl FnOnce(&mut LineReader) -> ParseResult<T>,
 ) -> Result<T, ReadError> {
+    parse_limited_stream(input, file_name, &|_| Ok(()), parse)
+}
+
+pub(super) fn parse_limited_stream<T>(
+    input: impl Read,
+    file_name: &str,
+    size_check: SizeCheck,
+    parse: impl FnOnce(&mut LineReader) -> ParseResult<T>,
+) -> Result<T, ReadError> {
     let raw_byte_count = Cell::new(0);
     let input = CountingReader { input, byte_count: &raw_byte_count };
-    let mut lines = LineReader::new(input, &raw_byte_count)
+    let mut lines = LineReader::new(input, &raw_byte_count, size_check)
         .map_err(|error| error.add_location(file_name, 0))?;
     let result = parse(&mut lines).and_then(|value| {
         // The gzip checksum is verified only at the end of the stream.
@@ -97,6 +109,8 @@ impl<R: Read> Read for CountingReader<'_, R> {
 pub(crate) struct LineReader<'a> {
     input: Box<dyn Read + 'a>,
     raw_byte_count: &'a Cell<u64>,
+    size_check: SizeCheck<'a>,
+    last_size: Cell<ModelSize>,
     byte_count: u64,
     buffer: Vec<u8>,
     /// The last returned line is `buffer[line_start..line_end]`; unread input starts at `position`.
@@ -109,7 +123,11 @@ pub(crate) struct LineReader<'a> {
 }
 
 impl<'a> LineReader<'a> {
-    fn new(mut input: impl Read + 'a, raw_byte_count: &'a Cell<u64>) -> ParseResult<Self> {
+    fn new(
+        mut input: impl Read + 'a,
+        raw_byte_count: &'a Cell<u64>,
+        size_check: SizeCheck<'a>,
+    ) -> ParseResult<Self> {
         let mut prefix = Vec::new();
         input.by_ref().take(GZIP_MAGIC.len() as u64).read_to_end(&mut prefix)?;
         let is_gzip = prefix == GZIP_MAGIC;
@@ -117,6 +135,8 @@ impl<'a> LineReader<'a> {
         let mut lines = Self {
             input: if is_gzip { Box::new(MultiGzDecoder::new(input)) } else { Box::new(input) },
             raw_byte_count,
+            size_check,
+            last_size: Cell::default(),
             byte_count: 0,
             buffer: Vec::new(),
             line_start: 0,
@@ -177,6 +197,13 @@ impl<'a> LineReader<'a> {
         self.raw_byte_count.get()
     }
 
+    /// Passes `size`, with the size of the buffer, to the caller's check.
+    pub fn check_size(&self, size: ModelSize) -> ParseResult {
+        self.last_size.set(size);
+        let line_buffer_bytes = size.line_buffer_bytes.max(self.buffer.capacity());
+        (self.size_check)(ModelSize { line_buffer_bytes, ..size }).map_err(ParseError::new)
+    }
+
     /// Makes `read_line` return its last line again.
     pub fn unread_line(&mut self) {
         self.position = self.line_start;
@@ -192,6 +219,8 @@ impl<'a> LineReader<'a> {
         // Doubling keeps the repeated search for the end of a long line linear.
         let request = self.buffer.len().min(MAX_LINE_BYTES.saturating_sub(self.buffer.len()));
         let request = request.max(INITIAL_BUFFER_BYTES);
+        let line_buffer_bytes = self.buffer.len() + request;
+        self.check_size(ModelSize { line_buffer_bytes, ..self.last_size.get() })?;
         self.buffer.try_reserve_exact(request).map_err(|_| ParseError::new(OUT_OF_MEMORY))?;
         let count = self.input.by_ref().take(request as u64).read_to_end(&mut self.buffer)?;
         self.is_at_end = count < request;

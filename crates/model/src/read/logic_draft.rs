@@ -12,8 +12,9 @@ use crate::{Condition, Indicator, Logic, OrderedSet, Semicontinuous};
 #[derive(Default)]
 pub(super) struct LogicDraft {
     /// The condition of a row, and its line number.
-    indicators: BTreeMap<usize, (Condition, u64)>,
+    pub indicators: BTreeMap<usize, (Condition, u64)>,
     pub sets: Vec<SetDraft>,
+    pub set_name_bytes: usize,
     pub member_count: usize,
     pub semicontinuous_columns: BTreeSet<usize>,
 }
@@ -43,6 +44,7 @@ impl LogicDraft {
         line_number: u64,
     ) -> ParseResult<usize> {
         name.map_or(Ok(()), check_name_length)?;
+        self.set_name_bytes += name.map_or(0, <[u8]>::len);
         let index = self.sets.len();
         let name = name.map_or_else(|| format!("unnamed set {}", index + 1).into(), Vec::from);
         try_push(&mut self.sets, SetDraft { name, order, line_number, members: Vec::new() })?;

@@ -12,6 +12,7 @@ mod lp;
 mod mps;
 mod names;
 mod or_library;
+mod size;
 pub(crate) mod solution;
 pub(crate) mod text;
 
@@ -19,7 +20,7 @@ use std::{io::Read, path::Path};
 
 pub use error::ReadError;
 
-use self::{error::ParseError, lines::LineReader};
+use self::{error::ParseError, lines::LineReader, size::SizeCheck};
 use crate::{Logic, Model};
 
 /// A model file format. Any of them may be gzip-compressed.
@@ -77,16 +78,29 @@ pub fn parse_model(
     file_name: &str,
     format: Option<Format>,
 ) -> Result<ParsedModel, ReadError> {
-    let (draft, logic) = lines::parse_stream(input, file_name, |lines| {
-        let mut draft = match format.map_or_else(|| detect_format(lines), Ok)? {
-            Format::Mps => mps::parse_mps(lines),
-            Format::Lp => lp::parse_lp(lines),
-            format => or_library::parse_or_library(lines, format),
-        }?;
-        let logic = draft.extract_logic()?;
-        Ok((draft, logic))
-    })?;
-    Ok(draft.build(file_name, logic))
+    ParsedModel::parse_with_limit(input, file_name, format, &|_| Ok(()))
+}
+
+impl ParsedModel {
+    /// As [`parse_model`]. It calls `check_size` while the model grows, and with its final size.
+    pub fn parse_with_limit(
+        input: impl Read,
+        file_name: &str,
+        format: Option<Format>,
+        check_size: SizeCheck,
+    ) -> Result<ParsedModel, ReadError> {
+        let (draft, logic) = lines::parse_limited_stream(input, file_name, check_size, |lines| {
+            let mut draft = match format.map_or_else(|| detect_format(lines), Ok)? {
+                Format::Mps => mps::parse_mps(lines),
+                Format::Lp => lp::parse_lp(lines),
+                format => or_library::parse_or_library(lines, format),
+            }?;
+            lines.check_size(draft.get_size())?;
+            let logic = draft.extract_logic()?;
+            Ok((draft, logic))
+        })?;
+        Ok(draft.build(file_name, logic))
+    }
 }
 
 /// Chooses the format from the first line that is not blank.

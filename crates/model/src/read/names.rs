@@ -70,6 +70,10 @@ impl NameTable {
         &self.bytes[start as usize..self.ends[index] as usize]
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn count_names(&self) -> usize {
         self.ends.len()
     }

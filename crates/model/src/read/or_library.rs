@@ -59,7 +59,7 @@ impl NumberParser<'_, '_> {
         if !self.has_number()? {
             bail!("the file ends before a {field}: it is truncated or has another format");
         }
-        self.draft.check_density(self.lines.get_stored_byte_count())?;
+        self.draft.check_density(self.lines)?;
         let word = split_words(&self.lines.get_line()[self.position..]).next().unwrap_or_default();
         self.position += word.len();
         match parse_number(word) {

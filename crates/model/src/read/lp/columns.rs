@@ -66,7 +66,7 @@ impl LpParser<'_, '_> {
             ..ColumnState::default()
         };
         try_push(&mut self.columns, state)?;
-        self.draft.check_density(self.lexer.get_stored_byte_count())?;
+        self.draft.check_density(self.lexer.get_lines())?;
         self.draft.add_column(name)
     }
 

@@ -111,8 +111,8 @@ impl<'a, 'b> Lexer<'a, 'b> {
         self.lines.get_line()
     }
 
-    pub fn get_stored_byte_count(&self) -> u64 {
-        self.lines.get_stored_byte_count()
+    pub fn get_lines(&self) -> &LineReader<'b> {
+        self.lines
     }
 
     /// Returns the rest of the line after the text of the token.

@@ -17,7 +17,7 @@ impl LpParser<'_, '_> {
         if label.is_some() {
             self.lexer.advance_token()?;
         }
-        self.draft.check_density(self.lexer.get_stored_byte_count())?;
+        self.draft.check_density(self.lexer.get_lines())?;
         if let Token::SetOrder(order) = self.lexer.token {
             self.draft.logic.add_set(label.as_deref(), order, self.lexer.get_line_number())?;
             return self.lexer.advance_token();

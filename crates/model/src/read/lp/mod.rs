@@ -363,7 +363,7 @@ impl LpParser<'_, '_> {
                 for (column, weight) in &self.terms {
                     self.draft.logic.add_member(set, (*column, weight.to_f64()))?;
                 }
-                return self.draft.check_density(self.lexer.get_stored_byte_count());
+                return self.draft.check_density(self.lexer.get_lines());
             }
         };
         // The space keeps the name distinct from every label.
@@ -388,7 +388,7 @@ impl LpParser<'_, '_> {
         if is_named_bounds && (precedes_unnamed_row || differs_from_bound) {
             return reject_colon();
         }
-        self.draft.check_density(self.lexer.get_stored_byte_count())?;
+        self.draft.check_density(self.lexer.get_lines())?;
         self.draft.start_vector()?;
         self.terms.iter().try_for_each(|(column, coefficient)| {
             self.draft.add_entry(*column, check_coefficient(coefficient.to_f64())?)

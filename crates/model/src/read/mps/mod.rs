@@ -19,7 +19,7 @@ use super::{
     error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, bail, try_push},
     escapes::parse_escape_comment,
     lines::LineReader,
-    names::{NameTable, PREFETCH_BATCH_SIZE},
+    names::PREFETCH_BATCH_SIZE,
     text::{
         check_bounds, check_coefficient, check_line_spacing, check_visible, decode_text,
         is_keyword, normalize_bound, parse_number, quote_text, split_words,
@@ -85,8 +85,6 @@ struct MpsParser {
     omits_unit_threshold: bool,
     pulp_maximize_line_number: Option<u64>,
     objective_name: Option<Box<[u8]>>,
-    /// All N rows, the objective included.
-    free_rows: NameTable,
     rows: Vec<RowState>,
     /// The column count at each row's last entry, which detects a duplicate entry.
     last_column_counts: Vec<u32>,
@@ -104,7 +102,7 @@ pub(super) fn parse_mps(lines: &mut LineReader) -> ParseResult<ModelDraft> {
         let line = lines.get_line();
         parser.handle_line(line).or_else(|error| check_line_spacing(line).and(Err(error)))?;
         if lines.line_number.is_multiple_of(PREFETCH_BATCH_SIZE as u64) {
-            parser.draft.check_density(lines.get_stored_byte_count())?;
+            parser.draft.check_density(lines)?;
             parser.prefetch_names(lines);
         }
     }
@@ -243,7 +241,7 @@ impl MpsParser {
             bail!("row {} is defined twice", quote_text(name));
         }
         if kind == b'N' {
-            self.free_rows.insert_name(name)?;
+            self.draft.free_rows.insert_name(name)?;
             self.draft.encoding.check_text(name)?;
             if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
                 self.draft.add_warning(FREE_ROW_WARNING, self.line_number, name);
@@ -263,7 +261,7 @@ impl MpsParser {
             return Some(RowTarget::Constraint(row));
         }
         let is_objective = self.objective_name.as_deref() == Some(name);
-        self.free_rows.find_index(name)?;
+        self.draft.free_rows.find_index(name)?;
         Some(if is_objective { RowTarget::Objective } else { RowTarget::Dropped })
     }
 
@@ -347,7 +345,7 @@ impl MpsParser {
             bail!("the file ends without ENDATA, so it is probably truncated");
         }
         if let Some(name) =
-            self.objective_name.filter(|name| self.free_rows.find_index(name).is_none())
+            self.objective_name.filter(|name| self.draft.free_rows.find_index(name).is_none())
         {
             bail!("OBJNAME {} is not an N row", quote_text(&name));
         }

@@ -1,0 +1,38 @@
+//! The decoded models that requests share.
+
+use std::sync::{Arc, Weak};
+
+use shunter_client::ApiError;
+use shunter_ledger::{BlobHash, JobRecord};
+use shunter_model::Array;
+use shunter_reformulate::JobModel;
+use shunter_transport::run_blocking;
+
+use super::Service;
+
+#[derive(Default)]
+pub(super) struct ModelCache {
+    models_in_use: Vec<(BlobHash, Weak<JobModel>)>,
+    /// Waiting clients need its names at each improvement.
+    last_model: Option<Arc<JobModel>>,
+}
+
+impl Service {
+    /// Decodes one model at a time, and none that a request still holds.
+    pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
+        let (hash, mut cache) = (record.spec.model, self.cached_model.clone().lock_owned().await);
+        cache.models_in_use.retain(|(_, model)| model.strong_count() > 0);
+        let entry = cache.models_in_use.iter().find(|(other, _)| *other == hash);
+        if let Some(model) = entry.and_then(|(_, model)| model.upgrade()) {
+            return Ok(model);
+        }
+        let blob = Array::from_owner(self.get_blob(hash).await?);
+        // The lock moves into the task, which outlives a request whose client leaves.
+        run_blocking(move || {
+            let model = Arc::new(JobModel::decode_blob(blob).map_err(ApiError::failed)?);
+            cache.models_in_use.push((hash, Arc::downgrade(&model)));
+            Ok(cache.last_model.insert(model).clone())
+        })
+        .await
+    }
+}

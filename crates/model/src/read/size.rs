@@ -1,0 +1,48 @@
+//! The size of a model while it is read, by which a caller can limit its memory.
+
+const NONZERO_BYTES: usize = 64;
+const ROW_OR_COLUMN_BYTES: usize = 256;
+const NAME_COPY_COUNT: usize = 4;
+/// For the rows and columns that one penalty or logical constraint adds.
+const DERIVED_BYTES: usize = 1500;
+const DERIVED_NAME_COPY_COUNT: usize = 12;
+
+/// What a reader holds so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ModelSize {
+    pub row_count: usize,
+    pub column_count: usize,
+    pub nonzero_count: usize,
+    pub row_name_bytes: usize,
+    pub column_name_bytes: usize,
+    pub indicator_count: usize,
+    /// Sets, their members and semicontinuous columns.
+    pub disjunction_count: usize,
+    pub line_buffer_bytes: usize,
+}
+
+impl ModelSize {
+    /// Returns the peak memory of reading, reformulating and storing a model. It assumes that a penalty
+    /// applies to all rows or columns.
+    pub fn estimate_job_bytes(self, relaxes_rows: bool, charges_changes: bool) -> usize {
+        let is_relaxed = usize::from(relaxes_rows);
+        let is_charged = usize::from(charges_changes);
+        let has_indicators = usize::from(self.indicator_count > 0);
+        let derived_count = self.indicator_count
+            + self.disjunction_count
+            + is_relaxed * self.row_count
+            + is_charged * self.column_count;
+        let derived_name_bytes = (is_relaxed + has_indicators) * self.row_name_bytes
+            + (is_charged + usize::from(self.disjunction_count > 0)) * self.column_name_bytes;
+        // An equality with an indicator becomes two rows.
+        NONZERO_BYTES * (1 + has_indicators) * self.nonzero_count
+            + ROW_OR_COLUMN_BYTES * (self.row_count + self.column_count)
+            + NAME_COPY_COUNT * (self.row_name_bytes + self.column_name_bytes)
+            + DERIVED_BYTES * derived_count
+            + DERIVED_NAME_COPY_COUNT * derived_name_bytes
+            + 2 * self.line_buffer_bytes
+    }
+}
+
+/// Its error ends the read, with that message.
+pub type SizeCheck<'a> = &'a dyn Fn(ModelSize) -> Result<(), String>;
