@@ -17,9 +17,11 @@ grew by 8,904 KiB before the fix, by 3,992 KiB after it, and by 4,224 KiB withou
 
 **Cost.** The refinements of an audited job are written and replicated a second time.
 
-**Limit.** An export is still built in the leader's memory.
-
 **Tests.** `archives_and_memory_hold_each_refinement_once_and_in_order`, `audit_archive_is_kept_with_its_tree_and_applies_to_no_other`, and
 the regression test of this name. That test first compared the resident memory of two runs over 45 s. After the fix, an audited run still
 grows by up to 2 MiB more in its first half minute, which is more than that test allowed: it held in one run and would have failed in another.
 It now counts the refinements that remain outside blobs, and replays the export.
+
+**The resident size cannot decide this.** On a knapsack job it fell by up to 4 MiB and rose by up to 16 MiB between samples 15 s apart, with or without `--audit`.
+`audited_job_needs_no_more_heap_than_another` counts the allocated bytes of a coordinator instead. After a million subtree nodes, the audited job held 23 KB more than a
+plain one; the test allows 1 MiB.

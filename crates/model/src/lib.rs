@@ -37,7 +37,7 @@ pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
 pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
-    Format, ParsedModel, ReadError,
+    Format, ModelSize, ParsedModel, ReadError, SizeCheck,
     decomposition::{RowBlocks, parse_decomposition},
     parse_model, read_model, read_model_with_warnings,
     solution::{parse_solution, read_solution},

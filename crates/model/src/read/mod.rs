@@ -19,8 +19,9 @@ pub(crate) mod text;
 use std::{io::Read, path::Path};
 
 pub use error::ReadError;
+pub use size::{ModelSize, SizeCheck};
 
-use self::{error::ParseError, lines::LineReader, size::SizeCheck};
+use self::{error::ParseError, lines::LineReader};
 use crate::{Logic, Model};
 
 /// A model file format. Any of them may be gzip-compressed.
