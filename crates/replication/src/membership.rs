@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use openraft::errors::{ClientWriteError, RaftError};
+use openraft::errors::{ChangeMembershipError, ClientWriteError, RaftError};
 use openraft::{ChangeMembers, EntryPayload, Precondition};
 use shunter_transport::{Member, ReplicaId};
 use tokio::sync::MutexGuard;
@@ -19,7 +19,7 @@ use crate::log_image::LogImage;
 use crate::messages::Request;
 use crate::node::Node;
 use crate::peer_client::PeerClient;
-use crate::types::{Entry, Membership, Raft, Types, create_log_id};
+use crate::types::{Entry, Membership, Metrics, Raft, Types, create_log_id};
 
 const ELECTION_WAIT: Duration = Duration::from_secs(8);
 /// A change needs a quorum of the new voters, which may lag although they answer heartbeats.
@@ -127,6 +127,7 @@ pub(crate) async fn add_member(
     raft: &Raft,
     member: Member,
 ) -> Result<(), ReplicaError> {
+    wait_for_earlier_change(raft).await?;
     let (id, peers) = (member.id, get_peers(node));
     for PeerHealth { member: existing, .. } in &peers {
         let has_overlap = existing.id == id || existing.address == member.address;
@@ -158,6 +159,15 @@ pub(crate) async fn add_member(
         return Ok(());
     }
     change_members(raft, ChangeMembers::AddVoterIds([id].into())).await
+}
+
+/// Waits until the newest membership is committed. It may come from an earlier attempt of the caller.
+async fn wait_for_earlier_change(raft: &Raft) -> Result<(), ReplicaError> {
+    let is_committed = |metrics: &Metrics| {
+        metrics.membership_config.log_id() == metrics.committed_membership_config.log_id()
+    };
+    let result = raft.wait(Some(CHANGE_TIMEOUT)).metrics(is_committed, "membership commit").await;
+    result.map(drop).map_err(|_| ReplicaError::OutcomeUnknown)
 }
 
 /// Returns when a committed membership, which is not joint, has the learner `id` as a voter.
@@ -221,6 +231,7 @@ pub(crate) async fn remove_member(
     raft: &Raft,
     id: ReplicaId,
 ) -> Result<(), ReplicaError> {
+    wait_for_earlier_change(raft).await?;
     let (removed, remaining): (Vec<_>, Vec<_>) =
         get_peers(node).into_iter().partition(|peer| peer.member.id == id);
     if !removed.iter().any(|peer| peer.is_voter) {
@@ -241,7 +252,7 @@ pub(crate) async fn remove_member(
         return Err(ReplicaError::NotLeader { leader: hand_over(node, raft, &voters).await });
     }
     if voters.len() % 2 == 1 {
-        enter_joint_membership(node, raft, voters).await?;
+        enter_joint_membership(node, raft, id).await?;
     }
     change_members(raft, ChangeMembers::RemoveVoters([id].into())).await
 }
@@ -259,17 +270,21 @@ pub(crate) async fn list_running_voters(node: &Arc<Node>, peers: &[PeerHealth]) 
     join_all(polls).await.into_iter().flatten().collect()
 }
 
-/// Commits the joint membership of the present voters and `new_voters`, unless it is joint already.
+/// Commits the joint membership of the voters with and without `removed_id`, unless it is joint already.
 ///
 /// openraft would remove one of an even number of voters in one step, which half of them can commit.
 /// If that half lost its disks, the barrier would find no trace of the change, and not pause.
 async fn enter_joint_membership(
     node: &Node,
     raft: &Raft,
-    new_voters: BTreeSet<ReplicaId>,
+    removed_id: ReplicaId,
 ) -> Result<(), ReplicaError> {
     let stored = node.get_metrics().ok_or(ReplicaError::NoQuorum)?.membership_config;
     let [old_voters] = &stored.membership().get_joint_config()[..] else { return Ok(()) };
+    let mut new_voters = old_voters.clone();
+    if !new_voters.remove(&removed_id) {
+        return Ok(());
+    }
     let nodes = stored.membership().nodes().map(|(id, member)| (*id, member.clone()));
     let joint = Membership::new(vec![old_voters.clone(), new_voters], BTreeMap::from_iter(nodes))
         .map_err(|error| Rejected(error.to_string()))?;
@@ -331,7 +346,9 @@ async fn await_change<T>(
 ) -> Result<T, ReplicaError> {
     match timeout(CHANGE_TIMEOUT, change).await {
         Ok(Ok(response)) => Ok(response),
-        Ok(Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(cause)))) => {
+        Ok(Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(cause))))
+            if !matches!(cause, ChangeMembershipError::InProgress(_)) =>
+        {
             Err(Rejected(cause.to_string()))
         }
         _ => Err(ReplicaError::OutcomeUnknown),

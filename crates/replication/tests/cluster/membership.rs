@@ -4,6 +4,10 @@ use std::sync::Arc;
 
 use shunter_replication::{FileDisk, Replica};
 
+use std::time::Duration;
+
+use shunter_replication::ReplicaError;
+
 use crate::fixture::{Cluster, History, create_member, wait_until};
 
 #[tokio::test]
@@ -132,4 +136,29 @@ async fn addition_completes_without_its_caller() {
         result = leader.add_member(create_member(4)) => result.unwrap(),
     }
     wait_until("the learner is a voter", async || find_peer().filter(|peer| peer.is_voter)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_attempts_of_a_change_are_not_rejected() {
+    for delay_ms in (0..400).step_by(25) {
+        let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+        cluster.start_replica(4).await;
+        let leader = cluster.wait_for_leader().await;
+        cluster.faults.lock().round_trips.insert(leader.get_id(), Duration::from_millis(60));
+        for (is_removal, expected_count) in [(false, 4), (true, 3)] {
+            let repeat_change = async |delay_ms| {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                let attempt = async || {
+                    let result = match is_removal {
+                        true => leader.remove_member(4).await,
+                        false => leader.add_member(create_member(4)).await,
+                    };
+                    Some(result).filter(|result| *result != Err(ReplicaError::OutcomeUnknown))
+                };
+                wait_until("the change has an outcome", attempt).await
+            };
+            assert_eq!(tokio::join!(repeat_change(0), repeat_change(delay_ms)), (Ok(()), Ok(())));
+            assert_eq!(leader.get_health().peers.len(), expected_count);
+        }
+    }
 }

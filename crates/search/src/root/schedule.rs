@@ -83,7 +83,10 @@ impl RootSchedule {
             return;
         }
         let epoch = (age.as_millis() as f64).log(WINDOW_AGE_FACTOR) as i32;
-        let is_due = age >= WINDOW_TREE_DELAY.max(tree.next_attempt_age)
+        // Without a simplex tree, a root leaf that has been branched shows that the window tree has begun.
+        let has_begun = assignment.tree_age_seconds > 0.0 || tree.root.is_some();
+        let is_due = (has_begun || age >= WINDOW_TREE_DELAY)
+            && age >= tree.next_attempt_age
             && epoch > tree.epoch
             && job.get_incumbent().is_some();
         let is_stronger = |new: &Arc<RootRelaxation>| {
