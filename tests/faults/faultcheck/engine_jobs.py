@@ -29,9 +29,9 @@ def create_engine_request(engine: str, binary: Path, directory: Path, seed: int)
         case "window":
             write_mps(draw_sparse_model(generator, 9000, 23_000), path)
         case "knapsack":
-            write_mps(draw_grouped_knapsack(generator, 14, 1200), path)
+            write_mps(draw_grouped_knapsack(generator, 14, 2400), path)
         case "general":
-            write_mps(draw_sparse_model(generator, 300, 700), path)
+            write_mps(draw_network_model(generator, 60, 300), path)
         case "decomposition":
             model, regions = draw_regional_model(generator, 30, 2, 50)
             write_mps(model, path)
@@ -77,6 +77,27 @@ def draw_grouped_knapsack(
     for index in range(item_count):
         group = index % group_count
         base = int((0.5**group + 0.0001) * capacity) if group else 0
-        profit, weight = (base + generator.randint(1, 3000) for _ in range(2))
+        profit, weight = (base + generator.randint(1, 300) for _ in range(2))
         model.columns[f"item_{index}"] = Column(True, profit, 0, 1, {"capacity": weight})
+    return model
+
+
+def draw_network_model(generator: random.Random, node_count: int, arc_count: int) -> LinearModel:
+    """Returns a network design with modular capacities. Its strong cuts invite restarts."""
+    supplies = [generator.randint(-60, 60) for _ in range(node_count - 1)]
+    supplies.append(-sum(supplies))
+    model = LinearModel()
+    model.rows = {f"node_{node}": Constraint("E", supply) for node, supply in enumerate(supplies)}
+    arcs = {(node, (node + 1) % node_count) for node in range(node_count)}
+    while len(arcs) < arc_count:
+        tail, head = generator.sample(range(node_count), 2)
+        arcs.add((tail, head))
+    for index, (tail, head) in enumerate(sorted(arcs)):
+        length, row = generator.randint(20, 40), f"capacity_{index}"
+        model.rows[row] = Constraint("L", 0)
+        flow = model.columns[f"flow_{index}"] = Column(False, generator.randint(1, 9) / 10)
+        flow.coefficients = {row: 1, f"node_{tail}": 1, f"node_{head}": -1}
+        for price, size in ((1, 13), (2, 47), (4, 300)):
+            module = Column(True, price * length, coefficients={row: -size})
+            model.columns[f"module_{index}_{size}"] = module
     return model

@@ -15,7 +15,6 @@ EVENT_PATTERNS = {
     "probed shards": r"probed a shard",
     "pooled roots": r"merged roots",
     "tree restarts": r"restarting the tree",
-    "knapsack engines": r"special engine.*shunter_knapsack",
     "cover engines": r"special engine.*shunter_cover",
     "dense engines": r"special engine.*shunter_dense",
     "window engines": r"special engine.*WindowEngine",
