@@ -24,10 +24,19 @@ rounding that the LP misses. Without it, 5 of 1,200 random models with such chai
 The job still has one fixed objective, so the order of its plans and its bound keep their meaning. Rows with a stated penalty
 are left out of W: a penalty of 1e9 says that those rows come first, and must not raise the default above it.
 
-**What remains.** With integer columns and a continuous violation no finite penalty suffices, since a fixed charge can be saved by an
-arbitrarily small violation. `tiny_continuous_violation_is_avoided` shows it, and is expected to fail. The penalty is also only
-an estimate with over 5,000 cost columns, with an unbounded box, and beyond 1e15. A complete fix needs two searches in one job, with
-a change of the objective between them, which the ledger cannot express.
+**Trials.** With integer columns and a continuous violation no estimate suffices, since a fixed charge can be saved by an arbitrarily
+small violation (`tiny_continuous_violation_is_avoided`). An estimate can also be too high: the tester of these fixes found that 1e15 stalled a model
+that every penalty up to 1e13 solves (`default_penalty_stalls_feasible_model`). So `penalty_trials.rs` solves a small model for its least
+violation, and then with rising penalties, from 1e10 at the latest, until the optimum has that violation. Every higher penalty then has it too,
+so the trials may start below the floor. Of 300 random fixed-charge models, 50 had an avoidable violation before, and none after.
+
+- The first version started at the floor. At 1e13 the trial itself reached its work limit, and the estimate stayed.
+- The work limit of a sub-MIP does not bound its time: `dsbmip` took 34 s. A trial now also ends after 50,000 polls, or 10 s. A repeated submit
+  takes the penalty from the stored model, so that the clock cannot make it a conflict.
+- A row that caps the total violation would need only one solve. It was rejected, because a start with more violation would become infeasible.
+
+**What remains.** The penalty is an estimate for a model that is too large or too hard for the trials, and beyond 1e15. A complete fix needs
+two searches in one job. The second would change the objective, so that neither the first one's bound nor its order of plans would hold.
 
 **Tried.** W over all columns at every size. The infeasible week at 20,000 variables then got 1e8 in place of 1e7. With `--gap 0.03`
 on 2 threads and five seeds, the violation was alike (15,605 to 15,685 against 15,586 to 15,647), but the true cost was 1.65e6 to
@@ -43,3 +52,4 @@ have an improving ray (HiGHS finds the cost -1000 in the recession cone, within 
 **Cost.** A submit with a default penalty runs the propagation and, within a work limit, the LP. In single runs of a build with
 assertions, the time outside the search was 2.0 s at 10,000 variables and 4.6 s at 400,000, against 0.1 s and 1.8 s for the
 release build of the last version. A larger penalty widens the optimality tolerance of a plan with violations, which is 1e-9 of its objective.
+The trials add up to a few seconds to the submit of a small model that is hard.

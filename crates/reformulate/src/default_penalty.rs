@@ -8,7 +8,8 @@ use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::{
-    MAX_PENALTY, cost_range::compute_cost_range, draft::Draft, relaxation::DEFAULT_PENALTY_FACTOR,
+    MAX_PENALTY, MipSolver, Options, cost_range::compute_cost_range, draft::Draft,
+    penalty_trials::PenaltyTrials, relaxation::DEFAULT_PENALTY_FACTOR,
 };
 
 /// The smallest step that is assumed for a row of integer columns: the feasibility tolerance.
@@ -20,6 +21,12 @@ const LP_WORK_LIMIT: usize = 1_000_000_000;
 /// The estimated cycles of all solves. Unlike `LP_WORK_LIMIT`, they include the fill of the factors.
 /// A time limit would make the penalty, and so the model's hash, differ between runs.
 const LP_CYCLE_LIMIT: u64 = 20_000_000_000;
+/// A model with more nonzeros, or whose LP takes more cycles, is not solved for its penalty. The work limit
+/// of such a solve does not end its root.
+const MAX_TRIAL_NONZERO_COUNT: usize = 50_000;
+const TRIAL_LP_CYCLE_LIMIT: u64 = 1_000_000_000;
+/// A higher estimate can stall the search, so the trials start here at the latest.
+const MAX_FIRST_TRIAL_PENALTY: f64 = 1e10;
 
 /// The slack column of an element of `relaxed_sides`.
 pub(crate) struct SlackColumn {
@@ -32,11 +39,32 @@ impl Draft {
     pub fn raise_default_penalty(
         &mut self,
         slacks: &[SlackColumn],
+        options: &Options,
         should_stop: &dyn Fn() -> bool,
     ) {
         let indices = Vec::from_iter((0..slacks.len()).filter(|&i| slacks[i].has_default_penalty));
         let Some(&first) = indices.first() else { return };
-        let base_penalty = self.mapping.relaxed_sides[first].penalty;
+        let earlier_mapping =
+            options.earlier_model.as_ref().and_then(|model| model.mapping.as_ref());
+        let penalty = match earlier_mapping.and_then(|mapping| mapping.relaxed_sides.get(first)) {
+            Some(side) => side.penalty,
+            None => self.choose_default_penalty(slacks, &indices, options.solve_mip, should_stop),
+        };
+        for index in indices {
+            self.mapping.relaxed_sides[index].penalty = penalty;
+            self.columns.objective[slacks[index].column] = penalty;
+        }
+    }
+
+    /// `indices` are those of the `slacks` that have the default penalty, of which there is at least one.
+    fn choose_default_penalty(
+        &self,
+        slacks: &[SlackColumn],
+        indices: &[usize],
+        solve_mip: Option<MipSolver>,
+        should_stop: &dyn Fn() -> bool,
+    ) -> f64 {
+        let base_penalty = self.mapping.relaxed_sides[indices[0]].penalty;
         let problem = self.build_problem();
         let mut is_slack = vec![false; problem.column_count()];
         slacks.iter().for_each(|slack| is_slack[slack.column] = true);
@@ -55,9 +83,20 @@ impl Draft {
             is_discrete &= is_integer_row;
         }
         let range_penalty = range.width / step;
-        let lp_penalty = (!is_discrete || !range.is_complete)
-            .then(|| find_lp_penalty(&problem, slacks, base_penalty, should_stop))
-            .flatten();
+        let columns = Vec::from_iter(indices.iter().map(|&index| slacks[index].column));
+        let mut costs = problem.objective.to_vec();
+        // A stated penalty above the default ranks its rows first, so it must not raise the default.
+        for slack in slacks.iter().filter(|slack| problem.objective[slack.column] >= base_penalty) {
+            costs[slack.column] = 0.0;
+        }
+        let has_higher_penalty =
+            slacks.iter().any(|slack| !slack.has_default_penalty && costs[slack.column] == 0.0);
+        let problem = Problem { objective: costs.into(), ..problem };
+        let find_lp_penalty = |cycle_limit| {
+            find_lp_penalty(&problem, &columns, base_penalty, cycle_limit, should_stop)
+        };
+        let lp_penalty =
+            (!is_discrete || !range.is_complete).then(|| find_lp_penalty(LP_CYCLE_LIMIT)).flatten();
         let threshold = match lp_penalty {
             Some(penalty) if !problem.is_integer.contains(&true) => penalty,
             Some(penalty) => range_penalty.max(0.1 * DEFAULT_PENALTY_FACTOR * penalty),
@@ -68,10 +107,20 @@ impl Draft {
         while penalty < 2.0 * threshold && penalty < MAX_PENALTY {
             penalty *= 10.0;
         }
-        for index in indices {
-            self.mapping.relaxed_sides[index].penalty = penalty;
-            self.columns.objective[slacks[index].column] = penalty;
+        if let Some(solve_mip) = solve_mip
+            && problem.is_integer.contains(&true)
+            && !has_higher_penalty
+            && problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT
+            && (!is_discrete || !range.is_complete || penalty > MAX_FIRST_TRIAL_PENALTY)
+            && let Some(lp_penalty) = find_lp_penalty(TRIAL_LP_CYCLE_LIMIT)
+        {
+            // Below the penalty of the LP, a trial can be unbounded.
+            let first_penalty = penalty.min(MAX_FIRST_TRIAL_PENALTY.max(10.0 * lp_penalty));
+            let trials =
+                PenaltyTrials { problem: &problem, columns: &columns, solve_mip, should_stop };
+            penalty = trials.find_penalty(first_penalty, penalty).max(base_penalty);
         }
+        penalty
     }
 }
 
@@ -89,15 +138,16 @@ fn find_decimal_step(value: f64, min_step: f64) -> f64 {
 /// if the LP has no optimum, exceeds a work limit or is stopped.
 fn find_lp_penalty(
     problem: &Problem,
-    slacks: &[SlackColumn],
+    columns: &[usize],
     base_penalty: f64,
+    cycle_limit: u64,
     should_stop: &dyn Fn() -> bool,
 ) -> Option<f64> {
     let iteration_limit = (LP_WORK_LIMIT / problem.nonzero_count()) as u64;
     if iteration_limit < problem.row_count() as u64 {
         return None;
     }
-    let columns = slacks.iter().filter(|slack| slack.has_default_penalty).map(|slack| slack.column);
+    let columns = columns.iter().copied();
     let mut simplex = Simplex::new(problem);
     let mut solve_for_violation = |costs: &mut [f64], penalty: f64| {
         columns.clone().for_each(|column| costs[column] = penalty);
@@ -105,16 +155,12 @@ fn find_lp_penalty(
         let iteration_limit = iteration_limit.saturating_sub(simplex.get_iteration_count());
         let limits =
             Limits { iteration_limit, should_stop: Some(should_stop), ..Limits::default() };
-        let status = simplex.solve_until_cycle(LP_CYCLE_LIMIT, &limits);
+        let status = simplex.solve_until_cycle(cycle_limit, &limits);
         let values = simplex.get_column_values();
         (status == LpStatus::Optimal).then(|| columns.clone().map(|j| values[j]).sum::<f64>())
     };
     let least_violation = solve_for_violation(&mut vec![0.0; problem.column_count()], 1.0)?;
     let mut costs = problem.objective.to_vec();
-    // A stated penalty above the default ranks its rows first, so it must not raise the default.
-    for slack in slacks.iter().filter(|slack| problem.objective[slack.column] >= base_penalty) {
-        costs[slack.column] = 0.0;
-    }
     let penalties = std::iter::successors(Some(base_penalty / DEFAULT_PENALTY_FACTOR), |penalty| {
         Some(10.0 * penalty).filter(|&next| next <= MAX_PENALTY)
     });

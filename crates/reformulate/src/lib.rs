@@ -18,16 +18,22 @@ mod draft;
 mod job_model;
 mod logic;
 mod penalties;
+mod penalty_trials;
 mod relaxation;
 mod rounding_comparison;
+
+use std::sync::Arc;
 
 pub use job_model::{Evaluation, JobModel, RowViolation};
 pub use penalties::Penalties;
 pub use relaxation::RowPattern;
-use shunter_model::{Logic, Model};
+use shunter_model::{Logic, Model, Problem};
 
 /// With a larger penalty, a sum of penalties would round the costs away.
 pub const MAX_PENALTY: f64 = 1e15;
+
+/// Returns a proven optimum, or `None` at its work limit or once its second argument is true.
+pub type MipSolver = fn(&Problem, &dyn Fn() -> bool) -> Option<Vec<f64>>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -36,6 +42,10 @@ pub struct Options {
     pub change_penalty: Option<ChangePenalty>,
     /// Each feasible point must have exactly one feasible choice of the auxiliary columns.
     pub is_counting: bool,
+    /// Without it, the default penalty of a model with integer columns is never confirmed by a solve.
+    pub solve_mip: Option<MipSolver>,
+    /// The model of an earlier submit with the same `relaxed_rows`, whose default penalty is reused.
+    pub earlier_model: Option<Arc<JobModel>>,
 }
 
 /// Charges `penalty` for each unit by which an integer column differs from `reference`.
@@ -97,7 +107,7 @@ fn build_job_model(
     // This follows the relaxation, because a relaxed row implies no bound.
     let derivations = draft.linearize_logic(logic, options.is_counting)?;
     if !is_version_0 {
-        draft.raise_default_penalty(&slacks, should_stop);
+        draft.raise_default_penalty(&slacks, options, should_stop);
         draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
     }
     Ok(draft.into_job_model())

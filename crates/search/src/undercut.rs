@@ -10,6 +10,7 @@ use shunter_tree::is_bound_undercut;
 use crate::{
     completion::{Refusal, remove_violations},
     least_violation::{MAX_VIOLATION, Tolerances},
+    nearest_point::find_nearest_point,
     polish::{
         add_objective_row, complete_solution, fix_integer_columns, is_accurate, refine_solution,
     },
@@ -21,6 +22,8 @@ use crate::{
 const MAX_EXACT_NONZERO_COUNT: usize = 5_000;
 /// A larger sub-MIP leaves the refinement of its solutions to its parent, which repeats it anyway.
 const MAX_SUB_MIP_REFINEMENT_NONZERO_COUNT: usize = 20_000;
+/// The LP of a larger problem can take minutes, so its start moves to a nearby feasible point instead.
+const MAX_OPTIMIZED_START_NONZERO_COUNT: usize = 20_000;
 
 /// The result of solving a feasible start again with its integer columns fixed.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,7 +43,11 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
     if violation == 0.0 || !problem.is_integer.contains(&false) {
         return StartAccuracy::Accurate;
     }
-    let solution = complete_solution(problem, values, stop);
+    let solution = (problem.nonzero_count() > MAX_OPTIMIZED_START_NONZERO_COUNT)
+        .then(|| find_nearest_point(problem, values, 2.0, stop))
+        .flatten()
+        .and_then(|mut values| Some((problem.verify_solution(&mut values).ok()?, values)))
+        .or_else(|| complete_solution(problem, values, stop));
     let given_objective = problem.compute_objective(values);
     let rule = StrictRule::from_problem(problem);
     match solution

@@ -4,11 +4,15 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model};
 use shunter_reformulate::{JobModel, Options, reformulate_model, reformulate_until_stopped};
-use shunter_search::{SolveOptions, SolveStatus, solve};
+use shunter_search::{SolveOptions, SolveStatus, solve, solve_small_problem};
 
 fn relax_demands(text: &str) -> JobModel {
     let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
-    let options = Options { relaxed_rows: vec!["demand*".parse().unwrap()], ..Options::default() };
+    let options = Options {
+        relaxed_rows: vec!["demand*".parse().unwrap()],
+        solve_mip: Some(solve_small_problem),
+        ..Options::default()
+    };
     reformulate_model(model, &logic, &options).unwrap()
 }
 
@@ -123,15 +127,19 @@ fn integer_models_have_the_lexicographic_optimum() {
     }
 }
 
-/// A continuous violation has no smallest step, so a fixed charge can outweigh any finite penalty.
+/// A continuous violation has no smallest step, so a fixed charge can outweigh any estimated penalty.
 #[test]
-#[should_panic(expected = "expected failure")]
 fn tiny_continuous_violation_is_avoided() {
-    let text = "min\n fee\nst\n rent: fee - 500000 trucks >= 0\n room: load - 99.99999 trucks <= 0\n \
-                demand: load >= 100\ngenerals\n trucks\nend\n";
-    let job = relax_demands(text);
-    let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
-    assert!(job.evaluate_solution(&values).violations.is_empty(), "expected failure");
+    for capacity in [99.99999, 99.9999, 99.999] {
+        for (fee, shortfall) in [(5e5, 0.0), (5e5, 3.0), (7e8, 0.0), (20.0, 1.0)] {
+            let text = format!(
+                "min\n fee\nst\n rent: fee - {fee} trucks >= 0\n room: load - {capacity} trucks <= 0\n \
+                 demand: load >= 100\n demand_extra: extra >= {shortfall}\nbounds\n extra <= 0\n\
+                 generals\n trucks\nend\n"
+            );
+            assert_plan(&text, shortfall, 2.0 * fee);
+        }
+    }
 }
 
 /// Returns whether the reformulation of an LP with dense factors succeeds, and its number of polls.

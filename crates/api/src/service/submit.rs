@@ -1,5 +1,7 @@
 //! The operations that create jobs.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use shunter_client::{
     ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
@@ -175,12 +177,19 @@ impl Service {
         if earlier_job.is_some() && submission_hash.is_some() {
             submission.options.change_penalty = None;
         }
-        let version_0_model = match earlier_job.as_ref().filter(|job| job.rule_version == 0) {
-            Some(job) => Some(self.load_model(job).await?),
-            None => None,
+        let is_version_0 = earlier_job.as_ref().is_some_and(|job| job.rule_version == 0);
+        let earlier_model = match &earlier_job {
+            Some(job)
+                if is_version_0
+                    || !options.relax_rows.is_empty()
+                        && JobMetadata::decode(job)?.options.relax_rows == options.relax_rows =>
+            {
+                Some(self.load_model(job).await?)
+            }
+            _ => None,
         };
         let prepare = move |cancellation: &_| {
-            prepare_job(submission, job_solution, version_0_model.as_deref(), cancellation)
+            prepare_job(submission, job_solution, earlier_model, is_version_0, cancellation)
         };
         let prepared = run_preparation(prepare).await?;
         if let Some(record) = earlier_job {
@@ -260,14 +269,14 @@ impl Service {
     }
 }
 
-/// With `version_0_model`, the blob is for a comparison with that stored model of rule version 0.
+/// With `earlier_model`, the blob is for a comparison with that stored model. `is_version_0` refers to its rules.
 fn prepare_job(
     submission: Submission,
     job_solution: Option<NamedSolution>,
-    version_0_model: Option<&JobModel>,
+    earlier_model: Option<Arc<JobModel>>,
+    is_version_0: bool,
     cancellation: &CancellationToken,
 ) -> Result<PreparedJob, ApiError> {
-    let is_version_0 = version_0_model.is_some();
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
     if !is_version_0 {
         model.problem.snap_integer_parts(&mut logic);
@@ -283,7 +292,8 @@ fn prepare_job(
     let file_solution =
         submission.start.as_ref().map(|start| parse_upload(start, &model)).transpose()?;
     let reference = file_solution.as_ref().or(job_solution.as_ref());
-    let options = build_reformulation_options(&submission.options, &model, reference)?;
+    let options =
+        build_reformulation_options(&submission.options, &model, reference, earlier_model)?;
     // The name may come from the file name, which is no part of the model's identity.
     let name = std::mem::take(&mut model.name);
     let summary = ModelSummary {
@@ -314,7 +324,11 @@ fn prepare_job(
     if !is_version_0 {
         model.linear.problem = model.linear.problem.normalize_integer_parts();
     }
-    if let Some(stored) = version_0_model.filter(|stored| model.is_equal_up_to_rounding(stored)) {
+    if let Some(stored) = options
+        .earlier_model
+        .as_deref()
+        .filter(|stored| is_version_0 && model.is_equal_up_to_rounding(stored))
+    {
         model = stored.clone();
     }
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
@@ -342,6 +356,7 @@ fn build_reformulation_options(
     options: &JobOptions,
     model: &Model,
     reference: Option<&NamedSolution>,
+    earlier_model: Option<Arc<JobModel>>,
 ) -> Result<Options, ApiError> {
     let create_penalty = |penalty| -> Result<_, ApiError> {
         let message = "change_penalty needs start, or a start_job that has a solution";
@@ -353,6 +368,8 @@ fn build_reformulation_options(
         relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?,
         change_penalty: options.change_penalty.map(create_penalty).transpose()?,
         is_counting: options.count,
+        solve_mip: Some(shunter_search::solve_small_problem),
+        earlier_model,
     })
 }
 

@@ -326,7 +326,7 @@ impl SearchContext for ThreadContext<'_> {
         let (Some(task), None) = (&self.task, self.pass_threshold) else { return };
         self.shared.update_state(|state| {
             let cutoff = state.frontier.get_cutoff();
-            let bound = self.shared.margin_rule.cover_lattice_margin(bound);
+            let bound = self.shared.cover_margins(bound);
             state.frontier.raise_task_bound(task.id, bound, cutoff);
         });
     }

@@ -30,6 +30,7 @@ impl Shared {
         let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
             return Submission::BelowBound;
         };
+        let (objective, values) = self.round_toward_limit(objective, values);
         // The cutoff of the objective limit includes the tolerances of pruning.
         let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
         if is_admitted && !self.is_within_limit(&values) {

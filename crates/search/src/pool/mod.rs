@@ -3,6 +3,7 @@
 mod background;
 mod context;
 mod incumbent;
+mod objective_limit;
 mod pass;
 mod schedule;
 mod shared;

@@ -20,6 +20,7 @@ use shunter_tree::{Cutoff, CutoffRule, Frontier, Statistics, TaskId};
 use super::{
     PoolConfig, SearchEvent, SourceTable, ThreadContext,
     background::SubmissionQueue,
+    objective_limit::LimitMargin,
     pass::PassSchedule,
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
@@ -252,6 +253,7 @@ pub(crate) struct Shared {
     pub job: Option<Arc<shunter_task::Job>>,
     /// Has the objective lattice only if the intended points of the problem may need the tolerance.
     pub margin_rule: CutoffRule,
+    pub(super) limit_margin: Option<LimitMargin>,
     /// A sub-MIP has none: its parent decides on its solutions.
     pub strict_rule: Option<StrictRule>,
     /// The result of [`crate::nested_search::exhaust_unreduced_model`].
@@ -336,6 +338,7 @@ impl Shared {
             .lattice
             .filter(|_| iterate_rounded_numbers(config.prepared.get_problem()).next().is_some());
         let shared = Arc::new(Self {
+            limit_margin: LimitMargin::from_config(&config),
             margin_rule: CutoffRule { lattice, ..CutoffRule::default() },
             original: config.original,
             pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
@@ -413,9 +416,7 @@ impl Shared {
         }
         self.emit_frontier_events(state);
         let (signals, queued_count) = (&self.signals, state.frontier.queued_count());
-        signals
-            .threshold
-            .store(state.cutoff_rule.get_engine_threshold(state.frontier.get_cutoff()));
+        signals.threshold.store(self.compute_engine_threshold(state));
         signals
             .improvement_threshold
             .store(self.margin_rule.get_engine_threshold(state.get_exact_cutoff()));
@@ -503,7 +504,7 @@ impl Shared {
 
     /// Records that no feasible point lies below both `bound` and the current cutoff.
     pub fn raise_root_bound(&self, bound: CertifiedBound) {
-        let bound = self.margin_rule.cover_lattice_margin(bound.get_value());
+        let bound = self.cover_margins(bound.get_value());
         if let Some(witness) = self.get_witness() {
             witness.check_bound(bound, "the root");
         }

@@ -3,8 +3,6 @@
 --control adds 0.01 to the cutoff.
 """
 
-import pytest
-
 from support.base import describe_result, require
 from support.solves import run_shunter, solve_model
 
@@ -64,9 +62,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="A cutoff equal to a reported optimum that is slightly below the exact one has no solution"
-)
 def test_cutoff_at_reported_optimum_has_no_solution(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "plan.sol"
     model_path.write_text(MODEL)

@@ -134,7 +134,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="A default penalty of 1e14 or more stalls the bound")
 def test_default_penalty_stalls_feasible_model(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)

@@ -3,8 +3,6 @@
 --control rounds the start up instead of down, so that it violates no row.
 """
 
-import pytest
-
 from support.base import require
 from support.models import write_covering_model_and_start
 from support.solves import run_shunter, solve_model
@@ -12,7 +10,6 @@ from support.solves import run_shunter, solve_model
 TIME_LIMIT_SECONDS = 10
 
 
-@pytest.mark.xfail(reason="An inexact start is pending until its LP with fixed integers is solved")
 def test_inexact_start_stays_pending(directory, is_control):
     model_path, start_path = write_covering_model_and_start(directory, is_control)
     result = run_shunter(directory, "check", model_path, start_path)

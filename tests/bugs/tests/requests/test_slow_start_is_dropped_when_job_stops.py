@@ -3,17 +3,12 @@
 --control rounds the start up instead of down, so that its check needs no LP solve.
 """
 
-import pytest
-
 from support.base import describe_result, require
 from support.models import write_covering_model_and_start
 from support.request_cluster import Cluster
 from support.solves import run_shunter
 
 
-@pytest.mark.xfail(
-    reason="A start whose check takes over 2 s is dropped when the job stops", raises=AssertionError
-)
 def test_slow_start_is_dropped_when_job_stops(directory, is_control):
     model_path, start_path = write_covering_model_and_start(directory, is_control)
     result = run_shunter(directory, "check", model_path, start_path)

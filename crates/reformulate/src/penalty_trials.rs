@@ -1,0 +1,64 @@
+//! Confirms the default penalty of a small model by solving that model.
+//!
+//! A fixed charge can be saved by an arbitrarily small continuous violation, so no estimate from the data
+//! is sufficient for every model. An estimate can also be so large that it stalls the search.
+
+use shunter_model::Problem;
+
+use crate::{MAX_PENALTY, MipSolver};
+
+/// The cost of a unit of violation by itself. It puts the optimality tolerance far below
+/// `VIOLATION_TOLERANCE`.
+const VIOLATION_COST: f64 = 1e3;
+/// Total violations within this distance, plus 1e-9 of their magnitude, count as equal.
+const VIOLATION_TOLERANCE: f64 = 1e-7;
+
+pub(crate) struct PenaltyTrials<'a> {
+    /// Its costs are those that a violation must not save.
+    pub problem: &'a Problem,
+    /// The slack columns that have the default penalty.
+    pub columns: &'a [usize],
+    pub solve_mip: MipSolver,
+    pub should_stop: &'a dyn Fn() -> bool,
+}
+
+impl PenaltyTrials<'_> {
+    /// Returns the lowest power of ten from `first_penalty` on whose optimum has the least violation.
+    /// If a solve reaches its work limit, returns `estimate` or the lowest penalty that is not refuted.
+    pub fn find_penalty(&self, first_penalty: f64, estimate: f64) -> f64 {
+        let zero_costs = vec![0.0; self.problem.column_count()];
+        let Some(least_violation) = self.solve_for_violation(zero_costs, VIOLATION_COST) else {
+            return estimate;
+        };
+        let (mut penalty, mut best_penalty, mut best_violation) =
+            (first_penalty, estimate, f64::INFINITY);
+        while penalty <= MAX_PENALTY && is_larger_violation(best_violation, least_violation) {
+            // What is optimal at half the penalty has no tie at the whole.
+            let costs = self.problem.objective.to_vec();
+            let Some(violation) = self.solve_for_violation(costs, 0.5 * penalty) else {
+                return penalty.max(estimate);
+            };
+            if is_larger_violation(best_violation, violation) {
+                (best_penalty, best_violation) = (penalty, violation);
+            }
+            penalty *= 10.0;
+        }
+        match is_larger_violation(best_violation, least_violation) {
+            true => best_penalty.max(estimate),
+            false => best_penalty,
+        }
+    }
+
+    /// Returns the total violation of an optimum for `costs` and `penalty`.
+    fn solve_for_violation(&self, mut costs: Vec<f64>, penalty: f64) -> Option<f64> {
+        self.columns.iter().for_each(|&column| costs[column] = penalty);
+        let problem =
+            Problem { objective: costs.into(), objective_offset: 0.0, ..self.problem.clone() };
+        let values = (self.solve_mip)(&problem.normalize_integer_parts(), self.should_stop)?;
+        Some(self.columns.iter().map(|&column| values[column].max(0.0)).sum())
+    }
+}
+
+fn is_larger_violation(violation: f64, reference: f64) -> bool {
+    violation > reference + VIOLATION_TOLERANCE + 1e-9 * reference
+}

@@ -1,0 +1,186 @@
+//! Removes small violations by small changes to the continuous columns, without optimizing them.
+//!
+//! Gradient descent is quick on well-connected rows, whose LP can take minutes. The dual simplex method is quick on
+//! chains of equations, where the descent converges slowly (`journal/inexact_start_stays_pending.md`).
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_relax::{Limits, LpStatus, Simplex};
+
+/// A round reduces the largest violation by at least the tolerance of the simplex method.
+const MAX_ROUND_COUNT: usize = 6;
+const MAX_STEP_COUNT: usize = 20_000;
+/// The descent ends if this many steps do not halve the violation.
+const PROGRESS_STEP_COUNT: usize = 400;
+/// The LP omits a limit that is this many times further than the largest violation.
+const MAX_SCALED_LIMIT: f64 = 1e10;
+/// The cost of moving a column that is at 0 or at a bound, relative to another one.
+const BOUND_DEPARTURE_COST: f64 = 1e3;
+
+/// Returns a point near `values` that has its integer columns. It
+/// violates no bound, and no row by more than `error_factor` times the row's rounding error.
+pub(crate) fn find_nearest_point(
+    problem: &Problem,
+    values: &[f64],
+    error_factor: f64,
+    stop: &AtomicBool,
+) -> Option<Vec<f64>> {
+    let mut values = values.to_vec();
+    apply_changes(problem, &mut values, &vec![0.0; problem.column_count()]);
+    for _ in 0..MAX_ROUND_COUNT {
+        if list_residuals(problem, &values, error_factor).iter().all(Residual::is_satisfied) {
+            return Some(values);
+        }
+        // The rest of the factor is left for the rounding of the new values.
+        let residuals = list_residuals(problem, &values, error_factor - 1.0);
+        let changes = descend_on_violations(problem, &values, &residuals, stop);
+        apply_changes(problem, &mut values, &changes);
+        if !list_residuals(problem, &values, error_factor).iter().all(Residual::is_satisfied) {
+            let residuals = list_residuals(problem, &values, error_factor - 1.0);
+            let changes = minimize_changes(problem, &values, &residuals, stop)?;
+            apply_changes(problem, &mut values, &changes);
+        }
+    }
+    None
+}
+
+/// The changes to the activity of `row` that satisfy it.
+struct Residual {
+    row: usize,
+    lower: f64,
+    upper: f64,
+}
+
+impl Residual {
+    fn is_satisfied(&self) -> bool {
+        self.lower <= 0.0 && 0.0 <= self.upper
+    }
+}
+
+/// Omits the rows without a continuous column.
+fn list_residuals(problem: &Problem, values: &[f64], error_factor: f64) -> Vec<Residual> {
+    let has_continuous_column =
+        |&row: &usize| problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column]);
+    let compute_residual = |row| {
+        let (lower, upper) = problem.compute_activity_range(row, values, error_factor);
+        Residual { row, lower, upper }
+    };
+    (0..problem.row_count()).filter(has_continuous_column).map(compute_residual).collect()
+}
+
+/// Returns the values of `column` that a small change should not leave, and should reach exactly.
+fn get_breakpoints(problem: &Problem, column: usize) -> [f64; 3] {
+    [0.0, problem.column_lower[column], problem.column_upper[column]]
+}
+
+fn apply_changes(problem: &Problem, values: &mut [f64], changes: &[f64]) {
+    for column in (0..values.len()).filter(|&column| !problem.is_integer[column]) {
+        let (value, error) = (values[column] + changes[column], 1e-6 * changes[column].abs());
+        let breakpoints @ [_, lower, upper] = get_breakpoints(problem, column);
+        let breakpoint = breakpoints.into_iter().find(|point| (point - value).abs() <= error);
+        values[column] = breakpoint.unwrap_or(value).max(lower).min(upper);
+    }
+}
+
+/// Minimizes the squared violations by projected gradient steps with Nesterov's momentum and adaptive
+/// restarts. The returned changes leave violations if that converges slowly.
+fn descend_on_violations(
+    problem: &Problem,
+    values: &[f64],
+    residuals: &[Residual],
+    stop: &AtomicBool,
+) -> Vec<f64> {
+    let is_movable = |&(column, value): &(usize, f64)| {
+        value != 0.0
+            && !problem.is_integer[column]
+            && !get_breakpoints(problem, column).contains(&values[column])
+    };
+    // With these weights, the gradient has a Lipschitz constant of at most 1.
+    let (mut rows, mut weights) = (Vec::new(), vec![0.0; values.len()]);
+    for &Residual { row, lower, upper } in residuals {
+        let mut entries = Vec::from_iter(problem.get_row(row).iter().filter(is_movable));
+        let norm: f64 = entries.iter().map(|entry| entry.1.abs()).sum();
+        for (column, value) in &mut entries {
+            *value /= norm;
+            weights[*column] += value.abs();
+        }
+        let error = 0.25
+            * f64::EPSILON
+            * entries.iter().map(|entry| (entry.1 * values[entry.0]).abs()).sum::<f64>();
+        rows.extend((norm > 0.0).then(|| (lower / norm, upper / norm, error, entries)));
+    }
+    let columns = Vec::from_iter((0..values.len()).filter(|&column| weights[column] > 0.0));
+    let [mut changes, mut extrapolated, mut direction] =
+        [0.0; 3].map(|zero| vec![zero; values.len()]);
+    let (mut momentum_age, mut earlier_violation) = (0.0, f64::INFINITY);
+    for step in 0..MAX_STEP_COUNT {
+        let (mut violation, mut is_converged) = (0.0, true);
+        for (lower, upper, error, entries) in &rows {
+            let activity: f64 =
+                entries.iter().map(|&(column, value)| value * extrapolated[column]).sum();
+            let distance = activity.max(*lower).min(*upper) - activity;
+            entries.iter().for_each(|&(column, value)| direction[column] += value * distance);
+            violation += distance.abs();
+            is_converged &= distance.abs() <= *error;
+        }
+        let is_slow = step % PROGRESS_STEP_COUNT == 0
+            && violation > 0.5 * std::mem::replace(&mut earlier_violation, violation);
+        if is_converged && momentum_age == 0.0 || is_slow || stop.load(Relaxed) {
+            break;
+        }
+        let (momentum, mut alignment) = (momentum_age / (momentum_age + 3.0), 0.0);
+        for &column in &columns {
+            let change = (extrapolated[column]
+                + std::mem::take(&mut direction[column]) / weights[column])
+                .max(problem.column_lower[column] - values[column])
+                .min(problem.column_upper[column] - values[column]);
+            let movement = change - std::mem::replace(&mut changes[column], change);
+            alignment += weights[column] * (change - extrapolated[column]) * movement;
+            extrapolated[column] = change + momentum * movement;
+        }
+        momentum_age += 1.0;
+        if alignment < 0.0 || is_converged {
+            momentum_age = 0.0;
+            extrapolated.clone_from(&changes);
+        }
+    }
+    changes
+}
+
+/// Returns the changes of least total magnitude. The slack basis of that LP is `values` itself, so the
+/// dual simplex method pivots only around the violated rows.
+fn minimize_changes(
+    problem: &Problem,
+    values: &[f64],
+    residuals: &[Residual],
+    stop: &AtomicBool,
+) -> Option<Vec<f64>> {
+    let unit = residuals.iter().fold(0.0, |largest, row| row.lower.max(-row.upper).max(largest));
+    let scale_limit = |limit: f64| match limit / unit {
+        scaled if scaled.abs() > MAX_SCALED_LIMIT => f64::INFINITY.copysign(scaled),
+        scaled => scaled,
+    };
+    let mut builder = ProblemBuilder::default();
+    // The LP columns of the increase and of the decrease of each continuous column.
+    let pairs = Vec::from_iter(values.iter().enumerate().map(|(column, value)| {
+        let breakpoints @ [_, lower, upper] = get_breakpoints(problem, column);
+        let cost = if breakpoints.contains(value) { BOUND_DEPARTURE_COST } else { 1.0 };
+        let add_column = |limit| builder.add_column(cost, 0.0, scale_limit(limit), false);
+        (!problem.is_integer[column]).then(|| [upper - value, value - lower].map(add_column))
+    }));
+    for &Residual { row, lower, upper } in residuals {
+        let split_entry = |(column, value): (usize, f64)| {
+            pairs[column].map(|[increase, decrease]| [(increase, value), (decrease, -value)])
+        };
+        let entries = problem.get_row(row).iter().filter_map(split_entry).flatten();
+        builder.add_row(scale_limit(lower), scale_limit(upper), entries);
+    }
+    let (mut lp, should_stop) = (Simplex::new(&builder.build()), || stop.load(Relaxed));
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    let amounts = lp.get_column_values();
+    let get_change =
+        |[increase, decrease]: [usize; 2]| unit * (amounts[increase] - amounts[decrease]);
+    (status == LpStatus::Optimal)
+        .then(|| pairs.iter().map(|pair| pair.map_or(0.0, get_change)).collect())
+}

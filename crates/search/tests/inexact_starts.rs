@@ -1,0 +1,56 @@
+//! The start of a large model loses what it gains from its rounded values, and keeps its other values.
+
+use rand::{Rng, SeedableRng, seq::index::sample};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_model::{Problem, ProblemBuilder};
+use shunter_search::{StartAccuracy, check_start_accuracy};
+
+const COLUMN_COUNT: usize = 12_000;
+
+/// Returns a model, and a solution that is rounded down to 8 decimals.
+fn build_rounded_plan(equation_share: f64) -> (ProblemBuilder, Vec<f64>) {
+    let (rng, mut builder) = (&mut Xoshiro256PlusPlus::seed_from_u64(1), ProblemBuilder::default());
+    let values = Vec::from_iter((0..COLUMN_COUNT).map(|_| {
+        builder.add_column(rng.random_range(1..99).into(), 0.0, f64::INFINITY, false);
+        rng.random_range(-0.3..1.0f64).max(0.0)
+    }));
+    for _ in 0..COLUMN_COUNT / 2 {
+        let columns = sample(rng, COLUMN_COUNT, 5);
+        let side = columns.iter().map(|column| values[column]).sum();
+        let upper = if rng.random_bool(equation_share) { side } else { f64::INFINITY };
+        builder.add_row(side, upper, columns.iter().map(|column| (column, 1.0)));
+    }
+    (builder, values.iter().map(|value| (value * 1e8).floor() / 1e8).collect())
+}
+
+fn repair_start(problem: &Problem, mut start: Vec<f64>) -> (f64, Vec<f64>) {
+    problem.verify_solution(&mut start).unwrap();
+    match check_start_accuracy(problem, &start, &false.into()) {
+        StartAccuracy::GainsFromTolerance { gain, values } => (gain, values),
+        accuracy => panic!("{accuracy:?}"),
+    }
+}
+
+#[test]
+fn rounded_start_moves_to_a_nearby_feasible_point() {
+    for equation_share in [0.0, 0.5, 1.0] {
+        let (builder, start) = build_rounded_plan(equation_share);
+        let problem = builder.build();
+        let (gain, values) = repair_start(&problem, start.clone());
+        assert!(gain < 0.01 && problem.compute_largest_violation(&values) == 0.0);
+        assert!(values.iter().zip(start).all(|(value, given)| (value - given).abs() < 1e-6));
+    }
+}
+
+#[test]
+fn gain_through_a_chain_of_rows_is_removed() {
+    let (mut builder, mut start) = build_rounded_plan(0.5);
+    let chain = [0.0, 0.0, 0.0, -1.0].map(|cost| builder.add_column(cost, 0.0, 10.0, false));
+    builder.add_row(f64::NEG_INFINITY, 0.0, [(chain[0], 1.0)]);
+    for pair in chain.windows(2) {
+        builder.add_row(f64::NEG_INFINITY, 0.0, [(pair[0], -1000.0), (pair[1], 1.0)]);
+    }
+    start.extend([9e-10, 9e-7, 9e-4, 0.9]);
+    let (gain, values) = repair_start(&builder.build(), start);
+    assert!((gain - 0.9).abs() < 0.01 && values[chain[3]] == 0.0, "{gain}");
+}
