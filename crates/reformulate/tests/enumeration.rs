@@ -146,6 +146,7 @@ impl Sample {
                 reference: reference.map(|value| Some(value.into())).to_vec(),
             }),
             is_counting: false,
+            ..Options::default()
         }
     }
 }

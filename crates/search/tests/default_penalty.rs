@@ -177,3 +177,15 @@ fn penalty_lp_with_dense_factors_ends_before_the_iteration_limit() {
     let (is_complete, poll_count) = reformulate_random_lp(usize::MAX);
     assert!(is_complete && poll_count < 12_000 / 16, "{poll_count}");
 }
+
+/// The model is too large for the trials, so its penalty is an estimate.
+#[test]
+#[should_panic(expected = "expected failure")]
+fn tiny_violation_of_large_model_is_avoided() {
+    let mut text = String::from("min\n fee\nst\n rent: fee - 500000 trucks >= 0\n");
+    (0..30_000).for_each(|row| text += &format!(" pad{row}: a{row} + b{row} <= 1\n"));
+    text += " room: load - 99.99999 trucks <= 0\n demand: load >= 100\ngenerals\n trucks\nend\n";
+    let job = relax_demands(&text);
+    let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
+    assert!(job.evaluate_solution(&values).violations.is_empty(), "expected failure");
+}
