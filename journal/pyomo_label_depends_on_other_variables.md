@@ -9,6 +9,7 @@ another plan. Removing or fixing one of the two had the same effect.
 
 **Fix.** The plugin reads the labels of `start`, `fix` and `start_job`. A variable keeps its hash if they have it. A label without a hash
 that now denotes several variables is refused as ambiguous. Fixed variables are columns, so fixing one changes no label.
+The plugin's `result.values` also has the Pyomo name of each label. As a `start` or `fix`, it is matched by those names.
 
 **Rejected.**
 
@@ -17,7 +18,9 @@ that now denotes several variables is refused as ambiguous. Fixed variables are 
 - Giving the plain label to the simplest of the colliding names. That passes the tester's case, but if week 1 had only `ICE-1`, it
   assigns that duty's value to `ICE 1`.
 
-**Tests.** `test_start_matches_after_a_label_collision_changes`.
+**Tests.** `test_start_matches_after_a_label_collision_changes` and `test_returned_values_match_by_name`.
 
-**Still open.** The tester's case is refused, not solved, so its test in `tests/bugs` is expected to fail. A variable that replaces another
-with the same label takes its start value. Both need the solution to record Pyomo's names.
+**Still open.** A job stores only labels. So `start_job` and a downloaded plan are refused if a label has become ambiguous, and a variable that
+replaces another with the same label takes its value. The tester's test in `tests/bugs` is expected to fail. The two models that have only `ICE 1`
+or only `ICE-1` give identical jobs, so no reader can tell them apart. Injective labels in the job alone would keep the plugin's interface, but
+would rename most variables in downloaded plans, and scripts that look them up would read 0 without an error.

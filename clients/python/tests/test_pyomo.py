@@ -1,4 +1,5 @@
 import gzip
+import pickle
 from pathlib import Path
 
 import pyomo.environ as pyo
@@ -285,7 +286,7 @@ def test_start_matches_after_a_label_collision_changes(shared_cluster, tmp_path,
         text = "".join(f'"{label}";{value:g}\n' for label, value in result.values.items())
         path.write_bytes(gzip.compress(text.encode()))
         start = {
-            "start": {"start": result.values},
+            "start": {"start": dict(result.values)},
             "start_file": {"start": path},
             "start_job": {"start_job": result.job.job_id},
         }[option]
@@ -333,3 +334,20 @@ def test_constraints_with_equal_names_are_solved_and_relaxed():
     model.limit = pyo.Constraint(expr=sum(model.extra.values()) <= 1)
     with pytest.raises(shunter.ShunterError, match=r"3 variables have the name extra\[ICE\]"):
         solver.solve(model)
+
+
+@pytest.mark.parametrize("option", ["start", "fix"])
+def test_returned_values_match_by_name(option):
+    for first, other in [("ICE 1", "ICE-1"), ("ICE-1", "ICE 1")]:
+        values = pickle.loads(
+            pickle.dumps(solve_week({first: 10, "RE 7": 20}, threads=1)[1].values)
+        )
+        assert values == {"duty(ICE_1)": 1}
+        options = {
+            "threads": 1,
+            option: values,
+            "change_penalty": 100 if option == "start" else None,
+        }
+        assert solve_week({other: 8, first: 10, "RE 7": 9}, **options)[0] == first
+        values["duty(S_2)"] = 0
+        assert solve_week({other: 10, "RE 7": 9, "S 2": 1}, **options)[0] == "RE 7"

@@ -22,6 +22,7 @@ from pyomo.opt import (
 )
 
 from .plugins import has_explicit_start, solve_with_row_names
+from .pyomo_labels import LabelledValues
 from .pyomo_model import ModelFile
 from .solver import find_binary, get_stop_reason
 from .types import JobState, Result, StrPath
@@ -107,11 +108,20 @@ class Shunter:
                 solve_options["decomposition"] = path.with_suffix(".dec")
                 model_file.translate_decomposition(source, solve_options["decomposition"])
             variables = model_file.variables
+            for option in ("start", "fix"):
+                if isinstance(assignment := solve_options.get(option), LabelledValues):
+                    solve_options[option] = assignment.translate_labels(variables)
             start = {name: item.value for name, item in variables.items() if item.value is not None}
             if warmstart and start and not has_explicit_start(solve_options):
                 solve_options["start"] = start
             with time_step("for solver", report_timing):
                 self.result = solve_with_row_names(path, solve_options, model_file.row_names)
+        if self.result.values is not None:
+            values = LabelledValues(self.result.values)
+            values.names = {
+                label: str(variables[label].name) for label in values if label in variables
+            }
+            self.result = Result(self.result.job, values)
         reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
         free_labels = [label for label, item in variables.items() if not item.fixed]
         results = create_results(self.result, reason, free_labels)

@@ -31,6 +31,29 @@ MAX_STEM_LENGTH = 200
 GZIP_MAGIC = b"\x1f\x8b"
 
 
+class LabelledValues(dict[str, float]):
+    """A solution by label that also has the Pyomo name for which each label stood."""
+
+    names: Mapping[str, str] = {}
+
+    def translate_labels(self, variables: Mapping[str, Any]) -> dict[str, float]:
+        """Return the values under the labels that `variables` have for the same names."""
+        labels_by_name = defaultdict(list)
+        for label, variable in variables.items():
+            labels_by_name[str(variable.name)].append(label)
+
+        def translate_label(label: str) -> str:
+            if (name := self.names.get(label)) is None:
+                return label
+            # The value of a removed variable must not pass to the one that now has its label.
+            labels = labels_by_name[name] or [
+                append_hash(label, name) if label in variables else label
+            ]
+            return labels[0] if len(labels) == 1 else label
+
+        return {translate_label(label): value for label, value in self.items()}
+
+
 def append_hash(label: str, name: str) -> str:
     stem = label.removesuffix(")")
     digest = hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()[:16]
@@ -75,7 +98,9 @@ def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
     """Return the variable labels in the options `start`, `fix` and `start_job`."""
     references = {}
     for option in ("start", "fix"):
-        if isinstance(assignment := options.get(option), Mapping):
+        if isinstance(assignment := options.get(option), LabelledValues):
+            references[option] = assignment.keys() - assignment.names.keys()
+        elif isinstance(assignment, Mapping):
             references[option] = set(assignment)
         elif assignment is not None:
             references[option] = find_labels(read_file(assignment))
