@@ -20,6 +20,9 @@ for integer values that have no exactly feasible point. The covering model has i
 
 Solutions with 8 decimals of `generate rail --variables 400000` and of seven other full-size formulations are accepted with `--time-limit 0`.
 
+The leader waits up to 100 s for the check instead of 2 s, and stops it when the request is abandoned. An `update` or `resume` with a start of
+up to 1 MiB keeps 2 s, since clients repeat such a request after 7 s. A later check is still left to a worker, and reported as `pending`.
+
 **Tests.** The two tests of these names, and `crates/search/tests/inexact_starts.rs`.
 
 **Cost.** Such a start can be `repaired`, by about 1e-8 of its objective, where the cold solve would have confirmed it as `accepted`.

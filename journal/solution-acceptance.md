@@ -60,7 +60,7 @@ Taking every side of up to 15 digits as exact refused a point that is exactly fe
 
 ## Cost
 
-A start with any violation whose re-solve takes over 2 s is `pending` until a worker has solved it again.
+A start with any violation whose re-solve [takes too long](inexact_start_stays_pending.md) is `pending` until a worker has solved it again.
 
 ## Tests
 

@@ -21,7 +21,8 @@ pub const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers the parsing and replication of the largest model, the encoding of an audit export, and
 /// the 120 s in which a new replica has to catch up.
 const LONG_OPERATION_TIME: Duration = Duration::from_secs(300);
-pub(crate) const MAX_SHORT_BODY_BYTES: u64 = 1 << 20;
+/// A request with a larger body gets `LONG_OPERATION_TIME`.
+pub const MAX_SHORT_BODY_BYTES: u64 = 1 << 20;
 /// Progress is counted in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
 

@@ -4,11 +4,13 @@
 //! above `width / step` makes every optimum a plan of least violation. A linear program needs only a
 //! penalty above a dual value (`journal/k9_default_penalty_avoidable_violation.md`).
 
+use std::time::{Duration, Instant};
+
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::{
-    MAX_PENALTY, MipSolver, Options, cost_range::compute_cost_range, draft::Draft,
+    MAX_PENALTY, Options, cost_range::compute_cost_range, draft::Draft,
     penalty_trials::PenaltyTrials, relaxation::DEFAULT_PENALTY_FACTOR,
 };
 
@@ -25,6 +27,9 @@ const LP_CYCLE_LIMIT: u64 = 20_000_000_000;
 /// of such a solve does not end its root.
 const MAX_TRIAL_NONZERO_COUNT: usize = 50_000;
 const TRIAL_LP_CYCLE_LIMIT: u64 = 1_000_000_000;
+/// All trials together take a quarter of the job's time limit, within this range.
+const MIN_TRIAL_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_TRIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A higher estimate can stall the search, so the trials start here at the latest.
 const MAX_FIRST_TRIAL_PENALTY: f64 = 1e10;
 
@@ -48,7 +53,7 @@ impl Draft {
             options.earlier_model.as_ref().and_then(|model| model.mapping.as_ref());
         let penalty = match earlier_mapping.and_then(|mapping| mapping.relaxed_sides.get(first)) {
             Some(side) => side.penalty,
-            None => self.choose_default_penalty(slacks, &indices, options.solve_mip, should_stop),
+            None => self.choose_default_penalty(slacks, &indices, options, should_stop),
         };
         for index in indices {
             self.mapping.relaxed_sides[index].penalty = penalty;
@@ -61,7 +66,7 @@ impl Draft {
         &self,
         slacks: &[SlackColumn],
         indices: &[usize],
-        solve_mip: Option<MipSolver>,
+        options: &Options,
         should_stop: &dyn Fn() -> bool,
     ) -> f64 {
         let base_penalty = self.mapping.relaxed_sides[indices[0]].penalty;
@@ -107,7 +112,7 @@ impl Draft {
         while penalty < 2.0 * threshold && penalty < MAX_PENALTY {
             penalty *= 10.0;
         }
-        if let Some(solve_mip) = solve_mip
+        if let Some(solve_mip) = options.solve_mip
             && problem.is_integer.contains(&true)
             && !has_higher_penalty
             && problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT
@@ -116,6 +121,9 @@ impl Draft {
         {
             // Below the penalty of the LP, a trial can be unbounded.
             let first_penalty = penalty.min(MAX_FIRST_TRIAL_PENALTY.max(10.0 * lp_penalty));
+            let share = options.time_limit.map_or(Duration::MAX, |limit| limit / 4);
+            let deadline = Instant::now() + share.clamp(MIN_TRIAL_TIMEOUT, MAX_TRIAL_TIMEOUT);
+            let should_stop = &|| should_stop() || Instant::now() > deadline;
             let trials =
                 PenaltyTrials { problem: &problem, columns: &columns, solve_mip, should_stop };
             penalty = trials.find_penalty(first_penalty, penalty).max(base_penalty);

@@ -22,7 +22,7 @@ mod penalty_trials;
 mod relaxation;
 mod rounding_comparison;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use job_model::{Evaluation, JobModel, RowViolation};
 pub use penalties::Penalties;
@@ -44,6 +44,8 @@ pub struct Options {
     pub is_counting: bool,
     /// Without it, the default penalty of a model with integer columns is never confirmed by a solve.
     pub solve_mip: Option<MipSolver>,
+    /// The job's time limit, of which those solves may take a share.
+    pub time_limit: Option<Duration>,
     /// The model of an earlier submit with the same `relaxed_rows`, whose default penalty is reused.
     pub earlier_model: Option<Arc<JobModel>>,
 }

@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -29,8 +29,6 @@ const KEPT_SOLUTION_COUNT: usize = 4;
 const SMALL_SOLVE_WORK_LIMIT: f64 = 1e6;
 /// The work limit ends neither a root nor a single LP, but those poll their stop condition.
 const SMALL_SOLVE_POLL_LIMIT: u64 = 50_000;
-/// For a step that polls rarely, such as a rational solve.
-const SMALL_SOLVE_TIMEOUT: Duration = Duration::from_secs(10);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl TaskContext for ThreadContext<'_> {
@@ -123,10 +121,9 @@ pub fn solve_small_problem(problem: &Problem, should_stop: &dyn Fn() -> bool) ->
         .stack_size(THREAD_STACK_BYTES)
         .spawn(run_search)
         .expect("failed to spawn a thread");
-    let deadline = Instant::now() + SMALL_SOLVE_TIMEOUT;
     let result = loop {
         match results.recv_timeout(STOP_POLL_INTERVAL) {
-            Err(mpsc::RecvTimeoutError::Timeout) if should_stop() || Instant::now() > deadline => {
+            Err(mpsc::RecvTimeoutError::Timeout) if should_stop() => {
                 is_stopped.store(true, Relaxed);
                 return None;
             }

@@ -1,9 +1,16 @@
 //! With the default penalty, the optimum has the least violation, and the least cost for it.
 
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model};
-use shunter_reformulate::{JobModel, Options, reformulate_model, reformulate_until_stopped};
+use shunter_reformulate::{
+    JobModel, MipSolver, Options, reformulate_model, reformulate_until_stopped,
+};
 use shunter_search::{SolveOptions, SolveStatus, solve, solve_small_problem};
 
 fn relax_demands(text: &str) -> JobModel {
@@ -188,4 +195,36 @@ fn tiny_violation_of_large_model_is_avoided() {
     let job = relax_demands(&text);
     let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
     assert!(job.evaluate_solution(&values).violations.is_empty(), "expected failure");
+}
+
+fn relax_fixed_charge(options: Options) -> JobModel {
+    let text = "min\n fee\nst\n rent: fee - 500000 trucks >= 0\n room: load - 99.99999 trucks <= 0\n \
+                demand: load >= 100\ngenerals\n trucks\nend\n";
+    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
+    let options = Options { relaxed_rows: vec!["demand".parse().unwrap()], ..options };
+    reformulate_model(model, &logic, &options).unwrap()
+}
+
+#[test]
+fn trials_end_with_their_share_of_the_time_limit() {
+    static IS_STOPPED: OnceLock<bool> = OnceLock::new();
+    let solve_mip: MipSolver = |_, should_stop| {
+        std::thread::sleep(Duration::from_millis(300));
+        IS_STOPPED.set(should_stop()).unwrap();
+        None
+    };
+    let time_limit = Some(Duration::from_secs(1));
+    relax_fixed_charge(Options { solve_mip: Some(solve_mip), time_limit, ..Options::default() });
+    assert_eq!(IS_STOPPED.get(), Some(&true));
+}
+
+#[test]
+fn repeated_submit_keeps_the_penalty_of_the_first() {
+    let options = Options { solve_mip: Some(solve_small_problem), ..Options::default() };
+    let estimated = Arc::new(relax_fixed_charge(Options::default()));
+    let get_costs = |job: &JobModel| job.linear.problem.objective.to_vec();
+    assert_ne!(get_costs(&relax_fixed_charge(options.clone())), get_costs(&estimated));
+    let repeated =
+        relax_fixed_charge(Options { earlier_model: Some(estimated.clone()), ..options });
+    assert_eq!(get_costs(&repeated), get_costs(&estimated));
 }

@@ -24,7 +24,10 @@ use super::{
     status::{JobMetadata, convert_state},
 };
 
-const START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A submit has up to two starts, and clients wait 300 s for its reply.
+pub(super) const START_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
+/// Clients wait only 7 s for the reply to a change of up to `MAX_SHORT_BODY_BYTES`.
+pub(super) const SHORT_START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Bounds the memory in which solution files are built. Further requests wait.
 static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -105,6 +108,7 @@ impl Service {
         &self,
         spec: &JobSpec,
         start: PreparedStart,
+        timeout: Duration,
     ) -> Result<CheckedStart, ApiError> {
         let PreparedStart { blob, feasible_values, problem, .. } = start;
         let blob = self.put_blob(blob).await?;
@@ -112,17 +116,19 @@ impl Service {
             return Ok(CheckedStart::create_pending(blob, String::new()));
         };
         let stop = Arc::new(AtomicBool::new(false));
-        let timer = tokio::spawn({
+        // An abandoned request also drops the guard.
+        let (guard, dropped) = tokio::sync::oneshot::channel::<()>();
+        tokio::spawn({
             let stop = stop.clone();
             async move {
-                tokio::time::sleep(START_CHECK_TIMEOUT).await;
+                _ = tokio::time::timeout(timeout, dropped).await;
                 stop.store(true, Relaxed);
             }
         });
         let (accuracy, values, problem) =
             run_blocking(move || (check_start_accuracy(&problem, &values, &stop), values, problem))
                 .await;
-        timer.abort();
+        drop(guard);
         let (values, (outcome, message)) = match accuracy {
             StartAccuracy::Accurate => {
                 (values, (StartOutcome::Accepted, "feasible as given".to_owned()))

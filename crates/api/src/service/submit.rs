@@ -1,6 +1,6 @@
 //! The operations that create jobs.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shunter_client::{
@@ -26,6 +26,7 @@ use super::{
         MAX_LABEL_BYTES, convert_error_after_commit, create_key, hash_parts, validate_label,
         validate_request_id,
     },
+    solution::START_CHECK_TIMEOUT,
     start::{PreparedStart, apply_fixings, parse_upload, prepare_start, run_preparation},
     status::{JobMetadata, get_sense},
 };
@@ -202,7 +203,7 @@ impl Service {
         (job.submission_hash, job.replaced_job) =
             (submission_hash, start_job.filter(|_| options.replace));
         for start in starts {
-            let checked = self.check_start(&job.spec, start).await?;
+            let checked = self.check_start(&job.spec, start, START_CHECK_TIMEOUT).await?;
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
@@ -239,9 +240,10 @@ impl Service {
         let is_start_new =
             record.starts.iter().all(|start| Some(start.blob) != metadata.start_blob);
         Ok(match starts.pop().filter(|_| is_start_new && result.is_ok()) {
-            Some(start) => {
-                Operation::Resubmit { job, start: self.check_start(&record.spec, start).await? }
-            }
+            Some(start) => Operation::Resubmit {
+                job,
+                start: self.check_start(&record.spec, start, START_CHECK_TIMEOUT).await?,
+            },
             None => Operation::RecordResult(result.map(Reply::Submitted)),
         })
     }
@@ -369,6 +371,7 @@ fn build_reformulation_options(
         change_penalty: options.change_penalty.map(create_penalty).transpose()?,
         is_counting: options.count,
         solve_mip: Some(shunter_search::solve_small_problem),
+        time_limit: options.time_limit.map(Duration::from_secs_f64),
         earlier_model,
     })
 }

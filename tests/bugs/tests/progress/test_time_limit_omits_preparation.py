@@ -21,4 +21,5 @@ def test_time_limit_omits_preparation(directory):
     assert first["status"] == resumed["status"] == "time_limit"
     # That LP takes 2e10 estimated cycles.
     assert first["elapsed_seconds"] > 5 * LIMIT_SECONDS
-    assert resumed["options"]["time_limit"] < first["elapsed_seconds"] + LIMIT_SECONDS / 2
+    # The resumed run reuses the penalty, and deducts the rest of its preparation.
+    assert resumed["options"]["time_limit"] < first["elapsed_seconds"] + LIMIT_SECONDS - 1e-4
