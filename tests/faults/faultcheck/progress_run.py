@@ -148,7 +148,8 @@ class ProgressChecker:
             job = self._workload.send_request("status")
             seconds = job["elapsed_seconds"] - before["elapsed_seconds"]
             if has_restarted and seconds < WATCH_SECONDS:
-                description = f"the {before['open_node_count']} open nodes stay for {seconds:.1f} s"
+                count = before["open_node_count"]
+                description = f"{count} open nodes stay; the tree restarted after {seconds:.1f} s"
                 self._recorder.record_check("progress", description, False)
             return has_restarted or seconds >= WATCH_SECONDS or job["status"] != "running"
 

@@ -99,6 +99,7 @@ class RestoreFaults(ReplicaFaults):
         # Only a disk from another restore may need the operator.
         is_same_history = backup.history_directory == self.history_directory
         self._resolve_conflicts([] if is_same_history else missed, conflict_count)
+        self._expect_ready("after the restore")
 
     def list_jobs(self) -> list[JsonObject]:
         return [summarize_status(job) for job in self._repeat_command("jobs")["jobs"]]
