@@ -59,8 +59,9 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         stop.cancelled().await;
         tokio::time::sleep(SUBMIT_STOP_TIMEOUT).await;
     };
+    let submit = submit_or_resume(&service, submission, &directory.path, output);
     let job = tokio::select! {
-        job = submit_or_resume(&service, submission, &directory.path, output) => job?,
+        job = run_until_replica_fails(&coordinator, submit) => job?,
         () = stop_timeout => return Err(create_stop_error()),
     };
     print_warnings(&job.warnings);
@@ -80,14 +81,21 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         }
         std::future::pending().await
     };
-    let job = tokio::select! {
-        job = announce_directory, if directory.is_temporary => job,
-        job = run_job(&service, &job.job_id, network, &arguments, stop, output) => job?,
-        error = coordinator.get_replica().wait_for_failure() => {
-            return Err(ApiError::failed(format!("{error}. {resume_hint}")));
-        }
+    let add_resume_hint = async |mut error: ApiError| {
+        // After a disk error the sync fails too, and the directory holds what was stored before it.
+        end_sync_deferral(&disk).await.ok();
+        error.message = format!("{}. {resume_hint}", error.message);
+        error
     };
-    directory.is_removable = directory.is_temporary && !job.is_resumable;
+    let run = run_job(&service, &job.job_id, network, &arguments, stop, output);
+    let result = tokio::select! {
+        result = announce_directory, if directory.is_temporary => result,
+        result = run_until_replica_fails(&coordinator, run) => result,
+    };
+    let job = match result {
+        Ok(job) => job,
+        Err(error) => return Err(add_resume_hint(error).await),
+    };
     if directory.is_temporary && job.is_resumable {
         end_sync_deferral(&disk).await?;
     }
@@ -95,9 +103,31 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     if job.is_resumable && (directory.is_temporary || !output.is_quiet) {
         print_notice(&format!("Stopped with the status {}. {resume_hint}", job.status));
     }
-    let exit_code = output.print_outcome(&job, arguments.result.require_solution);
+    let exit_code = match output.print_outcome(&job, arguments.result.require_solution) {
+        Ok(exit_code) => exit_code,
+        Err(error) => return Err(add_resume_hint(error).await),
+    };
+    directory.is_removable = directory.is_temporary && !job.is_resumable;
     coordinator.shutdown().await;
-    exit_code
+    Ok(exit_code)
+}
+
+/// Returns the cause once the only replica has stopped, where `operation` would wait for a quorum
+/// or report its loss.
+async fn run_until_replica_fails<T>(
+    coordinator: &Coordinator,
+    operation: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let replica = coordinator.get_replica();
+    let result = tokio::select! {
+        cause = replica.wait_for_failure() => Err(ApiError::failed(cause)),
+        result = operation => result,
+    };
+    tokio::select! {
+        biased;
+        cause = replica.wait_for_failure(), if result.is_err() => Err(ApiError::failed(cause)),
+        () = std::future::ready(()) => result,
+    }
 }
 
 async fn end_sync_deferral(disk: &FileDisk) -> Result<(), ApiError> {
@@ -175,10 +205,13 @@ async fn start_coordinator(
     })?;
     let members = vec![Member { id: REPLICA_ID, address: ADDRESS.to_owned() }];
     let service = Service::new(coordinator.clone(), members);
-    match service.bootstrap_cluster().await {
-        Err(error) if error.code != ErrorCode::Conflict => return Err(ApiError::failed(error)),
-        _ => service.wait_for_other_leader(LEADER_TIMEOUT).await.map_err(ApiError::failed)?,
+    let wait_for_leader = async {
+        match service.bootstrap_cluster().await {
+            Err(error) if error.code != ErrorCode::Conflict => Err(ApiError::failed(error)),
+            _ => service.wait_for_other_leader(LEADER_TIMEOUT).await.map_err(ApiError::failed),
+        }
     };
+    run_until_replica_fails(&coordinator, wait_for_leader).await?;
     Ok((coordinator, service))
 }
 
