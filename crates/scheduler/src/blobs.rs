@@ -20,6 +20,13 @@ const FAILURE_LIMIT: u32 = 2;
 /// After a failover, workers register a root snapshot before its publisher names it again.
 const UNLISTED_CALL_LIMIT: u32 = 50;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CacheId {
+    Shared(u64),
+    /// The worker did not find the blob in its cache, which is a copy of another's, or full.
+    Private(ConnectionId),
+}
+
 /// The workers of one cache that wait for the blob.
 #[derive(Default)]
 struct Request {
@@ -46,11 +53,13 @@ struct Peer {
 
 #[derive(Default)]
 struct Distribution {
-    requests: BTreeMap<u64, Request>,
+    requests: BTreeMap<CacheId, Request>,
+    /// The workers that were told to read the blob from their cache, and have not stored it yet.
+    cache_readers: BTreeSet<ConnectionId>,
     /// The caches in `requests` that have no transfer, in order of arrival. May hold stale entries.
-    waiting_caches: VecDeque<u64>,
+    waiting_caches: VecDeque<CacheId>,
     /// The caches that the leader is sending the blob to.
-    leader_transfers: BTreeSet<u64>,
+    leader_transfers: BTreeSet<CacheId>,
     peers: BTreeMap<ConnectionId, Peer>,
     /// `peers` by their failure and transfer counts, except those at the transfer limit.
     free_peers: BTreeSet<(u32, u32, ConnectionId)>,
@@ -72,8 +81,8 @@ impl BlobTracker {
         connection: ConnectionId,
         description: &WorkerDescription,
     ) {
-        let (distribution, cache_id) =
-            (self.distributions.entry(hash).or_default(), description.cache_id);
+        let distribution = self.distributions.entry(hash).or_default();
+        let cache_id = distribution.get_cache_id(connection, description.cache_id);
         let request = distribution.requests.entry(cache_id).or_default();
         request.has_peer_address |= description.peer_address.is_some();
         if !request.connections.contains(&connection) {
@@ -100,12 +109,15 @@ impl BlobTracker {
         outbox: &mut Outbox,
     ) {
         let distribution = self.distributions.entry(hash).or_default();
-        if let Some(Source::Peer(peer)) = distribution.finish_transfer(description.cache_id) {
+        let cache_id = distribution.get_cache_id(connection, description.cache_id);
+        distribution.cache_readers.remove(&connection);
+        if let Some(Source::Peer(peer)) = distribution.finish_transfer(cache_id) {
             distribution.update_peer(peer, |peer| peer.failure_count = 0);
         }
-        let request = distribution.requests.remove(&description.cache_id).unwrap_or_default();
+        let request = distribution.requests.remove(&cache_id).unwrap_or_default();
         distribution.finished_request_count += usize::from(!request.connections.is_empty());
         for requester in request.connections.into_iter().filter(|&other| other != connection) {
+            distribution.cache_readers.insert(requester);
             outbox.send_message(requester, ToWorker::BlobSource(hash, BlobSource::Cache));
         }
         if let Some(address) = description.peer_address.clone() {
@@ -160,7 +172,16 @@ impl BlobTracker {
 }
 
 impl Distribution {
-    fn withdraw_request(&mut self, connection: ConnectionId, cache_id: u64) {
+    fn get_cache_id(&self, connection: ConnectionId, shared_id: u64) -> CacheId {
+        match self.cache_readers.contains(&connection) {
+            true => CacheId::Private(connection),
+            false => CacheId::Shared(shared_id),
+        }
+    }
+
+    fn withdraw_request(&mut self, connection: ConnectionId, shared_id: u64) {
+        let cache_id = self.get_cache_id(connection, shared_id);
+        self.cache_readers.remove(&connection);
         let Some(request) = self.requests.get_mut(&cache_id) else { return };
         let was_fetching = request.connections[0] == connection;
         request.connections.retain(|&other| other != connection);
@@ -211,7 +232,7 @@ impl Distribution {
     }
 
     /// Frees and returns the source of the cache's transfer.
-    fn finish_transfer(&mut self, cache_id: u64) -> Option<Source> {
+    fn finish_transfer(&mut self, cache_id: CacheId) -> Option<Source> {
         let source = self.requests.get_mut(&cache_id)?.source.take()?;
         match source {
             Source::Leader => _ = self.leader_transfers.remove(&cache_id),
@@ -295,6 +316,30 @@ mod tests {
     fn unreachable_sources_cost_few_rounds_and_few_copies_from_the_leader() {
         let (round_count, leader_count) = distribute_blob(1000, true, |_, peer| peer % 20 != 0);
         assert!(round_count <= 8 && leader_count <= 10, "{round_count}, {leader_count}");
+    }
+
+    #[test]
+    fn workers_that_miss_their_cache_fetch_concurrently() {
+        let description = WorkerDescription {
+            process_id: 0,
+            name: String::new(),
+            thread_count: 1,
+            cache_id: 7,
+            peer_address: None,
+        };
+        let (mut tracker, mut outbox) = (BlobTracker::default(), Outbox::default());
+        let (hash, mut metrics) = (BlobHash::hash_bytes(b"model"), SchedulerMetrics::default());
+        (0..4).for_each(|index| tracker.handle_request(hash, ConnectionId(index), &description));
+        tracker.start_transfers(&mut outbox, &mut metrics);
+        assert_eq!(metrics.leader_transfer_count, 1);
+        tracker.handle_stored(hash, ConnectionId(0), &description, &mut outbox);
+        (1..4).for_each(|index| tracker.handle_request(hash, ConnectionId(index), &description));
+        tracker.start_transfers(&mut outbox, &mut metrics);
+        assert_eq!(metrics.leader_transfer_count, 4);
+        tracker.handle_stored(hash, ConnectionId(1), &description, &mut outbox);
+        tracker.withdraw_request(hash, ConnectionId(2), 7);
+        tracker.remove_worker(ConnectionId(3), 7);
+        assert!(tracker.distributions[&hash].leader_transfers.is_empty());
     }
 
     #[test]

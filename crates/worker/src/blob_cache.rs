@@ -21,6 +21,7 @@ const RETAINED_BLOB_COUNT: usize = 16;
 /// Each process keeps its own copy of a smaller blob.
 const MIN_SHARED_BYTES: usize = 256 << 10;
 const BLOB_EXTENSION: &str = "blob";
+const ID_FILE_NAME: &str = "cache-id";
 /// Only files with this prefix are removed as partial, since the directory may hold files of others.
 const PARTIAL_PREFIX: &str = ".shunter-partial-";
 
@@ -32,18 +33,17 @@ pub(crate) struct BlobCache {
 }
 
 impl BlobCache {
-    /// Uses `new_id` unless the directory has an id already.
+    /// Uses `new_id` unless the directory has an id already. A full disk is no error.
     pub fn open(directory: &Path, new_id: u64) -> io::Result<Self> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        remove_partial_files(directory)?;
-        let id_path = directory.join("cache-id");
-        match write_temporary_file(directory, &new_id.to_le_bytes())?.persist_noclobber(&id_path) {
-            Err(error) if error.error.kind() != io::ErrorKind::AlreadyExists => Err(error.error),
-            _ => {
-                let id = fs::read(id_path)?.try_into().map_or(new_id, u64::from_le_bytes);
-                Ok(Self { directory: directory.to_owned(), id })
+        match prepare_directory(directory, new_id) {
+            Err(error) if is_out_of_space(&error) => {
+                tracing::warn!(%error, "cannot write to the cache directory");
             }
+            result => result?,
         }
+        let id_bytes = fs::read(directory.join(ID_FILE_NAME)).unwrap_or_default();
+        let id = id_bytes.try_into().map_or(new_id, u64::from_le_bytes);
+        Ok(Self { directory: directory.to_owned(), id })
     }
 
     pub fn load_blob(&self, hash: BlobHash) -> Option<Bytes> {
@@ -64,18 +64,25 @@ impl BlobCache {
         })
     }
 
-    /// Also evicts the oldest files other than `used_hashes`.
+    /// Also evicts the oldest files other than `used_hashes`, and all of those if the disk is full.
     pub fn store_blob(
         &self,
         hash: BlobHash,
         blob: &[u8],
         used_hashes: &[BlobHash],
     ) -> io::Result<()> {
-        write_temporary_file(&self.directory, blob)?.persist(self.get_path(hash))?;
-        self.evict_blobs(used_hashes)
+        let file = match write_temporary_file(&self.directory, blob) {
+            Err(error) if is_out_of_space(&error) => {
+                self.evict_blobs(used_hashes, 0)?;
+                write_temporary_file(&self.directory, blob)?
+            }
+            result => result?,
+        };
+        file.persist(self.get_path(hash))?;
+        self.evict_blobs(used_hashes, RETAINED_BLOB_COUNT)
     }
 
-    fn evict_blobs(&self, used_hashes: &[BlobHash]) -> io::Result<()> {
+    fn evict_blobs(&self, used_hashes: &[BlobHash], retained_count: usize) -> io::Result<()> {
         remove_partial_files(&self.directory)?;
         let used_paths: Vec<_> = used_hashes.iter().map(|&hash| self.get_path(hash)).collect();
         let mut blobs: Vec<_> = fs::read_dir(&self.directory)?
@@ -87,12 +94,27 @@ impl BlobCache {
             .collect();
         blobs.sort();
         // Another worker may remove the same file first.
-        blobs.iter().skip(RETAINED_BLOB_COUNT).for_each(|(_, path)| _ = fs::remove_file(path));
+        blobs.iter().skip(retained_count).for_each(|(_, path)| _ = fs::remove_file(path));
         Ok(())
     }
 
     fn get_path(&self, hash: BlobHash) -> PathBuf {
         self.directory.join(format!("{hash}.{BLOB_EXTENSION}"))
+    }
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}
+
+fn prepare_directory(directory: &Path, new_id: u64) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    remove_partial_files(directory)?;
+    let file = write_temporary_file(directory, &new_id.to_le_bytes())?;
+    match file.persist_noclobber(directory.join(ID_FILE_NAME)) {
+        Err(error) if error.error.kind() != io::ErrorKind::AlreadyExists => Err(error.error),
+        _ => Ok(()),
     }
 }
 

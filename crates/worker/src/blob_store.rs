@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
 use shunter_protocol::{BlobSource, PackedBlob, Request, ToCoordinator, receive_blob, send_blob};
@@ -20,6 +21,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// An unreachable source has to be replaced quickly, but a first packet in a tunnel can take seconds.
 const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer from a peer that takes longer continues beside one from another source. The delay
+/// doubles each time, since the slow end may be this one.
+const FIRST_HEDGE_DELAY: Duration = Duration::from_secs(10);
 const MAX_SERVED_TRANSFERS: usize = 16;
 /// Sharing a smaller blob saves less than its file costs.
 const MIN_CACHED_BYTES: usize = 64 << 10;
@@ -28,7 +32,7 @@ struct Entry {
     blob: Arc<SetOnce<Bytes>>,
     /// What peers receive.
     packed: Arc<OnceCell<PackedBlob>>,
-    /// Present while the fetch waits for the leader to name a source.
+    /// Open while the fetch waits for the leader to name a source.
     source_sender: Option<oneshot::Sender<BlobSource>>,
     _fetch_task: Option<AbortOnDropHandle<()>>,
 }
@@ -108,7 +112,9 @@ impl BlobStore {
         let mut state = self.state.lock();
         (state.leader_address, state.leader_boot_id) = (leader_address, boot_id);
         self.new_leader.notify_waiters();
-        for (&hash, _) in state.entries.iter().filter(|(_, entry)| entry.source_sender.is_some()) {
+        let is_waiting =
+            |entry: &Entry| entry.source_sender.as_ref().is_some_and(|sender| !sender.is_closed());
+        for (&hash, _) in state.entries.iter().filter(|(_, entry)| is_waiting(entry)) {
             self.send_message(ToCoordinator::LocateBlob(hash));
         }
     }
@@ -160,23 +166,46 @@ impl BlobStore {
     }
 
     async fn fetch_blob(&self, hash: BlobHash) -> Bytes {
-        let mut source = BlobSource::Cache;
-        loop {
+        let (mut source, mut hedge_delay) = (BlobSource::Cache, FIRST_HEDGE_DELAY);
+        let (mut slow_sources, mut slow_downloads) = (Vec::new(), FuturesUnordered::new());
+        let blob = loop {
             if let Some(cache) = self.cache.clone()
                 && let Some(blob) = run_blocking(move || cache.load_blob(hash)).await
             {
                 return blob;
             }
-            match self.download_blob(hash, &source).await {
-                Ok(Some(blob)) => return self.cache_blob(hash, blob).await,
-                Ok(None) => {}
-                Err(error) => {
-                    tracing::info!(%hash, %error, "cannot fetch a blob; asking for another source");
-                    sleep(RETRY_DELAY).await;
+            // The leader excludes a peer only at its second failure, so it may name a slow one again.
+            if let Some(index) = slow_sources.iter().position(|slow| *slow == source) {
+                slow_sources.swap_remove(index);
+            } else {
+                let mut download = Box::pin(self.download_blob(hash, source.clone()));
+                tokio::select! {
+                    biased;
+                    blob = wait_for_download(&mut slow_downloads) => break blob,
+                    result = &mut download => match result {
+                        Ok(Some(blob)) => break blob,
+                        Ok(None) => {}
+                        Err(error) => {
+                            tracing::info!(%hash, %error, "cannot fetch a blob; asking for another source");
+                            sleep(RETRY_DELAY).await;
+                        }
+                    },
+                    () = sleep(hedge_delay), if matches!(source, BlobSource::Peer(_)) => {
+                        tracing::info!(%hash, ?source, "a transfer is slow; asking for another source");
+                        slow_sources.push(source);
+                        slow_downloads.push(download);
+                        hedge_delay *= 2;
+                    }
                 }
             }
-            source = self.locate_blob(hash).await;
-        }
+            source = tokio::select! {
+                biased;
+                blob = wait_for_download(&mut slow_downloads) => break blob,
+                source = self.locate_blob(hash) => source,
+            };
+        };
+        drop(slow_downloads);
+        self.cache_blob(hash, blob).await
     }
 
     async fn locate_blob(&self, hash: BlobHash) -> BlobSource {
@@ -193,12 +222,8 @@ impl BlobStore {
         }
     }
 
-    async fn download_blob(
-        &self,
-        hash: BlobHash,
-        source: &BlobSource,
-    ) -> io::Result<Option<Bytes>> {
-        let mut connection = match source {
+    async fn download_blob(&self, hash: BlobHash, source: BlobSource) -> io::Result<Option<Bytes>> {
+        let mut connection = match &source {
             BlobSource::Cache => return Ok(None),
             BlobSource::Inline(blob) => {
                 return Ok((BlobHash::hash_bytes(blob) == hash).then(|| blob.clone()));
@@ -241,4 +266,16 @@ impl BlobStore {
         // The receiver is gone only when the worker is exiting.
         _ = self.messages.send(message);
     }
+}
+
+/// Returns the blob of the first of `downloads` that succeeds, and never if all fail. Cancel safe.
+async fn wait_for_download(
+    downloads: &mut FuturesUnordered<impl Future<Output = io::Result<Option<Bytes>>>>,
+) -> Bytes {
+    while let Some(result) = downloads.next().await {
+        if let Ok(Some(blob)) = result {
+            return blob;
+        }
+    }
+    std::future::pending().await
 }

@@ -129,7 +129,7 @@ impl LeaderSearch {
             avoided = preferred.take();
         }
         let mut attempts = FuturesUnordered::new();
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let (mut retry_delay, mut reported_errors) = (MIN_RETRY_DELAY, BTreeSet::new());
         // A new worker cannot tell a dead replica from one that thousands of workers are joining.
         let mut hedge_delay = if self.previous_leader.is_some() {
             self.pacing.heartbeat_interval
@@ -157,7 +157,7 @@ impl LeaderSearch {
                         }
                         Ok((_, admission)) => preferred = admission.leader_address,
                         Err(error) => {
-                            report_failure(&address, &error, retry_delay);
+                            report_failure(&address, &error, retry_delay, &mut reported_errors);
                             let mut refusals = self.refusals.lock();
                             if is_refusal(&error) {
                                 refusals.insert(address.clone(), error);
@@ -248,9 +248,16 @@ fn create_link(
     }
 }
 
-/// Warns in the first round of attempts that shows more than a short outage, and is quiet otherwise.
-fn report_failure(address: &str, error: &io::Error, retry_delay: Duration) {
-    if (MAX_RETRY_DELAY / 8..MAX_RETRY_DELAY).contains(&retry_delay) {
+/// After more than a short outage, warns once for each address and kind of error.
+fn report_failure(
+    address: &str,
+    error: &io::Error,
+    retry_delay: Duration,
+    reported_errors: &mut BTreeSet<(String, io::ErrorKind)>,
+) {
+    if retry_delay >= MAX_RETRY_DELAY / 8
+        && reported_errors.insert((address.to_owned(), error.kind()))
+    {
         tracing::warn!(address, %error, "cannot join a coordinator; retrying");
     } else {
         tracing::debug!(address, %error, "cannot join a coordinator");
