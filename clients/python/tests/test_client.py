@@ -161,3 +161,20 @@ def test_upload_moves_to_the_next_leader_if_its_own_is_paused(cluster, small_mod
     monkeypatch.setattr(LeaderRouter, "_send_request", pause_leader_once)
     small_model.write_text(("\\" + "c" * 98 + "\n") * 200_000 + small_model.read_text())
     assert cluster.client.submit_job(small_model).job_id == "1"
+
+
+def test_wait_continues_after_a_concurrent_resume(cluster, endless_model, monkeypatch):
+    client, get_solution = cluster.client, shunter.Client.get_solution
+    job_id = client.submit_job(endless_model).job_id
+    cluster.wait_for_solution(job_id)
+    client.cancel_job(job_id)
+
+    def get_solution_of_resumed_job(waiting_client, job_id):
+        monkeypatch.setattr(shunter.Client, "get_solution", get_solution)
+        client.resume_job(job_id)
+        result = get_solution(waiting_client, job_id)
+        client.cancel_job(job_id)
+        return result
+
+    monkeypatch.setattr(shunter.Client, "get_solution", get_solution_of_resumed_job)
+    assert client.wait_for_job(job_id).job.status == "cancelled"

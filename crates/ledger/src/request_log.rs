@@ -66,7 +66,10 @@ impl RequestLog {
     }
 
     /// Keeps `record` without the values of its solution.
-    pub fn record_deletion(&mut self, mut record: JobRecord, deleted_unix_ms: u64) {
+    pub fn record_deletion(&mut self, mut record: JobRecord, unix_ms: u64) {
+        // The clock may have stepped back since a request for the job.
+        let deleted_unix_ms =
+            self.order.iter().map(|&(recorded_ms, _)| recorded_ms).fold(unix_ms, u64::max);
         record.incumbent.iter_mut().for_each(|solution| solution.difference = Default::default());
         let rule_version = record.rule_version;
         self.deleted_jobs.push_back(DeletedJob { deleted_unix_ms, record, rule_version });

@@ -168,6 +168,16 @@ fn record_of_a_deleted_job_is_kept_as_long_as_its_requests() {
 }
 
 #[test]
+fn record_of_a_deleted_job_survives_a_clock_that_steps_back() {
+    let mut fixture = Fixture::start_job(JobOptions::default(), Vec::new());
+    fixture.unix_ms = 2 * DAY_MS;
+    fixture.send_request("cancel", Operation::Cancel(JOB)).unwrap();
+    fixture.unix_ms = DAY_MS;
+    fixture.send_request("delete", Operation::Delete(JOB)).unwrap();
+    assert!(fixture.ledger.find_deleted_record(JOB).is_some());
+}
+
+#[test]
 fn request_id_of_another_request_is_refused() {
     let mut fixture = Fixture::start_job(JobOptions::default(), Vec::new());
     fixture.apply(create_request("id", "60", set_time_limit(ChangeKind::Update, 60.0))).unwrap();

@@ -179,8 +179,14 @@ class Client:
     def wait_for_job(self, job_id: str) -> Result:
         """Return the final status and the best solution when the job ends."""
         client = self._copy_client()
-        job = next(job for job in client._poll_job(job_id) if job.is_finished)
-        return Result(job, None) if job.objective is None else client._wait_for_solution(job_id)
+        while True:
+            job = next(job for job in client._poll_job(job_id) if job.is_finished)
+            if job.objective is None:
+                return Result(job, None)
+            result = client._wait_for_solution(job_id)
+            # Another client may have resumed the job between the two reads.
+            if result.job.is_finished:
+                return result
 
     def _copy_client(self) -> Self:
         """Return a client whose job ids keep their meaning if this one submits another job."""
