@@ -433,6 +433,10 @@ pub struct RecoverArguments {
     /// older than the cluster's state, acknowledged jobs and solutions can be lost
     #[arg(long)]
     pub force: bool,
+    /// Like --force, but the cluster continues from this directory, a backup, and discards whatever
+    /// other replicas hold beyond it
+    #[arg(long, conflicts_with = "force")]
+    pub restore: bool,
 }
 
 fn parse_finite(text: &str) -> Result<f64, String> {

@@ -10,7 +10,9 @@ use shunter_ledger::{BlobHash, JobRecord};
 use shunter_model::Array;
 use shunter_protocol::decode_incumbent;
 use shunter_reformulate::JobModel;
-use shunter_replication::{FileDisk, OfflineState, force_recovery, read_offline_state};
+use shunter_replication::{
+    FileDisk, OfflineState, force_recovery, read_offline_state, request_restore,
+};
 
 use crate::{
     CommandResult,
@@ -21,11 +23,16 @@ use crate::{
 
 const STALENESS_WARNING: &str = "this is one replica's disk, read without a quorum: \
                                  its jobs and solutions are possibly not the latest";
-const DAMAGE_WARNING: &str = "part of the data directory is damaged; the state stops before it";
+const DAMAGE_WARNING: &str = "part of the data directory is damaged; the state may end early, \
+                              and a job may lack its model or its solution";
+const RESTORE_WARNING: &str = "at its next start this replica restores the cluster to the state of \
+    this directory. Everything later is lost for good, on the other replicas too. To withdraw the \
+    restore before that start, delete the file `force-recovery` in the data directory";
 const FORCE_WARNING: &str = "at its next start this replica overrides the recovery barrier, and \
-    continues from the most recent log of any majority that answers. Whatever only the unreachable \
-    replicas hold is lost for good, acknowledged jobs and solutions included. To withdraw the \
-    override before that start, delete the file `force-recovery` in the data directory";
+    continues from the most recent log of any majority that answers (for a backup, use --restore). \
+    Whatever only the unreachable replicas hold is lost for good, acknowledged jobs and solutions \
+    included. To withdraw the override before that start, delete the file `force-recovery` \
+    in the data directory";
 
 #[derive(Serialize)]
 struct Recovery {
@@ -66,9 +73,13 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
     };
     if arguments.force {
         force_recovery(disk).await.map_err(ApiError::failed)?;
+    } else if arguments.restore {
+        request_restore(disk).await.map_err(ApiError::failed)?;
     }
-    let forced = arguments.force || offline.is_forced;
-    warnings.extend(forced.then(|| FORCE_WARNING.to_owned()));
+    let forced = arguments.force || arguments.restore || offline.is_forced;
+    let is_restore = arguments.restore || (offline.is_restoring && !arguments.force);
+    let override_warning = if is_restore { RESTORE_WARNING } else { FORCE_WARNING };
+    warnings.extend(forced.then(|| override_warning.to_owned()));
     print_warnings(&warnings);
     let result = Recovery {
         job,

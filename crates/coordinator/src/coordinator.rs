@@ -21,7 +21,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LedgerMachine, LedgerReplica, audit_archives, blob_cells::BlobCells, connections,
+    LedgerMachine, LedgerReplica, audit_archives, blob_cells::BlobCells, connections, lost_blobs,
     served_blobs::ServedBlobs, term,
 };
 
@@ -112,6 +112,7 @@ impl Coordinator {
         let coordinator = Self { replica, shared: Arc::new(shared) };
         coordinator.spawn_task(connections::accept_workers(coordinator.clone()));
         coordinator.spawn_task(audit_archives::archive_audit_logs(coordinator.clone()));
+        coordinator.spawn_task(lost_blobs::fail_jobs_with_lost_blobs(coordinator.clone()));
         coordinator.spawn_task(term::run_terms(coordinator.clone()));
         coordinator.spawn_task(coordinator.clone().publish_changes());
         Ok(coordinator)

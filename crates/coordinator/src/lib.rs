@@ -10,6 +10,7 @@ mod audit_archives;
 mod blob_cells;
 mod connections;
 mod coordinator;
+mod lost_blobs;
 mod machine;
 mod served_blobs;
 mod solutions;

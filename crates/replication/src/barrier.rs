@@ -123,6 +123,8 @@ pub(crate) enum Obstacle {
     OverridePending(ReplicaId),
     #[error("replica {0} leads with a quorum, so no override is needed; waiting for its answer")]
     LeaderPresent(ReplicaId),
+    #[error("replica {0} leads with a quorum; stop all coordinators, and repeat the restore")]
+    RestoreBlocked(ReplicaId),
     /// The next round must send these replicas a fence for the history, instead of a poll.
     #[error("the override is stopping replicas {1:?}")]
     Fencing(History, Vec<ReplicaId>),
@@ -130,6 +132,20 @@ pub(crate) enum Obstacle {
 
 pub(crate) fn select_higher_vote(left: Option<Vote>, right: Option<Vote>) -> Option<Vote> {
     if right > left { right } else { left }
+}
+
+/// Makes the log of `own_id` the only one in `round`, so that its override continues from it. The
+/// replicas that can adopt its history count as empty, and the others as silent.
+///
+/// Returns a leader with a quorum, which a restore must not stop.
+pub(crate) fn hide_other_logs(own_id: ReplicaId, round: &mut PollRound) -> Option<ReplicaId> {
+    let leader_id = round.iter().find(|(_, report)| report.is_leader).map(|(id, _)| *id);
+    let history = round[&own_id].history.clone();
+    round.retain(|_, report| report.can_adopt(&history));
+    for (_, report) in round.iter_mut().filter(|(id, _)| **id != own_id) {
+        report.last_log_id = None;
+    }
+    leader_id
 }
 
 /// Decides from two consecutive poll rounds, both started after this boot and including `own_id`.

@@ -109,6 +109,10 @@ impl BlobStore {
         })
     }
 
+    pub fn contains_blob(&self, id: &BlobId) -> bool {
+        self.index.lock().contains_key(id)
+    }
+
     /// Pins the blob of `reference`. Returns false if this replica does not hold it.
     pub fn pin_blob(&self, reference: &mut BlobReference) -> bool {
         reference.pin = self.index.lock().get(&reference.id).map(|blob| blob.pin.clone());

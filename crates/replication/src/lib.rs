@@ -54,6 +54,8 @@ pub use error::ReplicaError;
 pub use health::{Health, Leadership, PeerHealth, Phase};
 pub use history::HistoryId;
 pub use log_format::STORAGE_FORMAT_VERSION;
-pub use offline::{OfflineState, force_recovery, list_replica_files, read_offline_state};
+pub use offline::{
+    OfflineState, force_recovery, list_replica_files, read_offline_state, request_restore,
+};
 pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};
 pub use state_machine::{ApplyObserver, StateMachine};

@@ -1,16 +1,21 @@
 //! Copies the log that a plan of the recovery barrier demands, with its blobs.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use shunter_transport::ReplicaId;
 
 use crate::barrier::{FORCED_TERM_INCREMENT, Obstacle, Plan, select_higher_vote};
+use crate::blob_store::{BlobId, format_blob_id};
 use crate::blob_transfer::receive_blob;
 use crate::log_image::{LogImage, Record};
 use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, PeerClient, create_unexpected_reply_error};
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
-use crate::types::LogId;
+use crate::types::{LogId, Snapshot};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum CopyError {
@@ -24,11 +29,12 @@ pub(crate) enum CopyError {
 /// Returns the state that `plan` demands, with all its blobs durable and pinned.
 pub(crate) async fn copy_log(node: &Arc<Node>, plan: &Plan) -> Result<LogImage, CopyError> {
     let own = node.storage.log.with_image(LogImage::clone);
-    let (mut image, mut connection) = (own.clone(), None);
+    let (mut image, mut connection, mut source_snapshot) = (own.clone(), None, None);
     if plan.source != node.id {
-        let address = node.contacts.borrow()[&plan.source].clone();
-        let client = PeerClient::new(node.clone(), plan.source, address);
-        image = fetch_entries(connection.insert(client.open_connection().await?), image).await?;
+        // The source may have released a blob that the log of a forced boot lacks.
+        image.pin_or_truncate(&node.storage.blobs);
+        let connection = connection.insert(connect_to_peer(node, plan.source).await?);
+        (image, source_snapshot) = fetch_entries(connection, image).await?;
     }
     let can_adopt = own.get_history().is_none_or(|own| plan.history.is_continuation_of(&own));
     if !can_adopt || image.history != plan.history || image.get_last_log_id() < plan.min_log_id {
@@ -44,11 +50,72 @@ pub(crate) async fn copy_log(node: &Arc<Node>, plan: &Plan) -> Result<LogImage, 
         image.vote = select_higher_vote(image.vote, own.vote);
         image.known_member_ids.extend(&own.known_member_ids);
     }
+    if let Some(snapshot) = source_snapshot
+        && !image.pin_stored_blobs(&node.storage.blobs).is_empty()
+    {
+        remove_released_blobs(node, &snapshot, own, &mut image).await?;
+    }
+    if let Some(boot_ids) = &plan.fenced_boot_ids {
+        fetch_surviving_blobs(node, boot_ids, &mut image).await?;
+    }
     if let Some(connection) = &mut connection {
-        fetch_blobs(connection, node, &mut image).await?;
+        fetch_blobs(connection, node, &mut image, |_| true).await?;
     }
     image.vote = select_higher_vote(image.vote, plan.min_vote);
     Ok(image)
+}
+
+async fn connect_to_peer(node: &Arc<Node>, id: ReplicaId) -> io::Result<PeerLink> {
+    let address = node.contacts.borrow()[&id].clone();
+    PeerClient::new(node.clone(), id, address).open_connection().await
+}
+
+/// Removes the blobs that the committed entries through `snapshot` have released from both logs, and
+/// then from the disk, which may have no other space for the missing blobs of `copy`.
+async fn remove_released_blobs(
+    node: &Node,
+    snapshot: &Snapshot,
+    mut own: LogImage,
+    copy: &mut LogImage,
+) -> io::Result<()> {
+    let ids: BTreeSet<_> = snapshot.blobs.iter().map(|reference| reference.id).collect();
+    copy.retain_blobs(snapshot.meta.last_log_id, |id| ids.contains(id));
+    // Rewriting a damaged log would hide the damage from the next boot.
+    if own.get_history() != copy.get_history() || node.is_damaged.load(Ordering::SeqCst) {
+        return Ok(());
+    }
+    own.retain_blobs(snapshot.meta.last_log_id, |id| ids.contains(id));
+    node.storage.log.replace_image(own);
+    node.storage.blobs.collect_garbage(node.storage.log.flush_log()).await
+}
+
+/// Fetches each missing blob from any boot that the override has fenced. `image` loses its
+/// references to the blobs that none of them holds, and keeps the entries.
+async fn fetch_surviving_blobs(
+    node: &Arc<Node>,
+    boot_ids: &BTreeSet<u64>,
+    image: &mut LogImage,
+) -> io::Result<()> {
+    let (blobs, peer_boot_ids) = (&node.storage.blobs, node.peer_boot_ids.lock().clone());
+    for boot_id in boot_ids {
+        let missing_ids = image.pin_stored_blobs(blobs);
+        if missing_ids.is_empty() {
+            break;
+        }
+        let (peer_id, _) = (peer_boot_ids.iter().find(|(_, other)| *other == boot_id))
+            .ok_or_else(|| io::Error::other("a fenced replica has restarted"))?;
+        let mut connection = connect_to_peer(node, *peer_id).await?;
+        connection.send_message(&Request::FindBlobs(missing_ids), TRANSFER_STEP_TIMEOUT).await?;
+        let Reply::FindBlobs(ids) = connection.receive_message(TRANSFER_STEP_TIMEOUT).await? else {
+            return Err(create_unexpected_reply_error());
+        };
+        fetch_blobs(&mut connection, node, image, |id| ids.contains(id)).await?;
+    }
+    for id in image.pin_stored_blobs(blobs) {
+        tracing::warn!(blob = format_blob_id(&id), "no replica has an intact copy of a blob");
+    }
+    image.retain_blobs(image.get_last_log_id(), |id| blobs.contains_blob(id));
+    Ok(())
 }
 
 /// Returns the last committed entry of `own` if `copy`, a log of the same history, lacks it.
@@ -61,8 +128,12 @@ fn find_missing_commit(own: &LogImage, copy: &LogImage) -> Option<LogId> {
     (!is_overridden && !copy.covers_log_id(committed)).then_some(committed)
 }
 
-/// Returns the peer's log, reusing the prefix that `own` has in common with it.
-async fn fetch_entries(connection: &mut PeerLink, mut own: LogImage) -> io::Result<LogImage> {
+/// Returns the peer's log, reusing the prefix that `own` has in common with it, and the
+/// peer's own snapshot.
+async fn fetch_entries(
+    connection: &mut PeerLink,
+    mut own: LogImage,
+) -> io::Result<(LogImage, Option<Snapshot>)> {
     let known_log_ids = [own.get_last_log_id(), own.committed].into_iter().flatten();
     let known_log_ids = known_log_ids.filter(|log_id| own.contains_log_id(*log_id)).collect();
     let request = Request::CopyLog { known_log_ids };
@@ -72,6 +143,7 @@ async fn fetch_entries(connection: &mut PeerLink, mut own: LogImage) -> io::Resu
     else {
         return Err(create_unexpected_reply_error());
     };
+    let source_snapshot = image.snapshot.clone();
     if common_log_id.is_some() {
         own.apply_record(Record::TruncateAfter(common_log_id));
         (image.snapshot, image.entries) = (own.snapshot, own.entries);
@@ -79,17 +151,18 @@ async fn fetch_entries(connection: &mut PeerLink, mut own: LogImage) -> io::Resu
     for _ in 0..entry_count {
         image.append_entry(connection.receive_message(TRANSFER_STEP_TIMEOUT).await?);
     }
-    Ok(*image)
+    Ok((*image, source_snapshot))
 }
 
 async fn fetch_blobs(
     connection: &mut PeerLink,
     node: &Node,
     image: &mut LogImage,
+    is_available: impl Fn(&BlobId) -> bool,
 ) -> io::Result<()> {
     let blobs = &node.storage.blobs;
     for reference in image.list_blobs_mut().collect::<Vec<_>>() {
-        if !blobs.pin_blob(reference) {
+        if !blobs.pin_blob(reference) && is_available(&reference.id) {
             let request = Request::CopyBlob(reference.id);
             connection.send_message(&request, CONTROL_TIMEOUT).await?;
             *reference = receive_blob(connection, blobs, reference.id).await?;

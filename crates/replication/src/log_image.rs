@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shunter_transport::{Member, ReplicaId, decode_message};
 
 use crate::admission::Admissions;
-use crate::blob_store::{BlobReference, BlobStore};
+use crate::blob_store::{BlobId, BlobReference, BlobStore};
 use crate::history::History;
 use crate::types::{Entry, LogId, Membership, Snapshot, Vote, list_entry_blobs_mut};
 
@@ -128,6 +128,42 @@ impl LogImage {
     pub fn list_blobs_mut(&mut self) -> impl Iterator<Item = &mut BlobReference> {
         let snapshot_blobs = self.snapshot.iter_mut().flat_map(Snapshot::list_blobs_mut);
         snapshot_blobs.chain(self.entries.iter_mut().flat_map(list_entry_blobs_mut))
+    }
+
+    /// Pins the blobs that `store` holds, and returns the ids of the others.
+    pub fn pin_stored_blobs(&mut self, store: &BlobStore) -> Vec<BlobId> {
+        let references = self.list_blobs_mut();
+        references.filter_map(|blob| (!store.pin_blob(blob)).then_some(blob.id)).collect()
+    }
+
+    /// Removes the references that fail `is_retained`, in the part of the log through `last_log_id`.
+    pub fn retain_blobs(
+        &mut self,
+        last_log_id: Option<LogId>,
+        is_retained: impl Fn(&BlobId) -> bool,
+    ) {
+        let entry_count = self.count_entries_through(last_log_id);
+        let entry_blobs =
+            self.entries.range_mut(..entry_count).filter_map(|entry| match &mut entry.payload {
+                EntryPayload::Normal(proposal) => Some(&mut proposal.blobs),
+                _ => None,
+            });
+        let snapshot =
+            self.snapshot.as_mut().filter(|snapshot| snapshot.meta.last_log_id <= last_log_id);
+        for references in entry_blobs.chain(snapshot.map(|snapshot| &mut snapshot.blobs)) {
+            references.retain(|reference| is_retained(&reference.id));
+        }
+    }
+
+    /// Like [`Self::pin_or_truncate`], but keeps all that can be replayed, which takes no blob but
+    /// the snapshot's state.
+    pub fn pin_replayable_part(&mut self, store: &BlobStore) -> bool {
+        match &self.snapshot {
+            Some(snapshot) if !store.contains_blob(&snapshot.state.id) => {
+                self.pin_or_truncate(store)
+            }
+            _ => self.pin_stored_blobs(store).is_empty(),
+        }
     }
 
     /// Pins every blob, and drops the part of the log from the first missing one on. Returns

@@ -1,5 +1,6 @@
 //! The messages between replicas. A connection carries a [`Hello`], then one request at a time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::raft::{
@@ -62,6 +63,8 @@ pub(crate) enum Request {
     },
     /// Answered by a blob transfer instead of a [`Reply`].
     CopyBlob(BlobId),
+    /// Asks which of these blobs the receiver holds.
+    FindBlobs(Vec<BlobId>),
 }
 
 /// The requests that only a replica past the recovery barrier serves.
@@ -98,4 +101,5 @@ pub(crate) enum Reply {
         common_log_id: Option<LogId>,
         entry_count: u64,
     },
+    FindBlobs(BTreeSet<BlobId>),
 }

@@ -153,6 +153,8 @@ async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io:
     let storage = &node.storage;
     let (mut snapshot_log_id, mut blob_bytes_at_snapshot) = (None, 0);
     let mut release = None;
+    // An earlier boot may have ended within `RELEASE_DELAY`, for lack of the space that is released.
+    let boot_index = storage.log.with_image(|image| image.get_last_log_id()).map(|id| id.index);
     loop {
         sleep(HOUSEKEEPING_INTERVAL).await;
         let blob_bytes = storage.blobs.get_written_bytes();
@@ -167,7 +169,8 @@ async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io:
         let threshold_bytes = compaction_bytes.max(storage.snapshot_bytes.load(Ordering::Relaxed));
         if release.is_none() {
             let index = storage.release_index.swap(0, Ordering::Relaxed);
-            release = (index > 0).then(|| (index, Instant::now() + RELEASE_DELAY));
+            let delay = if Some(index) <= boot_index { Duration::ZERO } else { RELEASE_DELAY };
+            release = (index > 0).then(|| (index, Instant::now() + delay));
         }
         let due_index =
             release.filter(|&(_, due_at)| Instant::now() >= due_at).map(|(index, _)| index);

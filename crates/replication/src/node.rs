@@ -36,6 +36,8 @@ use crate::types::{Metrics, Raft};
 
 /// The operator's override of the recovery barrier, valid for one boot.
 pub(crate) const FORCE_FILE_NAME: &str = "force-recovery";
+/// The contents of that file for a restore. It is empty for any other override.
+pub(crate) const RESTORE_MARKER: &[u8] = b"restore\n";
 
 /// The progress of one boot through the recovery barrier.
 #[derive(Clone, Copy, Default)]
@@ -81,6 +83,8 @@ pub(crate) struct Node {
     pub bootstrap_lock: tokio::sync::Mutex<()>,
     pub is_damaged: AtomicBool,
     pub is_forced: AtomicBool,
+    /// The override continues from this replica's log, even if others are more recent.
+    pub is_restoring: bool,
     /// The boots that may join the history that this boot's override began.
     pub fenced_boot_ids: Mutex<BTreeSet<u64>>,
     pub is_restart_required: AtomicBool,
@@ -88,11 +92,13 @@ pub(crate) struct Node {
     pub tasks: TaskTracker,
 }
 
-/// Reads the usable part of a data directory without changing it.
+/// Reads the usable part of a data directory without changing it. With `is_last_copy`, the log
+/// keeps its references to missing blobs, instead of ending before the first one.
 pub(crate) async fn load_directory(
     disk: Arc<dyn Disk>,
     file_names: &[String],
     stop_signal: StopSignal,
+    is_last_copy: bool,
 ) -> io::Result<(DecodedLog, BlobStore)> {
     let mut log = DecodedLog::default();
     if file_names.iter().any(|name| name == LOG_FILE_NAME) {
@@ -104,8 +110,16 @@ pub(crate) async fn load_directory(
         log.is_damaged |= log.image.get_last_log_id() < end_log_id;
     }
     let blobs = BlobStore::open(disk, file_names, stop_signal).await?;
-    log.is_damaged |= !log.image.pin_or_truncate(&blobs);
+    log.is_damaged |= !match is_last_copy {
+        true => log.image.pin_replayable_part(&blobs),
+        false => log.image.pin_or_truncate(&blobs),
+    };
     Ok((log, blobs))
+}
+
+/// Reads the file of a pending override.
+pub(crate) async fn is_restore_requested(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.read_file(FORCE_FILE_NAME).await? == RESTORE_MARKER)
 }
 
 impl Node {
@@ -113,9 +127,10 @@ impl Node {
         let (disk, stop_signal) =
             (Arc::new(MonitoredDisk::new(options.disk.clone())), StopSignal::default());
         let file_names = disk.list_files().await?;
-        let (mut log, blobs) =
-            load_directory(disk.clone(), &file_names, stop_signal.clone()).await?;
         let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
+        let is_restoring = is_forced && is_restore_requested(&*disk).await?;
+        let (mut log, blobs) =
+            load_directory(disk.clone(), &file_names, stop_signal.clone(), is_forced).await?;
         check_log(&log, options, is_forced)?;
         for name in file_names.iter().filter(|name| is_temporary_file(name)) {
             disk.remove_file(name).await?;
@@ -169,6 +184,7 @@ impl Node {
             bootstrap_lock: Default::default(),
             is_damaged: log.is_damaged.into(),
             is_forced: is_forced.into(),
+            is_restoring,
             fenced_boot_ids: Default::default(),
             is_restart_required: Default::default(),
             stop_signal,

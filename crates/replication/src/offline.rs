@@ -8,21 +8,23 @@ use openraft::EntryPayload;
 use shunter_transport::decode_message;
 
 use crate::blob_store::{BlobId, BlobStore};
-use crate::disk::{AppendMode, Disk};
+use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
 use crate::error::StopSignal;
 use crate::history::HistoryId;
 use crate::log_format::LOG_FILE_NAME;
-use crate::node::{FORCE_FILE_NAME, load_directory};
+use crate::node::{FORCE_FILE_NAME, RESTORE_MARKER, is_restore_requested, load_directory};
 use crate::state_machine::StateMachine;
 
 /// The state according to one replica's disk. It may lack the latest commits, and may include
 /// commands that were proposed but never committed.
 pub struct OfflineState<M> {
     pub state: M,
-    /// Part of the directory is unreadable, and `state` stops before it.
+    /// Part of the directory is unreadable, so `state` may end early or refer to missing blobs.
     pub is_damaged: bool,
     /// The next boot overrides the recovery barrier.
     pub is_forced: bool,
+    /// That override is a restore.
+    pub is_restoring: bool,
     pub history_id: HistoryId,
     blobs: BlobStore,
 }
@@ -48,7 +50,8 @@ pub async fn read_offline_state<M: StateMachine>(
     initial_state: M,
 ) -> io::Result<OfflineState<M>> {
     let file_names = list_replica_files(&*disk).await?;
-    let (log, blobs) = load_directory(disk, &file_names, StopSignal::default()).await?;
+    let (log, blobs) =
+        load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
     let mut state = match &log.image.snapshot {
         Some(snapshot) => M::decode_snapshot(&blobs.read_blob(snapshot.state.id).await?)?,
         None => initial_state,
@@ -59,8 +62,16 @@ pub async fn read_offline_state<M: StateMachine>(
         }
     }
     let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
+    let is_restoring = is_forced && is_restore_requested(&*disk).await?;
     let history_id = log.image.history.get_id();
-    Ok(OfflineState { state, is_damaged: log.is_damaged, is_forced, history_id, blobs })
+    Ok(OfflineState {
+        state,
+        is_damaged: log.is_damaged,
+        is_forced,
+        is_restoring,
+        history_id,
+        blobs,
+    })
 }
 
 /// Overrides the recovery barrier for the next boot on `disk`: as soon as a majority of the voters
@@ -69,9 +80,19 @@ pub async fn read_offline_state<M: StateMachine>(
 /// This is safe only if none of them has lost data. Otherwise, whatever only the unreachable
 /// replicas hold is lost for good, acknowledged jobs and solutions included.
 pub async fn force_recovery(disk: Arc<dyn Disk>) -> io::Result<()> {
-    if list_replica_files(&*disk).await?.iter().any(|name| name == FORCE_FILE_NAME) {
-        return Ok(());
+    write_override(&*disk, b"").await
+}
+
+/// Like [`force_recovery`], but the new history begins from the log on `disk`, and the replicas
+/// discard whatever they hold beyond it.
+pub async fn request_restore(disk: Arc<dyn Disk>) -> io::Result<()> {
+    write_override(&*disk, RESTORE_MARKER).await
+}
+
+async fn write_override(disk: &dyn Disk, contents: &'static [u8]) -> io::Result<()> {
+    let temporary_name = format!("{TEMPORARY_PREFIX}{FORCE_FILE_NAME}");
+    if list_replica_files(disk).await?.contains(&temporary_name) {
+        disk.remove_file(&temporary_name).await?;
     }
-    let mode = AppendMode { is_new: true, is_synced: true };
-    disk.append_to_file(FORCE_FILE_NAME, Bytes::new(), mode).await
+    replace_file(disk, FORCE_FILE_NAME, Bytes::from_static(contents)).await
 }

@@ -104,6 +104,11 @@ impl PeerSession {
                     self.send_reply(&reply.unwrap_or(Reply::Unavailable)).await?;
                 }
                 Request::CopyLog { known_log_ids } => self.send_log(&hello, known_log_ids).await?,
+                Request::FindBlobs(ids) => {
+                    let blobs = &self.node.storage.blobs;
+                    let ids = ids.into_iter().filter(|id| blobs.contains_blob(id)).collect();
+                    self.send_reply(&Reply::FindBlobs(ids)).await?;
+                }
                 Request::CopyBlob(id) => {
                     send_blob(&mut self.connection, &self.node.storage.blobs, id).await?;
                 }

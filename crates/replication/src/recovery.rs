@@ -12,7 +12,7 @@ use shunter_transport::ReplicaId;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::barrier::{Obstacle, Plan, PollRound, Report, decide_from_polls};
+use crate::barrier::{Obstacle, Plan, PollRound, Report, decide_from_polls, hide_other_logs};
 use crate::history::HistoryId;
 use crate::history_selection::select_newest_log;
 use crate::log_copy::{CopyError, copy_log};
@@ -58,7 +58,7 @@ async fn prepare_image<'a>(
         let plan = tokio::select! {
             biased;
             plan = obtain_plan_from_polls(node, restarted) => plan,
-            plan = obtain_plan_from_leader(node) => plan,
+            plan = obtain_plan_from_leader(node), if !node.is_restoring => plan,
         };
         let exclusive = node.image_lock.lock().await;
         let delay = match copy_log(node, &plan).await {
@@ -147,9 +147,14 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
                 fenced_boot_ids: None,
             };
         }
+        let blocking_id = node.is_restoring.then(|| hide_other_logs(node.id, &mut round)).flatten();
         add_reported_contacts(node, &round);
         round.values().for_each(|report| node.storage.log.merge_admissions(&report.admissions));
-        let current = match decide_from_polls(node.id, &previous_round, &round) {
+        let decision = match blocking_id {
+            Some(leader_id) => Err(Obstacle::RestoreBlocked(leader_id)),
+            None => decide_from_polls(node.id, &previous_round, &round),
+        };
+        let current = match decision {
             Ok(plan) => {
                 // The only member has no peer that would report its admission.
                 claim.inspect(|claim| node.storage.log.merge_admissions(&claim.admissions));

@@ -250,6 +250,10 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    pub fn contains_blob(&self, id: &BlobId) -> bool {
+        self.node.storage.blobs.contains_blob(id)
+    }
+
     /// Returns a blob of this replica. Each call verifies the hash.
     pub async fn get_blob(&self, id: BlobId) -> Result<Bytes, ReplicaError> {
         self.node.storage.blobs.read_blob(id).await.map_err(|error| self.convert_error(error))

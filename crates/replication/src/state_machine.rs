@@ -195,11 +195,9 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
             run_blocking(serialize_state.expect("a builder builds one snapshot")).await?;
         self.storage.snapshot_bytes.store(data.len() as u64, Ordering::Relaxed);
         let mut blobs: Vec<_> = blob_ids.into_iter().map(BlobReference::new).collect();
-        // The previous snapshot and the log still pin these. One can be missing only if a newer
-        // snapshot was installed meanwhile, and then `save_snapshot` discards this one.
-        for reference in &mut blobs {
-            self.storage.blobs.pin_blob(reference);
-        }
+        // The previous snapshot and the log still pin these. One can be missing only if a later
+        // entry releases it, or if an override found it on no replica.
+        blobs.retain_mut(|reference| self.storage.blobs.pin_blob(reference));
         let state = self.storage.blobs.write_blob(data.into()).await?;
         let snapshot = Snapshot { meta: self.meta.clone(), state, blobs };
         self.storage.log.save_snapshot(snapshot.clone()).await?;

@@ -64,7 +64,7 @@ fn backup_of_one_follower_restores_the_cluster() {
         std::fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
     }
     copy_directory(&cluster.get_path("backup"), data_directory.as_ref());
-    cluster.run_json(&format!("recover --data-dir {data_directory} --force"));
+    cluster.run_json(&format!("recover --data-dir {data_directory} --restore"));
     (0..4).for_each(|index| cluster.restart_node(index));
     cluster.wait_for_healthy_replicas(3);
     assert!(wait_for_progress(&cluster)["objective"].as_f64() <= before["objective"].as_f64());

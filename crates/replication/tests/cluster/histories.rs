@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shunter_replication::{HistoryId, ReplicaError};
+use shunter_replication::{HistoryId, ReplicaError, request_restore};
 use tokio::time::sleep;
 
 use crate::fixture::{Cluster, create_member};
@@ -239,4 +239,27 @@ async fn committed_entries_are_not_replaced_after_all_disks_were_rolled_back() {
     cluster.restore_disk(3, &current);
     cluster.start_replica(3).await;
     cluster.wait_for_reason(3, "holds as committed").await;
+}
+
+#[tokio::test]
+async fn restore_replaces_more_recent_logs_but_waits_for_a_running_cluster() {
+    let mut cluster = create_stopped_cluster().await;
+    let backup = cluster.back_up_disk(3);
+    cluster.start_replicas(1..=3).await;
+    cluster.append_value(2, None).await;
+    cluster.assert_converges(&[1, 2], None).await;
+    cluster.stop_replica(3).await;
+    cluster.wait_for_leader().await;
+    cluster.restore_disk(3, &backup);
+    request_restore(cluster.open_disk(3).await).await.unwrap();
+    cluster.start_replica(3).await;
+    cluster.wait_for_reason(3, "repeat the restore").await;
+    cluster.stop_replica(3).await;
+    cluster.assert_converges(&[1, 2], None).await;
+
+    cluster.stop_replicas().await;
+    request_restore(cluster.open_disk(3).await).await.unwrap();
+    cluster.start_replicas(1..=3).await;
+    cluster.append_value(3, None).await;
+    cluster.assert_converges(&[1, 3], None).await;
 }

@@ -76,6 +76,24 @@ async fn corrupt_blob_loses_nothing() {
 }
 
 #[tokio::test]
+async fn override_keeps_the_entries_after_a_corrupt_blob_and_any_intact_copy() {
+    for has_intact_copy in [false, true] {
+        let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+        cluster.append_value(1, Some(b"model")).await;
+        cluster.assert_converges(&[1], Some(b"model")).await;
+        cluster.stop_replica(3).await;
+        cluster.append_value(2, None).await;
+        cluster.stop_replicas().await;
+        cluster.empty_disks(if has_intact_copy { 2..=2 } else { 2..=3 });
+        edit_file(&cluster.get_directory(1), "blob-", flip_middle_bit);
+        cluster.start_replicas(2..=3).await;
+        cluster.start_with_override(1).await;
+        cluster.append_value(3, None).await;
+        cluster.assert_converges(&[1, 2, 3], has_intact_copy.then_some(b"model")).await;
+    }
+}
+
+#[tokio::test]
 async fn override_continues_without_a_dead_replica() {
     let mut cluster = block_on_lost_value(|_, _| ()).await;
     cluster.stop_replica(3).await;

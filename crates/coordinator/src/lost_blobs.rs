@@ -1,0 +1,32 @@
+//! Fails a running job that needs a blob which an override found on no replica.
+
+use std::time::Duration;
+
+use shunter_ledger::{Action, Ledger};
+use tokio::time::sleep;
+
+use crate::Coordinator;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) async fn fail_jobs_with_lost_blobs(coordinator: Coordinator) {
+    let find_lost_blob = |ledger: &Ledger| {
+        let (job, replica) = (ledger.get_running_job()?, coordinator.get_replica());
+        let hash = job.list_blobs().into_iter().find(|hash| !replica.contains_blob(&hash.0))?;
+        Some((job.record.id, hash))
+    };
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        // A stale ledger may refer to a blob that a later entry has released.
+        if coordinator.read_local(find_lost_blob).is_some()
+            && let Ok(Some((job_id, hash))) = coordinator.read(find_lost_blob).await
+        {
+            let message = format!(
+                "no replica has an intact copy of blob-{hash}; solve the model as a new job, with \
+                 this job's solution as --start"
+            );
+            // After an error, the next check repeats the proposal.
+            coordinator.propose(Action::Fail(job_id, message)).await.ok();
+        }
+    }
+}

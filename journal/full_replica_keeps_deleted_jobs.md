@@ -1,0 +1,16 @@
+# `delete` could not free a replica that a full disk had stopped
+
+**Found by** the operator tester.
+
+**How it showed.** The replica stopped at each start with `No space left on device`, while deleted models held most of its disk.
+
+**Cause.** The barrier stored all missing blobs before anything was collected, and the old log pinned those of the deleted jobs.
+
+**Fix.** Before it fetches a blob, the replica removes the references that the source's snapshot shows as released, rewrites its log, and collects. It keeps
+every entry, so a crash at that point leaves an intact disk. A `delete` that is in the log at a start gets its snapshot without the delay of 5 s.
+
+**Tests.** `test_full_replica_keeps_deleted_jobs`, with a limit on the file size in place of the tester's tmpfs. The omitted delay has no test.
+
+**Not chosen.** Removing the files without rewriting the log. A crash would then turn the disk into a lost one.
+
+**Limits.** The disk needs the space for one more copy of `log`, as at every start. A damaged log, or one of an earlier history, frees nothing first.

@@ -1,0 +1,18 @@
+# A disk that was not emptied cancelled a restore
+
+**Found by** the operator tester.
+
+**How it showed.** If the replica with that disk answered first, the cluster continued from its later log, and overwrote the backup without a message.
+
+**Cause.** A restore was an override, which continues from the most recent log that answers. The same reports arise if the operator overrides on a
+lagging replica, where nothing may be lost. So no rule on the reports alone can keep both promises.
+
+**Fix.** `recover --restore` records the intent in `force-recovery`. That boot counts the replicas that can adopt its history as empty, and the others
+as silent, and then runs the ordinary override. It never copies a leader's log, and waits while a leader has a quorum.
+
+**Tests.** `test_unemptied_disk_cancels_restore`, which now follows the new procedure, and `restore_replaces_more_recent_logs_but_waits_for_a_running_cluster`.
+
+**Not chosen.** Letting `--force` prefer its own log, which loses acknowledged writes. Keeping the request across starts: an abandoned restore would
+erase the cluster later.
+
+**Cost.** The procedure has another option. `--force` still restores a backup, but only if every other disk is empty.
