@@ -5,7 +5,8 @@
 
 import random
 
-from support.solves import check_witness, run_shunter
+from support.cpu_time import solve_within_cpu_limit
+from support.solves import check_witness
 
 SEED, COLUMN_COUNT, DIGIT_COUNT = 1, 300, 6
 
@@ -34,8 +35,7 @@ def write_model(path, slack):
 def test_rounded_lp_fails_without_solution(directory, is_control):
     point = write_model(directory / "model.lp", 0.05 if is_control else 0)
     witness_objective = check_witness(directory, directory / "model.lp", point)
-    arguments = ["solve", directory / "model.lp", "--threads", 1]
-    status = run_shunter(directory, *arguments, timeout_seconds=600)
+    status, _ = solve_within_cpu_limit(directory, 50, directory / "model.lp", "--threads", 1)
     assert status["status"] == "optimal", (
         f"expected optimal, since check accepts a point with objective {witness_objective}; actual "
         f"{status['status']}, objective={status.get('objective')}, bound={status.get('bound')}"

@@ -6,11 +6,12 @@
 import random
 
 from support.base import require
+from support.cpu_time import solve_within_cpu_limit
 from support.models import format_terms, write_lp
-from support.solves import run_shunter
 
 REGION_COUNT, REGION_SIZE, SPLIT_ROW_COUNT, SPLIT_COLUMN_COUNT = 20, 60, 5, 35
-TIME_LIMIT_SECONDS = 1200
+#: 60 s on each of two threads.
+CPU_SECONDS = 120
 
 
 def build_regions():
@@ -38,10 +39,7 @@ def build_market_split(column_count):
 
 
 def solve_file(directory, name):
-    options = ["--threads", 2, "--time-limit", TIME_LIMIT_SECONDS]
-    return run_shunter(
-        directory, "solve", directory / name, *options, timeout_seconds=TIME_LIMIT_SECONDS + 60
-    )
+    return solve_within_cpu_limit(directory, CPU_SECONDS, directory / name, "--threads", 2)[0]
 
 
 def test_block_without_solution_starves_proofs(directory, is_control):

@@ -2,11 +2,12 @@
 
 import time
 
-from support.base import IS_CONTROL, describe_result, require
+from support.base import IS_CONTROL, require
+from support.cpu_time import wait_within_cpu_limit
 from support.models import write_grouped_knapsack
 from support.process_cluster import Cluster
 
-KILL_AFTER_SECONDS, LIFETIME_SECONDS, WORKER_COUNT = 3, 10, 20
+KILL_AFTER_SECONDS, LIFETIME_CPU_SECONDS, WORKER_COUNT = 3, 10, 3
 
 
 def test_k20_short_lived_workers_never_get_leaf(directory):
@@ -23,18 +24,16 @@ def test_k20_short_lived_workers_never_get_leaf(directory):
             worker.terminate() if IS_CONTROL else worker.kill()
             worker.wait(30)
         initial_count = cluster.run_client("status", 1)["node_count"]
-        for _ in range(WORKER_COUNT):
-            # A batch scheduler ends each allocation with SIGTERM.
-            worker = cluster.start_worker("--threads", 2)
-            time.sleep(LIFETIME_SECONDS)
+
+        def has_progress():
             status = cluster.run_client("status", 1)
+            return status["node_count"] > initial_count or status["status"] == "optimal"
+
+        for _ in range(WORKER_COUNT):
+            worker = cluster.start_worker("--threads", 2)
+            if wait_within_cpu_limit(has_progress, [worker], LIFETIME_CPU_SECONDS):
+                break
+            # A batch scheduler ends each allocation with SIGTERM.
             worker.terminate()
             worker.wait(30)
-            if status["node_count"] > initial_count or status["status"] != "running":
-                break
-    node_count = status["node_count"] - initial_count
-    is_broken = node_count == 0 and status["status"] == "running"
-    actual = f"{status['status']}, {node_count} new nodes, waiting_reason {status['waiting_reason']}, thread_seconds {status['thread_seconds']}"
-    assert not (is_broken), describe_result(
-        f"progress from {WORKER_COUNT} healthy workers of {LIFETIME_SECONDS} s each", actual
-    )
+        assert has_progress(), f"expected nodes; actual {cluster.run_client('status', 1)}"

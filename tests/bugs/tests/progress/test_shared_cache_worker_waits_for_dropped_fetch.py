@@ -4,10 +4,13 @@ import time
 
 from support.base import find_free_ports, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
+from support.cpu_time import wait_within_cpu_limit
 from support.delay_proxy import DelayProxy
 
 # The cancellation has twice this delay to overtake the request, within the connection timeout of 4.2 s.
-DELAY_SECONDS, TRIAL_COUNT = 1.4, 2
+DELAY_SECONDS, TRIAL_COUNT = 1.4, 4
+#: 15 s for each worker.
+CPU_SECONDS = 30
 
 
 def run_trial(directory, is_control):
@@ -57,7 +60,10 @@ def run_trial(directory, is_control):
         def get_job():
             return require_success(cluster.run_command("status", job_id))
 
-        wait_until(lambda: get_job()["start"]["outcome"] != "pending", 300, interval_seconds=0.5)
+        workers = [cluster.processes[name] for name in ("first", "second")]
+        wait_within_cpu_limit(
+            lambda: get_job()["start"]["outcome"] != "pending", workers, CPU_SECONDS
+        )
         job = get_job()
     outcome = job["start"]["outcome"]
     # The end of the job turns a pending start into an ignored one.

@@ -11,9 +11,11 @@ import sys
 from pathlib import Path
 
 from support.base import require, wait_until
+from support.cpu_time import wait_within_cpu_limit
 from support.up_cluster import Cluster, run_json
 
 TIMEOUT_SECONDS = 300
+HEALTHY_CPU_SECONDS = 20
 BUSY_LOOP = "import time\nend = time.time() + 1500\nwhile time.time() < end: pass"
 
 
@@ -30,7 +32,7 @@ def starve_search_threads(pid, core):
 
 
 def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
-    run_json(["generate", "rail", "--variables", 6000, "--output", directory / "model.mps"], 30)
+    run_json(["generate", "rail", "--variables", 3000, "--output", directory / "model.mps"], 30)
     core = max(os.sched_getaffinity(0))
     with Cluster(directory / "cluster", "--workers", 2, "--threads", 1) as cluster:
         cluster.processes.append(busy := subprocess.Popen([sys.executable, "-c", BUSY_LOOP]))
@@ -55,9 +57,8 @@ def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
             os.kill(healthy["pid"], signal.SIGKILL)
         cluster.wait_until(job_id, lambda status: status["worker_count"] == 1, TIMEOUT_SECONDS)
         cluster.start_process(healthy["argv"], healthy["log_file"])
-        status = cluster.wait_until(
-            job_id, lambda status: status["open_node_count"] > 1, TIMEOUT_SECONDS
-        )
-    assert status["open_node_count"] > 1, (
-        f"expected a tree once the healthy worker has its root; actual {status}"
-    )
+        assert wait_within_cpu_limit(
+            lambda: cluster.run_command("status", job_id)["node_count"] > 0,
+            cluster.processes[-1:],
+            HEALTHY_CPU_SECONDS,
+        ), "expected nodes once the healthy worker has its root"

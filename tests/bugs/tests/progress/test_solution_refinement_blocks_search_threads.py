@@ -8,6 +8,7 @@ import random
 import pytest
 
 from support.base import describe_result, wait_until
+from support.cpu_time import wait_within_cpu_limit
 from support.http_cluster import Cluster
 
 ROW_COUNT, COLUMN_COUNT, DEPOT_COUNT = 30_000, 60_000, 100
@@ -54,3 +55,15 @@ def test_solution_refinement_blocks_search_threads(cluster, is_control):
             {field: job[field] for field in ("bound", "thread_seconds")},
         )
     )
+
+
+def test_solution_refinement_leaves_three_workers_without_bound(cluster, is_control):
+    cluster.bootstrap_cluster()
+    for name in "abc":
+        cluster.start_worker(name, 1)
+    job_id = cluster.submit_job(1, "cover", format_model(is_control))
+    assert wait_within_cpu_limit(
+        lambda: cluster.get_job(1, job_id)["bound"] is not None,
+        cluster.workers.values(),
+        3 * THREAD_SECONDS,
+    ), f"expected a bound within {THREAD_SECONDS} s of processor time for each worker"

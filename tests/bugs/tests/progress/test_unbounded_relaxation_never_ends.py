@@ -1,19 +1,15 @@
 """A solve whose relaxation is unbounded must end, also if its feasibility takes a long search to decide.
 
-The same model with one more bound is solved beside it, and gives the time scale (about 35 s).
+The same model with one more bound gives the scale of the processor time (about 35 s).
 """
 
-import json
 import random
-import signal
-import subprocess
-import time
-from pathlib import Path
 
-from support.base import IS_CONTROL, get_binary
+from support.base import require
+from support.cpu_time import solve_within_cpu_limit
 
 ROW_COUNT, COLUMN_COUNT = 5, 36
-TIME_FACTOR, REFERENCE_TIMEOUT_SECONDS = 10, 1200
+TIME_FACTOR, REFERENCE_CPU_SECONDS = 2.5, 300
 
 
 def create_model(has_upper_bound):
@@ -34,53 +30,14 @@ def create_model(has_upper_bound):
     return "\n".join([*lines, "Binaries", " " + " ".join(names), "End", ""])
 
 
-def start_solve(directory, name, has_upper_bound):
-    model = Path(directory, f"{name}.lp")
-    model.write_text(create_model(has_upper_bound))
-    command = [
-        get_binary(),
-        "solve",
-        model,
-        "--threads",
-        "1",
-        "--data-dir",
-        Path(directory, name),
-        "--json",
-        "--quiet",
-    ]
-    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+def solve_model(directory, has_upper_bound, cpu_seconds):
+    (directory / "model.lp").write_text(create_model(has_upper_bound))
+    return solve_within_cpu_limit(directory, cpu_seconds, directory / "model.lp", "--threads", 1)
 
 
-def compare_solves(directory, processes):
-    start_time = time.monotonic()
-    processes.append(reference := start_solve(directory, "reference", True))
-    processes.append(subject := start_solve(directory, "subject", IS_CONTROL))
-    reference_status = json.loads(reference.communicate(timeout=REFERENCE_TIMEOUT_SECONDS)[0])[
-        "status"
-    ]
-    if reference_status != "infeasible":
-        raise RuntimeError(f"the reference has the status {reference_status}; expected infeasible")
-    reference_seconds = time.monotonic() - start_time
-    try:
-        subject.wait((TIME_FACTOR - 1) * reference_seconds)
-    except subprocess.TimeoutExpired:
-        subject.send_signal(signal.SIGINT)
-    status = json.loads(subject.communicate(timeout=30)[0])
-    is_kept = (
-        status["status"] in ("infeasible", "infeasible_or_unbounded") or status["node_count"] > 0
-    )
-    outcome = "still running" if status["status"] == "cancelled" else status["status"]
-    assert is_kept, (
-        f"expected: infeasible (after {reference_seconds:.0f} s with the bound) or infeasible_or_unbounded; "
-        f"actual: {outcome} after {status['elapsed_seconds']:.0f} s with {status['node_count']} nodes"
-    )
-
-
-def test_unbounded_relaxation_never_ends(directory):
-    processes = []
-    try:
-        compare_solves(directory, processes)
-    finally:
-        for process in processes:
-            process.kill()
-            process.wait()
+def test_unbounded_relaxation_never_ends(directory, is_control):
+    reference, reference_seconds = solve_model(directory, True, REFERENCE_CPU_SECONDS)
+    require(reference["status"] == "infeasible", f"the reference is not infeasible: {reference}")
+    status, seconds = solve_model(directory, is_control, TIME_FACTOR * reference_seconds)
+    print(f"{seconds:.0f} s of processor time, and {reference_seconds:.0f} s with the bound")
+    assert status["status"] in ("infeasible", "infeasible_or_unbounded")
