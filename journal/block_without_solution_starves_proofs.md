@@ -10,8 +10,15 @@ task it always won. Its tasks last milliseconds and keep no tree, so they could 
 
 **Fix.** Proofs keep the weight of a first pass until each block has a point.
 
-**Test.** The test of this name. The job ends as `infeasible` after 22 to 34 s on a loaded machine, of which the proof tasks take about 2 s. The rest
-is no wait for a thread, but the budget of `budget.rs`: while the tree's bound is the better one, the decomposition gets 8% or 1% of the thread time, so a task
-of 1.6 s was followed by a pause of 10 s. That delay is a bounded factor, and is kept.
+That left a delay, which was first taken for a bounded factor, and the test's limit rose from 60 to 1,200 s. Back at 120 s of processor time, it failed.
+A trace showed two more causes:
 
-**Cost.** None once each block has a point.
+- While the tree's bound is the better one, `budget.rs` gives the decomposition 8% or 1% of the time. On shared cores the block got 0.5 s of 60 s.
+- A block without a point has an infinite gap, so a cut pass was always due, and each one discarded that block's tree after about a second.
+
+While the job has no solution and a searched block has no point, tasks now need no credit, and only the first cut passes run. With the first change
+alone, 1 of 3 runs ended within 60 s. With both, 6 of 6 ended after 15 to 22 s, three at a time on two cores.
+
+**Test.** The test of this name.
+
+**Cost.** In that state, one thread can work on the block. None once each block has a point.

@@ -40,6 +40,10 @@ pub(crate) struct Budget {
     recent_seconds: f64,
     recent_gain: f64,
     is_stagnant: bool,
+    /// The job has no solution, and a proof task has left a block without a point. That block's tree can
+    /// refute the job whatever the rating is, so its tasks need no credit.
+    #[serde(skip)]
+    pub is_feasibility_open: bool,
 }
 
 impl Budget {
@@ -53,6 +57,7 @@ impl Budget {
             recent_seconds: 0.0,
             recent_gain: 0.0,
             is_stagnant: false,
+            is_feasibility_open: false,
         }
     }
 
@@ -66,7 +71,8 @@ impl Budget {
     }
 
     pub fn record_task(&mut self, seconds: f64) {
-        self.credit_seconds -= seconds;
+        self.credit_seconds =
+            if self.is_feasibility_open { 0.0 } else { self.credit_seconds - seconds };
         self.total_seconds += seconds;
         self.recent_seconds += seconds;
     }

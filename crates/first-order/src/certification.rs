@@ -1,7 +1,7 @@
 //! Turns approximate duals into a certified bound or a proof of infeasibility.
 
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, ReducedCosts};
+use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, ImpliedBounds, ReducedCosts};
 
 use crate::dual_repair::DualRepair;
 
@@ -24,6 +24,8 @@ pub struct Certification {
     /// The consecutive losses of the other repair, and the certifications that skip it.
     loss_count: u32,
     skip_count: u32,
+    /// The rows that [`Self::certify_bounded_rows`] omits, once it has run.
+    unbounded_rows: Option<Vec<usize>>,
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
@@ -44,6 +46,7 @@ impl Certification {
             prefers_distant_repair: false,
             loss_count: 0,
             skip_count: 0,
+            unbounded_rows: None,
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
             covered: CoveredTolerances::default(),
@@ -87,11 +90,48 @@ impl Certification {
             }
             bound = bound.max(other);
         }
+        if bound == CertifiedBound::TRIVIAL && self.shrink_share == SHRINK_RANGE.1 {
+            self.certify_bounded_rows(problem, bounds, point);
+        }
         self.shrink_share = match bound == CertifiedBound::TRIVIAL {
             true => (16.0 * self.shrink_share).clamp(SHRINK_RANGE.0, SHRINK_RANGE.1),
             false if self.shrink_share > MIN_SHRINK_SHARE => 0.3 * self.shrink_share,
             false => 0.0,
         };
+    }
+
+    /// Omits the rows of the columns that nothing bounds. Along a ray without a cost, such as a shift of all
+    /// event times, a bound needs reduced costs of exactly 0, which no repair reaches.
+    pub fn certify_bounded_rows(
+        &mut self,
+        problem: &Problem,
+        bounds: (&[f64], &[f64]),
+        (primal, duals): (&[f64], &[f64]),
+    ) {
+        let rows = self.unbounded_rows.take().unwrap_or_else(|| {
+            let objective = problem.compute_objective(primal);
+            let implied =
+                ImpliedBounds::compute(problem, objective + 100.0 * (objective.abs() + 1.0));
+            let is_unbounded = |(column, _): (usize, f64)| {
+                (implied.upper[column] - implied.lower[column]).is_infinite()
+            };
+            (0..problem.row_count())
+                .filter(|&row| problem.get_row(row).iter().any(is_unbounded))
+                .collect()
+        });
+        self.repair.is_strict = false;
+        let mut best = (CertifiedBound::TRIVIAL, std::mem::take(&mut self.duals));
+        for distant_from in [None, Some(primal)] {
+            self.duals = duals.to_vec();
+            rows.iter().for_each(|&row| self.duals[row] = 0.0);
+            self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
+            rows.iter().for_each(|&row| self.duals[row] = 0.0);
+            let bound = self.certify_current_duals(bounds);
+            if bound > best.0 {
+                best = (bound, std::mem::take(&mut self.duals));
+            }
+        }
+        (self.duals, self.unbounded_rows) = (best.1, Some(rows));
     }
 
     fn certify_repaired_duals(
@@ -105,6 +145,10 @@ impl Certification {
         self.duals.clear();
         self.duals.extend(duals.iter().map(|dual| (1.0 - self.shrink_share) * dual));
         self.repair.repair(problem, bounds, is_distant.then_some(primal), 1.0, &mut self.duals);
+        self.certify_current_duals(bounds)
+    }
+
+    fn certify_current_duals(&mut self, bounds: (&[f64], &[f64])) -> CertifiedBound {
         let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
         let gain = self.covered.compute_objective_gain(&self.duals);
         let bound = bound.cover_tolerance(gain, f64::INFINITY);

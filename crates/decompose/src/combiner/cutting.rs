@@ -43,7 +43,9 @@ impl Combiner {
             && !self.is_tree_preferred();
         let is_due = self.is_first_pass_series_open()
             || (is_useful && pass_count == 0 && self.are_blocks_hard());
+        // New cuts discard the trees, and a block without a point always has an open gap.
         let has_waited = estimates.result_fraction == 1.0
+            && !self.budget.is_feasibility_open
             && !self.bounding.is_sampling()
             && estimates.open_gap > MIN_OPEN_GAP_FRACTION * self.get_gap()
             && self.bounding.seconds_since_cuts

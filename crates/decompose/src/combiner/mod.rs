@@ -235,6 +235,9 @@ impl Combiner {
             self.adopt_incumbent();
             self.next_adoption_at = now + PLANNING_INTERVAL.max(PAUSE_FACTOR * now.elapsed());
         }
+        let mut proofs = self.bounding.evaluation.proofs.iter();
+        self.budget.is_feasibility_open = self.adopted_objective == f64::INFINITY
+            && proofs.any(|proof| proof.has_result && proof.best_value == f64::INFINITY);
         if now >= self.planned_at + PLANNING_INTERVAL {
             self.update_plan(now);
         }

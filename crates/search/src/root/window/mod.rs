@@ -83,11 +83,12 @@ impl WindowRoot {
     ) -> Self {
         let problem = &relaxation.problem;
         let mut certification = Certification::new(problem);
-        certification.certify_duals(
-            problem,
-            (&problem.column_lower, &problem.column_upper),
-            (&relaxation.values, &relaxation.duals),
-        );
+        let bounds = (&*problem.column_lower, &*problem.column_upper);
+        let point = (&*relaxation.values, &*relaxation.duals);
+        certification.certify_duals(problem, bounds, point);
+        if certification.bound == CertifiedBound::TRIVIAL {
+            certification.certify_bounded_rows(problem, bounds, point);
+        }
         tracing::debug!(bound = certification.bound.get_value(), relaxation.bound, "window root");
         let candidates =
             Candidates::new(&relaxation, previous.map(|root| root.candidates.lock()).as_deref())
