@@ -24,4 +24,4 @@ It now counts the refinements that remain outside blobs, and replays the export.
 
 **The resident size cannot decide this.** On a knapsack job it fell by up to 4 MiB and rose by up to 16 MiB between samples 15 s apart, with or without `--audit`.
 `audited_job_needs_no_more_heap_than_another` counts the allocated bytes of a coordinator instead. After a million subtree nodes, the audited job held 23 KB more than a
-plain one; the test allows 1 MiB.
+plain one, and 66 MB more with the archiving disabled. The test allows 1 MiB.

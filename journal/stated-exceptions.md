@@ -26,7 +26,7 @@ A review of the manual of 6533434 listed 27 disagreements and 41 exceptions to i
 | `original_mps` and the linear form | Wording: the audit's page names the added columns |
 | Workers per machine | Both hold: any number works, and one is advised |
 | Branching at 400,000 variables | A limit of speed, which the README states |
-| "Any MPS or LP file" | Wording: the README's limits name the refused features |
+| "Any MPS or LP file" | Too broad: the README's limits and the page on formats name the refused features |
 | Limits on nesting and rate | Code for nesting. Concurrency is limited instead of the rate |
 | Notes in place of fixes | Strict inequalities: code. Cut numeric files and jobs of earlier versions: known issues, below |
 | SIGTERM of a worker; idle workers | Wording: it gives up after 5 s, which costs only time. A suspended worker has no job |
