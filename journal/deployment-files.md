@@ -8,3 +8,6 @@ The cost is a log line every 2 s for a configuration that is really wrong.
 
 The Slurm script left up to 17 models in `/tmp/shunter-JOB` on every node. Each task now runs its worker from a shell that forwards SIGTERM, waits, and removes
 its directory. SIGKILL still leaves it. A `SHUNTER_CACHE_DIR` is the user's, and is kept.
+
+The test of that script then failed once with the exit code 255. If SIGTERM reaches the shell and the worker together, bash's interrupted `wait` can lose the worker's
+status. With a child that exits at once, on one core, that happened in 379 of 400 runs. The shell now polls before it waits, and lost none of 400.

@@ -28,7 +28,9 @@ run_worker() {
     shunter worker --cluster "$1" --cache-dir "$cache_directory" \
         --listen 0.0.0.0:0 --exit-when-idle 120 &
     worker_pid=$!
-    trap 'kill -TERM "$worker_pid"; wait "$worker_pid"; exit $?' INT TERM
+    trap 'kill -TERM "$worker_pid" 2>/dev/null' INT TERM
+    # A `wait` that a signal interrupts just as the worker exits loses the exit code.
+    while kill -0 "$worker_pid" 2>/dev/null; do sleep 0.2; done
     wait "$worker_pid"
 }
 
