@@ -188,10 +188,21 @@ fn choose_peer_address(
 
 /// Creates `path` if necessary, and locks it.
 pub fn open_data_directory(path: &Path) -> Result<Arc<FileDisk>, ApiError> {
-    FileDisk::open(path).map(Arc::new).map_err(|error| {
-        let remedy = if error.kind() == io::ErrorKind::ResourceBusy { "stop it, or " } else { "" };
-        ApiError::bad_input(format!("{error}; {remedy}pass another --data-dir"))
-    })
+    FileDisk::open(path).map(Arc::new).map_err(explain_directory_error)
+}
+
+fn explain_directory_error(error: io::Error) -> ApiError {
+    use io::ErrorKind::*;
+    match error.kind() {
+        ResourceBusy => {
+            ApiError::bad_input(format!("{error}; stop it, or pass another --data-dir"))
+        }
+        AlreadyExists | InvalidFilename | InvalidInput | NotADirectory | NotFound
+        | PermissionDenied | ReadOnlyFilesystem => {
+            ApiError::bad_input(format!("{error}; pass another --data-dir"))
+        }
+        _ => ApiError::failed(format!("{error}; repair the disk, or pass another --data-dir")),
+    }
 }
 
 /// Returns the host of `address`.
@@ -239,4 +250,18 @@ fn find_default_cache_directory() -> Result<PathBuf, ApiError> {
     let directory = dirs::cache_dir().map(|directory| directory.join("shunter"));
     directory
         .ok_or_else(|| ApiError::bad_input("this user has no home directory; pass --cache-dir"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn disk_error_is_no_bad_input() {
+        let get_code = |errno: Errno| explain_directory_error(errno.into()).code;
+        assert_eq!([Errno::IO, Errno::NOSPC, Errno::STALE].map(get_code), [ErrorCode::Failed; 3]);
+        assert_eq!([Errno::NOTDIR, Errno::ACCESS].map(get_code), [ErrorCode::BadInput; 2]);
+    }
 }

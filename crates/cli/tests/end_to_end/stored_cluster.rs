@@ -64,6 +64,7 @@ fn only_the_upgrade_takes_a_lower_id_for_a_former_member() {
         let [outdated, current] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         copy_directory(&fixture, outdated.path());
         check_cluster(outdated.path(), &[1, 2, 4], wait_for_pause);
+        check_cluster(outdated.path(), &[0, 1, 2, 3, 4], wait_for_pause);
         for _ in 0..2 {
             check_cluster(outdated.path(), &[0, 1, 2], wait_for_jobs);
         }
