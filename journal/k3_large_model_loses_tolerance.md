@@ -27,13 +27,17 @@ as in that network. It is sensitive at every size if one row's tolerance comes n
 The first version scaled rows only by powers of ten, and left the network sensitive: its rows also have factors of 3 and 1,000, and a side of
 0.6000000000000001. Its test passed all the same, through a change to the pruning threshold. The count of its sensitive columns showed that.
 
-Two cases still depend on size, and can lose only points that need the tolerance through a chain of rows. One is a component with over
-5,000 nonzeros. The other has only integer data with continuous coefficients from 500 to 1e6, in a model with over 5,000 nonzeros.
+Two cases at first still depended on size: a component with over 5,000 nonzeros, and integer data with continuous coefficients above 500 in a model
+of that size. The developer showed the first with a chain of two rows, whose optimum went from -35 to 0 under redundant rows on one of its columns.
+Both limits are now gone (`padding_of_a_component_does_not_change_its_optimum`).
 
 ## Cost
 
 More columns of large models with fractions are sensitive. Presolve keeps 43,495 rows of `uccase7` instead of 32,387, 48,607 of `uccase8`
 instead of 38,678, and 1,692 of `dc1c` instead of 871. It keeps 29 of `egout` instead of 93. The generated rail model is unchanged.
+
+Removing the last two limits makes more columns sensitive in 16 public models, and none in the generated rail model. After 15 s on one thread (one run, loaded machine),
+9 of them have a worse solution or none, and 2 a better one. The bound of `neos-4387871-tavua` is 18.8 instead of 32.0, and `swath1` takes 13.0 s instead of 5.8 s.
 
 ## Tests
 

@@ -262,6 +262,22 @@ fn a_solution_that_needs_the_tolerance_cannot_undercut_the_bound() {
 }
 
 #[test]
+fn a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.commit_solution(9.0);
+    fixture.apply(Action::RaiseBound(JOB, 6.0)).unwrap();
+    let incumbent = fixture.get_record().incumbent.clone().unwrap();
+    let solution = Incumbent { objective: 6.0 - 4e-7, is_exactly_feasible: false, ..incumbent };
+    assert_eq!(fixture.apply(Action::CommitInexactSolution(JOB, solution)), Ok(Reply::Done));
+    // The status reports the lower of the two as the bound.
+    let record = fixture.get_record();
+    assert_eq!(
+        (record.status, record.get_objective(), record.bound),
+        (JobStatus::Optimal, Some(6.0), 6.0)
+    );
+}
+
+#[test]
 fn an_optimal_job_without_a_lattice_keeps_its_proven_bound() {
     let mut fixture = Fixture::start_job_with_lattice(JobOptions::default(), None);
     fixture.commit_solution(5e9);

@@ -1,7 +1,9 @@
 //! Tightens column bounds from single rows.
 
 use crate::{
-    activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term},
+    activity::{
+        BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term,
+    },
     number::Number,
     working::{Outcome, WorkingProblem},
 };
@@ -48,7 +50,9 @@ impl WorkingProblem<'_> {
             let state = &self.columns[column];
             let (lower, upper) = if state.is_integral() {
                 let bounds =
-                    self.get_implied_bounds(row, activity, entry, activity.tolerance, true);
+                    self.get_unit_singleton_bounds(row, activity, entry.1).unwrap_or_else(|| {
+                        self.get_implied_bounds(row, activity, entry, activity.tolerance, true)
+                    });
                 if bounds.0.max(state.lower) > bounds.1.min(state.upper) {
                     return Err(self.create_conflict(row));
                 }
@@ -71,6 +75,24 @@ impl WorkingProblem<'_> {
             self.tighten_bounds(column, lower, upper);
         }
         Ok(())
+    }
+
+    /// Returns the bounds that a row with one unit `coefficient` and integer sides gives its integer column.
+    /// Unlike derived bounds, they have no rounding error.
+    fn get_unit_singleton_bounds(
+        &self,
+        row: usize,
+        activity: &RowActivity,
+        coefficient: f64,
+    ) -> Option<(f64, f64)> {
+        let (lower, upper) = (self.rows[row].lower, self.rows[row].upper);
+        let is_exact = self.rows[row].length == 1
+            && coefficient.abs() == 1.0
+            && activity.tolerance < 1.0
+            && [lower, upper]
+                .into_iter()
+                .all(|side| side.is_infinite() || side.fract() == 0.0 && side.abs() < EXACT_LIMIT);
+        is_exact.then_some(if coefficient > 0.0 { (lower, upper) } else { (-upper, -lower) })
     }
 
     /// Replaces a row of one continuous column by bounds, unless that loses its tolerance.

@@ -108,6 +108,10 @@ impl WorkingProblem<'_> {
             match (Number::from(side) * denominator / divisor).get_exact_value() {
                 _ if side.is_infinite() => side,
                 Some(scaled) if is_integer(scaled) && tolerance < step => scaled,
+                // `derive_bound` would add a whole step for its rounding error from 1.5e15 on.
+                _ if denominator == 1.0 && is_integer(side) && tolerance < 1.0 => {
+                    (side as i128).div_euclid(divisor as i128) as f64
+                }
                 _ => derive_bound(0.0, step, side + tolerance, true),
             }
         };

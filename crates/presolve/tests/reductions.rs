@@ -45,7 +45,11 @@ fn big_m_shrinks_to_the_implied_bound() {
     let text = "min; -x - 2 z + 9 y; st; x - 1000000000 y <= 0; x + 1.5 z <= 7.5; binary; y";
     let reduced = run_presolve(text, Mode::ColumnPreserving).unwrap().problem;
     let values = reduced.get_row(0).values;
-    assert!(values[0] == 1.0 && (7.5..7.50001).contains(&-values[1]), "{values:?}");
+    // The second row has a tolerance of 1e-6, and as much for each unit of its two bounds.
+    assert!(values[0] == 1.0 && (values[1] + 7.5 + 3.5e-6).abs() < 1e-12, "{values:?}");
+    let reduced =
+        run_presolve(&text.replace("1.5 z", "z"), Mode::ColumnPreserving).unwrap().problem;
+    assert_eq!(*reduced.get_row(0).values, [1.0, -7.5]);
 }
 
 #[test]
@@ -130,6 +134,12 @@ fn items_are_fixed_to_interchangeable_bins() {
         binary; a1 a2 a3 b1 b2 b3 c1 c2 c3 y1 y2 y3";
     let reduced = run_presolve(text, Mode::Full).unwrap().problem;
     assert!(reduced.column_count() <= 6, "{} of 12 columns remain", reduced.column_count());
+    let is_optimal = |mask: &u32| {
+        let values = (0..reduced.column_count()).map(|column| f64::from(mask >> column & 1));
+        reduced.verify_solution(&mut Vec::from_iter(values)) == Ok(18.0)
+    };
+    // Up to the order of the bins, `a` shares one with `b` or with `c`.
+    assert!((1..=2).contains(&(0..1 << reduced.column_count()).filter(is_optimal).count()));
     assert_eq!(solve_through_presolve(text), 18.0);
 }
 

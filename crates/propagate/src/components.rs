@@ -8,10 +8,6 @@ use shunter_model::{FEASIBILITY_TOLERANCE, Problem, is_integer};
 
 /// Chains of rows with larger continuous coefficients can defeat integer data too.
 pub(crate) const MAX_AMPLIFICATION: f64 = 500.0;
-/// In a component with more nonzeros, only the tolerance of single rows is compared with the data.
-const MAX_CHAINED_NONZERO_COUNT: usize = 5000;
-/// The allowance in that comparison for the tolerance of neighbouring rows.
-const ROW_SAFETY_FACTOR: f64 = 100.0;
 
 /// Returns the largest power of ten from 1e-5 to 1 that divides `value` up to floating-point noise, or
 /// 0 if there is none.
@@ -32,7 +28,7 @@ struct Component {
     nonzero_count: usize,
     has_fraction: bool,
     has_large_coefficient: bool,
-    /// Whether the tolerance of a single row comes near the resolution of its data.
+    /// Whether the tolerance of a single row reaches the resolution of integer data.
     has_fine_row: bool,
     /// Divides all bounds, sides and terms of integer columns.
     resolution: f64,
@@ -79,9 +75,7 @@ impl Component {
         let resolution = side_resolution.min(decimal_unit * bound_resolution);
         self.has_fraction |= resolution < 1.0;
         self.has_large_coefficient |= largest > MAX_AMPLIFICATION;
-        // A row with longer numbers carries its tolerance anyway.
-        let safety_factor = if side_resolution < 1.0 { ROW_SAFETY_FACTOR } else { 1.0 };
-        self.has_fine_row |= resolution > 0.0 && side_resolution <= safety_factor * tolerance;
+        self.has_fine_row |= tolerance >= 1.0;
         let (unit, scaled_resolution) = if decimal_unit == 0.0 {
             (1.0, 0.0)
         } else if smallest == largest && find_side_resolution(largest) == 1.0 {
@@ -102,12 +96,8 @@ impl Component {
         self.nonzero_count > 0 && self.resolution > 2.0 * amplification * self.total_tolerance
     }
 
-    fn is_sensitive(&self, problem: &Problem) -> bool {
-        // Many large models have such integer data, and need the reductions.
-        let is_small = problem.nonzero_count() <= MAX_CHAINED_NONZERO_COUNT;
-        self.has_fine_row
-            || self.has_large_coefficient && is_small
-            || self.has_fraction && self.nonzero_count <= MAX_CHAINED_NONZERO_COUNT
+    fn is_sensitive(&self) -> bool {
+        self.has_fine_row || self.has_large_coefficient || self.has_fraction
     }
 }
 
@@ -138,7 +128,7 @@ pub(crate) fn mark_sensitive_components(problem: &Problem, flags: &mut [bool]) {
             }
         }
         let is_separated = component.is_separated();
-        if is_separated || component.is_sensitive(problem) {
+        if is_separated || component.is_sensitive() {
             columns.iter().for_each(|&column| flags[column] = !is_separated);
         }
     }

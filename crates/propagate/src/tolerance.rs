@@ -169,11 +169,14 @@ mod tests {
         builder.add_row(2.0000003, f64::INFINITY, [(count, 0.5)]);
         builder.add_row(1.0, 1.0, [(share, 3.0)]);
         builder.add_row(f64::NEG_INFINITY, 2.99999, [(count, 3.0), (reserve, 63.0)]);
+        let derived = builder.add_column(0.0, 0.0, 1.0 / 3.0, false);
+        builder.add_row(0.0, 13_769_064.25, [(count, 68_845.32), (derived, 0.01013)]);
         for padding_row_count in [0, 5000] {
-            (0..padding_row_count).for_each(|_| _ = builder.add_row(0.0, 9.0, [(count, 1.0)]));
+            (0..padding_row_count)
+                .for_each(|_| _ = builder.add_row(0.0, 9.0, [(count, 1.0), (derived, 1.0)]));
             let tolerances = RowTolerance::compute_all(&builder.clone().build());
             let carried: Vec<f64> = tolerances.iter().map(|row| row.get_carried_value()).collect();
-            assert_eq!(carried[..5], [0.0, 1e-6, 1e-6, 4e-6, 64e-6]);
+            assert_eq!(carried[..6], [0.0, 1e-6, 1e-6, 4e-6, 64e-6, 1e-6 + 0.01013 * 1e-6]);
         }
     }
 }

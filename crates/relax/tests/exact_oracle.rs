@@ -51,9 +51,7 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             // A ray proves nothing if the tolerance of the bounds or of the rows undoes it. In the
             // second case, one row takes the violation of all rows of the ray.
             let is_nearly_feasible = || {
-                is_within_tolerance(&simplex, 1e-6)
-                    || solve_exactly(&widen_problem(&problem, 1e-6), &|| false)
-                        != ExactResult::Infeasible
+                !matches!(solve_by_enumeration(&widen_problem(&problem, 1e-6)), Answer::Infeasible)
             };
             assert!(
                 is_within_tolerance(&simplex, 1e-12)

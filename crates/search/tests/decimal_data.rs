@@ -119,3 +119,65 @@ fn large_model_keeps_the_tolerance_that_an_integer_coefficient_amplifies() {
     assert!(problem.verify_solution(&mut [29.0 - 2e-8, 0.99, 0.0, 0.0]).is_ok());
     assert_eq!(solve(&problem, &SolveOptions::default()).status, SolveStatus::Optimal);
 }
+
+/// A violation of 2.5e-7 at the start of the chain makes up a shortage of 1.
+#[test]
+fn unrelated_padding_does_not_make_integer_data_infeasible() {
+    for padding_row_count in [0, 5200] {
+        let mut builder = ProblemBuilder::default();
+        let [first, second, unrelated] = [(); 3].map(|()| builder.add_column(1.0, 0.0, 9.0, true));
+        let [pallets, boxes, items] =
+            [1.0, 9e3, 9e6].map(|upper| builder.add_column(0.0, 0.0, upper, false));
+        builder.add_row(0.0, 0.0, [(boxes, 1.0), (pallets, -2000.0)]);
+        builder.add_row(0.0, 0.0, [(items, 1.0), (boxes, -2000.0)]);
+        builder.add_row(3_999_996.0, f64::INFINITY, [(items, 1.0), (first, -1.0), (second, -1.0)]);
+        builder.add_row(9.0, f64::INFINITY, [(first, 3.0), (second, 1.0)]);
+        builder.add_row(9.0, f64::INFINITY, [(first, 1.0), (second, 3.0)]);
+        (0..padding_row_count).for_each(|_| _ = builder.add_row(-99.0, 99.0, [(unrelated, 1.0)]));
+        let result = solve(&builder.build(), &SolveOptions::default());
+        assert_eq!(result.objective, Some(5.0), "{padding_row_count} padding rows");
+    }
+}
+
+/// The bound omits the tolerance of this row, which is valid only because no solution keeps it.
+#[test]
+fn start_gains_nothing_from_a_badly_scaled_row() {
+    let mut builder = ProblemBuilder::default();
+    let amount = builder.add_column(1.0, 0.0, 9.0, false);
+    builder.add_row(1e-4, f64::INFINITY, [(amount, 1e-4)]);
+    let options =
+        SolveOptions { start_solution: Some(vec![Some(0.991)]), ..SolveOptions::default() };
+    let result = solve(&builder.build(), &options);
+    assert!(result.objective == Some(1.0) && result.bound <= 1.0, "{result:?}");
+}
+
+#[test]
+fn integer_row_is_exact_with_a_side_above_1e15() {
+    for side in [1_500_000_000_000_001i64, 3_000_000_000_000_001, 3_999_999_999_999_999] {
+        for (coefficient, sign) in [(1, 1.0), (2, 1.0), (7, -1.0)] {
+            let mut builder = ProblemBuilder::default();
+            let count = builder.add_column(-sign, f64::NEG_INFINITY, f64::INFINITY, true);
+            builder.add_row(f64::NEG_INFINITY, side as f64, [(count, sign * coefficient as f64)]);
+            let result = solve(&builder.build(), &SolveOptions::default());
+            let expected = (SolveStatus::Optimal, Some(-(side / coefficient) as f64));
+            assert_eq!((result.status, result.objective), expected, "{coefficient} x <= {side}");
+        }
+    }
+}
+
+/// A violation of 4e-7 at the start of the chain makes up the shortage that `order` causes.
+#[test]
+fn padding_of_a_component_does_not_change_its_optimum() {
+    for padding_row_count in [0, 5200] {
+        let mut builder = ProblemBuilder::default();
+        let order = builder.add_column(-35.0, 0.0, 1.0, true);
+        let [pallets, boxes, items] =
+            [1.0, 99.0, 9999.0].map(|upper| builder.add_column(0.0, 0.0, upper, false));
+        builder.add_row(0.0, 0.0, [(boxes, 1.0), (pallets, -50.0)]);
+        builder.add_row(0.0, 0.0, [(items, 1.0), (boxes, -60.0)]);
+        builder.add_row(0.0, f64::INFINITY, [(items, 1.0), (order, -3000.001)]);
+        (0..padding_row_count).for_each(|_| _ = builder.add_row(-99.0, 99.0, [(pallets, 1.0)]));
+        let result = solve(&builder.build(), &SolveOptions::default());
+        assert_eq!(result.objective, Some(-35.0), "{padding_row_count} padding rows");
+    }
+}

@@ -126,20 +126,24 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
     })
 }
 
-fn check_models(perturbation: Perturbation) {
-    let failures =
-        Vec::from_iter(seeds::list_seeds(1000).filter_map(|seed| find_failure(seed, perturbation)));
+fn check_models(perturbation: Perturbation, regression_seeds: &[u64]) {
+    let failures = Vec::from_iter(
+        seeds::list_seeds(1000)
+            .chain(regression_seeds.iter().copied())
+            .filter_map(|seed| find_failure(seed, perturbation)),
+    );
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
 }
 
 #[test]
 fn moved_sides_give_the_exact_result() {
-    check_models(Perturbation::MovedSides);
+    check_models(Perturbation::MovedSides, &[1705, 19_944, 225_875]);
 }
 
 #[test]
 fn nearly_parallel_rows_give_the_exact_result() {
-    check_models(Perturbation::NearlyParallelRows);
+    let regression_seeds = [1834, 6124, 7944, 12_144, 15_499, 17_949, 20_879, 29_989];
+    check_models(Perturbation::NearlyParallelRows, &regression_seeds);
 }
 
 /// Presolve keeps a point that a strict row with terms of 1e9 refuses.

@@ -44,13 +44,17 @@ impl ArcFailures {
 
 impl TrialSearch<'_> {
     /// Searches a random part of the network, up to the first cycle that gains after a repair.
-    pub fn cancel_cycles(mut self, failures: &ArcFailures) -> Move {
+    pub fn cancel_cycles(self, failures: &ArcFailures) -> Move {
+        self.cancel_cycles_with_timeout(failures, Duration::ZERO)
+    }
+
+    fn cancel_cycles_with_timeout(mut self, failures: &ArcFailures, min_timeout: Duration) -> Move {
         let random = self.context.get_random();
         let size = NETWORK_SIZES.0 * (NETWORK_SIZES.1 / NETWORK_SIZES.0).powf(random.random());
         let network =
             &mut ResidualNetwork::new(self.start, self.selector.structure, size as usize, random);
         let seconds = SECONDS_PER_ENTRY.0 * size + SECONDS_PER_ENTRY.1 * self.size as f64;
-        let deadline = Instant::now() + Duration::from_secs_f64(seconds);
+        let deadline = Instant::now() + Duration::from_secs_f64(seconds).max(min_timeout);
         network.evaluate_arcs(self.start, self.selector.structure, self.selector.guide);
         let max_penalty = network.arcs.iter().fold(0.0, |largest, arc| (-arc.cost).max(largest));
         let mut penalty = max_penalty;
@@ -196,7 +200,10 @@ mod tests {
                     selection: Selection::Region(ClassSet::ALL),
                     size: 800,
                 };
-                point.apply_move(&search.cancel_cycles(&ArcFailures::new(problem.column_count())));
+                // The load of the machine must not end an attempt.
+                let (failures, min_timeout) =
+                    (ArcFailures::new(problem.column_count()), Duration::from_secs(600));
+                point.apply_move(&search.cancel_cycles_with_timeout(&failures, min_timeout));
             }
         });
         problem.verify_solution(&mut point.get_values().to_vec()).unwrap()
@@ -204,7 +211,7 @@ mod tests {
 
     #[test]
     fn vehicle_is_removed_only_if_its_repairs_cost_less() {
-        assert_eq!(search_ring(300.0, 1000), 900.0);
+        assert_eq!(search_ring(300.0, 20), 900.0);
         assert_eq!(search_ring(350.0, 20), 1000.0);
     }
 }

@@ -344,3 +344,31 @@ pub(super) fn encode_root(root: &PortableRoot) -> Vec<u8> {
 pub(super) fn decode_root(bytes: &[u8]) -> Option<PortableRoot> {
     postcard::from_bytes(bytes).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use shunter_task::{JobEvent, PublishedState};
+
+    use super::*;
+    use crate::root::testing::{create_pool, generate_rail};
+
+    #[test]
+    fn root_is_neither_sent_nor_adopted_while_its_solution_is_lost() {
+        let (sender, events) = mpsc::channel();
+        let job = Job::new(1, false, move |event| _ = sender.send(event));
+        let shared = create_pool(&generate_rail(1), 0, |_| Default::default(), None);
+        let root = PortableRoot::from_cuts(&shared, shared.prepared.get_problem(), 0.0, 100.0);
+        let payload = encode_root(&root).into();
+        job.set_state(TaskKind::Tree, PublishedState { version: 1, bound: 0.0, payload });
+        let (offers, mut state) = (Mutex::new(vec![root]), ExchangeState::default());
+        for (committed_threshold, expected) in [(f64::MAX, false), (101.0, false), (100.0, true)] {
+            job.lower_committed_threshold(committed_threshold);
+            send_offers(&job, &offers);
+            let is_sent = job.has_messages(TaskKind::Tree)
+                || events.try_iter().any(|event| matches!(event, JobEvent::SendMessage { .. }));
+            assert_eq!([is_sent, state.read_state(&job)], [expected; 2], "{committed_threshold}");
+        }
+    }
+}

@@ -87,3 +87,30 @@ fn the_search_finds_and_proves_the_optimum() {
     }
     assert!(branched_count > 50, "{branched_count}");
 }
+
+#[test]
+fn the_general_engine_finishes_a_window_tree_at_the_optimum() {
+    let mut switched_count = 0;
+    for seed in 0..4 {
+        let problem = generate_rail(seed);
+        let expected = crate::solve(&problem, &Default::default()).objective.unwrap();
+        let shared = create_pool(&problem, seed, |_| Default::default(), None);
+        let presolved = shared.prepared.get_presolved().unwrap();
+        let root = create_root(&presolved.problem, f64::INFINITY);
+        shared.update_state(|state| {
+            state.formulation = Some(create_formulation(presolved, root.into()).into());
+            add_root_leaf(&mut state.frontier);
+        });
+        (0..3).for_each(|_| _ = run_thread(&shared, 0.0, &|| false));
+        shared.update_state(|state| {
+            switched_count += usize::from(state.frontier.queued_count() > 1);
+            state.formulation = None;
+            state.jobs.push_back(Box::new(crate::root::process_root));
+        });
+        run_thread(&shared, f64::INFINITY, &|| false);
+        let state = shared.lock_state();
+        assert!((state.incumbent_objective.unwrap() - expected).abs() < 1e-2, "seed {seed}");
+        assert_eq!(state.frontier.get_lowest_open_bound(), f64::INFINITY, "seed {seed}");
+    }
+    assert!(switched_count >= 2, "{switched_count}");
+}
