@@ -18,4 +18,8 @@ shares of a total have only the exact solution 0. With 9 to 11 digits that is no
 **Wrong guess.** The point of least violation looked like the right completion where none is exact. But rows that are parallel up to their rounding are
 violated least at one end, which cost up to 18 of the objective in 5 of 10,000 models. Such a component keeps the LP's point.
 
+**A regression.** With coefficients up to 8,000 and costs of 4e7, the LP kept returning points with violations of 1e-8, which were refused or corrected one leaf
+at a time. One model of 150 columns did not end in 10 s. After the first such point, the nodes now use 0.3% of the primal tolerance, and it takes 0.09 s.
+Commit ab15947 had ended it 13,278 below the exact optimum.
+
 **Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).

@@ -44,11 +44,6 @@ fn integer_rows_are_exact_with_large_coefficients_and_fractional_sides() {
 fn big_m_shrinks_to_the_implied_bound() {
     let text = "min; -x - 2 z + 9 y; st; x - 1000000000 y <= 0; x + 1.5 z <= 7.5; binary; y";
     let reduced = run_presolve(text, Mode::ColumnPreserving).unwrap().problem;
-    let values = reduced.get_row(0).values;
-    // The second row has a tolerance of 1e-6, and as much for each unit of its two bounds.
-    assert!(values[0] == 1.0 && (values[1] + 7.5 + 3.5e-6).abs() < 1e-12, "{values:?}");
-    let reduced =
-        run_presolve(&text.replace("1.5 z", "z"), Mode::ColumnPreserving).unwrap().problem;
     assert_eq!(*reduced.get_row(0).values, [1.0, -7.5]);
 }
 

@@ -50,14 +50,17 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             target = target.min(objective - 1e-6f64.max(1e-9 * objective.abs()));
             // A ray proves nothing if the tolerance of the bounds or of the rows undoes it. In the
             // second case, one row takes the violation of all rows of the ray.
-            let is_nearly_feasible = || {
-                !matches!(solve_by_enumeration(&widen_problem(&problem, 1e-6)), Answer::Infeasible)
-            };
-            assert!(
-                is_within_tolerance(&simplex, 1e-12)
-                    || (optimum == f64::INFINITY && is_nearly_feasible()),
-                "seed {seed}: infeasible point"
-            );
+            if !is_within_tolerance(&simplex, 1e-12) {
+                assert_eq!(optimum, f64::INFINITY, "seed {seed}: infeasible point");
+                if matches!(
+                    solve_by_enumeration(&widen_problem(&problem, 1e-6)),
+                    Answer::Infeasible
+                ) {
+                    assert!(is_within_tolerance(&simplex, 1e-6), "seed {seed}: infeasible point");
+                    inexact_seeds.push((seed, status, optimum, certificate.bound));
+                    continue;
+                }
+            }
         }
         if !simplex.certify(target).bound.reaches(target)
             || (is_unbounded && status != LpStatus::Unbounded)

@@ -86,7 +86,7 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
         if result == ExactResult::Infeasible
             && (rule.has_strict_inequality || solve_without_rule() != ExactResult::Infeasible)
         {
-            shared.record_refusal();
+            shared.record_inexact_point();
             return if decision.is_some() { refused } else { LeafOutcome::NeedsDecision };
         }
     } else if is_exactly_infeasible {

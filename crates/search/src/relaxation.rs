@@ -69,8 +69,8 @@ pub(crate) struct Relaxation {
     pub domain: Domain,
     pub proofs: Option<Box<ProofPool>>,
     pub has_continuous_column: bool,
-    /// Whether rays use the propagated bounds of continuous columns, at the cost of a pass for each solve.
-    pub tracks_magnitudes: bool,
+    /// See [`Self::raise_accuracy`].
+    is_accurate: bool,
     solve_count: u64,
     /// The estimated microseconds spent outside `lp`.
     extra_work: f64,
@@ -97,7 +97,7 @@ impl Relaxation {
             accounted_approximation_cycles: lp.get_approximation_cycles(),
             lp,
             has_continuous_column: problem.is_integer.contains(&false),
-            tracks_magnitudes: false,
+            is_accurate: false,
             solve_count: 0,
             extra_work: 0.0,
         }
@@ -132,6 +132,13 @@ impl Relaxation {
         self.accounted_approximation_cycles = self.lp.get_approximation_cycles();
         (self.solve_count, self.extra_work) = (0, 0.0);
         work
+    }
+
+    /// Lowers the primal tolerance, and lets rays use the propagated bounds of continuous columns.
+    pub fn raise_accuracy(&mut self) {
+        if !std::mem::replace(&mut self.is_accurate, true) {
+            self.lp.scale_primal_tolerances(PRIMAL_TOLERANCE_FACTOR);
+        }
     }
 
     pub fn push_bounds_to_lp(&mut self) {
@@ -176,7 +183,7 @@ impl Relaxation {
         self.solve_count += 1;
         let context = RefCell::new(context);
         let should_stop = || context.borrow_mut().poll_request() == Request::Stop;
-        if self.tracks_magnitudes {
+        if self.is_accurate {
             let bounds = self.domain.get_lower().iter().zip(self.domain.get_upper());
             self.lp.set_column_magnitudes(bounds.map(|(lower, upper)| upper.max(-lower)).collect());
         }

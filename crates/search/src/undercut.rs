@@ -82,12 +82,15 @@ pub(crate) fn remove_tolerance_gain(
     }
     let rule = shared.get_strict_rule();
     match remove_violations(problem, rule, solution, stop) {
-        Ok((objective, values)) => {
+        Ok((corrected_objective, values)) => {
+            if is_bound_undercut(corrected_objective, objective) {
+                shared.record_inexact_point();
+            }
             shared.record_rule_decision(rule.is_some());
-            resolve_undercut(shared, objective, values)
+            resolve_undercut(shared, corrected_objective, values)
         }
         Err(Refusal::BreaksRule) => {
-            shared.record_refusal();
+            shared.record_inexact_point();
             None
         }
         Err(Refusal::Interrupted) => None,

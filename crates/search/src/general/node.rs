@@ -31,7 +31,9 @@ impl GeneralEngine {
         self.propagate_entry()?;
         if self.shared.signals.are_short_rows_exact.load(Relaxed) {
             self.relaxation.lp.omit_short_row_tolerances();
-            self.relaxation.tracks_magnitudes = self.shared.signals.has_refusal.load(Relaxed);
+        }
+        if self.shared.signals.has_inexact_point.load(Relaxed) {
+            self.relaxation.raise_accuracy();
         }
         if let Some(proofs) = &mut self.relaxation.proofs {
             proofs.propagate(&mut self.relaxation.domain, context.get_threshold())?;
@@ -244,7 +246,7 @@ impl GeneralEngine {
             (&self.shared.signals, &self.relaxation);
         let columns = (0..problem.column_count())
             .filter(|&column| problem.is_integer[column] && !domain.is_fixed(column));
-        if !signals.has_refusal.load(Relaxed)
+        if !(signals.has_inexact_point.load(Relaxed) && signals.are_short_rows_exact.load(Relaxed))
             || signals.has_exact_node_failed.load(Relaxed)
             || columns.clone().next().is_none()
         {

@@ -197,8 +197,8 @@ pub(crate) struct Signals {
     pub is_finished: AtomicBool,
     /// Whether rays may omit the tolerance of rows and bounds that have only short numbers.
     pub are_short_rows_exact: AtomicBool,
-    /// Whether the strict rule applies and has refused a point.
-    pub has_refusal: AtomicBool,
+    /// Whether a solution was refused, or lost objective, because it used the tolerance.
+    pub has_inexact_point: AtomicBool,
     /// Whether the rational solve of a node gave no result, so that no other node tries it.
     pub has_exact_node_failed: AtomicBool,
     sub_mips: Mutex<Vec<Weak<Signals>>>,
@@ -327,7 +327,7 @@ impl Shared {
                 .as_ref()
                 .is_some_and(|rule| rule.has_strict_inequality)
                 .into(),
-            has_refusal: AtomicBool::new(false),
+            has_inexact_point: AtomicBool::new(false),
             has_exact_node_failed: AtomicBool::new(false),
             sub_mips: Mutex::default(),
             is_suspended: AtomicBool::new(false),
@@ -387,9 +387,9 @@ impl Shared {
         self.strict_rule.as_ref().filter(|rule| rule.get_decision() != Some(false))
     }
 
-    /// Records that the strict rule refused a point, so that the search does not meet the others leaf by leaf.
-    pub fn record_refusal(&self) {
-        self.signals.has_refusal.fetch_or(self.signals.are_short_rows_exact.load(Relaxed), Relaxed);
+    /// Makes the search more accurate, so that it does not meet further such points leaf by leaf.
+    pub fn record_inexact_point(&self) {
+        self.signals.has_inexact_point.store(true, Relaxed);
     }
 
     /// Records whether the strict rule applies, unless that is known.

@@ -357,7 +357,7 @@ mod tests {
     #[test]
     fn root_is_neither_sent_nor_adopted_while_its_solution_is_lost() {
         let (sender, events) = mpsc::channel();
-        let job = Job::new(1, false, move |event| _ = sender.send(event));
+        let job = Job::new(1, true, move |event| _ = sender.send(event));
         let shared = create_pool(&generate_rail(1), 0, |_| Default::default(), None);
         let root = PortableRoot::from_cuts(&shared, shared.prepared.get_problem(), 0.0, 100.0);
         let payload = encode_root(&root).into();
