@@ -23,7 +23,7 @@ fn is_within_tolerance(simplex: &Simplex, column_error: f64) -> bool {
 #[test]
 fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
     const SEED_COUNT: u64 = 8000;
-    let mut inexact_seeds = Vec::new();
+    let (mut inexact_seeds, mut missed_ray_seeds) = (Vec::new(), Vec::new());
     for seed in 0..SEED_COUNT {
         let options = RandomOptions { max_integer_count: 3, ..RandomOptions::default() };
         let mut problem = generate_random_model(seed, &options).problem;
@@ -57,8 +57,7 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
                     Answer::Infeasible
                 ) {
                     assert!(is_within_tolerance(&simplex, 1e-6), "seed {seed}: infeasible point");
-                    inexact_seeds.push((seed, status, optimum, certificate.bound));
-                    continue;
+                    missed_ray_seeds.push(seed);
                 }
             }
         }
@@ -68,6 +67,7 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             inexact_seeds.push((seed, status, optimum, certificate.bound));
         }
     }
+    assert!(missed_ray_seeds.len() as u64 <= SEED_COUNT / 1000, "{missed_ray_seeds:?}");
     assert!(inexact_seeds.len() as u64 <= SEED_COUNT / 1000, "{inexact_seeds:#?}");
 }
 
