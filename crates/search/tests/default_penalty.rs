@@ -228,3 +228,28 @@ fn repeated_submit_keeps_the_penalty_of_the_first() {
         relax_fixed_charge(Options { earlier_model: Some(estimated.clone()), ..options });
     assert_eq!(get_costs(&repeated), get_costs(&estimated));
 }
+
+/// The fixed charges are near the penalty, but the costs of the flows are far below it.
+#[test]
+fn flows_beside_a_penalty_are_not_enumerated() {
+    let costs = [[6, 4, 9, 6, 9, 9], [0, 8, 8, 9, 8, 2]];
+    let mut text = String::from("min\n 700000 t0 + 8900000 t1");
+    let mut rows = String::new();
+    for (depot, costs) in costs.iter().enumerate() {
+        rows += &format!(" room{depot}: -99 t{depot}");
+        for (station, cost) in costs.iter().enumerate() {
+            text += &format!(" + {cost} f{depot}_{station}");
+            rows += &format!(" + f{depot}_{station}");
+        }
+        rows += " <= 0\n";
+    }
+    for (j, side) in [">= 200", ">= 500", "= 600", "= 600", "= 500", ">= 200"].iter().enumerate() {
+        rows += &format!(" demand{j}: f0_{j} + f1_{j} {side}\n");
+    }
+    text += &format!("\nst\n{rows}bounds\n t0 <= 1\n t1 <= 4\ngenerals\n t0 t1\nend\n");
+    let options =
+        SolveOptions { time_limit: Some(Duration::from_secs(20)), ..SolveOptions::default() };
+    let result = solve(&relax_demands(&text).linear.problem, &options);
+    assert_eq!(result.status, SolveStatus::Optimal);
+    assert!(result.statistics.node_count < 100, "{}", result.statistics.node_count);
+}

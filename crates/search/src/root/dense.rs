@@ -91,7 +91,16 @@ fn has_huge_penalty(problem: &Problem) -> bool {
             .fold(0.0, |cost, entry| entry.0.abs().max(cost))
     };
     let integer_cost = find_largest_cost(true);
-    integer_cost > 0.0 && find_largest_cost(false) > 1e4 * integer_cost
+    let largest_cost = integer_cost.max(find_largest_cost(false));
+    // The engine would enumerate the values of such a column.
+    let has_lost_cost = |column: usize| {
+        let cost = problem.objective[column].abs();
+        cost > 0.0
+            && largest_cost > 1e5 * cost
+            && problem.column_upper[column] - problem.column_lower[column] > 1.0
+    };
+    integer_cost > 0.0 && largest_cost > 1e4 * integer_cost
+        || (0..problem.column_count()).any(has_lost_cost)
 }
 
 /// The rounding error of a dense certificate grows with the bounds, until no tie can be closed. The
