@@ -91,7 +91,10 @@ class RestoreFaults(ReplicaFaults):
             cluster.replicas = list(backup.replicas)
             shutil.copy(backup.directory / cluster.cluster_file.name, cluster.cluster_file)
             backup.restore_disk(source)
-            command = ["recover", "--data-dir", str(source.data_directory), "--force", "--json"]
+            # Earlier releases restore with the override.
+            usage = subprocess.check_output([cluster.binary, "recover", "--help"], text=True)
+            option = "--restore" if "--restore" in usage else "--force"
+            command = ["recover", "--data-dir", str(source.data_directory), option, "--json"]
             result = subprocess.run([cluster.binary, *command], check=True, capture_output=True)
             for replica in restored:
                 replica.start()
@@ -99,7 +102,11 @@ class RestoreFaults(ReplicaFaults):
         # Only a disk from another restore may need the operator.
         is_same_history = backup.history_directory == self.history_directory
         self._resolve_conflicts([] if is_same_history else missed, conflict_count)
-        self._expect_ready("after the restore")
+        self._workload.expect(
+            "recovery",
+            "the leader reaches all replicas",
+            lambda: not self._list_waiting(cluster.replicas),
+        )
 
     def list_jobs(self) -> list[JsonObject]:
         return [summarize_status(job) for job in self._repeat_command("jobs")["jobs"]]
@@ -108,15 +115,26 @@ class RestoreFaults(ReplicaFaults):
         logs = (path.read_bytes() for path in self._cluster.directory.glob("replica-*.log"))
         return sum(log.count(CONFLICT_MESSAGE) for log in logs)
 
+    def _list_waiting(self, replicas: list[Node]) -> list[Node]:
+        """Returns those of `replicas` that have not joined the current leader.
+
+        `/readyz` alone cannot tell: a delayed heartbeat of an earlier leader satisfies it briefly.
+        """
+        ready = [replica for replica in replicas if self._cluster.probe(replica, "ready")]
+        peers = self._repeat_command("status")["replicas"] if ready else []
+        healthy_ids = {peer["id"] for peer in peers if peer["is_healthy"]}
+        return [
+            node for node in replicas if node not in ready or node.replica_id not in healthy_ids
+        ]
+
     def _resolve_conflicts(self, foreign: list[Node], earlier_conflict_count: int) -> None:
         """Waits until the `foreign` replicas are ready, and empties them after a new conflict."""
 
-        def list_waiting() -> list[Node]:
-            return [replica for replica in foreign if not self._cluster.probe(replica, "ready")]
-
         def is_decided() -> bool:
-            return not list_waiting() or self._count_conflicts() > earlier_conflict_count
+            return (
+                not self._list_waiting(foreign) or self._count_conflicts() > earlier_conflict_count
+            )
 
         self._workload.expect("recovery", "an old disk joins or is refused by name", is_decided)
-        with self._keep_killed(waiting := list_waiting()):
+        with self._keep_killed(waiting := self._list_waiting(foreign)):
             self._damage_disks(waiting, ("empty",))
