@@ -111,6 +111,7 @@ pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<Stri
         return Err(ApiError::bad_file(message));
     }
     let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    let keeps_violations = needs_bound_tolerance(problem, &matched);
     for &(column, value) in &matched.listed_values {
         let fixed_value = fit_value(problem, column, value).ok_or_else(|| {
             let kind = if problem.is_integer[column] { "an integer" } else { "a value" };
@@ -119,10 +120,22 @@ pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<Stri
                 model.column_names[column], lower[column], upper[column]
             ))
         })?;
+        let is_kept = keeps_violations && !problem.is_integer[column];
+        let fixed_value = if is_kept { value } else { fixed_value };
         (lower[column], upper[column]) = (fixed_value, fixed_value);
     }
     (problem.column_lower, problem.column_upper) = (lower.into(), upper.into());
     Ok((matched.listed_values.len(), warn_about_names("fix", &matched)))
+}
+
+/// Returns whether `matched` is a complete solution that is infeasible once it is moved into its bounds.
+fn needs_bound_tolerance(problem: &Problem, matched: &MatchedSolution) -> bool {
+    let is_feasible = |values: Option<Vec<f64>>| {
+        values.is_some_and(|mut values| problem.verify_solution(&mut values).is_ok())
+    };
+    let fit_entry = |(column, value): (usize, &Option<f64>)| fit_value(problem, column, (*value)?);
+    is_feasible(matched.values.iter().copied().collect())
+        && !is_feasible(matched.values.iter().enumerate().map(fit_entry).collect())
 }
 
 /// Returns the point of the column's domain that `value` denotes within the tolerances.

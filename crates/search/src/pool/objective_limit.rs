@@ -3,16 +3,28 @@
 //! The rounding of continuous values can put a reported objective below the exact one. With that objective
 //! as the limit, a certified bound would prune the solution (`journal/cutoff_at_reported_optimum_has_no_solution.md`).
 
+use std::sync::atomic::Ordering::Relaxed;
+
+use shunter_relax::ExactResult;
 use shunter_tree::get_optimality_tolerance;
 
 use super::{PoolConfig, Shared, State};
 use crate::{
-    atomic_float::AtomicFloat, nearest_point::find_nearest_point, polish::add_objective_row,
+    atomic_float::AtomicFloat,
+    least_violation::Tolerances,
+    nearest_point::find_nearest_point,
+    polish::{add_objective_row, fix_integer_columns},
+    undercut::iterate_rounded_numbers,
 };
 
 /// A solution may use this multiple of each row's rounding error to meet the limit. One that counts as
 /// exactly feasible uses up to 2.
 const ERROR_FACTOR: f64 = 4.0;
+/// With numbers such as 33.333333, a solution can need the feasibility tolerance, and gain from it. The
+/// margin is then this multiple of the optimality tolerance.
+const ROUNDED_MARGIN_FACTOR: f64 = 1e4;
+/// The rational solve of a larger model would mostly reach its work limit.
+const MAX_EXACT_NONZERO_COUNT: usize = 5_000;
 
 /// The objectives above the limit that a pool searches until it has an incumbent.
 pub(super) struct LimitMargin {
@@ -30,8 +42,14 @@ impl LimitMargin {
             && config.cutoff_rule.lattice.is_none()
             && !config.cutoff_rule.is_counting
             && costs.any(|(&cost, &is_integer)| cost != 0.0 && !is_integer);
-        let threshold = AtomicFloat::new(limit + get_optimality_tolerance(limit));
-        is_needed.then_some(Self { limit, threshold })
+        is_needed.then(|| {
+            let has_rounded_numbers = iterate_rounded_numbers(problem).next().is_some();
+            let factor = if has_rounded_numbers { ROUNDED_MARGIN_FACTOR } else { 1.0 };
+            Self {
+                limit,
+                threshold: AtomicFloat::new(limit + factor * get_optimality_tolerance(limit)),
+            }
+        })
     }
 }
 
@@ -60,6 +78,12 @@ impl Shared {
         let Some(margin) = self.limit_margin.as_ref().filter(is_in_margin) else {
             return (objective, values);
         };
+        let completed = self.complete_with_least_violation(&values);
+        let (objective, values) =
+            completed.filter(|other| other.0 < objective).unwrap_or((objective, values));
+        if self.lock_state().cutoff_rule.admits_objective(objective) {
+            return (objective, values);
+        }
         let terms = self.original.objective.iter().zip(&values).map(|(cost, value)| cost * value);
         let error = ERROR_FACTOR * f64::EPSILON * terms.map(f64::abs).sum::<f64>();
         // Nearly parallel rows would turn their rounding error into a larger gain.
@@ -78,5 +102,27 @@ impl Shared {
                 });
                 (objective, values)
             })
+    }
+
+    /// Returns the best completion with the least violation, if `values` of a small model has one. Such
+    /// integer values have many completions, whose objectives differ.
+    fn complete_with_least_violation(&self, values: &[f64]) -> Option<(f64, Vec<f64>)> {
+        let problem = &self.original;
+        if problem.nonzero_count() > MAX_EXACT_NONZERO_COUNT
+            || problem.compute_largest_violation(values) == 0.0
+        {
+            return None;
+        }
+        let tolerances = match self.get_strict_rule() {
+            Some(rule) => rule.tolerances.restrict_to_point(problem, values),
+            None => Tolerances::from_problem(problem),
+        };
+        let should_stop = || self.signals.is_finished.load(Relaxed);
+        match tolerances.solve_exactly(&fix_integer_columns(problem, values), &should_stop) {
+            ExactResult::Optimal(mut values) => {
+                Some((problem.verify_solution(&mut values).ok()?, values))
+            }
+            _ => None,
+        }
     }
 }
