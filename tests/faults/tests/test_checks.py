@@ -8,6 +8,7 @@ from faultcheck.checks import CHECKS, check_history
 from faultcheck.checks.index import HistoryIndex
 from faultcheck.history import COMMAND_LINE, Expectation, History, Interval, Operation
 from faultcheck.models import ModelSpec, create_model, get_answer
+from faultcheck.plan_models import PlanSpec, create_plan_model
 
 # This model maximizes, so that a higher objective is better in every case below.
 BLOCKS = next(s for s in (ModelSpec("blocks", 12, i) for i in range(9)) if create_model(s).sign > 0)
@@ -60,6 +61,16 @@ def create_history(records):
     )
 
 
+def create_plan_history(objective_error=0, **plan_fields):
+    model = create_plan_model(PlanSpec(1, 3, True, row_penalty=7, change_penalty=25))
+    objective = model.compute_objective(model.reference) + objective_error
+    status = create_status(
+        objective=objective, plan=model.describe_plan(model.reference) | plan_fields
+    )
+    read = create_operation("solution", 1, status, text=model.format_plan(model.reference))
+    return [create_submit(spec=model.spec, change_penalty=25), read]
+
+
 SUBMIT = create_submit()
 COUNT_SUBMIT = create_submit(spec=COUNTING, count=True)
 CANCEL = create_operation("cancel", 1, create_status("cancelled"))
@@ -67,6 +78,13 @@ OPTIMAL = {"objective": OPTIMUM, "bound": OPTIMUM}
 LATE_REFUSAL = create_operation("status", 1, outcome="no_quorum", seconds=11)
 
 CORRECT_HISTORIES = {
+    "plan with penalties": create_plan_history(),
+    "update whose first reply is lost": [
+        SUBMIT,
+        create_update(1, 5, "disconnected"),
+        create_read(2, time_limit=5),
+        create_update(3, 5),
+    ],
     "solve": [
         SUBMIT,
         create_solution_read(EMPTY_SOLUTION, EMPTY_OBJECTIVE),
@@ -105,6 +123,19 @@ CORRECT_HISTORIES = {
 
 #: Name: the check that must fail, the promise that it must name, and the records.
 DOCTORED_HISTORIES = {
+    "penalty that the plan lacks": ("check_solutions", "P1", create_plan_history(7)),
+    "miscounted changes": ("check_plans", "P1", create_plan_history(change_count=1)),
+    "attempt that takes effect after the answer": (
+        "check_register",
+        "linearizability",
+        [
+            SUBMIT,
+            create_update(1, 5, "disconnected"),
+            create_update(2, 5),
+            create_update(3, 6),
+            create_read(4, time_limit=5),
+        ],
+    ),
     "lost subtree": (
         "check_statuses",
         "P1",

@@ -72,7 +72,7 @@ def test_writes_take_effect_once_and_plans_are_true(runs):
     assert counts["jobs optimal"]
 
 
-@pytest.mark.parametrize("engine", reversed(ENGINES))
+@pytest.mark.parametrize("engine", ENGINES[::-1])
 def test_job_progresses_after_the_last_fault(runs, engine):
     counts = check_scenario(runs, f"progress-{engine}")
     if engine in ("cover", "dense", "window"):
