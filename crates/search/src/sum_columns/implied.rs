@@ -22,8 +22,15 @@ const MAX_COEFFICIENT: i128 = 1_000_000;
 /// The nonzero coefficients, by column.
 type Form = BTreeMap<usize, i128>;
 
+#[derive(Default)]
+pub(super) struct ImpliedSums {
+    pub sums: Vec<Terms>,
+    /// The unbounded columns that only rays with a positive cost change, in ascending order.
+    pub costly_columns: Vec<usize>,
+}
+
 /// A proof of infeasibility depends on all rays, and one of optimality on those without a cost.
-pub(super) fn find_implied_sums(problem: &Problem) -> Vec<Terms> {
+pub(super) fn find_implied_sums(problem: &Problem) -> ImpliedSums {
     let is_unbounded = |&column: &usize| {
         problem.column_lower[column].is_infinite() || problem.column_upper[column].is_infinite()
     };
@@ -32,10 +39,14 @@ pub(super) fn find_implied_sums(problem: &Problem) -> Vec<Terms> {
         || columns.iter().map(|&column| problem.get_column(column).len().max(1)).sum::<usize>()
             > MAX_NONZERO_COUNT
     {
-        return Vec::new();
+        return ImpliedSums::default();
     }
+    let mut costly_columns = Vec::new();
     let find_forms = |cost_limit| {
-        let equations = find_tight_rows(problem, &columns, cost_limit)?;
+        let (equations, constant_columns) = find_tight_rows(problem, &columns, cost_limit)?;
+        if cost_limit == 0.0 {
+            costly_columns = constant_columns;
+        }
         let mut work = 0;
         let mut forms = eliminate_continuous_columns(problem, equations.clone(), &mut work)?;
         forms.extend(complete_lattice_basis(&forms, &mut work).unwrap_or_default());
@@ -50,11 +61,16 @@ pub(super) fn find_implied_sums(problem: &Problem) -> Vec<Terms> {
     forms.dedup();
     let convert_form =
         |form: Form| form.into_iter().map(|(column, value)| (column, value as f64)).collect();
-    forms.into_iter().map(convert_form).collect()
+    ImpliedSums { sums: forms.into_iter().map(convert_form).collect(), costly_columns }
 }
 
-/// Returns the rows that are 0 on each ray with a cost of at most `cost_limit`, without the columns that are.
-fn find_tight_rows(problem: &Problem, columns: &[usize], cost_limit: f64) -> Option<Vec<Form>> {
+/// Returns the rows and the columns that are 0 on each ray with a cost of at most `cost_limit`. The rows
+/// lack those columns.
+fn find_tight_rows(
+    problem: &Problem,
+    columns: &[usize],
+    cost_limit: f64,
+) -> Option<(Vec<Form>, Vec<usize>)> {
     let mut rows = BTreeMap::<usize, Terms>::new();
     let (mut constraints, mut costs) = (Vec::new(), Vec::new());
     let mut builder = ProblemBuilder::default();
@@ -100,7 +116,11 @@ fn find_tight_rows(problem: &Problem, columns: &[usize], cost_limit: f64) -> Opt
         Some(normalize_form(terms.map(scale_term).collect()))
     };
     let tight_rows = (columns.len()..constraints.len()).filter(|&index| is_tight(index));
-    Some(tight_rows.filter_map(create_form).collect())
+    let tight_columns = (0..columns.len()).filter(|&index| is_tight(index));
+    Some((
+        tight_rows.filter_map(create_form).collect(),
+        tight_columns.map(|index| columns[index]).collect(),
+    ))
 }
 
 fn eliminate_continuous_columns(
