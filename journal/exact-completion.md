@@ -22,4 +22,8 @@ violated least at one end, which cost up to 18 of the objective in 5 of 10,000 m
 at a time. One model of 150 columns did not end in 10 s. After the first such point, the nodes now use 0.3% of the primal tolerance, and it takes 0.09 s.
 Commit ab15947 had ended it 13,278 below the exact optimum.
 
+**A second regression** (`rational_completion_stalls_scenario_model`, the exact tester). A model with 200 components of 100 columns took 44 s instead of 0.7 s.
+A negligible violation is now solved exactly only if a continuous coefficient has over 5 digits. The components of a solution also share one work limit,
+after which they are treated as large ones.
+
 **Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).

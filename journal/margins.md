@@ -10,6 +10,7 @@ apart from the sign and a whole big-M. It is also one if no number of the model 
 | Attempt | Result |
 |---|---|
 | Count only numbers with exactly 6 places as rounded | Planted seed 15484 became `infeasible`: its one such side, -554572.038601, stands among sides with 8 to 11 places |
+| Match every threshold apart from its integer part | With 6 significant digits, 1.11111 made 0.111111 a margin (`rounded_ninth_is_taken_for_margin`, the exact tester). A rounded ratio with a denominator up to 60 is now none |
 | Give each such number half the tolerance, which is its largest rounding error | Not built. It serves both readings, but makes nearly every model with 6 places strict |
 
 **Limit.** In a model with other rounded numbers, and without the threshold on a shared column, 0.062501 is a rounded number. The data do not tell the two apart.

@@ -9,6 +9,8 @@ use crate::{Digits, Problem, digits::convert_to_millionths};
 
 /// A row with more different thresholds is data, and would match rounded numbers by chance.
 const MAX_ROW_THRESHOLD_COUNT: usize = 4;
+/// A number that is a rounded ratio with a denominator up to this is no margin.
+const MAX_DENOMINATOR: u64 = 60;
 
 /// The class of each row and column bound of a problem. Bounds of integer columns are short.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,10 +32,15 @@ fn get_threshold(value: f64) -> Option<u64> {
     get_fraction(value).filter(|fraction| fraction % 10 == 0)
 }
 
-/// Returns the fraction with at most 5 decimal places that is 1e-6 from that of `value`.
+/// Returns the fraction with at most 5 decimal places that is 1e-6 from that of `value`, unless
+/// `value` is a rounded ratio such as 0.111111.
 fn get_adjacent_threshold(value: f64) -> Option<u64> {
     let fraction = get_fraction(value).filter(|fraction| matches!(fraction % 10, 1 | 9))?;
-    Some((fraction + 1) / 10 * 10)
+    let is_rounded_ratio = |denominator: u64| {
+        let remainder = fraction * denominator % 1_000_000;
+        2 * remainder.min(1_000_000 - remainder) <= denominator
+    };
+    (!(3..=MAX_DENOMINATOR).any(is_rounded_ratio)).then_some((fraction + 1) / 10 * 10)
 }
 
 impl Problem {
@@ -167,7 +174,8 @@ mod tests {
             (0.062501, 0.5, 2.66666667, Digits::Long),
             (0.031251, 0.5, 0.03125, Digits::Margin),
             (0.062501, 0.5, 0.333333, Digits::Long),
-            (0.428571, 0.5, 0.5, Digits::Long),
+            (0.428571, 1.42857, 0.5, Digits::Long),
+            (0.428581, 0.5, 0.5, Digits::Long),
             (0.062502, 0.0625, 0.5, Digits::Long),
         ] {
             let actual = classify_side(side, limit, unrelated_side);

@@ -9,14 +9,19 @@ use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder, ViolationKin
 use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
-    least_violation::Tolerances,
-    polish::{are_violations_negligible, find_largest_coefficient, get_negligible_gain},
+    least_violation::{MAX_VIOLATION, Tolerances},
+    polish::{
+        RELATIVE_NOISE, are_violations_negligible, find_largest_coefficient, get_negligible_gain,
+    },
     residual::{Correction, correct_solution},
     strict::{MAX_UNRESOLVED_VIOLATION, StrictRule},
 };
 
 /// With more continuous columns, the rational solve of a component would mostly reach its work limit.
 const MAX_EXACT_COLUMN_COUNT: usize = 100;
+/// The estimated rational operations for all components of one solution, and for the setup of one solve.
+const EXACT_WORK_LIMIT: usize = 1_000_000;
+const EXACT_SETUP_WORK: usize = 500;
 
 pub(crate) enum Refusal {
     /// No completion of the integer columns meets the strict rule, or none was found.
@@ -37,15 +42,26 @@ pub(crate) fn remove_violations(
     }
     let components = find_violated_components(problem, &values);
     let negligible_gain = get_negligible_gain(objective) / components.len() as f64;
+    let mut exact_work = 0;
     for component in components {
-        let solver = ComponentSolver {
+        let mut solver = ComponentSolver {
             problem: component.extract_problem(problem, &values),
             strict_tolerances: rule.map(|rule| component.select_tolerances(&rule.tolerances)),
             has_strict_inequality: rule.is_some_and(|rule| rule.has_strict_inequality),
+            is_small: true,
             negligible_gain,
             stop,
         };
-        let completed = solver.complete_values(select_values(&values, &component.columns))?;
+        let given = select_values(&values, &component.columns);
+        if !solver.may_have_nearly_parallel_rows() && solver.is_accurate(&given) {
+            continue;
+        }
+        let (column_count, row_count) = (solver.count_columns(), component.rows.len());
+        solver.is_small = column_count <= MAX_EXACT_COLUMN_COUNT && exact_work < EXACT_WORK_LIMIT;
+        if solver.is_small {
+            exact_work += EXACT_SETUP_WORK + column_count * column_count.min(row_count).pow(2);
+        }
+        let completed = solver.complete_values(given)?;
         component.columns.iter().zip(completed).for_each(|(&column, value)| values[column] = value);
     }
     Ok((problem.compute_objective(&values), values))
@@ -127,16 +143,21 @@ impl Component {
 /// Returns whether `value` is an integer or has at most 11 significant digits. Modelling tools write
 /// computed numbers with 12 or more, so their last digit says nothing about the intended points.
 fn is_literal_number(value: f64) -> bool {
-    is_integer(value) || value.is_infinite() || {
-        let scale = 10f64.powi(10 - value.abs().log10().floor() as i32);
-        (value * scale).round() / scale == value
-    }
+    is_integer(value) || value.is_infinite() || has_at_most_digits(value, 11)
+}
+
+fn has_at_most_digits(value: f64, digit_count: i32) -> bool {
+    let place_count = digit_count - 1 - value.abs().log10().floor() as i32;
+    let scale = 10f64.powi(place_count.abs());
+    if place_count < 0 { value % scale == 0.0 } else { (value * scale).round() / scale == value }
 }
 
 struct ComponentSolver<'a> {
     problem: Problem,
     strict_tolerances: Option<Tolerances>,
     has_strict_inequality: bool,
+    /// Whether rational arithmetic comes before floating point.
+    is_small: bool,
     negligible_gain: f64,
     stop: &'a AtomicBool,
 }
@@ -145,10 +166,7 @@ impl ComponentSolver<'_> {
     fn complete_values(&self, values: Vec<f64>) -> Result<Vec<f64>, Refusal> {
         let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = &self.problem;
         let numbers = [&rows.values, row_lower, row_upper, column_lower, column_upper];
-        let has_violation = self.problem.compute_largest_violation(&values) > 0.0;
-        // Nearly parallel rows turn even rounding error into a gain.
-        let needs_exact_solve = self.is_small()
-            && (has_violation || self.count_columns().min(self.problem.row_count()) > 1)
+        let needs_exact_solve = self.is_small
             && numbers.iter().all(|numbers| numbers.iter().copied().all(is_literal_number));
         let correction = match needs_exact_solve.then(|| self.solve_exactly()) {
             None | Some(Correction::Undecided) if self.is_accurate(&values) => return Ok(values),
@@ -156,7 +174,9 @@ impl ComponentSolver<'_> {
             Some(correction) => correction,
         };
         let values = match correction {
-            Correction::Solved(values) => values,
+            Correction::Solved(corrected) => {
+                self.allow_data_noise(&values, &corrected).unwrap_or(corrected)
+            }
             Correction::Undecided if self.stop.load(Relaxed) => return Err(Refusal::Interrupted),
             Correction::Undecided | Correction::Infeasible => values,
         };
@@ -166,12 +186,55 @@ impl ComponentSolver<'_> {
         }
     }
 
+    /// Rows that are dependent up to the noise of computed numbers are independent if taken literally. Returns
+    /// a point that violates rows only by that noise, if it recovers objective that `corrected` has lost.
+    fn allow_data_noise(&self, given: &[f64], corrected: &[f64]) -> Option<Vec<f64>> {
+        let problem = &self.problem;
+        let [objective, corrected_objective] =
+            [given, corrected].map(|values| problem.compute_objective(values));
+        let get_noise = |row: usize| {
+            let sides = [problem.row_lower[row], problem.row_upper[row]].map(|side| (side, 1.0));
+            let terms = problem.get_row(row).iter().map(|(column, value)| (value, given[column]));
+            let noisy = terms.chain(sides).filter(|term| !is_literal_number(term.0));
+            (RELATIVE_NOISE * noisy.map(|term| (term.0 * term.1).abs()).sum::<f64>())
+                .min(MAX_VIOLATION)
+        };
+        if corrected_objective <= objective + self.negligible_gain {
+            return None;
+        }
+        let rows = Vec::from_iter((0..problem.row_count()).map(get_noise));
+        if rows.iter().all(|&noise| noise == 0.0) {
+            return None;
+        }
+        let tolerances =
+            Tolerances { rows, lower: vec![0.0; given.len()], upper: vec![0.0; given.len()] };
+        let solve_exactly = || {
+            tolerances
+                .clone()
+                .solve_above_objective(problem, objective, &|| self.stop.load(Relaxed))
+        };
+        let mut values = match self.is_small.then(solve_exactly) {
+            Some(ExactResult::Optimal(values)) => values,
+            _ => match tolerances.correct_solution(problem, given, self.stop) {
+                Correction::Solved(values) => values,
+                Correction::Infeasible | Correction::Undecided => return None,
+            },
+        };
+        (problem.verify_solution(&mut values).ok()? < corrected_objective - self.negligible_gain)
+            .then_some(values)
+    }
+
     fn count_columns(&self) -> usize {
         self.problem.is_integer.iter().filter(|&&is_integer| !is_integer).count()
     }
 
-    fn is_small(&self) -> bool {
-        self.count_columns() <= MAX_EXACT_COLUMN_COUNT
+    /// Such rows turn even rounding error into a gain. Their coefficients need over 5 digits to differ.
+    fn may_have_nearly_parallel_rows(&self) -> bool {
+        let problem = &self.problem;
+        let columns = (0..problem.column_count()).filter(|&column| !problem.is_integer[column]);
+        let mut coefficients = columns.flat_map(|column| problem.get_column(column).values);
+        self.count_columns().min(problem.row_count()) > 1
+            && coefficients.any(|&value| !has_at_most_digits(value, 5))
     }
 
     fn is_rule_met(&self, values: &[f64]) -> bool {
@@ -179,7 +242,7 @@ impl ComponentSolver<'_> {
             let excess = tolerances.compute_excess(&self.problem, values);
             excess == 0.0
                 || excess <= MAX_UNRESOLVED_VIOLATION
-                    && !self.is_small()
+                    && !self.is_small
                     && excess * find_largest_coefficient(&self.problem) <= FEASIBILITY_TOLERANCE
         })
     }
@@ -207,7 +270,7 @@ impl ComponentSolver<'_> {
             Correction::Infeasible => true,
             Correction::Undecided => false,
         };
-        match (!is_confirmed && self.is_small()).then(|| self.solve_exactly()) {
+        match (!is_confirmed && self.is_small).then(|| self.solve_exactly()) {
             Some(exact @ Correction::Solved(..)) => exact,
             _ => correction,
         }
@@ -236,7 +299,7 @@ impl ComponentSolver<'_> {
     fn meet_rule(&self, tolerances: &Tolerances, values: Vec<f64>) -> Result<Vec<f64>, Refusal> {
         let (problem, should_stop) = (&self.problem, || self.stop.load(Relaxed));
         let mut completed = values.clone();
-        for is_exact in [self.is_small(), !self.is_small()] {
+        for is_exact in [self.is_small, !self.is_small] {
             let correction =
                 match is_exact.then(|| tolerances.solve_strictly(problem, &values, &should_stop)) {
                     None => tolerances

@@ -16,7 +16,7 @@ const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
 /// A solution with a larger violation is always refined.
 const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// So is one whose violation, relative to its terms, exceeds the error of numbers with 12 digits.
-const RELATIVE_NOISE: f64 = 1e-11;
+pub(crate) const RELATIVE_NOISE: f64 = 1e-11;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 
