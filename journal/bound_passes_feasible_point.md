@@ -29,7 +29,7 @@ requires 0, and a bound within the optimality tolerance.
 **Cost.** `bound == objective` no longer holds at `optimal` without a lattice. A running job with costs in cents shows a bound such
 as 1822.12999999.
 
-**A solution just below the bound.** One that needs the feasibility tolerance is accepted up to one optimality tolerance below the bound, and the
-reported bound then fell to it. The developer found this in the code; no run showed it. Refusing such a solution leaves a tie on rounded data open for ever, and
-a margin would lower every bound, such as 0 to -1e-6. The bound proves that the difference comes from the violations, so the ledger now records the bound as
-that solution's objective (`a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound`). `check` can then print an objective that is lower by up to that tolerance.
+**Still open.** A solution that needs the feasibility tolerance is accepted up to one optimality tolerance below the bound, and the
+reported bound then falls to it. The developer found this in the code; no run showed it. Refusing such a solution leaves a tie on rounded data open for ever, and
+a margin would lower every bound, such as 0 to -1e-6. Recording the bound as that solution's objective was built and undone: the status then
+disagrees with `check`, which is worse. The test is `a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound`.

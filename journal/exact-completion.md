@@ -26,4 +26,8 @@ Commit ab15947 had ended it 13,278 below the exact optimum.
 A negligible violation is now solved exactly only if a continuous coefficient has over 5 digits. The components of a solution also share one work limit,
 after which they are treated as large ones.
 
+**A third regression** (`blend_with_dependent_rows_has_wrong_optimum`, the exact tester). The composition rows of a blend are dependent up to their 12 to 17 digits.
+At a volume of 1e6 their violation was not negligible, and the exact completion blended nothing. If a correction loses objective, it is now repeated with 1e-11 of
+each such term as the tolerance of its row. Of 600 random blends, 2 miss the intended one, the same as with 6533434; ab15947 misses 19.
+
 **Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).

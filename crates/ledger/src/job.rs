@@ -187,20 +187,12 @@ impl Job {
         self.record.has_unbounded_ray || self.record.get_cutoff_rule().admits_objective(objective)
     }
 
-    /// As [`Self::commit_solution`], unless the solution undercuts the bound. One that is below it by at most
-    /// the optimality tolerance owes that to its violations, and gets the bound as its objective.
-    pub(crate) fn commit_inexact_solution(
-        &mut self,
-        mut solution: Incumbent,
-        unix_ms: u64,
-    ) -> Reply {
-        if is_bound_undercut(self.record.bound, solution.objective) {
-            return Reply::BelowBound(self.record.bound - solution.objective);
+    /// As [`Self::commit_solution`], unless the solution undercuts the bound.
+    pub(crate) fn commit_inexact_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
+        match is_bound_undercut(self.record.bound, solution.objective) {
+            true => Reply::BelowBound(self.record.bound - solution.objective),
+            false => self.commit_solution(solution, unix_ms),
         }
-        if self.record.rule_version >= 1 && solution.objective < self.record.bound {
-            solution.objective = self.record.bound;
-        }
-        self.commit_solution(solution, unix_ms)
     }
 
     pub(crate) fn commit_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {

@@ -13,7 +13,7 @@ use crate::{
     SearchEvent,
     least_violation::Tolerances,
     nested_search::{decide_rule, exhaust_unreduced_model},
-    polish::fix_integer_columns,
+    polish::{are_integer_columns_fixed, fix_integer_columns},
     pool::{Shared, ThreadContext},
 };
 
@@ -67,9 +67,13 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
         && shared.settings.sub_mip_depth == 0
         && !shared.settings.keeps_every_point;
     let refused = if may_replace_others { LeafOutcome::Refused } else { LeafOutcome::Closed };
-    // The caller goes on in floating point, and submits points that need the tolerance.
-    let interrupted =
-        if decision.is_some() { LeafOutcome::Open } else { LeafOutcome::NeedsDecision };
+    // The caller goes on in floating point, and submits points that need the tolerance. With only
+    // one leaf, the first of them decides the rule.
+    let interrupted = if decision.is_some() || are_integer_columns_fixed(&shared.original) {
+        LeafOutcome::Open
+    } else {
+        LeafOutcome::NeedsDecision
+    };
     let values = shared.prepared.restore_solution(match leaf_result {
         ExactResult::Optimal(values) | ExactResult::Unbounded(values) => values,
         ExactResult::Infeasible => presolved_values,

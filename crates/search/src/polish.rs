@@ -111,6 +111,12 @@ pub(crate) fn refine_solution(
         .filter(|(_, values)| problem.compute_largest_violation(values) < violation)
 }
 
+pub(crate) fn are_integer_columns_fixed(problem: &Problem) -> bool {
+    (0..problem.column_count()).all(|column| {
+        !problem.is_integer[column] || problem.column_lower[column] == problem.column_upper[column]
+    })
+}
+
 /// Returns `problem` with its integer columns fixed at the nearest values to `values`.
 pub(crate) fn fix_integer_columns(problem: &Problem, values: &[f64]) -> Problem {
     let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());

@@ -12,7 +12,8 @@ use crate::{
     least_violation::{MAX_VIOLATION, Tolerances},
     nearest_point::find_nearest_point,
     polish::{
-        add_objective_row, complete_solution, fix_integer_columns, is_accurate, refine_solution,
+        add_objective_row, are_integer_columns_fixed, complete_solution, fix_integer_columns,
+        is_accurate, refine_solution,
     },
     pool::Shared,
     strict::StrictRule,
@@ -80,8 +81,18 @@ pub(crate) fn remove_tolerance_gain(
     if is_sub_mip {
         return Some(solution);
     }
-    let rule = shared.get_strict_rule();
-    match remove_violations(problem, rule, solution, stop) {
+    let mut rule = shared.get_strict_rule();
+    let mut result = remove_violations(problem, rule, solution.clone(), stop);
+    // Without other integer values, no solution meets the rule.
+    if matches!(result, Err(Refusal::BreaksRule))
+        && rule.is_some_and(|rule| rule.get_decision().is_none())
+        && are_integer_columns_fixed(problem)
+    {
+        shared.record_rule_decision(false);
+        rule = shared.get_strict_rule();
+        result = remove_violations(problem, rule, solution, stop);
+    }
+    match result {
         Ok((corrected_objective, values)) => {
             if is_bound_undercut(corrected_objective, objective) {
                 shared.record_inexact_point();

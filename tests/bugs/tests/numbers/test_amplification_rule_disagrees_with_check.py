@@ -51,7 +51,11 @@ End
 """
 
 
-@pytest.mark.xfail(reason="check does not apply the rule for amplified tolerances", strict=True, raises=AssertionError)
+@pytest.mark.xfail(
+    reason="check does not apply the rule for amplified tolerances",
+    strict=True,
+    raises=AssertionError,
+)
 def test_amplification_rule_disagrees_with_check(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(re.sub(r"<=\s+0.0\n", "<= 1\n", MODEL) if is_control else MODEL)
@@ -67,9 +71,11 @@ def test_amplification_rule_disagrees_with_check(directory, is_control):
         "x22": 1,
         "x23": 0.6309803996648876,
     }
-    witness_path = write_solution(directory / "witness.sol", {"=obj=": 1097018729.2650027, **witness})
+    witness_path = write_solution(
+        directory / "witness.sol", {"=obj=": 1097018729.2650027, **witness}
+    )
     checked = run_shunter(directory, "check", model_path, witness_path)
     job = solve_model(directory, model_path)
-    assert not checked["feasible"] or job["objective"] < 1.001 * checked["objective"], describe_result(
-        f"about {checked['objective']}, which check accepts", job["objective"]
+    assert not checked["feasible"] or job["objective"] < 1.001 * checked["objective"], (
+        describe_result(f"about {checked['objective']}, which check accepts", job["objective"])
     )
