@@ -24,10 +24,10 @@ def build_model(product_count: int) -> str:
         for column in columns:
             costs.append(f"- {generator.uniform(5, 9):.2f} {column}")
             bounds.append(f"{column} <= {generator.uniform(5, 30):.2f}")
-        for resource in range(RESOURCE_COUNT):
+        for row in range(RESOURCE_COUNT):
             sample = generator.sample(columns, 20)
             terms = " + ".join(f"{generator.uniform(0.1, 3):.2f} {column}" for column in sample)
-            rows.append(f"{terms} - 10 y{resource % 4} <= {generator.uniform(20, 40):.2f}")
+            rows.append(f"{terms} - 10 y{row % 4} <= {generator.uniform(20, 40):.2f}")
     lines = ["Minimize", *costs, "Subject To", *rows, "Bounds", *bounds]
     return "\n".join([*lines, "General", "y0 y1 y2 y3", "End", ""])
 
