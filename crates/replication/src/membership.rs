@@ -112,7 +112,11 @@ async fn poll_member(
 ) -> Result<Report, ReplicaError> {
     let Member { id, address, .. } = member;
     let report = PeerClient::new(node.clone(), *id, address.clone()).request_report(request).await;
-    report.map_err(|error| Rejected(format!("cannot reach replica {id} at {address}: {error}")))
+    report.map_err(|error| explain_unreachable(member, &error))
+}
+
+fn explain_unreachable(Member { id, address }: &Member, error: &std::io::Error) -> ReplicaError {
+    Rejected(format!("cannot reach replica {id} at {address}: {error}"))
 }
 
 async fn wait_for_leader(node: &Node, is_expected: impl Fn(&Member) -> bool) -> Option<Member> {
@@ -139,6 +143,9 @@ pub(crate) async fn add_member(
         }
     }
     if !peers.iter().any(|peer| peer.member.id == id && peer.is_voter) {
+        // This measures the round trip, from which the polls take their timeout.
+        let client = PeerClient::new(node.clone(), id, member.address.clone());
+        client.open_connection().await.map_err(|error| explain_unreachable(&member, &error))?;
         let (report, history) =
             (poll_member(node, &member, &Request::Poll).await?, node.get_history());
         if !report.can_adopt(&history) {

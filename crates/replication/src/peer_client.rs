@@ -30,6 +30,9 @@ use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
 /// on which TCP would back off for minutes.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONNECT_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(CONNECT_ROUND_TRIP_COUNT);
+/// An expiry costs the three round trips of a new connection. So this is as long as still replaces a
+/// dead connection before the follower campaigns.
+const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(700);
 /// The limit of the adaptive timeout.
 pub(crate) const MAX_DATA_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -224,7 +227,11 @@ impl PeerClient {
             _ => self.append_timeout,
         };
         let round_trip = self.node.round_trips.get_round_trip(self.peer_id);
-        let min_timeout = option.soft_ttl().max(2 * round_trip);
+        let min_timeout = (2 * round_trip).max(if is_heartbeat {
+            MIN_HEARTBEAT_TIMEOUT
+        } else {
+            option.soft_ttl()
+        });
         let step_timeout = match has_entries {
             true => self.append_timeout,
             false => self.lock_response_time().compute_timeout(min_timeout, max_timeout),

@@ -276,3 +276,15 @@ async fn leader_whose_entries_do_not_arrive_stops_leading() {
         retry_proposal(&cluster, 4).await;
     }
 }
+
+/// A transfer that fills the queue of a link raises its round trip at once.
+#[tokio::test(start_paused = true)]
+async fn sudden_queueing_delay_starts_no_election() {
+    let (cluster, leader) = create_cluster().await;
+    sleep(Duration::from_secs(5)).await;
+    let term = leader.get_health().term;
+    cluster.faults.lock().handshake_round_trip_count = 2;
+    cluster.faults.lock().round_trips.insert(leader.get_id(), Duration::from_millis(550));
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.replicas.values().all(|replica| replica.get_health().term == term));
+}
