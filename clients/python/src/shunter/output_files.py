@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import shutil
 import uuid
 from collections.abc import Mapping
 from pathlib import Path
@@ -46,7 +47,10 @@ def write_file(path: StrPath, text: str) -> None:
         target = target.resolve()
         temporary_path = target.with_name(f".shunter-{uuid.uuid4().hex}")
         try:
-            temporary_path.write_bytes(content)
+            with temporary_path.open("wb") as file:
+                if target.exists():
+                    shutil.copymode(target, temporary_path)
+                file.write(content)
             temporary_path.replace(target)
         finally:
             temporary_path.unlink(missing_ok=True)

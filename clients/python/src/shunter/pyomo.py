@@ -4,7 +4,7 @@ import math
 import tempfile
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any, Self
@@ -108,9 +108,12 @@ class Shunter:
                 solve_options["decomposition"] = path.with_suffix(".dec")
                 model_file.translate_decomposition(source, solve_options["decomposition"])
             variables = model_file.variables
+            is_solution_fixed = isinstance(solve_options.get("fix"), LabelledValues)
             for option in ("start", "fix"):
                 if isinstance(assignment := solve_options.get(option), LabelledValues):
                     solve_options[option] = assignment.translate_labels(variables)
+            if is_solution_fixed:
+                solve_options["fix"] = omit_fixed_variables(solve_options["fix"], variables) or None
             start = {name: item.value for name, item in variables.items() if item.value is not None}
             if warmstart and start and not has_explicit_start(solve_options):
                 solve_options["start"] = start
@@ -135,6 +138,23 @@ class Shunter:
                 model.solutions.load_from(results)
             results.solution.clear()
         return results
+
+
+def omit_fixed_variables(
+    fixings: Mapping[str, float], variables: Mapping[str, Any]
+) -> dict[str, float]:
+    """Return `fixings` without those that contradict `Var.fix`, which takes precedence."""
+    labels = {
+        label
+        for label, item in variables.items()
+        if item.fixed and fixings.get(label, item.value) != item.value
+    }
+    if labels:
+        message = (
+            f"fix: values that Var.fix overrides, ignored: {len(labels)} (such as {min(labels)})"
+        )
+        warnings.warn(message, stacklevel=3)
+    return {label: value for label, value in fixings.items() if label not in labels}
 
 
 def create_model_directory(is_kept: bool) -> AbstractContextManager[str]:

@@ -13,10 +13,10 @@ use super::{
 };
 
 /// What only the reply to a change says about its start.
-struct StartFindings {
-    blob: BlobHash,
-    name_match: StartMatch,
-    warnings: Vec<String>,
+pub(super) struct StartFindings {
+    pub blob: BlobHash,
+    pub name_match: StartMatch,
+    pub warnings: Vec<String>,
 }
 
 impl Service {
@@ -123,7 +123,7 @@ impl Service {
     }
 
     /// The status describes the start of the change, which after a retry may not be the latest.
-    async fn read_changed_status(
+    pub(super) async fn read_changed_status(
         &self,
         id: JobId,
         findings: Option<StartFindings>,
@@ -133,6 +133,7 @@ impl Service {
             && let Some(start) = record.starts.iter().find(|start| start.blob == blob)
         {
             job.start = Some(describe_start(&record, start, Some(name_match)));
+            job.warnings.retain(|warning| !warnings.contains(warning));
             job.warnings.extend(warnings);
         }
         Ok(job)

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Service,
-    change::{convert_deadline, validate_limits},
+    change::{StartFindings, convert_deadline, validate_limits},
     error::convert_error,
     parse_job_id,
     request::{
@@ -128,14 +128,12 @@ impl Service {
             };
             loop {
                 let retry = submission.options.replace.then(|| submission.clone());
-                let operation = self.prepare_submit(submission, files_hash).await;
+                let mut findings = None;
+                let operation = self.prepare_submit(submission, files_hash, &mut findings).await;
                 match (self.commit_request(key, operation).await?, retry) {
                     ((Reply::Submitted(id), _guard), _) => {
-                        return Ok(self
-                            .read_written_job(id)
-                            .await
-                            .map_err(convert_error_after_commit)?
-                            .1);
+                        let status = self.read_changed_status(id, findings).await;
+                        return status.map_err(convert_error_after_commit);
                     }
                     ((Reply::Ignored, _), Some(retry)) => submission = retry,
                     _ => {
@@ -149,10 +147,12 @@ impl Service {
         submit.await.map_err(|error| error.with_request_id(&request_id))
     }
 
+    /// Sets `findings` for a repeated submit, whose start may not be the job's latest.
     async fn prepare_submit(
         &self,
         mut submission: Submission,
         files_hash: BlobHash,
+        findings: &mut Option<StartFindings>,
     ) -> Result<Operation, ApiError> {
         let options = submission.options.clone();
         let start_job = options.start_job.as_deref().map(parse_job_id).transpose()?;
@@ -194,6 +194,14 @@ impl Service {
         };
         let prepared = run_preparation(prepare).await?;
         if let Some(record) = earlier_job {
+            *findings =
+                prepared.starts.last().zip(prepared.metadata.start_blob).map(|(start, blob)| {
+                    StartFindings {
+                        blob,
+                        name_match: start.name_match.clone(),
+                        warnings: start.warnings.clone(),
+                    }
+                });
             return self.prepare_resubmit(record, prepared, submission_hash).await;
         }
         let PreparedJob { model_blob, mut metadata, starts, penalty_seconds } = prepared;

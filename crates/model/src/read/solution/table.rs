@@ -82,7 +82,11 @@ impl SolutionParser<'_> {
             if is_header(&record) {
                 return record.line_number;
             } else if !starts_with_comment(&record) && self.is_column_row(&record) {
-                let has_index = record.get_cell(0).is_some_and(|cell| self.columns.is_column(cell));
+                // Beside further cells, a number may be a row number that also names a column.
+                let has_index = record.get_cell(0).is_some_and(|cell| {
+                    self.columns.is_column(cell)
+                        && (record.count_cells() == 2 || cell.parse::<u64>().is_err())
+                });
                 return index_header
                     .filter(|&(_, cell_count)| has_index && cell_count == record.count_cells())
                     .map_or(0, |(line_number, _)| line_number);
