@@ -138,9 +138,14 @@ def read_file(path: StrPath) -> bytes:
 
 def encode_assignment(assignment: Assignment) -> bytes:
     """Return the content of a solution file for `assignment`."""
-    if isinstance(assignment, Mapping):
-        return "".join(f"{name} {float(value)!r}\n" for name, value in assignment.items()).encode()
-    return read_file(assignment)
+    if not isinstance(assignment, Mapping):
+        return read_file(assignment)
+    text = "".join(f"{name} {float(value)!r}\n" for name, value in assignment.items())
+    # The reader refuses an empty file, and takes such a first line for a header. Gurobi's
+    # comment, whose objective is unused, prevents both and leaves omitted variables undecided.
+    if not text or text.lower().startswith(("=obj=", "objective value:")):
+        text = "# Objective value = 0\n" + text
+    return text.encode()
 
 
 def convert_numpy_values(options: Mapping[str, Any]) -> dict[str, Any]:
