@@ -27,7 +27,7 @@ def test_firewall_reject_stops_worker_for_good(directory, is_control, request):
         worker = cluster.start_worker()
         time.sleep(6)
         subprocess.run(["nft", "delete", "table", "inet", "filter"], check=True)
-        has_joined = wait_until(lambda: cluster.run_command("status").get("worker_count") == 1, 120)
+        has_joined = wait_until(lambda: cluster.run_command("status").get("worker_count") == 1, 10)
         last_line = cluster.get_log_path("worker").read_text().splitlines()[-1]
         # The systemd unit restarts the worker after any exit code but 2.
         is_kept = bool(has_joined) or worker.poll() not in (None, 2)

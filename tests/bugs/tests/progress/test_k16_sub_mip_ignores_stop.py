@@ -1,15 +1,15 @@
 """A worker thread keeps computing in a sub-MIP long after its job has ended."""
 
-import os
+import contextlib
 import random
-import time
 from pathlib import Path
 
-from support.base import IS_CONTROL, describe_result, require
+from support.base import IS_CONTROL, require, wait_until
+from support.cpu_time import wait_within_cpu_limit
 from support.exact_models import Model, describe_status
 from support.process_cluster import Cluster
 
-ROW_COUNT, GRACE_SECONDS, SAMPLE_SECONDS = 6000, 60, 3
+ROW_COUNT, GRACE_CPU_SECONDS = 6000, 20
 
 
 def build_model():
@@ -37,9 +37,12 @@ def build_model():
     return model, plan
 
 
-def read_cpu_seconds(process):
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def has_solver_thread(process):
+    for path in Path(f"/proc/{process.pid}/task").glob("*/comm"):
+        with contextlib.suppress(OSError):
+            if path.read_text().startswith(("search-", "re-solve")):
+                return True
+    return False
 
 
 def test_k16_sub_mip_ignores_stop(directory):
@@ -51,14 +54,13 @@ def test_k16_sub_mip_ignores_stop(directory):
     with Cluster(directory) as cluster:
         cluster.bootstrap_replicas()
         worker = cluster.start_worker("--threads", 1)
-        status = cluster.run_client(
-            "solve", path, "--start", directory / "start.sol", "--time-limit", 4
-        )
+        cluster.run_client("submit", path, "--start", directory / "start.sol")
+        wait_until(lambda: has_solver_thread(worker), 300, "the search")
+        elapsed_seconds = cluster.run_client("status", 1)["elapsed_seconds"]
+        if "error" in cluster.run_client("update", 1, "--time-limit", elapsed_seconds + 4):
+            cluster.run_client("cancel", 1)
+        status = cluster.run_client("wait", 1)
         require("error" not in status, describe_status(status))
-        ended_at, core_count = time.monotonic(), 1
-        while core_count > 0.1 and time.monotonic() < ended_at + GRACE_SECONDS:
-            cpu_seconds = read_cpu_seconds(worker)
-            time.sleep(SAMPLE_SECONDS)
-            core_count = (read_cpu_seconds(worker) - cpu_seconds) / SAMPLE_SECONDS
-        actual = f"{core_count:.2f} cores in use {time.monotonic() - ended_at:.0f} s after the status {status['status']}"
-    assert not (core_count > 0.1), describe_result("an idle worker", actual)
+        assert wait_within_cpu_limit(
+            lambda: not has_solver_thread(worker), [worker], GRACE_CPU_SECONDS
+        ), f"expected an idle worker after the status {status['status']}"

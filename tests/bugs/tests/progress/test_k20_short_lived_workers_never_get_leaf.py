@@ -2,12 +2,14 @@
 
 import time
 
-from support.base import IS_CONTROL, require
-from support.cpu_time import wait_within_cpu_limit
+from support.base import IS_CONTROL, require, wait_until
+from support.cpu_time import read_cpu_seconds
 from support.models import write_grouped_knapsack
 from support.process_cluster import Cluster
 
-KILL_AFTER_SECONDS, LIFETIME_CPU_SECONDS, WORKER_COUNT = 3, 10, 3
+KILL_AFTER_SECONDS, LIFETIME_SECONDS, MAX_WORKER_COUNT = 3, 10, 20
+#: Three lifetimes on two threads. A loaded machine gets more workers, but never a longer uptime.
+CPU_SECONDS = 60
 
 
 def test_k20_short_lived_workers_never_get_leaf(directory):
@@ -29,9 +31,12 @@ def test_k20_short_lived_workers_never_get_leaf(directory):
             status = cluster.run_client("status", 1)
             return status["node_count"] > initial_count or status["status"] == "optimal"
 
-        for _ in range(WORKER_COUNT):
+        cpu_seconds = 0
+        for _ in range(MAX_WORKER_COUNT):
             worker = cluster.start_worker("--threads", 2)
-            if wait_within_cpu_limit(has_progress, [worker], LIFETIME_CPU_SECONDS):
+            wait_until(has_progress, LIFETIME_SECONDS, None, 0.2)
+            cpu_seconds += read_cpu_seconds(worker)
+            if has_progress() or cpu_seconds >= CPU_SECONDS:
                 break
             # A batch scheduler ends each allocation with SIGTERM.
             worker.terminate()

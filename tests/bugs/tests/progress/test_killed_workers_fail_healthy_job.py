@@ -6,6 +6,7 @@ import time
 import pytest
 
 from support.base import SetupError
+from support.cpu_time import wait_within_cpu_limit
 from support.request_cluster import Cluster
 
 WORKER_COUNT, KILLED_COUNT = 12, 9
@@ -49,9 +50,12 @@ def test_killed_workers_fail_healthy_job(cluster, is_control):
         worker.kill()
         worker.wait()
         time.sleep(0.01)
-    status = cluster.wait_for_status(
-        job_id, lambda job: job["phase"] != "presolve", "the end of presolve", 600
-    )
+    assert wait_within_cpu_limit(
+        lambda: cluster.get_status(job_id)["phase"] != "presolve",
+        [worker for worker in workers if worker.poll() is None],
+        50,
+    ), "expected the end of presolve"
+    status = cluster.get_status(job_id)
     assert status["status"] != "failed", (
         f"expected: the job continues on the {WORKER_COUNT - KILLED_COUNT} remaining workers; actual: status "
         f"{status['status']}, detail {status['detail']!r}, worker_count {status['worker_count']}"

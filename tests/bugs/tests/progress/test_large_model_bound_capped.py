@@ -3,11 +3,12 @@
 --control solves the same model with the cost 1 instead of 1,000.
 """
 
+from support.cpu_time import solve_within_cpu_limit
 from support.models import build_triangle_rows, write_lp
-from support.up_cluster import run_json
 
 NODE_COUNT, EDGE_COUNT, TRIANGLE_COUNT = 3000, 12000, 40
-TIME_LIMIT_SECONDS = 400
+#: 50 s on each of three threads.
+CPU_SECONDS = 150
 
 
 def test_large_model_bound_capped(directory, is_control):
@@ -16,18 +17,8 @@ def test_large_model_bound_capped(directory, is_control):
     write_lp(
         directory / "model.lp", [f"{cost} {name}" for name in slacks], rows, [*columns, *slacks]
     )
-    status = run_json(
-        [
-            "solve",
-            directory / "model.lp",
-            "--threads",
-            3,
-            "--data-dir",
-            directory / "data",
-            "--time-limit",
-            TIME_LIMIT_SECONDS,
-        ],
-        TIME_LIMIT_SECONDS + 60,
+    status, _ = solve_within_cpu_limit(
+        directory, CPU_SECONDS, directory / "model.lp", "--threads", 3
     )
     is_solved = status["status"] == "optimal" and status["objective"] == cost * TRIANGLE_COUNT
     assert is_solved, (

@@ -8,11 +8,13 @@ import random
 import signal
 import time
 
+from support.cpu_time import wait_within_cpu_limit
 from support.models import build_triangle_rows, write_lp
 from support.up_cluster import Cluster
 
 SIDE_COUNT = 10000
-OBSERVATION_SECONDS = 300
+#: 60 s on each of four cores.
+CPU_SECONDS = 240
 
 
 def write_model(directory):
@@ -75,7 +77,12 @@ def test_replaced_worker_never_searches(directory, is_control):
         def has_progress(status):
             return status["node_count"] > before["node_count"] or status["status"] == "optimal"
 
-        after = cluster.wait_until(job_id, has_progress, OBSERVATION_SECONDS)
+        wait_within_cpu_limit(
+            lambda: has_progress(cluster.run_command("status", job_id)),
+            cluster.processes[-1:],
+            CPU_SECONDS,
+        )
+        after = cluster.run_command("status", job_id)
         assert after["worker_count"] == 1, f"the new worker did not join: {after}"
     assert has_progress(after), (
         f"expected node_count > {before['node_count']} after the restart; actual {after['node_count']} after "

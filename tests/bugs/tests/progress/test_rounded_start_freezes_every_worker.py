@@ -4,6 +4,7 @@
 `is_local` runs `shunter solve --time-limit 5` instead of a cluster.
 """
 
+import os
 import signal
 import subprocess
 import time
@@ -11,10 +12,16 @@ import time
 import pytest
 
 from support.base import SetupError, describe_result, wait_until
+from support.cpu_time import wait_within_cpu_limit
 from support.http_cluster import Cluster
 from support.models import write_covering_model_and_start
 
 WORKER_COUNT = 3
+
+
+def has_ended(process):
+    """Leaves the process unreaped, so that its processor time stays readable."""
+    return os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
 
 
 def has_exited(process, timeout_seconds):
@@ -26,8 +33,8 @@ def check_local_solve(cluster, model_path, start_path):
     command += ["--time-limit", "5", "--data-dir", cluster.directory / "solve"]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     cluster.workers["solve"] = process
-    expected = "the solve ends within 100 s"
-    if has_exited(process, 100):
+    expected = "the solve ends within 25 s of processor time on each thread"
+    if wait_within_cpu_limit(lambda: has_ended(process), [process], 50):
         return True, expected, "it ended"
     process.send_signal(signal.SIGTERM)
     return False, expected, f"it runs on; ended within 10 s of SIGTERM: {has_exited(process, 10)}"
@@ -67,11 +74,15 @@ def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
     print(f"worker_count in each second after the update: {worker_counts}")
     cluster.run_command("cancel", job_id)
     small_id = cluster.submit_job(1, "small")
-    wait_until(lambda: cluster.get_job(1, small_id)["status"] == "optimal", 60)
+    wait_within_cpu_limit(
+        lambda: cluster.get_job(1, small_id)["status"] == "optimal",
+        cluster.workers.values(),
+        10 * WORKER_COUNT,
+    )
     status = cluster.get_job(1, small_id)["status"]
     for process in cluster.workers.values():
         process.send_signal(signal.SIGTERM)
-    wait_until(lambda: all(process.poll() is not None for process in cluster.workers.values()), 30)
+    wait_until(lambda: all(process.poll() is not None for process in cluster.workers.values()), 8)
     exit_count = sum(process.poll() is not None for process in cluster.workers.values())
     description = "{} workers stay connected, the next job is {}, {} workers exit on SIGTERM"
     expected = (WORKER_COUNT, "optimal", WORKER_COUNT)

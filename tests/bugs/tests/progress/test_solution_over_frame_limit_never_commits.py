@@ -1,9 +1,9 @@
 """A solution with 7 million fractional values exceeds the frame limit, so the job never ends. Needs 3 GB."""
 
-from support.base import SetupError
 from support.command_cluster import Cluster, read_peak_memory_mib, require_success
+from support.cpu_time import wait_within_cpu_limit
 
-COLUMN_COUNT, TIMEOUT_SECONDS = 7_000_000, 600
+COLUMN_COUNT, SUBMIT_TIMEOUT_SECONDS, CPU_SECONDS = 7_000_000, 600, 45
 
 
 def write_model(path, sense):
@@ -21,13 +21,16 @@ def test_solution_over_frame_limit_never_commits(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         cluster.start_worker()
-        job = cluster.run_command("submit", model, timeout_seconds=TIMEOUT_SECONDS)
-        cluster.run_command("wait", require_success(job)["job_id"], timeout_seconds=TIMEOUT_SECONDS)
+        job = cluster.run_command("submit", model, timeout_seconds=SUBMIT_TIMEOUT_SECONDS)
+        job_id = require_success(job)["job_id"]
+        wait_within_cpu_limit(
+            lambda: cluster.run_command("status", job_id).get("phase") == "finished",
+            cluster.processes.values(),
+            CPU_SECONDS,
+        )
         job = require_success(cluster.run_command("status", job["job_id"]))
         error_count = cluster.get_log_path("worker").read_text().count("exceeds the limit")
         peaks = [read_peak_memory_mib(process) for process in cluster.processes.values()]
-        if job["status"] == "running" and error_count == 0:
-            raise SetupError(f"the solve took over {TIMEOUT_SECONDS} s")
         assert job["status"] != "running", (
             f"expected an end of the job; actual {job['status']} with the objective {job['objective']}, "
             f"{error_count} frame errors, and peaks of {peaks} MiB"

@@ -2,27 +2,16 @@
 
 from pathlib import Path
 
-from support.up_cluster import run_json
+from support.cpu_time import solve_within_cpu_limit
 
-TIME_LIMIT_SECONDS = 500
+#: 50 s on each of two threads.
+CPU_SECONDS = 100
 
 
 def test_unbounded_job_with_cutoff_never_ends(directory, is_control):
     options = [] if is_control else ["--cutoff=-5038.25"]
-    status = run_json(
-        [
-            "solve",
-            Path(__file__).parent / "data/unbounded_job_with_cutoff_never_ends" / "model.mps.gz",
-            "--threads",
-            2,
-            "--data-dir",
-            directory / "data",
-            "--time-limit",
-            TIME_LIMIT_SECONDS,
-            *options,
-        ],
-        TIME_LIMIT_SECONDS + 60,
-    )
+    path = Path(__file__).parent / "data/unbounded_job_with_cutoff_never_ends" / "model.mps.gz"
+    status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, path, "--threads", 2, *options)
     # Without a solution within the cutoff, infeasible_or_unbounded is correct too.
     is_correct = status["status"] == "unbounded" or (
         status["status"] == "infeasible_or_unbounded" and status["objective"] is None
