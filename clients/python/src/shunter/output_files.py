@@ -5,6 +5,7 @@ import os
 import shutil
 import uuid
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from .errors import ShunterError
@@ -35,6 +36,16 @@ def check_output_paths(outputs: Mapping[str, StrPath | None], inputs: Mapping[st
         raise ShunterError("bad_input", f"cannot write {option} {path}: {cause}")
 
 
+def copy_permissions(source: Path, target: Path) -> None:
+    if os.name == "posix":
+        metadata = source.stat()
+        # Only root may set the owner, and only a member the group.
+        for user_id, group_id in [(-1, metadata.st_gid), (metadata.st_uid, -1)]:
+            with suppress(OSError):
+                os.chown(target, user_id, group_id)
+    shutil.copymode(source, target)
+
+
 def write_file(path: StrPath, text: str) -> None:
     """Replace the file at `path` atomically. A device or a pipe is written directly."""
     content, target = text.encode(errors="backslashreplace"), Path(path)
@@ -49,7 +60,7 @@ def write_file(path: StrPath, text: str) -> None:
         try:
             with temporary_path.open("wb") as file:
                 if target.exists():
-                    shutil.copymode(target, temporary_path)
+                    copy_permissions(target, temporary_path)
                 file.write(content)
             temporary_path.replace(target)
         finally:
