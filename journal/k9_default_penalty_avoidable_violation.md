@@ -31,7 +31,9 @@ violation, and then with rising penalties, from 1e10 at the latest, until the op
 so the trials may start below the floor. Of 300 random fixed-charge models, 50 had an avoidable violation before, and none after.
 
 - The first version started at the floor. At 1e13 the trial itself reached its work limit, and the estimate stayed.
-- The work limit of a sub-MIP does not bound its time: `dsbmip` took 34 s. A trial now also ends after 50,000 polls. All trials end after 10 s or
+- The trials were first sub-MIPs. Their work limit does not bound their time: `dsbmip` took 34 s. A limit of 50,000 polls then ended trials of models
+  that a job solves in 25 ms, as the clients tester found (`penalty_trials_leave_avoidable_violation`). So did any stated penalty above the floor.
+  A trial is now the job's own search, for up to 3 s, with the stated penalties as costs. All trials end after 10 s or
   a quarter of `--time-limit`, which they would otherwise use up (`trials_end_with_their_share_of_the_time_limit`). A repeated submit
   takes the penalty from the stored model, so that the clock cannot make it a conflict.
 - A row that caps the total violation would need only one solve. It was rejected, because a start with more violation would become infeasible.

@@ -94,12 +94,9 @@ impl Draft {
         for slack in slacks.iter().filter(|slack| problem.objective[slack.column] >= base_penalty) {
             costs[slack.column] = 0.0;
         }
-        let has_higher_penalty =
-            slacks.iter().any(|slack| !slack.has_default_penalty && costs[slack.column] == 0.0);
-        let problem = Problem { objective: costs.into(), ..problem };
-        let find_lp_penalty = |cycle_limit| {
-            find_lp_penalty(&problem, &columns, base_penalty, cycle_limit, should_stop)
-        };
+        let lp = Problem { objective: costs.into(), ..problem.clone() };
+        let find_lp_penalty =
+            |cycle_limit| find_lp_penalty(&lp, &columns, base_penalty, cycle_limit, should_stop);
         let lp_penalty =
             (!is_discrete || !range.is_complete).then(|| find_lp_penalty(LP_CYCLE_LIMIT)).flatten();
         let threshold = match lp_penalty {
@@ -114,7 +111,9 @@ impl Draft {
         }
         if let Some(solve_mip) = options.solve_mip
             && problem.is_integer.contains(&true)
-            && !has_higher_penalty
+            && slacks
+                .iter()
+                .all(|slack| slack.has_default_penalty || problem.objective[slack.column] < penalty)
             && problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT
             && (!is_discrete || !range.is_complete || penalty > MAX_FIRST_TRIAL_PENALTY)
             && let Some(lp_penalty) = find_lp_penalty(TRIAL_LP_CYCLE_LIMIT)

@@ -1,4 +1,4 @@
-//! Solves a problem in this process, without a ledger: for tests and engine benchmarks.
+//! Solves a problem in this process, without a ledger: for penalty trials, tests and engine benchmarks.
 
 use std::{
     sync::{Arc, atomic::AtomicBool, mpsc},
@@ -11,6 +11,9 @@ use shunter_task::Job;
 use shunter_tree::{CutoffRule, Frontier, Leaf, LeafId, Statistics, SubtreeNode};
 
 use crate::{PoolConfig, PrepareOptions, SearchEvent, SearchPool, Settings, prepare};
+
+const SMALL_SOLVE_TIME_LIMIT: Duration = Duration::from_secs(3);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The options of [`solve`]. Objective values are those of the minimization problem.
 #[derive(Clone, Debug)]
@@ -147,6 +150,22 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
         pool.with_frontier(|frontier| result.conclude_search(frontier, rule));
     }
     result
+}
+
+/// Returns an optimum that one thread proves within `SMALL_SOLVE_TIME_LIMIT`. Returns `None` as soon as
+/// `should_stop` is true; the search then ends by itself.
+pub fn solve_small_problem(problem: &Problem, should_stop: &dyn Fn() -> bool) -> Option<Vec<f64>> {
+    let (problem, (sender, results)) = (problem.clone(), mpsc::channel());
+    let options =
+        SolveOptions { time_limit: Some(SMALL_SOLVE_TIME_LIMIT), ..SolveOptions::default() };
+    std::thread::spawn(move || _ = sender.send(solve(&problem, &options)));
+    let result = loop {
+        match results.recv_timeout(STOP_POLL_INTERVAL) {
+            Err(mpsc::RecvTimeoutError::Timeout) if !should_stop() => {}
+            result => break result.ok()?,
+        }
+    };
+    result.values.filter(|_| result.status == SolveStatus::Optimal).map(|values| values.to_vec())
 }
 
 pub(crate) fn add_root_leaf(frontier: &mut Frontier) {

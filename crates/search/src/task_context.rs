@@ -1,35 +1,22 @@
 //! A pool thread as the context of a task.
 
-use std::{
-    cell::Cell,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc,
-    },
-    time::Duration,
-};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
 use shunter_task::{Solution, SubMip, SubMipResult, Submission, TaskContext};
 
 use crate::{
     PoolConfig,
-    pool::{Shared, THREAD_STACK_BYTES, ThreadContext},
+    pool::{Shared, ThreadContext},
     prepare,
     sub_mip::{SubMipEnd, SubMipSearch},
 };
 
 /// See [`SubMipResult::solutions`].
 const KEPT_SOLUTION_COUNT: usize = 4;
-/// In estimated microseconds.
-const SMALL_SOLVE_WORK_LIMIT: f64 = 1e6;
-/// The work limit ends neither a root nor a single LP, but those poll their stop condition.
-const SMALL_SOLVE_POLL_LIMIT: u64 = 50_000;
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl TaskContext for ThreadContext<'_> {
     fn should_stop(&self) -> bool {
@@ -99,37 +86,4 @@ pub fn run_with_task_context<R>(seed: u64, task: impl FnOnce(&mut dyn TaskContex
         max_open_node_count: 1,
     };
     task(&mut ThreadContext::new(&Shared::new(config, Box::new(|_| {})), 0, None))
-}
-
-/// Returns a proven optimum, unless `should_stop` returns true or about a second of work is too little.
-pub fn solve_small_problem(problem: &Problem, should_stop: &dyn Fn() -> bool) -> Option<Vec<f64>> {
-    let (problem, is_stopped) = (problem.clone(), Arc::new(AtomicBool::new(false)));
-    let (stop_flag, (sender, results)) = (is_stopped.clone(), mpsc::channel());
-    let run_search = move || {
-        let poll_count = Cell::new(0);
-        let should_cancel = |_: &dyn TaskContext| {
-            poll_count.replace(poll_count.get() + 1) > SMALL_SOLVE_POLL_LIMIT
-                || stop_flag.load(Relaxed)
-        };
-        let sub_mip = SubMip {
-            should_cancel: Some(&should_cancel),
-            ..SubMip::new(&problem, SMALL_SOLVE_WORK_LIMIT)
-        };
-        _ = sender.send(run_with_task_context(0, |context| context.solve_sub_mip(&sub_mip)));
-    };
-    std::thread::Builder::new()
-        .stack_size(THREAD_STACK_BYTES)
-        .spawn(run_search)
-        .expect("failed to spawn a thread");
-    let result = loop {
-        match results.recv_timeout(STOP_POLL_INTERVAL) {
-            Err(mpsc::RecvTimeoutError::Timeout) if should_stop() => {
-                is_stopped.store(true, Relaxed);
-                return None;
-            }
-            Err(mpsc::RecvTimeoutError::Timeout) => {}
-            result => break result.ok()?,
-        }
-    };
-    result.solutions.last().filter(|_| result.is_exhausted).map(|best| best.values.to_vec())
 }
