@@ -106,9 +106,6 @@ impl Cluster {
             () = self.publish_health(replica) => return,
             () = self.change_membership(replica) => return,
         };
-        if replica.is_restart_required() {
-            return self.context.count_event("replica restarted to pass the barrier again");
-        }
         let is_injected = ["simulated fsync failure", "no storage space", "log writer has stopped"]
             .iter()
             .any(|cause| error.to_string().contains(cause));

@@ -139,6 +139,23 @@ async fn leader_whose_link_becomes_slow_hands_over() {
     assert_ne!(retry_proposal(&cluster, 2).await, leader.get_id());
 }
 
+/// A leader that was elected over slow links stays until its link allows no write.
+#[tokio::test(start_paused = true)]
+async fn leader_whose_link_allows_no_write_hands_over() {
+    let (cluster, _) = create_cluster().await;
+    slow_down_links(&cluster, &[1, 2, 3], 1000).await;
+    let leader_id = retry_proposal(&cluster, 2).await;
+    for round_trip_ms in (1000..=1440).step_by(10) {
+        cluster.faults.lock().round_trips =
+            [(leader_id, Duration::from_millis(round_trip_ms))].into();
+        sleep(Duration::from_secs(1)).await;
+        if round_trip_ms == 1200 {
+            assert_eq!(retry_proposal(&cluster, 3).await, leader_id);
+        }
+    }
+    assert_ne!(retry_proposal(&cluster, 4).await, leader_id);
+}
+
 #[tokio::test(start_paused = true)]
 async fn leader_that_cannot_write_or_hand_over_refuses_and_says_why() {
     let (mut cluster, leader) = create_cluster().await;
