@@ -16,6 +16,10 @@ and it is also the fixed part of a follower's election timeout. A connection tak
   known to be slow, since an override waits for each silent replica in each round.
 - A leader hands over for slowness only if its links were fast earlier in its term. Otherwise the leadership would move every 5 s.
 
+The first version of the timer kept running while Raft synced a vote. With an `fsync` of 4 s it queued one campaign after another, and
+`majority_with_slow_disks_elects_a_leader` failed in one of 84 runs. The timer and the pre-vote now wait for that sync, as openraft's did.
+That test's slowest failover went from a median of 121 s to 57 s of virtual time, and its maximum from 157 s to 58 s (62 and 76 runs).
+
 Reads are confirmed by a quorum and never by a lease, so no answer depends on these times.
 
 ## The limit that remains

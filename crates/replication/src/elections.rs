@@ -55,6 +55,7 @@ pub(crate) fn has_valid_lease(node: &Node, raft: &Raft) -> bool {
 pub(crate) fn would_grant_vote(node: &Node, raft: &Raft, last_log_id: Option<LogId>) -> bool {
     !has_valid_lease(node, raft)
         && !*node.disk.is_stalled.borrow()
+        && !node.storage.log.is_saving_vote()
         && node.storage.log.with_image(|image| image.get_last_log_id() <= last_log_id)
 }
 
@@ -171,8 +172,10 @@ impl<'a> ElectionTimer<'a> {
         if applied_term >= get_term(vote) {
             (self.failed_term_count, self.backoff_end) = (0, Instant::now());
         }
-        let is_campaigning = Arc::strong_count(&self.node.pending_votes) > 1;
-        if is_campaigning || (vote, leader_contact) != (self.vote, self.leader_contact) {
+        // While Raft syncs a vote, it sends no reply and receives no heartbeat.
+        let is_voting = Arc::strong_count(&self.node.pending_votes) > 1
+            || self.node.storage.log.is_saving_vote();
+        if is_voting || (vote, leader_contact) != (self.vote, self.leader_contact) {
             (self.vote, self.leader_contact) = (vote, leader_contact);
             self.reset_deadline();
         }

@@ -39,6 +39,7 @@ struct LogMemory {
     last_purged_log_id: Option<LogId>,
     pending: PendingWrite,
     is_closed: bool,
+    is_saving_vote: bool,
     bytes_since_snapshot: u64,
     /// The newest appended membership entry, until its commit is recorded.
     uncommitted_membership: Option<LogId>,
@@ -89,6 +90,10 @@ pub(crate) struct LogStore {
 impl LogStore {
     pub fn with_image<T>(&self, read: impl FnOnce(&LogImage) -> T) -> T {
         read(&self.memory.lock().image)
+    }
+
+    pub fn is_saving_vote(&self) -> bool {
+        self.memory.lock().is_saving_vote
     }
 
     pub fn get_admissions(&self) -> Admissions {
@@ -235,7 +240,10 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.memory.lock().add_record(Record::SetVote(*vote));
-        self.flush_log().await
+        self.memory.lock().is_saving_vote = true;
+        let result = self.flush_log().await;
+        self.memory.lock().is_saving_vote = false;
+        result
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
