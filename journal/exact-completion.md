@@ -10,7 +10,7 @@
 
 **Fix** (`completion.rs`). With the integer columns fixed, each component of continuous columns is completed by itself. One of up to 100 columns
 is solved in rational arithmetic at any violation. Other violations are skipped only below 1e-11 of their terms, and are valued at the largest cost times
-the largest coefficient. An interrupted solve returns no point.
+the largest coefficient. An interrupted solve returns no point, also if the violation looks negligible (seed 12550).
 
 The rational solve is skipped for a negligible violation if a number has 12 or more digits. PuLP writes a third as 0.333333333333, and three such
 shares of a total have only the exact solution 0. With 9 to 11 digits that is now the answer at any total; before, only above a violation of 1e-9.
@@ -31,3 +31,6 @@ At a volume of 1e6 their violation was not negligible, and the exact completion 
 each such term as the tolerance of its row. Of 600 random blends, 2 miss the intended one, the same as with 6533434; ab15947 misses 19.
 
 **Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).
+
+A report that d2q06c takes 7 s instead of 1.3 s did not repeat. On 1, 4 and 8 threads it took 1.2 to 1.5 s with 6533434, 2.0 to 2.1 s with ab15947, and
+1.7 to 2.5 s with this change. A profile has 19% of the time in the correction of its solution, which is a second LP from a cold start.

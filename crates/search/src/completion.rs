@@ -169,6 +169,9 @@ impl ComponentSolver<'_> {
         let needs_exact_solve = self.is_small
             && numbers.iter().all(|numbers| numbers.iter().copied().all(is_literal_number));
         let correction = match needs_exact_solve.then(|| self.solve_exactly()) {
+            Some(Correction::Undecided) if self.stop.load(Relaxed) => {
+                return Err(Refusal::Interrupted);
+            }
             None | Some(Correction::Undecided) if self.is_accurate(&values) => return Ok(values),
             None | Some(Correction::Undecided) => self.correct_values(&values),
             Some(correction) => correction,

@@ -40,8 +40,25 @@ impl<'a> StrictOracle<'a> {
                 && (candidates.iter()).all(|&(_, fraction)| {
                     [1, 99].contains(&(fraction % 100)) || has_threshold(fraction)
                 });
-        let margins = candidates.iter().filter(|&&(_, fraction)| {
-            has_only_margins || has_threshold(fraction) || [1, 999].contains(&(fraction % 1000))
+        let list_column_numbers = |column: usize| {
+            let mut numbers = vec![column_lower[column], column_upper[column]];
+            for (row, _) in problem.get_column(column).iter() {
+                numbers.extend(
+                    problem.get_row(row).values.iter().chain([&row_lower[row], &row_upper[row]]),
+                );
+            }
+            numbers
+        };
+        let has_threshold_on_same_column = |value: f64, fraction: i64| {
+            thresholds.iter().filter(|other| (other.1 - fraction).abs() == 1).any(|other| {
+                let mut lists = (0..problem.column_count()).map(list_column_numbers);
+                lists.any(|numbers| numbers.contains(&value) && numbers.contains(&other.0))
+            })
+        };
+        let margins = candidates.iter().filter(|&&(value, fraction)| {
+            has_only_margins
+                || has_threshold_on_same_column(value, fraction)
+                || [1, 999].contains(&(fraction % 1000))
         });
         Self { problem, margins: margins.map(|margin| margin.0).collect() }
     }

@@ -135,11 +135,17 @@ fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     let mut failures = Vec::new();
     for seed in seeds {
         let model = FixedModel::generate_from_seed(seed);
-        let alternatives = list_solution_sets(&model);
+        let mut alternatives = list_solution_sets(&model);
         for variant in [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, FourThreads] {
             let result = solve_variant(&model, &alternatives[0], variant, seed);
-            let verdicts = alternatives.iter().map(|set| check_result(&model, set, &result));
-            if let Err(message) = verdicts.reduce(Result::or).unwrap() {
+            // One alternative has to accept all variants.
+            while alternatives.len() > 1
+                && let Some(index) =
+                    alternatives.iter().position(|set| check_result(&model, set, &result).is_err())
+            {
+                alternatives.remove(index);
+            }
+            if let Err(message) = check_result(&model, &alternatives[0], &result) {
                 eprintln!("{model:?} gives {:?}", result.values);
                 failures.push(format!("seed {seed} {:?} {variant:?}: {message}", model.features));
             }
@@ -163,6 +169,7 @@ fn tiny_strict_conflict_is_refused() {
 #[test]
 fn rows_parallel_within_their_rounding_give_no_gain() {
     check_seeds([30_595]);
+    check_seeds([12_550; 20]);
 }
 
 /// The pool finishes during the solve for the least violation.
