@@ -12,7 +12,7 @@ was rounded at that magnitude, and a fixing removed the 7e9 again. The constant 
 
 **Fix.** Presolve sums the decimal terms apart from the others, so they cancel exactly. That cannot help a large term that is itself
 inexact. So, in an export without a lattice, a point of the presolved model that is below a claim by less than the rounding error of the
-original's costs leaves that claim undecided. The check of the original model has no such allowance. Exporting the error was the
+removed columns' terms leaves that claim undecided. The check of the original model has no such allowance. Exporting the error was the
 alternative, but stored presolve results lack it, and the checker would have to trust it.
 Of 600 random models with one cost from 1e9 to 9e13, all are now confirmed. With the change of the checker alone, 11 were undecided.
 

@@ -30,11 +30,16 @@ def compute_cutoff(export: Export, claim: Claim) -> float:
 
 
 def check_empty_region(
-    export: Export, model: Model, claim: Claim, time_limit: float, constant_error: float = 0.0
+    export: Export,
+    model: Model,
+    claim: Claim,
+    time_limit: float,
+    estimate_error: Callable[[float], float] | None = None,
 ) -> bool:
     """Checks with HiGHS that the region has no point below the threshold.
 
-    The constant of `model` may be too low by `constant_error`. A point within it decides nothing.
+    The constant of `model` may be too low by `estimate_error(time_limit)`. A point within that
+    error decides nothing.
     """
     if (cutoff := compute_cutoff(export, claim)) == -math.inf:
         return True
@@ -42,7 +47,9 @@ def check_empty_region(
     if result.values is not None:
         objective = model.compute_objective(result.values)
         is_feasible = model.find_violation(result.values, COUNTEREXAMPLE_TOLERANCE) is None
-        if is_feasible and objective < cutoff - constant_error:
+        if is_feasible and objective < cutoff:
+            if estimate_error and objective >= cutoff - estimate_error(time_limit):
+                return False
             raise AuditError(
                 f"{claim.description} claims no point below {claim.threshold}, "
                 f"but HiGHS found one with the objective {objective}"

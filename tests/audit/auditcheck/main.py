@@ -6,7 +6,7 @@ import random
 import sys
 from collections import Counter
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from . import conclusions
@@ -68,8 +68,8 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
     conclusions.check_bound(export, tree)
     conclusions.check_count(export, tree)
     # Presolve rounds an inexact objective constant down, and then states no lattice.
-    constant_error = 0.0 if export.lattice else original.estimate_constant_error()
-    check_empty = partial(check_empty_region, constant_error=constant_error)
+    estimate = cache(partial(original.estimate_constant_error, model, export.header["solution"]))
+    check_empty = partial(check_empty_region, estimate_error=None if export.lattice else estimate)
     check_closed = check_counted_region if export.is_counting else check_empty
     checks: list[Check] = []
     block_bound = -math.inf

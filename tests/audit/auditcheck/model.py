@@ -4,6 +4,7 @@ import math
 import re
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from fractions import Fraction
@@ -16,6 +17,8 @@ from .export import AuditError, require
 FEASIBILITY_TOLERANCE = 1e-6
 #: How often presolve may round a term on its way into the objective constant.
 ROUNDING_COUNT = 64
+#: Presolve makes no substitution that adds a larger term to the objective constant.
+MAX_SUBSTITUTED_TERM = 1e12
 
 
 @dataclass(frozen=True)
@@ -121,12 +124,36 @@ class Model:
         pairs = [(self.offset, True), *zip(self.costs, self.is_integer, strict=True)]
         return all(cost == 0 or (is_integer and cost % 1 == 0) for cost, is_integer in pairs)
 
-    def estimate_constant_error(self) -> float:
-        """Returns the rounding error of a sum with each cost at its column's largest bound."""
+    def estimate_constant_error(
+        self, presolved: "Model", solution: str | None, time_limit_seconds: float
+    ) -> float:
+        """Returns the rounding error of the terms that presolve moved into the objective constant.
+
+        The export has no column map, so a column counts as removed if `presolved` has fewer
+        columns of its cost. A fixed column has its value in `solution`. Without one, it has that
+        value in the best point of HiGHS, and is otherwise assumed at its bound of lower cost.
+        """
+        removed_costs = Counter(self.costs) - Counter(presolved.costs)
+        if solution is None:
+            values = self.solve_box(self.box, math.inf, time_limit_seconds).values
+        else:
+            values = self.parse_solution(solution)
         magnitude = abs(self.offset)
-        for cost, *bounds in zip(self.costs, self.box.lower, self.box.upper, strict=True):
-            magnitude += abs(cost) * max([1.0, *map(abs, filter(math.isfinite, bounds))])
+        for index, cost in enumerate(self.costs):
+            if cost in removed_costs:
+                value = (values or (self.box.lower if cost > 0 else self.box.upper))[index]
+                fixed_term = abs(cost * value) if math.isfinite(value) else 0.0
+                magnitude += max(fixed_term, self._estimate_substituted_term(index))
         return ROUNDING_COUNT * sys.float_info.epsilon * magnitude
+
+    def _estimate_substituted_term(self, index: int) -> float:
+        """Returns the largest term from complementing column `index` or solving a row for it."""
+        constants = [1.0]
+        for row, coefficient in self.columns[index]:
+            sides = self.row_box.lower[row], self.row_box.upper[row]
+            constants += [side / coefficient for side in sides]
+        terms = (abs(self.costs[index] * constant) for constant in constants)
+        return max((term for term in terms if term <= MAX_SUBSTITUTED_TERM), default=0.0)
 
     def find_violation(self, values: Sequence[float], tolerance: float) -> str | None:
         """Describes a violated bound, integrality or row, if there is one."""

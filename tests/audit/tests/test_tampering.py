@@ -317,3 +317,21 @@ def test_lowered_constant_is_undecided_only_within_its_rounding_error(tmp_path):
     assert counts["closed regions undecided"] == counts["original models confirmed"] == 1
     with pytest.raises(AuditError, match="closed node"):
         check_with_shift(1e-3)
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("status", ["optimal", "cutoff"])
+@pytest.mark.parametrize("cost, upper", [(1e5, 1e9), (1, 1e15), (1e15, 1)])
+def test_term_outside_the_constant_excuses_no_claim(tmp_path, cost, upper, status, is_removed):
+    """The column c3 stays in the presolved model, or is fixed at 0."""
+    proof = Proof("optimal")
+    hide_optimum(proof)
+    text = MPS.replace("c3 c", f"c3 obj {cost} c").replace("FX bound c3 0", f"UP bound c3 {upper}")
+    presolved_text = PURE_INTEGER_MPS if is_removed else text
+    proof.set_fields(status=status, lattice=None, original_mps=text, presolved_mps=presolved_text)
+    if status == "cutoff":
+        proof.set_fields(objective=None, solution=None, bound=-7.5)
+        proof.options["cutoff"] = -7.5
+    export = read_export(proof.write(tmp_path / "audit.jsonl"))
+    with pytest.raises(AuditError, match=r"closed node .* objective -8"):
+        check_export(export, Options(is_original_skipped=True))
