@@ -9,7 +9,7 @@
 **Fix.** Before it fetches a blob, the replica removes the references that the source's snapshot shows as released, rewrites its log, and collects. It keeps
 every entry, so a crash at that point leaves an intact disk. A `delete` that is in the log at a start gets its snapshot without the delay of 5 s.
 
-**Tests.** `test_full_replica_keeps_deleted_jobs`, with a limit on the file size in place of the tester's tmpfs. The omitted delay has no test.
+**Tests.** `test_full_replica_keeps_deleted_jobs`, with a limit on the file size in place of a full disk, and `test_full_replica_rejoins_on_the_same_disk`, with the tester's tmpfs where mounting is permitted. The omitted delay has no test.
 
 **Not chosen.** Removing the files without rewriting the log. A crash would then turn the disk into a lost one.
 

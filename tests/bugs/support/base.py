@@ -54,7 +54,12 @@ def rerun_in_network_namespace(request):
     require_programs("unshare", "ip")
     if subprocess.run(["unshare", "-rn", "true"]).returncode != 0:
         skip_test("needs the permission to create a network namespace")
-    command = ["unshare", "-rn", sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
+    rerun_with_unshare(request, "-rn")
+    return True
+
+
+def rerun_with_unshare(request, flags):
+    command = ["unshare", flags, sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
     result = subprocess.run(
         [*command, request.node.nodeid],
         cwd=request.config.rootpath,
@@ -63,7 +68,6 @@ def rerun_in_network_namespace(request):
         text=True,
     )
     assert result.returncode == 0, result.stdout
-    return True
 
 
 def find_free_ports(count):

@@ -1,11 +1,17 @@
 """R13, O14: a replica that a full disk has stopped never frees the files of deleted jobs, so it
 stops at every start, although the remaining job needs less than half of its disk.
 
-A limit on the file size stands for the full disk, so the test checks that the replica frees the
-files before it writes a model. With --control, the jobs are deleted while the replica runs.
+In the first test, a limit on the file size stands for the full disk, so it checks that the replica
+frees the files before it writes a model. The second checks that it rejoins on the same tmpfs.
+With --control, the jobs are deleted while the replica runs.
 """
 
-from support.base import describe_result, require_programs, wait_until
+import os
+import subprocess
+
+import pytest
+
+from support.base import describe_result, require_programs, rerun_with_unshare, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 MIN_MODEL_BYTES = 1 << 20
@@ -27,6 +33,18 @@ def submit_model(cluster, seed):
     require_success(cluster.run_command("cancel", cluster.submit_job(path)))
 
 
+def store_first_jobs(cluster):
+    cluster.bootstrap_cluster()
+    submit_model(cluster, 1)
+    submit_model(cluster, 2)
+    # A restart ends the 10 minutes for which a new blob is retained.
+    for replica_id in cluster.replica_ids:
+        cluster.stop_node(replica_id)
+    for replica_id in cluster.replica_ids:
+        cluster.start_coordinator(replica_id)
+    cluster.wait_until_healthy()
+
+
 def delete_first_jobs(cluster, replica_ids, expected_model_count):
     for job_id in "1", "2":
         require_success(cluster.run_command("delete", job_id))
@@ -40,15 +58,7 @@ def delete_first_jobs(cluster, replica_ids, expected_model_count):
 def test_full_replica_keeps_deleted_jobs(directory, is_control):
     require_programs("prlimit")
     with Cluster(directory) as cluster:
-        cluster.bootstrap_cluster()
-        submit_model(cluster, 1)
-        submit_model(cluster, 2)
-        # A restart ends the 10 minutes for which a new blob is retained.
-        for replica_id in cluster.replica_ids:
-            cluster.stop_node(replica_id)
-        for replica_id in cluster.replica_ids:
-            cluster.start_coordinator(replica_id)
-        cluster.wait_until_healthy()
+        store_first_jobs(cluster)
         if is_control:
             delete_first_jobs(cluster, [1, 2, 3], 0)
         cluster.stop_node(3)
@@ -62,3 +72,36 @@ def test_full_replica_keeps_deleted_jobs(directory, is_control):
         cluster.start_coordinator(3)
         cluster.wait_until_healthy()
         assert "unreadable" not in cluster.get_log_path(3).read_text()
+
+
+def test_full_replica_rejoins_on_the_same_disk(request, directory, is_control):
+    mount_command = ["mount", "-t", "tmpfs", "-o", "size=11m", "tmpfs"]
+    if "SHUNTER_TEST_IN_NAMESPACE" not in os.environ:
+        require_programs("unshare", "mount")
+        if subprocess.run(["unshare", "-rm", *mount_command, directory]).returncode != 0:
+            pytest.skip("needs the permission to mount a tmpfs in a mount namespace")
+        rerun_with_unshare(request, "-rm")
+        return
+    with Cluster(directory) as cluster:
+        cluster.get_data_directory(3).mkdir()
+        subprocess.run([*mount_command, cluster.get_data_directory(3)], check=True)
+        request.addfinalizer(lambda: subprocess.run(["umount", cluster.get_data_directory(3)]))
+        store_first_jobs(cluster)
+        if is_control:
+            delete_first_jobs(cluster, [1, 2, 3], 0)
+            submit_model(cluster, 3)
+            cluster.stop_node(3)
+        else:
+            submit_model(cluster, 3)
+            wait_until(lambda: cluster.list_exited_replicas() == [3], 30, "the exit of replica 3")
+            delete_first_jobs(cluster, [1, 2], 1)
+
+        process = cluster.start_coordinator(3)
+        wait_until(
+            lambda: process.poll() is not None or cluster.fetch_path(3, "/readyz")[0] == 200,
+            30,
+            "replica 3",
+        )
+        last_line = cluster.get_log_path(3).read_text().splitlines()[-1]
+        assert process.poll() is None, describe_result("replica 3 rejoins", last_line)
+        cluster.wait_until_healthy()
