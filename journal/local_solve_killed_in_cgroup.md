@@ -21,3 +21,4 @@ The last one stayed 5 to 18 MiB below five limits from 200 to 300 MiB, but it on
 its memory before it starts. Nothing was tried for the shared cgroup.
 
 **Test.** `test_local_solve_killed_in_cgroup`, expected to fail. It reads the peak of a worker, and needs no cgroup.
+The mark is not strict, because the peak depends on timing: 219 to 229 MiB in six runs of 45 s. A peak above 300 MiB fails the test, as it does for a worker without a limit.

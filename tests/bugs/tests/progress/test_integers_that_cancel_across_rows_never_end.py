@@ -41,7 +41,9 @@ CHAINS = {
 
 
 @pytest.mark.xfail(
-    reason="The search follows a ray whose cost raises the bound", raises=AssertionError
+    reason="The search follows a ray whose cost raises the bound",
+    strict=True,
+    raises=AssertionError,
 )
 def test_contradicting_sums_of_unbounded_integers_never_end(directory, is_control):
     rows, bounds = [], [f" x{index} <= 100" for index in range(4 if is_control else 0)]
