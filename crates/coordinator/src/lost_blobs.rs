@@ -13,18 +13,20 @@ pub(crate) async fn fail_jobs_with_lost_blobs(coordinator: Coordinator) {
     let find_lost_blob = |ledger: &Ledger| {
         let (job, replica) = (ledger.get_running_job()?, coordinator.get_replica());
         let hash = job.list_blobs().into_iter().find(|hash| !replica.contains_blob(&hash.0))?;
-        Some((job.record.id, hash))
+        Some((job.record.id, hash, hash == job.record.spec.model))
     };
     loop {
         sleep(CHECK_INTERVAL).await;
         // A stale ledger may refer to a blob that a later entry has released.
         if coordinator.read_local(find_lost_blob).is_some()
-            && let Ok(Some((job_id, hash))) = coordinator.read(find_lost_blob).await
+            && let Ok(Some((job_id, hash, is_model))) = coordinator.read(find_lost_blob).await
         {
-            let message = format!(
-                "no replica has an intact copy of blob-{hash}; solve the model as a new job, with \
-                 this job's solution as --start"
-            );
+            let advice = if is_model {
+                "submit the same model again, which makes this job's solution readable"
+            } else {
+                "solve the model as a new job, with this job's solution as --start"
+            };
+            let message = format!("no replica has an intact copy of blob-{hash}; {advice}");
             // After an error, the next check repeats the proposal.
             coordinator.propose(Action::Fail(job_id, message)).await.ok();
         }

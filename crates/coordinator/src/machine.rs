@@ -1,6 +1,6 @@
 //! The ledger as a replicated state machine.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{Command, Ledger, LedgerError, Reply};
@@ -29,6 +29,12 @@ impl StateMachine for LedgerMachine {
 
     fn list_blobs(&self) -> Vec<BlobId> {
         self.0.list_blobs().into_iter().map(|hash| hash.0).collect()
+    }
+
+    fn list_undeleted_blobs(&self, later_ids: &BTreeSet<BlobId>) -> Vec<BlobId> {
+        // A job refers to its model until it is deleted.
+        let jobs = self.0.iter_jobs().filter(|job| later_ids.contains(&job.record.spec.model.0));
+        jobs.flat_map(|job| job.list_blobs()).map(|hash| hash.0).collect()
     }
 
     fn encode_snapshot(&self) -> io::Result<Vec<u8>> {

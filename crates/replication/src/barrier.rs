@@ -134,6 +134,16 @@ pub(crate) fn select_higher_vote(left: Option<Vote>, right: Option<Vote>) -> Opt
     if right > left { right } else { left }
 }
 
+/// Names the replicas of one history that cannot adopt the backup of `own_id`.
+pub(crate) fn find_restore_conflict(own_id: ReplicaId, round: &PollRound) -> Option<Obstacle> {
+    let history = &round[&own_id].history;
+    let others = round.iter().filter(|(_, report)| !report.can_adopt(history));
+    let other_history = &others.clone().next()?.1.history;
+    let ids = others.filter(|(_, report)| report.history == *other_history).map(|(id, _)| *id);
+    let holders = [(history.get_id(), vec![own_id]), (other_history.get_id(), ids.collect())];
+    Some(Obstacle::HistoryConflict(holders))
+}
+
 /// Makes the log of `own_id` the only one in `round`, so that its override continues from it. The
 /// replicas that can adopt its history count as empty, and the others as silent.
 ///

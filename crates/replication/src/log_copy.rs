@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use shunter_transport::ReplicaId;
+use shunter_transport::{ReplicaId, run_blocking};
 
 use crate::barrier::{FORCED_TERM_INCREMENT, Obstacle, Plan, select_higher_vote};
 use crate::blob_store::{BlobId, format_blob_id};
@@ -15,6 +15,7 @@ use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, PeerClient, create_unexpected_reply_error};
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
+use crate::state_machine::read_snapshot;
 use crate::types::{LogId, Snapshot};
 
 #[derive(Debug, thiserror::Error)]
@@ -71,20 +72,28 @@ async fn connect_to_peer(node: &Arc<Node>, id: ReplicaId) -> io::Result<PeerLink
 }
 
 /// Removes the blobs that the committed entries through `snapshot` have released from both logs, and
-/// then from the disk, which may have no other space for the missing blobs of `copy`.
+/// then from the disk, which may have no other space for the missing blobs of `copy`. `own` keeps the
+/// superseded blobs, since the copy of their replacements may be interrupted.
 async fn remove_released_blobs(
     node: &Node,
     snapshot: &Snapshot,
     mut own: LogImage,
     copy: &mut LogImage,
 ) -> io::Result<()> {
-    let ids: BTreeSet<_> = snapshot.blobs.iter().map(|reference| reference.id).collect();
+    let mut ids: BTreeSet<_> = snapshot.blobs.iter().map(|reference| reference.id).collect();
     copy.retain_blobs(snapshot.meta.last_log_id, |id| ids.contains(id));
     // Rewriting a damaged log would hide the damage from the next boot.
     if own.get_history() != copy.get_history() || node.is_damaged.load(Ordering::SeqCst) {
         return Ok(());
     }
-    own.retain_blobs(snapshot.meta.last_log_id, |id| ids.contains(id));
+    let (state, last_log_id) = (node.storage.state.clone(), snapshot.meta.last_log_id);
+    let own_snapshot = read_snapshot(&own, &node.storage.blobs).await?;
+    let own = run_blocking(move || {
+        ids.extend(state.list_undeleted_blobs(own_snapshot.as_deref(), &own, &ids)?);
+        own.retain_blobs(last_log_id, |id| ids.contains(id));
+        io::Result::Ok(own)
+    })
+    .await?;
     node.storage.log.replace_image(own);
     node.storage.blobs.collect_garbage(node.storage.log.flush_log()).await
 }

@@ -85,6 +85,8 @@ pub(crate) struct Node {
     pub is_forced: AtomicBool,
     /// The override continues from this replica's log, even if others are more recent.
     pub is_restoring: bool,
+    /// The restore has met a running cluster, so this boot never passes the barrier.
+    pub is_restore_refused: AtomicBool,
     /// The boots that may join the history that this boot's override began.
     pub fenced_boot_ids: Mutex<BTreeSet<u64>>,
     pub is_restart_required: AtomicBool,
@@ -185,6 +187,7 @@ impl Node {
             is_damaged: log.is_damaged.into(),
             is_forced: is_forced.into(),
             is_restoring,
+            is_restore_refused: Default::default(),
             fenced_boot_ids: Default::default(),
             is_restart_required: Default::default(),
             stop_signal,

@@ -4,8 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use openraft::EntryPayload;
-use shunter_transport::decode_message;
 
 use crate::blob_store::{BlobId, BlobStore};
 use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
@@ -13,7 +11,7 @@ use crate::error::StopSignal;
 use crate::history::HistoryId;
 use crate::log_format::LOG_FILE_NAME;
 use crate::node::{FORCE_FILE_NAME, RESTORE_MARKER, is_restore_requested, load_directory};
-use crate::state_machine::StateMachine;
+use crate::state_machine::{StateMachine, read_snapshot, replay_log};
 
 /// The state according to one replica's disk. It may lack the latest commits, and may include
 /// commands that were proposed but never committed.
@@ -52,15 +50,8 @@ pub async fn read_offline_state<M: StateMachine>(
     let file_names = list_replica_files(&*disk).await?;
     let (log, blobs) =
         load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
-    let mut state = match &log.image.snapshot {
-        Some(snapshot) => M::decode_snapshot(&blobs.read_blob(snapshot.state.id).await?)?,
-        None => initial_state,
-    };
-    for entry in &log.image.entries {
-        if let EntryPayload::Normal(proposal) = &entry.payload {
-            state.apply(decode_message(&proposal.command)?);
-        }
-    }
+    let snapshot = read_snapshot(&log.image, &blobs).await?;
+    let state = replay_log(initial_state, snapshot.as_deref(), &log.image)?;
     let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
     let is_restoring = is_forced && is_restore_requested(&*disk).await?;
     let history_id = log.image.history.get_id();

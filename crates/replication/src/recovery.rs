@@ -12,7 +12,9 @@ use shunter_transport::ReplicaId;
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::barrier::{Obstacle, Plan, PollRound, Report, decide_from_polls, hide_other_logs};
+use crate::barrier::{
+    Obstacle, Plan, PollRound, Report, decide_from_polls, find_restore_conflict, hide_other_logs,
+};
 use crate::history::HistoryId;
 use crate::history_selection::select_newest_log;
 use crate::log_copy::{CopyError, copy_log};
@@ -111,6 +113,9 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
     let (mut contacts, mut claim) = (node.contacts.subscribe(), None::<Claim>);
     let (start, mut obstacle, mut logged_obstacle) = (Instant::now(), None, None);
     loop {
+        if node.is_restore_refused.load(Ordering::SeqCst) {
+            return std::future::pending().await;
+        }
         contacts.mark_unchanged();
         let choose_request = |id| match &obstacle {
             Some(Obstacle::Fencing(history, ids)) if ids.contains(&id) => {
@@ -147,19 +152,25 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
                 fenced_boot_ids: None,
             };
         }
-        let blocking_id = node.is_restoring.then(|| hide_other_logs(node.id, &mut round)).flatten();
+        let conflict = node.is_restoring.then(|| find_restore_conflict(node.id, &round)).flatten();
+        if node.is_restoring
+            && let Some(leader_id) = hide_other_logs(node.id, &mut round)
+        {
+            // The refusal is final: a later round without a leader may be only an election.
+            node.is_restore_refused.store(true, Ordering::SeqCst);
+            node.is_forced.store(false, Ordering::SeqCst);
+            node.report_obstacle(Obstacle::RestoreBlocked(leader_id));
+            continue;
+        }
         add_reported_contacts(node, &round);
         round.values().for_each(|report| node.storage.log.merge_admissions(&report.admissions));
-        let decision = match blocking_id {
-            Some(leader_id) => Err(Obstacle::RestoreBlocked(leader_id)),
-            None => decide_from_polls(node.id, &previous_round, &round),
-        };
-        let current = match decision {
+        let current = match decide_from_polls(node.id, &previous_round, &round) {
             Ok(plan) => {
                 // The only member has no peer that would report its admission.
                 claim.inspect(|claim| node.storage.log.merge_admissions(&claim.admissions));
                 return plan;
             }
+            Err(obstacle @ Obstacle::Unreachable(_)) => conflict.unwrap_or(obstacle),
             Err(obstacle) => obstacle,
         };
         // Only the answer to a claim implies that the admission is durable.

@@ -1,6 +1,7 @@
 //! The application's state machine, and its adapter to openraft.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +16,7 @@ use shunter_transport::{decode_message, encode_message, run_blocking};
 use tokio::sync::watch;
 
 use crate::blob_store::{BlobId, BlobReference, BlobStore};
+use crate::log_image::LogImage;
 use crate::log_store::LogStore;
 use crate::types::{
     ErasedReply, LogId, RaftSnapshot, Snapshot, SnapshotMeta, StoredMembership, Types,
@@ -38,6 +40,12 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
 
+    /// Returns the blobs that this state still needs if a later state refers to `later_ids`: those
+    /// that were superseded, as opposed to deleted. It may include any of `later_ids`.
+    fn list_undeleted_blobs(&self, _later_ids: &BTreeSet<BlobId>) -> Vec<BlobId> {
+        Vec::new()
+    }
+
     fn encode_snapshot(&self) -> io::Result<Vec<u8>> {
         encode_message(self)
     }
@@ -59,6 +67,13 @@ pub(crate) trait ErasedState: Send + Sync {
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)>;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
+    /// [`StateMachine::list_undeleted_blobs`] at the end of `log`. `self` is the initial state.
+    fn list_undeleted_blobs(
+        &self,
+        snapshot: Option<&[u8]>,
+        log: &LogImage,
+        later_ids: &BTreeSet<BlobId>,
+    ) -> io::Result<Vec<BlobId>>;
 }
 
 impl<M: StateMachine> ErasedState for RwLock<M> {
@@ -66,6 +81,16 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
         let command = decode_message(command)?;
         let releases_blobs = M::releases_blobs(&command);
         Ok((Box::new(self.write().apply(command)), releases_blobs))
+    }
+
+    fn list_undeleted_blobs(
+        &self,
+        snapshot: Option<&[u8]>,
+        log: &LogImage,
+        later_ids: &BTreeSet<BlobId>,
+    ) -> io::Result<Vec<BlobId>> {
+        let initial_state = self.read().clone();
+        Ok(replay_log(initial_state, snapshot, log)?.list_undeleted_blobs(later_ids))
     }
 
     fn capture_state(&self) -> SerializeState {
@@ -78,6 +103,32 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
         // The old state is freed after the lock is released.
         let _old_state = std::mem::replace(&mut *self.write(), state);
         Ok(())
+    }
+}
+
+/// Returns the state after all entries of `log`, whose snapshot has the contents `snapshot`.
+pub(crate) fn replay_log<M: StateMachine>(
+    initial_state: M,
+    snapshot: Option<&[u8]>,
+    log: &LogImage,
+) -> io::Result<M> {
+    let mut state = snapshot.map_or(Ok(initial_state), M::decode_snapshot)?;
+    for entry in &log.entries {
+        if let EntryPayload::Normal(proposal) = &entry.payload {
+            state.apply(decode_message(&proposal.command)?);
+        }
+    }
+    Ok(state)
+}
+
+/// Returns the contents of the snapshot of `log`, if it has one.
+pub(crate) async fn read_snapshot(
+    log: &LogImage,
+    blobs: &BlobStore,
+) -> io::Result<Option<bytes::Bytes>> {
+    match &log.snapshot {
+        Some(snapshot) => blobs.read_blob(snapshot.state.id).await.map(Some),
+        None => Ok(None),
     }
 }
 

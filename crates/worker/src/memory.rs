@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_ledger::JobId;
+use shunter_ledger::{BlobHash, JobId};
 use shunter_policy::MemoryUsage;
 use shunter_protocol::{MemoryShortage, RunId};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -28,6 +28,8 @@ pub(crate) struct MemoryGuard {
     /// With the time of the retry.
     shortage: Option<(MemoryShortage, Instant)>,
     restriction: Option<JobRestriction>,
+    /// The `job_hash` of the job with the latest excess.
+    pub restricted_job_hash: Option<BlobHash>,
 }
 
 /// What the worker has learned from the excesses of one job.
@@ -41,7 +43,23 @@ struct JobRestriction {
 impl MemoryGuard {
     pub fn new(limit_bytes: u64, thread_count: usize, now: Instant) -> Self {
         let (excess_since, shortage, restriction) = Default::default();
-        Self { limit_bytes, check_at: now, thread_count, excess_since, shortage, restriction }
+        Self {
+            limit_bytes,
+            check_at: now,
+            thread_count,
+            excess_since,
+            shortage,
+            restriction,
+            restricted_job_hash: None,
+        }
+    }
+
+    /// Forgets the excesses of another job that had `job_id` before a restore. Returns whether that
+    /// ends a shortage.
+    pub fn forget_replaced_job(&mut self, job_id: JobId, job_hash: BlobHash) -> bool {
+        self.restricted_job_hash != Some(job_hash)
+            && self.restriction.take_if(|restriction| restriction.job_id == job_id).is_some()
+            && self.shortage.take().is_some()
     }
 
     pub fn get_shortage(&self) -> Option<MemoryShortage> {

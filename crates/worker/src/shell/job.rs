@@ -86,6 +86,13 @@ impl<B: SearchBackend> Shell<B> {
 
     fn set_job(&mut self, description: Option<JobDescription>) {
         let now = Instant::now();
+        if let Some((guard, job)) = self.memory_guard.as_mut().zip(description.as_ref())
+            && guard.forget_replaced_job(job.run_id.job_id, job.job_hash)
+        {
+            // The registration of this connection has reported the shortage.
+            self.send_message(&ToCoordinator::Goodbye);
+            return;
+        }
         let refused_run = self.get_memory_shortage().map(|shortage| shortage.run_id);
         let Some(description) = description.filter(|job| Some(job.run_id) != refused_run) else {
             self.job = None;
@@ -202,6 +209,9 @@ impl<B: SearchBackend> Shell<B> {
         }
         let run = self.job.as_ref().map(|job| (job.description.run_id, job.session.is_some()));
         if guard.handle_usage(measure_bytes(), run, now) {
+            if let Some(job) = &self.job {
+                guard.restricted_job_hash = Some(job.description.job_hash);
+            }
             if let Some(shortage) = guard.get_shortage() {
                 tracing::error!(job = shortage.run_id.job_id.0, "{shortage}; leaving the job");
                 self.set_job(None);

@@ -1,0 +1,12 @@
+# A memory shortage passed to another job after a restore
+
+**Found by** the recovery tester.
+
+**How it showed.** A worker refused a small job that reused the id of a job above its `--memory-limit`. The job ended as `time_limit`.
+
+**Cause.** The worker identified the job of a shortage by its id, which a restore issues again.
+
+**Fix.** The worker also keeps the `job_hash`. For another job with that id, it forgets the shortage and the reduced thread count.
+It then registers again if it had reported a shortage.
+
+**Test.** `test_memory_shortage_blocks_other_job_after_restore`.
