@@ -60,15 +60,6 @@ impl StrictRule {
                 && get_sides(row).iter().any(|side| side.is_finite())
                 && has_continuous_column(row)
         };
-        let has_strict_inequality = lower.contains(&Digits::Margin)
-            || upper.contains(&Digits::Margin)
-            || (0..rows.len()).any(is_strict_row);
-        // The factor covers the rounding of the estimate.
-        if !has_strict_inequality
-            && estimate_amplification(problem) * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION
-        {
-            return None;
-        }
         let is_rounded = |&value: &f64| {
             has_rounded_digits(value)
                 || value.abs() > 10.0
@@ -79,6 +70,21 @@ impl StrictRule {
             rows[row] == Digits::Long
                 && problem.get_row(row).values.iter().chain(&get_sides(row)).any(is_rounded)
         };
+        let has_rounded_row = (0..rows.len()).any(is_rounded_row);
+        // Rounded rows produce values such as 3 * 33.333333 = 99.999999, which `--fix` turns into bounds.
+        let has_strict_bound = |column: usize| {
+            let is_fixed = problem.column_lower[column] == problem.column_upper[column];
+            [lower[column], upper[column]].contains(&Digits::Margin)
+                && !(is_fixed && has_rounded_row)
+        };
+        let has_strict_inequality =
+            (0..lower.len()).any(has_strict_bound) || (0..rows.len()).any(is_strict_row);
+        // The factor covers the rounding of the estimate.
+        if !has_strict_inequality
+            && estimate_amplification(problem) * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION
+        {
+            return None;
+        }
         let get_row_tolerance = |row: usize| {
             // The verifier alone decides a row of integer columns.
             let digits = if has_continuous_column(row) { rows[row] } else { Digits::Long };
@@ -98,7 +104,7 @@ impl StrictRule {
             has_strict_inequality,
             // A bound may be a value of another solver that `--fix` gives, with any number of digits.
             has_rounded_numbers: lower.iter().chain(&upper).any(|&class| class == Digits::Long)
-                || (0..rows.len()).any(is_rounded_row),
+                || has_rounded_row,
             decision: if has_strict_inequality { true.into() } else { OnceLock::new() },
         })
     }
