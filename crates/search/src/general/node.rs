@@ -44,7 +44,7 @@ impl GeneralEngine {
             match status {
                 LpStatus::Optimal => {}
                 LpStatus::Interrupted => return Ok(self.postpone_node()),
-                _ => return self.branch_without_lp(context),
+                _ => return self.branch_without_lp(context, status),
             }
             let trail_length = self.relaxation.domain.get_trail_length();
             self.relaxation.fix_by_reduced_costs(context.get_threshold())?;
@@ -187,7 +187,7 @@ impl GeneralEngine {
             });
             first.total_cmp(&second)
         }) else {
-            return self.branch_without_lp(context);
+            return self.branch_without_lp(context, LpStatus::Optimal);
         };
         let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
         Ok(self.push_plain_branch(branch, fractional.get_nearest_side()))
@@ -198,8 +198,9 @@ impl GeneralEngine {
     fn branch_without_lp(
         &mut self,
         context: &mut dyn SearchContext,
+        status: LpStatus,
     ) -> Result<NodeResult, Infeasible> {
-        if let Some(result) = self.branch_on_exact_solution(context)? {
+        if let Some(result) = self.branch_on_exact_solution(context, status)? {
             return Ok(result);
         }
         let (problem, domain) = (&self.relaxation.problem, &self.relaxation.domain);
@@ -241,12 +242,15 @@ impl GeneralEngine {
     fn branch_on_exact_solution(
         &mut self,
         context: &mut dyn SearchContext,
+        status: LpStatus,
     ) -> Result<Option<NodeResult>, Infeasible> {
         let (signals, Relaxation { problem, domain, .. }) =
             (&self.shared.signals, &self.relaxation);
         let columns = (0..problem.column_count())
             .filter(|&column| problem.is_integer[column] && !domain.is_fixed(column));
-        if !(signals.has_inexact_point.load(Relaxed) && signals.are_short_rows_exact.load(Relaxed))
+        // Below a node whose ray is not certified, the same ray would fail in every descendant.
+        let is_needed = signals.has_inexact_point.load(Relaxed) || status == LpStatus::Infeasible;
+        if !(is_needed && signals.are_short_rows_exact.load(Relaxed))
             || signals.has_exact_node_failed.load(Relaxed)
             || columns.clone().next().is_none()
         {

@@ -3,10 +3,8 @@
 --control omits the cutoff.
 """
 
-import pytest
-
 from support.base import describe_result
-from support.solves import solve_model
+from support.cpu_time import solve_within_cpu_limit
 
 MODEL = """\
 Minimize
@@ -116,10 +114,10 @@ End
 """
 
 
-@pytest.mark.xfail(reason="The bound stalls under a cutoff", strict=False)
 def test_cutoff_stalls_model_with_free_columns(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)
     options = [] if is_control else ["--cutoff=251212846"]
-    job = solve_model(directory, model_path, "--time-limit", 10, *options)
+    job, _ = solve_within_cpu_limit(directory, 10, model_path, "--threads", 1, *options)
     assert job["status"] == "optimal", describe_result("optimal", job["status"])
+    assert abs(job["objective"] - 251212832.687) <= 0.26
