@@ -36,6 +36,9 @@ so the trials may start below the floor. Of 300 random fixed-charge models, 50 h
   A trial is now the job's own search, for up to 3 s, with the stated penalties as costs. All trials end after 10 s or
   a quarter of `--time-limit`, which they would otherwise use up (`trials_end_with_their_share_of_the_time_limit`). A repeated submit
   takes the penalty from the stored model, so that the clock cannot make it a conflict.
+- Those limits are wall-clock time. The model of `test_penalty_trials_leave_avoidable_violation` needs 0.7 s of processor time. It has no
+  violation with a ninth of a core, and one with a seventeenth. So the test is skipped if it sees a violation after over 3 s of which under 3 s were
+  processor time.
 - A row that caps the total violation would need only one solve. It was rejected, because a start with more violation would become infeasible.
 
 **What remains.** The penalty is an estimate for a model that is too large or too hard for the trials, and beyond 1e15. A complete fix needs

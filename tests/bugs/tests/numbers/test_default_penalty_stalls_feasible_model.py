@@ -6,10 +6,12 @@
 import pytest
 
 from support.base import describe_result, require
+from support.cpu_time import solve_within_cpu_limit
 from support.solves import solve_model
 
 # Commit 6533434 needs 1,991 nodes, and the control 237.
 NODE_LIMIT = 20_000
+CPU_SECONDS = 20
 MODEL = """\
 Minimize
  obj: - 1018962500 x0 - 1838000 x1 + 302079998.5 x2 - 4261640000.7 x3 + 176.6 x4 - 363998300 x5 - 88.34 x6 - 21479998.4 x7
@@ -140,7 +142,8 @@ def test_default_penalty_stalls_feasible_model(directory, is_control):
     reference = solve_model(directory, model_path)
     require(reference["status"] == "optimal", f"the solve without --relax-rows gave {reference}")
     pattern = "r*=1e9" if is_control else "r*"
-    job = solve_model(directory, model_path, "--relax-rows", pattern, "--time-limit", 20)
+    options = ["--relax-rows", pattern, "--threads", 1]
+    job, _ = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, *options)
     actual = {field: job.get(field) for field in ("status", "objective", "bound", "node_count")}
     assert job["status"] == "optimal" and job["node_count"] <= NODE_LIMIT, describe_result(
         f"optimal at {reference['objective']} within {NODE_LIMIT} nodes", actual

@@ -5,8 +5,9 @@
 
 import random
 
-from support.solves import solve_model
+from support.cpu_time import solve_within_cpu_limit
 
+CPU_SECONDS = 20
 SEED, ROW_COUNT, COLUMN_COUNT = 1, 40, 200
 
 
@@ -26,7 +27,8 @@ def write_model(path):
 def test_relaxed_rows_never_reach_gap(directory, is_control):
     arguments = [] if is_control else ["--relax-rows", "demand*"]
     model_path = write_model(directory / "model.lp")
-    status = solve_model(directory, model_path, "--gap", 0.05, "--time-limit", 20, *arguments)
+    arguments += ["--gap", 0.05, "--threads", 1]
+    status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, *arguments)
     assert status["status"] in ("gap_limit", "optimal"), (
         f"expected gap_limit; actual {status['status']}, objective={status.get('objective')}, "
         f"bound={status.get('bound')}"

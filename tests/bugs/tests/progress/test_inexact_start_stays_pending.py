@@ -4,20 +4,23 @@
 """
 
 from support.base import require
+from support.cpu_time import solve_within_cpu_limit
 from support.models import write_covering_model_and_start
-from support.solves import run_shunter, solve_model
+from support.solves import run_shunter
 
-TIME_LIMIT_SECONDS = 10
+#: For both threads together.
+CPU_SECONDS = 10
 
 
 def test_inexact_start_stays_pending(directory, is_control):
     model_path, start_path = write_covering_model_and_start(directory, is_control)
     result = run_shunter(directory, "check", model_path, start_path)
     require(result.get("feasible"), f"check refuses the start: {result}")
-    options = ["--start", start_path, "--time-limit", TIME_LIMIT_SECONDS]
-    status = solve_model(directory, model_path, *options, thread_count=2)
+    options = ["--start", start_path, "--threads", 2]
+    status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, *options)
     # The end of the job turns a pending start into an ignored one.
     outcome = status["start"]["outcome"]
     assert outcome in ("accepted", "repaired"), (
-        f"expected an accepted or repaired start within {TIME_LIMIT_SECONDS} s; actual {outcome}"
+        f"expected an accepted or repaired start within {CPU_SECONDS} s of processor time; "
+        f"actual {outcome}"
     )

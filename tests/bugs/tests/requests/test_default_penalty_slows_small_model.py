@@ -1,8 +1,9 @@
 """With the default penalty and a cutoff, a feasible model of 24 columns needs 160,000 nodes."""
 
 from support.base import describe_result
-from support.command_cluster import require_success, run_shunter
+from support.cpu_time import solve_within_cpu_limit
 
+CPU_SECONDS = 20
 MODEL = """\
 Maximize
  obj: -153.3 y0 -13.2 f0_0 -17.7 f0_1 -18.0 f0_2 -6.2 f0_3 -16.9 f0_4 -15.5 f0_5 -5.8 f0_6 -143.0
@@ -34,8 +35,8 @@ def test_default_penalty_slows_small_model(directory, is_control):
     model_path.write_text(MODEL)
     pattern = "dem*=1e7" if is_control else "dem*"
     # The optimum is -1002910.49, so the cutoff is not tight.
-    options = ["--relax-rows", pattern, "--cutoff=-1002911", "--threads", 1, "--time-limit", 20]
-    job = require_success(run_shunter("solve", model_path, *options))
+    options = ["--relax-rows", pattern, "--cutoff=-1002911", "--threads", 1]
+    job, _ = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, *options)
     actual = [job[key] for key in ("status", "objective", "bound", "node_count")]
     is_quick = job["status"] == "optimal" and job["node_count"] <= 1000
     assert is_quick, describe_result("optimal within 1,000 nodes", actual)

@@ -2,8 +2,13 @@
 
 import random
 
+import pytest
+
 from support.base import describe_result, require
-from support.command_cluster import require_success, run_shunter
+from support.cpu_time import solve_within_cpu_limit
+
+#: The wall-clock limit of one trial, `SMALL_SOLVE_TIME_LIMIT`.
+TRIAL_TIMEOUT_SECONDS = 3
 
 
 def format_model(item_count):
@@ -25,9 +30,13 @@ def assert_no_violation(directory, item_count, *options):
     model_path = directory / "model.lp"
     model_path.write_text(format_model(item_count))
     options = ["--threads", 1, "--relax-rows", "demand", *options]
-    job = require_success(run_shunter("solve", model_path, *options))
+    job, cpu_seconds = solve_within_cpu_limit(directory, 60, model_path, *options)
     require(job["status"] == "optimal", f"the status is {job['status']}")
     rows = job["plan"]["violated_rows"]
+    if rows and cpu_seconds < TRIAL_TIMEOUT_SECONDS <= job["elapsed_seconds"]:
+        pytest.skip(
+            f"load may have timed out a trial: {cpu_seconds} CPU s in {job['elapsed_seconds']} s"
+        )
     assert not rows, describe_result("no violated row", rows)
 
 

@@ -32,6 +32,20 @@ def test_repeated_submit_drops_start(cluster, directory, is_control):
     )
 
 
+def test_new_reference_of_change_penalty_is_a_conflict(cluster, directory):
+    """The start defines the objective here, so another start is another model."""
+    model, start = directory / "week12.lp", directory / "plan.sol"
+    model.write_text(MODEL)
+    command = ["submit", model, "--start", start, "--change-penalty", 5, "--request-id", "week12"]
+    start.write_text("crews 100\n")
+    job_id = cluster.run_command(*command)["job_id"]
+    start.write_text("crews 7\n")
+    assert cluster.run_command(*command, is_checked=False).get("error") == "conflict"
+    start.write_text("crews 100\n")
+    job = cluster.run_command(*command)
+    assert (job["job_id"], job["objective"]) == (job_id, 100)
+
+
 def test_repeated_solve_overwrites_better_plan(cluster, directory, is_control):
     model, plan = directory / "week12.lp", directory / "plan.sol"
     model_text, best_plan = create_market_split(8, 70, seed=1)
