@@ -44,6 +44,20 @@ def get_tolerance(objective: float) -> float:
     return max(2e-6, 2e-9 * abs(objective))
 
 
+def round_costs(model: Model, point: list[float]) -> Model:
+    """Keeps the most decimals with which the costs and the objective of `point` have 15 digits."""
+    rounded = copy.deepcopy(model)
+    for decimal_count in itertools.count(20, -1):
+        rounded.offset = round(model.offset, decimal_count)
+        for column, original in zip(rounded.columns, model.columns, strict=True):
+            column.cost = round(original.cost, decimal_count)
+        values = [Fraction(repr(column.cost)) for column in rounded.columns]
+        values += [Fraction(repr(rounded.offset)), rounded.compute_decimal_objective(point)]
+        if all(Fraction(f"{float(value):.15g}") == value for value in values):
+            break
+    return rounded
+
+
 def load_scip(path: Path) -> Any:
     scip = pyscipopt.Model()
     scip.hideOutput()
@@ -210,24 +224,39 @@ class Case:
         ]
         if midpoints:
             self.compare_count(model, points, repr(self.random.choice(midpoints)))
-        model.offset = round(model.offset, 3)
-        for column in model.columns:
-            column.cost = round(column.cost, 3)
-        objective = model.compute_decimal_objective(self.random.choice(points))
-        self.compare_count(model, points, f"{float(objective):.15g}")
+        tied_point = self.random.choice(points)
+        self.check_rounded_tie(model, points, model.compute_decimal_objective(tied_point))
+        model = round_costs(model, tied_point)
+        self.compare_count(model, points, repr(float(model.compute_decimal_objective(tied_point))))
+
+    def check_rounded_tie(self, model: Model, points: list[list[float]], value: Fraction) -> None:
+        """Each point with the objective `value` must count, also if a cost has over 15 digits."""
+        cutoff = float(value)
+        if model.sign * (value - Fraction(repr(cutoff))) > 0:
+            cutoff = math.nextafter(cutoff, model.sign * math.inf)
+        excesses = [model.sign * (model.compute_decimal_objective(p) - value) for p in points]
+        lower, upper = (
+            sum(x <= limit for x in excesses) for limit in (0, get_tolerance(cutoff) / 100)
+        )
+        actual = self.count_solutions(model, f"--cutoff={cutoff!r}")
+        require(lower <= actual <= upper, f"counted {actual}, expected {lower} to {upper}")
 
     def compare_count(self, model: Model, points: list[list[float]], cutoff: str | None) -> None:
-        options, expected = ["--count"], len(points)
+        options, expected = [], len(points)
         if cutoff is not None:
             options.append(f"--cutoff={cutoff}")
             excesses = (model.compute_decimal_objective(p) - Fraction(cutoff) for p in points)
             expected = sum(model.sign * excess <= 0 for excess in excesses)
+        actual = self.count_solutions(model, *options)
+        require(actual == expected, f"counted {actual}, expected {expected}")
+
+    def count_solutions(self, model: Model, *options: str) -> int:
         self.path = self.directory / "count.mps"
         self.path.write_text(model.format_mps())
         self.model, original = model, self.model
-        actual = self.run_solver(*options)["solution_count"]
-        require(int(actual) == expected, f"counted {actual}, expected {expected}")
+        solution_count = int(self.run_solver("--count", *options)["solution_count"])
         self.model, self.path = original, self.directory / "model.mps"
+        return solution_count
 
 
 def check_case(binary: str, output_directory: Path, key: tuple[str, int]) -> bool:
