@@ -1,9 +1,9 @@
 //! Assigns the presolve of a job to one worker, backs it up when it is late, and retries it elsewhere.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use shunter_ledger::{Action, JobId};
-use shunter_protocol::ToWorker;
+use shunter_protocol::{MemoryShortage, ToWorker};
 
 use crate::{
     ConnectionId, Departure,
@@ -18,6 +18,8 @@ const MINIMAL_CRASH_COUNT: u32 = 4;
 const FAILED_CRASH_COUNT: u32 = 8;
 /// After each of these times, a further worker presolves too. It has nothing else to do.
 const BACKUP_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
+/// Each memory shortage adds one concurrent attempt, up to this count.
+const MAX_SHORTAGE_BACKUP_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct PresolveTask {
@@ -27,6 +29,8 @@ pub(crate) struct PresolveTask {
     crashed_processes: Vec<u64>,
     last_crashed_connection: Option<ConnectionId>,
     backups: Vec<ConnectionId>,
+    /// By process id.
+    memory_shortages: BTreeMap<u64, MemoryShortage>,
     required_uptime: Duration,
     error_count: u32,
     last_error: Option<String>,
@@ -77,6 +81,17 @@ impl PresolveTask {
         self.crashed_processes.retain(|&crashed| crashed != process_id);
     }
 
+    /// Returns the latest shortage of the process. It outlasts the worker's retry delay, which can be
+    /// shorter than the attempts of all other workers.
+    pub fn merge_shortage(
+        &mut self,
+        process_id: u64,
+        reported: Option<MemoryShortage>,
+    ) -> Option<MemoryShortage> {
+        self.memory_shortages.extend(reported.map(|shortage| (process_id, shortage)));
+        self.memory_shortages.get(&process_id).copied()
+    }
+
     /// A reported error is reproducible, so the same settings are not tried again.
     pub fn handle_error(&mut self, connection: ConnectionId, message: String) {
         if self.assignee.take_if(|(assignee, _)| *assignee == connection).is_some() {
@@ -97,13 +112,13 @@ impl PresolveTask {
         }
         let crash_count = self.count_crashes();
         if let Some((assignee, assigned_at)) = self.assignee {
-            let delay = BACKUP_DELAYS.get(self.backups.len()).filter(|_| crash_count <= 1);
+            let delay = self.get_backup_delay().filter(|_| crash_count <= 1);
             let is_free = |other, _: &Worker| {
                 other != assignee
                     && !self.backups.contains(&other)
                     && !workers.has_memory_shortage(other)
             };
-            if delay.is_some_and(|&delay| now >= assigned_at + delay)
+            if delay.is_some_and(|delay| now >= assigned_at + delay)
                 && let Some(backup) = find_largest_worker(workers, is_free)
             {
                 self.backups.push(backup);
@@ -135,6 +150,16 @@ impl PresolveTask {
             self.assignee = Some((connection, now));
             let is_minimal = crash_count >= MINIMAL_CRASH_COUNT;
             outbox.send_message(connection, ToWorker::Presolve { is_minimal });
+        }
+    }
+
+    /// Each memory shortage starts a replacement and a further attempt without a delay.
+    fn get_backup_delay(&self) -> Option<Duration> {
+        let shortage_count = self.memory_shortages.len();
+        let immediate_count = shortage_count + shortage_count.min(MAX_SHORTAGE_BACKUP_COUNT);
+        match self.backups.len().checked_sub(immediate_count) {
+            Some(index) => BACKUP_DELAYS.get(index).copied(),
+            None => Some(Duration::ZERO),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_ledger::{Action, Job, Ledger};
+use shunter_ledger::{Action, Job, JobRecord, Ledger};
 
 use super::{MAINTENANCE_INTERVAL, Scheduler};
 use crate::{
@@ -11,6 +11,10 @@ use crate::{
 
 /// A job without any result fails after this long without a worker that has enough memory.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) fn has_result(record: &JobRecord) -> bool {
+    record.statistics.node_count > 0 || record.bound.is_finite()
+}
 
 impl Scheduler {
     pub fn build_summary(&self, ledger: &Ledger) -> ClusterSummary {
@@ -98,8 +102,7 @@ impl Scheduler {
             update_rate(&mut active.nodes_per_second, &mut active.sampled_node_count, node_count);
             open_node_count = record.open_node_count;
             // A job that some worker could search waits for that worker, or for a retry.
-            let has_result = node_count > 0 || record.bound.is_finite();
-            let shortage = self.workers.find_common_shortage().filter(|_| !has_result);
+            let shortage = self.workers.find_common_shortage().filter(|_| !has_result(record));
             active.shortage_since = shortage.map(|_| active.shortage_since.unwrap_or(self.now));
             if let Some(shortage) = shortage
                 && active

@@ -47,9 +47,13 @@ impl Scheduler {
             active.description.bound = job.record.bound;
             active.presolve.withdraw_crash(process_id);
             active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
-            if let Some(shortage) = memory_shortage
-                && shortage.run_id == active.description.run_id
-            {
+            let mut shortage =
+                memory_shortage.filter(|shortage| shortage.run_id == active.description.run_id);
+            // A job with a result does not fail, so it depends on the retries of its workers.
+            if active.run.is_none() && !super::maintenance::has_result(&job.record) {
+                shortage = active.presolve.merge_shortage(process_id, shortage);
+            }
+            if let Some(shortage) = shortage {
                 self.workers.record_memory_shortage(connection, shortage);
             }
             if presolving_run == Some(active.description.run_id) {

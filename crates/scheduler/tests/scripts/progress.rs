@@ -118,6 +118,30 @@ fn job_fails_only_if_no_worker_has_the_memory_to_begin_it() {
 }
 
 #[test]
+fn job_fails_although_the_shortages_of_many_workers_expire() {
+    let mut fixture = Fixture::create_unprepared();
+    let mut connections = Vec::from_iter(0..100);
+    connections.iter().for_each(|&id| fixture.register_worker(id, id.into(), None));
+    let shortage = MemoryShortage { run_id: RUN, resident_bytes: 2, limit_bytes: 1 };
+    for _ in 0..30 {
+        fixture.advance_time(1, &connections);
+        let assigned =
+            Vec::from_iter((0..100).filter(|&index| fixture.has_assignment(connections[index])));
+        for index in assigned {
+            // The second registration is the worker's retry.
+            for reported in [Some(shortage), None] {
+                fixture.send_message(connections[index], ToCoordinator::Goodbye);
+                connections[index] += 100;
+                fixture.memory_shortage = reported;
+                fixture.register_worker(connections[index], index as u64, None);
+            }
+        }
+    }
+    assert_eq!(fixture.ledger.get_job(RUN.job_id).unwrap().record.status, JobStatus::Failed);
+    assert_eq!(connections, Vec::from_iter(200..300), "expected one attempt of each worker");
+}
+
+#[test]
 fn searched_job_waits_for_memory_without_running_time() {
     let get_record = |fixture: &Fixture| fixture.ledger.get_job(RUN.job_id).unwrap().record.clone();
     let mut fixture = create_searched_tree();
