@@ -13,6 +13,7 @@ use shunter_task::SubMip;
 use crate::{
     SearchEvent, StartAccuracy, StartOutcome, check_start_accuracy,
     domain::Domain,
+    polish::is_accurate,
     pool::{Heuristic, Shared, ThreadContext},
     sources,
     sub_mip::SubMipSearch,
@@ -197,7 +198,12 @@ impl StartRepair {
         SubMipSearch::from(SubMip { lower: &lower, upper: &upper, ..sub_mip }).solve(
             context,
             move |values| {
-                if shared.submit_original_solution(values.to_vec()) != Submission::BelowBound {
+                // A sub-MIP can use more tolerance than it needs, and no bound may exist yet to refuse that.
+                let values = (!is_accurate(&shared.original, values))
+                    .then(|| shared.complete_with_least_violation(values))
+                    .flatten()
+                    .map_or_else(|| values.to_vec(), |(_, completed)| completed);
+                if shared.submit_original_solution(values) != Submission::BelowBound {
                     finish_repair(&shared, &is_finished, StartOutcome::Repaired);
                 }
             },

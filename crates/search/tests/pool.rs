@@ -200,6 +200,42 @@ fn start_solutions_are_accepted_repaired_or_ignored() {
     }
 }
 
+/// The least violation is 2e-9, and one of 6e-7 gains 34. The pool has no leaf, and so no bound.
+fn measure_repair_gain(padding_row_count: usize) -> f64 {
+    let mut builder = ProblemBuilder::default();
+    let lots = builder.add_column(39.0, 0.0, 0.0, true);
+    let fuel = builder.add_column(19.0, -1.0, 19.0, false);
+    let load = builder.add_column(-1.0, -1.0, 3.0, false);
+    let share = builder.add_column(-49.0, 0.0, 4.0, false);
+    builder.add_row(f64::NEG_INFINITY, 11246.99999, [(load, -1.0), (share, 5000.0)]);
+    builder.add_row(-8905.74999, f64::INFINITY, [(fuel, 5.0), (load, -3000.0)]);
+    builder.add_row(f64::NEG_INFINITY, -2.25, [(lots, 3.0), (share, -1.0)]);
+    for _ in 0..padding_row_count {
+        let entries = [(); 2].map(|()| (builder.add_column(0.0, 0.0, 1.0, false), 1.0));
+        builder.add_row(f64::NEG_INFINITY, 1.0, entries);
+    }
+    let harness = Harness::start(&builder.build(), false);
+    harness.pool.repair_start_solution(vec![None; 4 + 2 * padding_row_count]);
+    let objective = harness.wait_for_event(|event| match event {
+        SearchEvent::Solution { objective, .. } => Some(objective),
+        _ => None,
+    });
+    244.900038098 - objective
+}
+
+#[test]
+fn repaired_start_does_not_gain_from_the_tolerance() {
+    let gain = measure_repair_gain(0);
+    assert!(gain.abs() <= 1e-6, "{gain}");
+}
+
+#[test]
+#[should_panic(expected = "expected failure")]
+fn repaired_start_of_large_model_does_not_gain_from_the_tolerance() {
+    let gain = measure_repair_gain(3000);
+    assert!(gain.abs() <= 1e-6, "expected failure: {gain}");
+}
+
 #[test]
 fn new_pool_refuses_a_start_that_needs_the_tolerance_to_beat_the_committed_bound() {
     let mut builder = ProblemBuilder::default();

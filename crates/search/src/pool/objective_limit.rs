@@ -106,14 +106,16 @@ impl Shared {
 
     /// Returns the best completion with the least violation, if `values` of a small model has one. Such
     /// integer values have many completions, whose objectives differ.
-    fn complete_with_least_violation(&self, values: &[f64]) -> Option<(f64, Vec<f64>)> {
+    pub fn complete_with_least_violation(&self, values: &[f64]) -> Option<(f64, Vec<f64>)> {
         let problem = &self.original;
         if problem.nonzero_count() > MAX_EXACT_NONZERO_COUNT
             || problem.compute_largest_violation(values) == 0.0
         {
             return None;
         }
-        let tolerances = match self.get_strict_rule() {
+        // An undecided rule may turn out not to apply.
+        let rule = self.get_strict_rule().filter(|rule| rule.get_decision() == Some(true));
+        let tolerances = match rule {
             Some(rule) => rule.tolerances.restrict_to_point(problem, values),
             None => Tolerances::from_problem(problem),
         };

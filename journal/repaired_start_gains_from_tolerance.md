@@ -1,0 +1,20 @@
+# A repaired start beat the optimum by using the tolerance
+
+**Found by** the developer of the request fixes: seed 25337 of `better_point_that_needs_the_tolerance_is_found` failed in 20 of 32 runs under load.
+
+**How it showed.** Every point of the model needs a violation of 2e-9, and its optimum is 217.90. With a partial `--start`, 11 of 40 solves on
+one thread and 26 of 40 on four were `optimal` at 194.82, with a violation of 6e-7 and worse integer values.
+
+**Cause.** The repair is a sub-MIP, which solves no leaf in rational arithmetic. It takes the LP with rows widened by 6e-7 instead. The job's bound
+refuses such a point, but the repair can end before there is one.
+
+**Fix.** An inaccurate solution of the repair gets its completion with the least violation. The seed then passed in 32 of 32 runs.
+Dropping the widened LP from sub-MIPs was rejected, since such starts could then be ignored.
+
+A tester found that a rounded blend ended 0.8% below its proven bound when started from its own optimum. That happened in 32 of 32 solves
+before this fix, and in none of 96 after it.
+
+**Tests.** `repaired_start_does_not_gain_from_the_tolerance` and `test_own_start_beats_proven_blend_optimum`.
+
+**Still open.** That completion is a rational solve, for models of up to 5,000 nonzeros
+(`repaired_start_of_large_model_does_not_gain_from_the_tolerance`).
