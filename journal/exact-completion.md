@@ -8,7 +8,7 @@
 | `tiny_strict_conflict_is_refused` | Strict rows that conflict by 1e-11 both held | The floating-point correction does not resolve that, so it counted as no violation |
 | `solution_near_the_tolerance_is_not_below_the_bound` | The objective was 5e-5 below the bound | The pool finished during the solve for the least violation, which then returned the optimum of the widened LP |
 
-**Fix** (`completion.rs`). With the integer columns fixed, each component of continuous columns is completed by itself. One of up to 100 columns
+**Fix** (`completion.rs`). With the integer columns fixed, each component of continuous columns is completed by itself. One of up to 16 columns
 is solved in rational arithmetic at any violation. Other violations are skipped only below 1e-11 of their terms, and are valued at the largest cost times
 the largest coefficient. An interrupted solve returns no point, also if the violation looks negligible (seed 12550).
 
@@ -29,6 +29,12 @@ after which they are treated as large ones.
 **A third regression** (`blend_with_dependent_rows_has_wrong_optimum`, the exact tester). The composition rows of a blend are dependent up to their 12 to 17 digits.
 At a volume of 1e6 their violation was not negligible, and the exact completion blended nothing. If a correction loses objective, it is now repeated with 1e-11 of
 each such term as the tolerance of its row. Of 600 random blends, 2 miss the intended one, the same as with 6533434; ab15947 misses 19.
+
+**Two regressions on blends with 9 digits**, found by the last tester:
+
+- `rational_completion_slows_rounded_blend` took 9.4 s instead of 0.1 s, since components of up to 100 columns went to rational arithmetic first. That limit is now 16.
+- `rounded_blend_stalls_below_its_optimum` did not end. Seeds 58288 and 93185 had shown that a basis far outside its bounds must not prune with its exact bound,
+  but its covered bound is useless. Such a node now solves the LP with limits widened by 5e-7, and the model takes 10 nodes. A wrong guess was the lower primal tolerance.
 
 **Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).
 

@@ -19,6 +19,8 @@ use crate::{
 
 /// With more continuous columns, the rational solve of a component would mostly reach its work limit.
 const MAX_EXACT_COLUMN_COUNT: usize = 100;
+/// With more, it is used only if floating point leaves a violation.
+const MAX_DIRECT_EXACT_COLUMN_COUNT: usize = 16;
 /// The estimated rational operations for all components of one solution, and for the setup of one solve.
 const EXACT_WORK_LIMIT: usize = 1_000_000;
 const EXACT_SETUP_WORK: usize = 500;
@@ -167,6 +169,7 @@ impl ComponentSolver<'_> {
         let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = &self.problem;
         let numbers = [&rows.values, row_lower, row_upper, column_lower, column_upper];
         let needs_exact_solve = self.is_small
+            && self.count_columns() <= MAX_DIRECT_EXACT_COLUMN_COUNT
             && numbers.iter().all(|numbers| numbers.iter().copied().all(is_literal_number));
         let correction = match needs_exact_solve.then(|| self.solve_exactly()) {
             Some(Correction::Undecided) if self.stop.load(Relaxed) => {

@@ -68,7 +68,7 @@ impl Simplex {
 
     /// Returns whether a column with a widened tolerance is far beyond its bound. The basic solution then
     /// says nothing about the objective of the points that the verifier accepts.
-    fn is_basic_solution_distant(&self) -> bool {
+    pub fn is_basic_solution_distant(&self) -> bool {
         !self.widened_tolerances.is_empty()
             && self.basic_variables.iter().zip(&self.basic.values).any(|(&index, value)| {
                 let variable = &self.variables[index as usize];

@@ -3,7 +3,8 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
-use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
+use shunter_model::Problem;
+use shunter_relax::{CertifiedBound, FARKAS_TOLERANCE, Limits, LpStatus, State, widen_problem};
 use shunter_tree::{Branch, Side};
 
 use super::{
@@ -45,6 +46,11 @@ impl GeneralEngine {
                 LpStatus::Optimal => {}
                 LpStatus::Interrupted => return Ok(self.postpone_node()),
                 _ => return self.branch_without_lp(context, status),
+            }
+            if self.relaxation.lp.is_basic_solution_distant()
+                && let Some(result) = self.branch_on_widened_solution(context)?
+            {
+                return Ok(result);
             }
             let trail_length = self.relaxation.domain.get_trail_length();
             self.relaxation.fix_by_reduced_costs(context.get_threshold())?;
@@ -236,6 +242,39 @@ impl GeneralEngine {
             }
         };
         if is_decided { Err(Infeasible) } else { Ok(NodeResult::abandon_node(self.entry.bound)) }
+    }
+
+    /// Bounds a node that only the tolerance makes feasible, by the LP whose limits include that tolerance.
+    /// Returns `None` if that LP names no column to branch on.
+    fn branch_on_widened_solution(
+        &mut self,
+        context: &mut dyn SearchContext,
+    ) -> Result<Option<NodeResult>, Infeasible> {
+        let (lower, upper) = self.relaxation.domain.get_integer_bounds();
+        let (column_lower, column_upper) = (lower.into(), upper.into());
+        let problem = Problem { column_lower, column_upper, ..self.relaxation.problem.clone() };
+        let mut widened = Relaxation::new(&widen_problem(&problem, FARKAS_TOLERANCE));
+        widened.lp.refuse_inexact_points();
+        let status = widened.solve_with_limits(context, Limits::default());
+        self.entry.bound = self.entry.bound.max(widened.certify_bound(context));
+        self.relaxation.add_work(widened.take_work());
+        if self.entry.bound.get_value() > context.get_threshold() {
+            return Err(Infeasible);
+        }
+        let mut fractionals = Vec::new();
+        if status == LpStatus::Optimal {
+            widened.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+        }
+        let get_distance =
+            |fractional: &Fractional| fractional.get_distance(fractional.get_nearest_side());
+        let best = fractionals
+            .into_iter()
+            .max_by(|first, second| get_distance(first).total_cmp(&get_distance(second)));
+        Ok(best.map(|fractional| {
+            let branch =
+                Branch { column: fractional.column as u32, value: fractional.floor as i64 };
+            self.push_plain_branch(branch, fractional.get_nearest_side())
+        }))
     }
 
     /// Returns `None` if the node needs no rational solve, or if that names no column to branch on.
