@@ -34,7 +34,8 @@ each such term as the tolerance of its row. Of 600 random blends, 2 miss the int
 
 - `rational_completion_slows_rounded_blend` took 9.4 s instead of 0.1 s, since components of up to 100 columns went to rational arithmetic first. That limit is now 16.
 - `rounded_blend_stalls_below_its_optimum` did not end. Seeds 58288 and 93185 had shown that a basis far outside its bounds must not prune with its exact bound,
-  but its covered bound is useless. Such a node now solves the LP with limits widened by 5e-7, and the model takes 10 nodes. A wrong guess was the lower primal tolerance.
+  but its covered bound is useless. Such a node now solves the LP with limits widened by the violation that a leaf accepts, and submits its point if that is integral.
+  Without that submission, a start changed the optimum of a blend. A wrong guess was the lower primal tolerance.
 
 **Cost.** On one thread, dsbmip took 1.2 s instead of 0.5 s (one run, loaded machine).
 

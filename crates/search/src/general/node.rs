@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, FARKAS_TOLERANCE, Limits, LpStatus, State, widen_problem};
+use shunter_relax::{CertifiedBound, Limits, LpStatus, State, widen_problem};
 use shunter_tree::{Branch, Side};
 
 use super::{
@@ -14,6 +14,7 @@ use super::{
 use crate::{
     count::bisect_range,
     domain::Infeasible,
+    least_violation::MAX_VIOLATION,
     relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
 };
 
@@ -253,7 +254,7 @@ impl GeneralEngine {
         let (lower, upper) = self.relaxation.domain.get_integer_bounds();
         let (column_lower, column_upper) = (lower.into(), upper.into());
         let problem = Problem { column_lower, column_upper, ..self.relaxation.problem.clone() };
-        let mut widened = Relaxation::new(&widen_problem(&problem, FARKAS_TOLERANCE));
+        let mut widened = Relaxation::new(&widen_problem(&problem, MAX_VIOLATION));
         widened.lp.refuse_inexact_points();
         let status = widened.solve_with_limits(context, Limits::default());
         self.entry.bound = self.entry.bound.max(widened.certify_bound(context));
@@ -264,6 +265,9 @@ impl GeneralEngine {
         let mut fractionals = Vec::new();
         if status == LpStatus::Optimal {
             widened.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+            if fractionals.is_empty() {
+                context.submit_solution(widened.lp.get_column_values());
+            }
         }
         let get_distance =
             |fractional: &Fractional| fractional.get_distance(fractional.get_nearest_side());
