@@ -1,0 +1,13 @@
+# What the numerical fixes cost on the MIPLIB models
+
+Each commit ran against 6533434 with `bench/run_real.py --threads 2 --time-limit 15`, alternating, with seeds 0 to 2, and 16 models at a time on 32 cores.
+No run of the 116 models gave a wrong answer or ended as `failed`. The figures are medians, with those of 6533434 in parentheses.
+
+| Commit | Solved | With a solution | Mean gap |
+|---|---|---|---|
+| ab15947: certified bounds, decimal arithmetic | 21 (20) | 106 (107) | 0.289 (0.275) |
+| 863e4b8: also the rule for amplified violations, and exact completion | 19 (21) | 103 (107) | 0.299 (0.279) |
+
+At 863e4b8, dano3_3, rocII-5-11 and neos-873061 have no solution in any run, and cryptanalysiskb128n5obj16 has no bound. The gap is over twice as large for
+blp-ar98, n2seq36q, neos-4387871-tavua, ns1208400, uccase7 and unitcal_7. blp-ir98 takes 8.1 s instead of 3.8 s. Of these, only blp-ar98, ns1208400 and uccase7
+had fallen behind at ab15947. The rule for amplified violations presolves 16 public models less; the single cases were not traced.
