@@ -28,7 +28,7 @@ A review of the manual of 6533434 listed 27 disagreements and 41 exceptions to i
 | Branching at 400,000 variables | A limit of speed, which the README states |
 | "Any MPS or LP file" | Too broad: the README's limits and the page on formats name the refused features |
 | Limits on nesting and rate | Code for nesting. Concurrency is limited instead of the rate |
-| Notes in place of fixes | Strict inequalities: code. Cut numeric files and jobs of earlier versions: known issues, below |
+| Notes in place of fixes | Strict inequalities: code. Cut numeric files and jobs of earlier versions: see below |
 | SIGTERM of a worker; idle workers | Wording: it gives up after 5 s, which costs only time. A suspended worker has no job |
 | Exit of a worker with wrong credentials | Both hold: the command line's page has the condition |
 | Tightening a gap; `--absolute-gap` | Both hold: a local solve starts a new job, and the absolute gap is a `cancel` by the client |
@@ -41,7 +41,7 @@ A review of the manual of 6533434 listed 27 disagreements and 41 exceptions to i
 | Uncertified bounds; the first solution under a strict inequality; a range's last digit; Pyomo wildcards; a moved host name; the end of a single replica's log; audit refinements in memory; the lifetime of a request id | Bugs that were fixed, each with its own entry here. The README lists what remains of them |
 | A majority of old disks; points that need the tolerance of an eliminated row; a slow check of a start; `--memory-limit` | Bugs with their own tests. The README lists those that are open |
 | A numeric file that is cut in its last number | Open: `test_numeric_file_cut_in_last_number`. No fix is possible, since the cut file is a valid one. Requiring a final newline would refuse 10 public instances |
-| A job of an earlier version | Open: `test_job_of_earlier_version_keeps_wrong_bound`. It keeps its presolve result and closed regions. Nothing stored tells a wrong one from a right one, so the only fix is to discard every such tree and lower its bound, which P3 forbids for the right ones. That was not tried |
+| A job of an earlier version | Code: [its proof is repeated](job_of_earlier_version_keeps_wrong_bound.md) |
 | Disks that ignore `fsync`; nodes that lie | Outside the fault model |
 | `recover --force`; a restore | The operator asks for the loss |
 | The barrier's pause; late suspension of workers; quarantined leaves; commits behind a blob; a worker's 5 s after SIGTERM; branching at full size; one worker per machine; reproducibility; jobs without decomposition | They cost time, and the answer stays valid |

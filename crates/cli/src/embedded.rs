@@ -59,7 +59,13 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         stop.cancelled().await;
         tokio::time::sleep(SUBMIT_STOP_TIMEOUT).await;
     };
-    let submit = submit_or_resume(&service, submission, &directory.path, output);
+    let submit = async {
+        let job = submit_or_resume(&service, submission, &directory.path, output).await?;
+        // The solution file must not get a stored solution that the upgrade refuses.
+        service.upgrade_running_job().await?;
+        service.spawn_job_upgrades();
+        Ok(job)
+    };
     let job = tokio::select! {
         job = run_until_replica_fails(&coordinator, submit) => job?,
         () = stop_timeout => return Err(create_stop_error()),

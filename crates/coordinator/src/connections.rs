@@ -4,7 +4,7 @@
 use std::{io, time::Duration};
 
 use futures::future::OptionFuture;
-use shunter_ledger::{Action, BlobHash, JobId, Preparation, Reply, RootPart};
+use shunter_ledger::{Action, BlobHash, JobId, Ledger, Preparation, Reply, RootPart};
 use shunter_protocol::{
     Admission, AssumedState, BlobSource, LeaderIdentity, Pacing, Registration, Request,
     ToCoordinator, ToWorker, receive_blob,
@@ -80,11 +80,17 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             Err(io::Error::other("another process has admitted the sender of this blob"))
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
-        Request::CommitRoot { job_id, kind, version, bound, .. } => {
+        Request::CommitRoot { run_id, kind, version, bound, .. } => {
             let (packed, blob) = receive_blob(&mut connection.reader).await?;
             let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
             coordinator.shared.served_blobs.insert_blob(packed);
-            let action = Action::CommitRoot(job_id, kind, RootPart { version, blob, bound });
+            // A later run of the job can have another presolved model.
+            let get_epoch =
+                |ledger: &Ledger| Some(ledger.get_job(run_id.job_id).ok()?.record.epoch);
+            if coordinator.read_local(get_epoch) != Some(run_id.epoch) {
+                return connection.writer.send(&false).await;
+            }
+            let action = Action::CommitRoot(run_id.job_id, kind, RootPart { version, blob, bound });
             let is_taken = match coordinator.propose(action).await {
                 Err(CoordinatorError::Ledger(_)) => false,
                 reply => reply.map_err(io::Error::other)? == Reply::Done,

@@ -132,8 +132,12 @@ impl Coordinator {
                 read_at.map_or(0.0, |time| time.elapsed().min(MAX_CLOCK_AGE).as_secs_f64());
             JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
         });
-        let commit =
-            self.replica.propose(Command { unix_ms: (self.shared.wall_clock)(), clock, action });
+        let unix_ms = (self.shared.wall_clock)();
+        if self.read_local(|ledger| ledger.may_have_unmarked_jobs) {
+            let action = Action::MarkInheritedJobs;
+            drop(self.replica.propose(Command { unix_ms, clock, action }));
+        }
+        let commit = self.replica.propose(Command { unix_ms, clock, action });
         async move { Ok(commit.await??) }
     }
 
@@ -182,7 +186,7 @@ impl Coordinator {
     }
 
     /// The task ends with the coordinator.
-    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         let coordinator = self.clone();
         tokio::spawn(async move {
             tokio::select! {

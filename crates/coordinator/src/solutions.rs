@@ -59,6 +59,12 @@ impl Coordinator {
             guard = self.get_solution_lock(job_id).read_owned() => guard,
             error = self.wait_for_job_end(job_id) => return Err(error.into()),
         };
+        // An upgrade holds the lock while it replaces the model.
+        if self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?
+            != model
+        {
+            return Ok(SolutionOutcome::Infeasible(Vec::new()));
+        }
         Ok(match self.propose(commit(job_id, incumbent)).await? {
             Reply::BelowBound(undercut) => SolutionOutcome::BelowBound { undercut },
             Reply::Done => {

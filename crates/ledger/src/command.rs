@@ -5,8 +5,8 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    AuditArchive, BlobHash, Incumbent, JobId, JobSpec, JobStatus, Operation, Outage, Request,
-    RootPart, StartOutcome, WorkerId,
+    AuditArchive, BlobHash, Incumbent, JobId, JobSpec, JobStatus, JobUpgrade, Operation, Outage,
+    Request, RootPart, StartOutcome, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +77,11 @@ pub enum Action {
         tree_epoch: u64,
         archive: AuditArchive,
     },
+    /// From this entry on, no job of rule version 0 ends with a proof before its upgrade.
+    MarkInheritedJobs,
+    /// Returns such a job to its state before presolve. It keeps its solution.
+    DiscardInheritedSearch(JobId),
+    UpgradeJob(JobId, Box<JobUpgrade>),
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -189,6 +194,7 @@ impl Command {
             }
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
+            Action::UpgradeJob(_, upgrade) => upgrade.list_blobs(),
             _ => Vec::new(),
         }
     }

@@ -93,7 +93,7 @@ impl Job {
         let own = &self.record.spec;
         let is_same_model = match self.submission_hash {
             Some(hash) => submission_hash == Some(hash),
-            None => own.model == spec.model,
+            None => self.record.get_version_0_model().unwrap_or(own.model) == spec.model,
         };
         let get_rules = |spec: &JobSpec| (spec.options.objective_limit, spec.options.is_counting);
         let lacks_audit = spec.options.is_audited && !own.options.is_audited;
@@ -163,6 +163,7 @@ impl Job {
             return Reply::Ignored;
         }
         match preparation {
+            _ if self.record.needs_upgrade() => return Reply::Ignored,
             Preparation::Presolved { blob, lattice } => {
                 (self.record.presolved_blob, self.record.lattice) = (Some(blob), lattice);
                 self.tree = self.get_root_id().map(OpenTree::new);
@@ -189,8 +190,9 @@ impl Job {
 
     /// As [`Self::commit_solution`], unless the solution undercuts the bound.
     pub(crate) fn commit_inexact_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
-        match is_bound_undercut(self.record.bound, solution.objective) {
-            true => Reply::BelowBound(self.record.bound - solution.objective),
+        let record = &self.record;
+        match is_bound_undercut(record.bound, solution.objective) && !record.needs_upgrade() {
+            true => Reply::BelowBound(record.bound - solution.objective),
             false => self.commit_solution(solution, unix_ms),
         }
     }
@@ -205,7 +207,12 @@ impl Job {
         record.incumbent = Some(solution);
         record.last_improvement_unix_ms = Some(unix_ms);
         let undercut = record.bound - objective;
-        if record.is_bound_refuted() {
+        if record.needs_upgrade()
+            && (is_bound_undercut(record.bound, objective)
+                || matches!(record.status, JobStatus::Infeasible | JobStatus::Cutoff))
+        {
+            self.discard_refuted_search(unix_ms);
+        } else if record.is_bound_refuted() {
             let message = format!(
                 "internal error: an exactly feasible solution is {undercut:e} better than the proven bound"
             );
@@ -312,6 +319,21 @@ impl Job {
         Reply::Done
     }
 
+    /// Discards the presolve result and all that rests on it. Only the solution stays.
+    pub(crate) fn discard_search(&mut self) {
+        let record = &mut self.record;
+        (record.presolved_blob, record.lattice, record.message) = (None, None, None);
+        (record.bound, record.solution_count) = (f64::NEG_INFINITY, 0);
+        (record.open_node_count, record.quarantined_leaf_count) = (0, 0);
+        (record.has_unbounded_ray, record.statistics.uncertified_bound_count) = (false, 0);
+        record.epoch += 1;
+        (self.tree, self.lowest_cutoff) = (None, f64::INFINITY);
+        self.root = RootState { tree_epoch: self.root.tree_epoch + 1, ..RootState::default() };
+        self.quarantined_leaves.clear();
+        self.audit_log = AuditLog::default();
+        self.history.clear_bounds();
+    }
+
     pub(crate) fn quarantine_leaves(&mut self, ids: Vec<LeafId>) {
         if let Some(tree) = &self.tree {
             self.quarantined_leaves.extend(ids.into_iter().filter(|&id| tree.is_open(id)));
@@ -328,6 +350,9 @@ impl Job {
         }
         if self.record.solution_count == u128::MAX {
             return self.fail_job("the solution count exceeds 2^128 - 2".into(), unix_ms);
+        }
+        if self.record.needs_upgrade() {
+            self.settle_inherited_search(self.find_final_status(unix_ms));
         }
         match self.find_final_status(unix_ms) {
             Some(JobStatus::Failed) => {
@@ -468,7 +493,7 @@ impl Job {
                 unix_ms,
                 running_seconds: record.running_seconds,
                 objective: record.get_objective(),
-                bound: record.bound,
+                bound: record.get_reported_bound(),
                 node_count: record.statistics.node_count,
                 open_node_count: record.open_node_count,
                 thread_seconds: record.statistics.thread_seconds,

@@ -25,6 +25,9 @@ pub struct Ledger {
     /// The queued jobs that the current command may have ended or given a deadline.
     #[serde(skip)]
     changed_ids: Vec<JobId>,
+    /// Whether the leader has to propose [`Action::MarkInheritedJobs`] before any other action.
+    #[serde(skip)]
+    pub may_have_unmarked_jobs: bool,
 }
 
 impl Ledger {
@@ -85,6 +88,7 @@ impl Ledger {
                 let starts = starts.into_iter().map(create_start).collect();
                 let job =
                     NewJob { rule_version: 0, starts, replaced_job, ..NewJob::from_spec(spec) };
+                self.may_have_unmarked_jobs = true;
                 return self.submit_job(job, unix_ms).map(Reply::Submitted);
             }
             Action::Prepare(id, preparation) => {
@@ -108,6 +112,16 @@ impl Ledger {
             }
             Action::RestartTree { job, tree_epoch } => {
                 return Ok(self.get_running_job_mut(job)?.restart_tree(tree_epoch));
+            }
+            Action::MarkInheritedJobs => {
+                self.iter_jobs_mut().for_each(Job::mark_inherited);
+                self.may_have_unmarked_jobs = false;
+            }
+            Action::DiscardInheritedSearch(id) => {
+                return Ok(self.get_running_job_mut(id)?.discard_inherited_search());
+            }
+            Action::UpgradeJob(id, upgrade) => {
+                return Ok(self.get_running_job_mut(id)?.apply_upgrade(*upgrade, unix_ms));
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.raise_leaf_bounds(bound),
             Action::Cancel(id) => self.cancel_job(id, unix_ms)?,

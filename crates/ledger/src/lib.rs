@@ -5,7 +5,8 @@
 //! Invariants:
 //! - A leaf is consumed once: a refinement applies only while its leaf is open.
 //! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
-//! - The incumbent never gets worse, and the bound never decreases.
+//! - The incumbent never gets worse, and the bound never decreases, except in the upgrade of a job
+//!   that an earlier version began.
 //! - A root state is replaced only by a successor whose bound is no lower.
 //! - A request with a key takes effect at most once, and all its attempts get one result.
 //! - Only the ledger ends a job, and at most one job is running.
@@ -14,6 +15,7 @@ mod audit_log;
 mod command;
 mod history;
 mod ids;
+mod inheritance;
 mod job;
 mod ledger;
 mod open_tree;
@@ -31,6 +33,7 @@ pub use command::{
 };
 pub use history::{History, HistoryPoint, Outage};
 pub use ids::{BlobHash, JobId, WorkerId};
+pub use inheritance::{Inheritance, InheritedResult, JobUpgrade};
 pub use job::Job;
 pub use ledger::Ledger;
 pub use open_tree::OpenTree;

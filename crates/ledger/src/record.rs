@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
 
-use crate::{BlobHash, JobId};
+use crate::{BlobHash, Inheritance, JobId};
 
 /// The [`JobRecord::rule_version`] of a new job.
 pub const RULE_VERSION: u8 = 1;
@@ -99,7 +99,7 @@ pub struct JobRecord {
     pub lattice: Option<ObjectiveLattice>,
     pub has_unbounded_ray: bool,
     pub incumbent: Option<Incumbent>,
-    /// Never decreases.
+    /// Decreases only when an inherited search is discarded.
     pub bound: f64,
     pub statistics: Statistics,
     pub open_node_count: u64,
@@ -110,9 +110,11 @@ pub struct JobRecord {
     pub last_improvement_unix_ms: Option<u64>,
     pub finished_unix_ms: Option<u64>,
     /// Selects the rules for cutoffs, bounds and final statuses, so that a stored log replays to the
-    /// same state. It is 0 for a job that was submitted under storage format 2 or 3.
+    /// same state. It is 0 for a job that was submitted under storage format 2 or 3, until its upgrade.
     #[serde(skip)]
     pub rule_version: u8,
+    #[serde(skip)]
+    pub inheritance: Option<Inheritance>,
 }
 
 impl JobRecord {
@@ -138,6 +140,7 @@ impl JobRecord {
             last_improvement_unix_ms: None,
             finished_unix_ms: None,
             rule_version,
+            inheritance: None,
         }
     }
 
@@ -176,7 +179,9 @@ impl JobRecord {
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         let solution_blobs = self.incumbent.iter().flat_map(Incumbent::list_blobs);
         let start_blobs = self.starts.iter().map(|start| start.blob);
-        let model_blobs = [self.spec.model].into_iter().chain(self.presolved_blob);
+        let submitted_model = self.get_version_0_model().filter(|&model| model != self.spec.model);
+        let model_blobs =
+            [self.spec.model].into_iter().chain(self.presolved_blob).chain(submitted_model);
         model_blobs.chain(solution_blobs).chain(start_blobs).collect()
     }
 }

@@ -52,6 +52,7 @@ impl Ledger {
         sections.put_job_field("rule_version", self, |job| &job.record.rule_version);
         sections.put_job_field("submission_hash", self, |job| &job.submission_hash);
         sections.put_job_field("audit_archives", self, |job| &job.audit_log.archives);
+        sections.put_job_field("inheritance", self, |job| &job.record.inheritance);
         sections.put_value("requests", &self.requests);
         sections.put_value("deleted_jobs", &self.requests.deleted_jobs);
         postcard::to_stdvec(&(self, roots, sections.0)).expect("plain data")
@@ -67,9 +68,12 @@ impl Ledger {
         sections.take_job_field("submission_hash", &mut ledger, |job| &mut job.submission_hash)?;
         sections
             .take_job_field("audit_archives", &mut ledger, |job| &mut job.audit_log.archives)?;
+        sections.take_job_field("inheritance", &mut ledger, |job| &mut job.record.inheritance)?;
         ledger.requests = sections.take_value("requests")?;
         ledger.requests.deleted_jobs = sections.take_value("deleted_jobs")?;
         ledger.mark_queue_changed();
+        let has_version_0_job = ledger.iter_jobs().any(|job| job.record.rule_version == 0);
+        ledger.may_have_unmarked_jobs = has_version_0_job;
         if sections.0.is_empty() {
             Ok(ledger)
         } else {

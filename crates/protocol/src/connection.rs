@@ -18,7 +18,7 @@ pub enum Request {
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
     SubmitPresolve { boot_id: u64, job_id: JobId, lattice: Option<ObjectiveLattice> },
     /// Followed by a root state as a blob. The reply tells whether it is now the current one.
-    CommitRoot { boot_id: u64, job_id: JobId, kind: TaskKind, version: u64, bound: f64 },
+    CommitRoot { boot_id: u64, run_id: RunId, kind: TaskKind, version: u64, bound: f64 },
 }
 
 /// The commits that the state of a worker's job depends on.

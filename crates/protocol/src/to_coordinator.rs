@@ -35,7 +35,7 @@ pub enum ToCoordinator {
         message: String,
     },
     PresolveInfeasible {
-        job_id: JobId,
+        run_id: RunId,
         message: String,
     },
     /// The worker has lost its search state, as in a crash. The leader closes the connection.

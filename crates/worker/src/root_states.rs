@@ -3,9 +3,9 @@
 use std::{io, time::Duration};
 
 use bytes::Bytes;
-use shunter_ledger::{BlobHash, JobId, RootPart};
+use shunter_ledger::{BlobHash, RootPart};
 use shunter_policy::{ByKind, TaskKind};
-use shunter_protocol::{PackedBlob, Request, Team, send_blob};
+use shunter_protocol::{PackedBlob, Request, RunId, Team, send_blob};
 use shunter_task::PublishedState;
 use shunter_transport::run_blocking;
 use tokio::{
@@ -37,7 +37,7 @@ struct PartState {
 }
 
 pub(crate) struct RootStates {
-    job_id: JobId,
+    run_id: RunId,
     blobs: BlobStore,
     parts: ByKind<PartState>,
     transfers: JoinSet<(TaskKind, Transfer)>,
@@ -45,8 +45,8 @@ pub(crate) struct RootStates {
 }
 
 impl RootStates {
-    pub fn new(job_id: JobId, blobs: BlobStore) -> Self {
-        Self { job_id, blobs, parts: ByKind::default(), transfers: JoinSet::new(), team: None }
+    pub fn new(run_id: RunId, blobs: BlobStore) -> Self {
+        Self { run_id, blobs, parts: ByKind::default(), transfers: JoinSet::new(), team: None }
     }
 
     pub fn get_versions(&self) -> ByKind<u64> {
@@ -68,9 +68,9 @@ impl RootStates {
         let Some((bound, payload)) = queued.filter(|_| part.is_combiner) else { return };
         part.is_uploading = true;
         let (blobs, version) = (self.blobs.clone(), part.version + 1);
-        let job_id = self.job_id;
+        let run_id = self.run_id;
         let create_request =
-            move |boot_id| Request::CommitRoot { boot_id, job_id, kind, version, bound };
+            move |boot_id| Request::CommitRoot { boot_id, run_id, kind, version, bound };
         self.transfers.spawn(async move {
             let is_taken = loop {
                 match upload_state(&blobs, create_request, payload.clone()).await {

@@ -118,7 +118,7 @@ impl Service {
                 job: job.into(),
                 objective: snapshot.record.get_objective(),
                 bound: encode_number(cap_bound(
-                    snapshot.record.bound,
+                    snapshot.record.get_reported_bound(),
                     snapshot.record.get_objective(),
                 )),
                 objective_limit: snapshot.record.spec.options.objective_limit,

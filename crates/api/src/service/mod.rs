@@ -16,6 +16,7 @@ mod start;
 mod status;
 mod streaming;
 mod submit;
+mod upgrade;
 
 use std::{sync::Arc, time::Duration};
 
@@ -41,6 +42,8 @@ pub struct Service {
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The job whose inherited search this replica has last checked. An upgrade holds the lock.
+    checked_inherited_job: Arc<tokio::sync::Mutex<Option<JobId>>>,
 }
 
 pub struct JobPage {
@@ -63,6 +66,7 @@ impl Service {
             cached_model: Arc::default(),
             cached_plans: Arc::default(),
             change_lock: Arc::default(),
+            checked_inherited_job: Arc::default(),
         }
     }
 
@@ -188,6 +192,7 @@ impl Service {
         let (mut job, summary) = (describe_job(record)?, self.coordinator.get_summary());
         (job.worker_count, job.thread_count) =
             (summary.worker_count, summary.thread_count as usize);
+        job.warnings.extend(status::describe_inheritance(record, &job));
         let live_job = summary.job.as_ref();
         match (job.status, live_job) {
             (JobState::Running, Some(live)) if live.job_id == record.id => {

@@ -18,9 +18,13 @@ pub(super) struct ModelCache {
 }
 
 impl Service {
-    /// Decodes one model at a time, and none that a request still holds.
     pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
-        let (hash, mut cache) = (record.spec.model, self.cached_model.clone().lock_owned().await);
+        self.load_model_blob(record.spec.model).await
+    }
+
+    /// Decodes one model at a time, and none that a request still holds.
+    pub(super) async fn load_model_blob(&self, hash: BlobHash) -> Result<Arc<JobModel>, ApiError> {
+        let mut cache = self.cached_model.clone().lock_owned().await;
         cache.models_in_use.retain(|(_, model)| model.strong_count() > 0);
         let entry = cache.models_in_use.iter().find(|(other, _)| *other == hash);
         if let Some(model) = entry.and_then(|(_, model)| model.upgrade()) {

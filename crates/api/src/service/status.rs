@@ -6,7 +6,7 @@ use shunter_client::{
     ApiError, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage, ProgressPoint,
     StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
-use shunter_ledger::{self as ledger, History, JobRecord};
+use shunter_ledger::{self as ledger, History, Inheritance, JobRecord};
 use shunter_model::{Sense, split_conflict};
 
 use super::estimate::estimate_completion;
@@ -73,7 +73,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let metadata = JobMetadata::decode(record)?;
     let sense = get_sense(&metadata.model);
     let objective = record.get_objective().and_then(|value| convert_finite(sense, value));
-    let bound = convert_finite(sense, cap_bound(record.bound, record.get_objective()));
+    let bound =
+        convert_finite(sense, cap_bound(record.get_reported_bound(), record.get_objective()));
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
@@ -121,6 +122,37 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         warnings: metadata.warnings,
         revision: get_revision(record),
     })
+}
+
+/// Returns the warning for a `job` whose proof is, or was, that of an earlier version.
+pub fn describe_inheritance(record: &JobRecord, job: &JobStatus) -> Option<String> {
+    let describe_claim =
+        |bound: f64, solution_count: u128| match convert_finite(get_sense(&job.model), bound) {
+            _ if job.options.count => format!("the count {solution_count}"),
+            Some(bound) => format!("the bound {bound}"),
+            None => "no bound".to_owned(),
+        };
+    match record.inheritance {
+        Some(Inheritance { result: Some(result), .. }) => Some(format!(
+            "the search of an earlier version ended as {} with {}, which may be wrong; \
+             the status is that of a second search",
+            convert_state(result.status),
+            describe_claim(result.bound, result.solution_count),
+        )),
+        _ if record.rule_version > 0 => None,
+        _ if record.presolved_blob.is_none() && (job.is_resumable || !job.status.is_finished()) => {
+            None
+        }
+        Some(Inheritance { is_continued: true, .. }) => Some(format!(
+            "the search of an earlier version has {}, which may be wrong; \
+             a second search follows it, and gives the bound and the final status",
+            describe_claim(record.bound, record.solution_count),
+        )),
+        _ => Some(
+            "this is the result of an earlier version, which may be wrong; see the changelog"
+                .into(),
+        ),
+    }
 }
 
 pub fn describe_start(

@@ -178,14 +178,15 @@ impl Service {
         if earlier_job.is_some() && submission_hash.is_some() {
             submission.options.change_penalty = None;
         }
-        let is_version_0 = earlier_job.as_ref().is_some_and(|job| job.rule_version == 0);
+        let version_0_model = earlier_job.as_ref().and_then(JobRecord::get_version_0_model);
+        let is_version_0 = version_0_model.is_some();
         let earlier_model = match &earlier_job {
             Some(job)
                 if is_version_0
                     || !options.relax_rows.is_empty()
                         && JobMetadata::decode(job)?.options.relax_rows == options.relax_rows =>
             {
-                Some(self.load_model(job).await?)
+                Some(self.load_model_blob(version_0_model.unwrap_or(job.spec.model)).await?)
             }
             _ => None,
         };

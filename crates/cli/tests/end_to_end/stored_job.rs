@@ -82,6 +82,8 @@ fn stored_count_keeps_its_incumbent_and_resumes_to_the_exact_total() {
     assert_contains(&outcome.stderr, "Resuming after");
     assert_eq!((&job["job_id"], &job["status"]), (&stored["job_id"], &"counted".into()));
     assert_eq!(get_count(&job), expected_count);
+    let stored_result = format!("ended as counted with the count {expected_count},");
+    assert_contains(&job["warnings"].to_string(), &stored_result);
     assert!(job["objective"].as_f64() >= stored["objective"].as_f64());
 }
 
@@ -100,6 +102,7 @@ fn stored_root_states_resume_to_the_optimum() {
     let job = outcome.expect_json(0);
     assert_contains(&outcome.stderr, "Resuming after");
     assert_eq!((&job["status"], &job["objective"]), (&"optimal".into(), &91_694.5.into()));
+    assert_contains(&job["warnings"].to_string(), "an earlier version ended as optimal");
 }
 
 /// Asserts that `actual` has each field of `expected`. A later version may add fields.

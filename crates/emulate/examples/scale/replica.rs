@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use shunter_coordinator::{Coordinator, CoordinatorConfig, Heaviness, RampUp, SchedulerMetrics};
 use shunter_emulate::{Region, SyntheticTree};
 use shunter_ledger::{
-    Action, JobId, JobOptions, JobSpec, JobStatus, Preparation, RefinementBatch, Reply, WorkerId,
+    Action, JobId, JobOptions, JobSpec, JobStatus, NewJob, Operation, Preparation, RefinementBatch,
+    Reply, WorkerId,
 };
 use shunter_replication::{Disk, FileDisk, ReplicaError, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, Role};
@@ -160,7 +161,7 @@ async fn submit_job(coordinator: &Coordinator, arguments: &Arguments) -> anyhow:
         options,
         metadata: Default::default(),
     };
-    let submission = Action::Submit { spec, starts: Vec::new(), replaced_job: None };
+    let submission = Operation::Submit(NewJob::from_spec(spec)).into();
     let Reply::Submitted(job_id) = coordinator.propose(submission).await? else {
         bail!("submit returned no job id")
     };

@@ -133,9 +133,9 @@ impl Scheduler {
                 let active = self.job.as_mut().expect("a job is running");
                 active.presolve.handle_error(connection, message);
             }
-            ToCoordinator::PresolveInfeasible { job_id, message } => {
+            ToCoordinator::PresolveInfeasible { run_id: id, message } if Some(id) == run_id => {
                 let preparation = Preparation::Infeasible { message };
-                self.outbox.propose_action(Action::Prepare(job_id, preparation));
+                self.outbox.propose_action(Action::Prepare(id.job_id, preparation));
             }
             ToCoordinator::SearchFailed { run_id: id, message } => {
                 tracing::warn!(name = description.name, message, "the search of a worker failed");
@@ -162,7 +162,9 @@ impl Scheduler {
                 }
                 self.close_connection(connection, ledger);
             }
-            ToCoordinator::UnboundedRay(_) | ToCoordinator::PresolveFailed { .. } => {}
+            ToCoordinator::UnboundedRay(_)
+            | ToCoordinator::PresolveFailed { .. }
+            | ToCoordinator::PresolveInfeasible { .. } => {}
         }
     }
 

@@ -306,8 +306,8 @@ impl<S: Search> Session<S> {
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
             SearchEvent::Conflict(message) => {
                 self.conflict = Some(message.clone());
-                let job_id = self.job.run_id.job_id;
-                self.messages.push_back(ToCoordinator::PresolveInfeasible { job_id, message });
+                let run_id = self.job.run_id;
+                self.messages.push_back(ToCoordinator::PresolveInfeasible { run_id, message });
             }
             SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
             SearchEvent::Failed(message) => return Err(message),

@@ -134,7 +134,7 @@ impl<B: SearchBackend> Shell<B> {
             ));
         }
         self.job = Some(JobState {
-            root_states: RootStates::new(description.run_id.job_id, self.blobs.clone()),
+            root_states: RootStates::new(description.run_id, self.blobs.clone()),
             description,
             known_since,
             presolve_task: None,

@@ -1,4 +1,4 @@
-"""P3: a job that 6533434 has presolved with a fault reports a valid bound after the upgrade.
+"""P1, P3: a job that 6533434 has presolved with a fault has valid results after the upgrade.
 
 That version took the side 1.9999999999999998 to exclude 2. With --control, the job is a new one.
 """
@@ -15,14 +15,28 @@ DATA_DIRECTORY = Path(__file__).parent / "data/job_of_earlier_version_keeps_wron
 FEASIBLE_OBJECTIVE = -190_000
 
 
-@pytest.mark.xfail(
-    reason="A stored job keeps its presolve result and its closed regions",
-    strict=True,
-    raises=AssertionError,
-)
-def test_job_of_earlier_version_keeps_wrong_bound(directory, is_control):
+@pytest.fixture
+def resume_job(directory, is_control):
     if not is_control:
         shutil.copytree(DATA_DIRECTORY / "stopped_job", directory / "job")
-    options = ["--threads", 1, "--time-limit", 1, "--data-dir", directory / "job"]
-    job = require_success(run_shunter("solve", DATA_DIRECTORY / "model.lp", *options))
+    command = [
+        "solve",
+        DATA_DIRECTORY / "model.lp",
+        "--threads",
+        1,
+        "--data-dir",
+        directory / "job",
+    ]
+    return lambda *options: require_success(run_shunter(*command, *options))
+
+
+def test_job_of_earlier_version_keeps_wrong_bound(resume_job):
+    job = resume_job("--time-limit", 1)
     assert job["bound"] is None or job["bound"] <= FEASIBLE_OBJECTIVE
+
+
+def test_stored_bound_does_not_prove_a_gap(resume_job):
+    for _ in range(2):
+        job = resume_job("--gap", 0.01)
+        assert (job["job_id"], job["status"]) == ("1", "gap_limit")
+        assert job["bound"] <= job["objective"] <= FEASIBLE_OBJECTIVE

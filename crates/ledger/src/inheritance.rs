@@ -1,0 +1,149 @@
+//! Jobs of rule version 0, whose presolve result, cuts and closed regions may be wrong.
+//!
+//! Such a job continues its stored search, but takes no bound or final status from it. At its end that
+//! search is discarded, and the job is searched again under the current rules.
+
+use serde::{Deserialize, Serialize};
+use shunter_tree::is_bound_undercut;
+
+use crate::{BlobHash, CheckedStart, Job, JobRecord, JobStatus, RULE_VERSION, Reply, StartOutcome};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// The model before [`JobUpgrade`], with which a repeated submit is compared.
+    pub submitted_model: BlobHash,
+    /// Until the job runs again, it reports its stored results.
+    pub is_continued: bool,
+    /// Set if the stored search has run to its end.
+    pub result: Option<InheritedResult>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InheritedResult {
+    pub status: JobStatus,
+    pub bound: f64,
+    pub solution_count: u128,
+}
+
+/// Moves a job whose inherited search is discarded to the current rule version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobUpgrade {
+    pub rule_version: u8,
+    /// The stored model, normalized as by a submit.
+    pub model: BlobHash,
+    /// The objective of the incumbent, and the result of checking it as a start for `model`.
+    pub incumbent: Option<(f64, CheckedStart)>,
+}
+
+impl JobUpgrade {
+    pub fn new(model: BlobHash, incumbent: Option<(f64, CheckedStart)>) -> Self {
+        Self { rule_version: RULE_VERSION, model, incumbent }
+    }
+
+    /// Returns whether the current rules accept the incumbent, if there is one, with its objective.
+    pub fn confirms_incumbent(&self) -> bool {
+        self.incumbent.as_ref().is_none_or(|(objective, CheckedStart { start, solution })| {
+            start.outcome == StartOutcome::Accepted
+                && solution
+                    .as_ref()
+                    .is_some_and(|new| !is_bound_undercut(new.objective, *objective))
+        })
+    }
+
+    pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
+        self.incumbent
+            .iter()
+            .flat_map(|(_, start)| start.list_blobs())
+            .chain([self.model])
+            .collect()
+    }
+}
+
+impl JobRecord {
+    /// Returns whether the job needs a [`JobUpgrade`] before it can end with a proof.
+    pub fn needs_upgrade(&self) -> bool {
+        self.rule_version == 0 && self.inheritance.is_some()
+    }
+
+    /// Returns the bound that clients see.
+    pub fn get_reported_bound(&self) -> f64 {
+        let is_continued = self.inheritance.is_some_and(|inheritance| inheritance.is_continued);
+        if self.needs_upgrade() && is_continued { f64::NEG_INFINITY } else { self.bound }
+    }
+
+    /// Returns the model that the submit has stored, if that was under rule version 0.
+    pub fn get_version_0_model(&self) -> Option<BlobHash> {
+        let submitted_model = self.inheritance.map(|inheritance| inheritance.submitted_model);
+        submitted_model.or((self.rule_version == 0).then_some(self.spec.model))
+    }
+}
+
+impl Job {
+    pub(crate) fn mark_inherited(&mut self) {
+        let record = &mut self.record;
+        if record.rule_version == 0 {
+            let submitted_model = record.spec.model;
+            let inheritance = Inheritance { submitted_model, is_continued: false, result: None };
+            record.inheritance.get_or_insert(inheritance);
+        }
+    }
+
+    /// Discards the search of a running job that needs an upgrade, if it would end with a proof.
+    pub(crate) fn settle_inherited_search(&mut self, final_status: Option<JobStatus>) {
+        let bound = self.record.bound.min(self.record.get_objective().unwrap_or(f64::INFINITY));
+        let solution_count = self.record.solution_count;
+        let Some(inheritance) = &mut self.record.inheritance else { return };
+        if !std::mem::replace(&mut inheritance.is_continued, true) {
+            self.history.clear_bounds();
+        }
+        if let Some(status) = final_status.filter(|&status| status != JobStatus::TimeLimit) {
+            inheritance.result = Some(InheritedResult { status, bound, solution_count });
+            self.discard_search();
+        }
+    }
+
+    /// A stopped job whose status was a proof becomes `Failed`, and resumable.
+    pub(crate) fn discard_refuted_search(&mut self, unix_ms: u64) {
+        self.discard_search();
+        let status = self.record.status;
+        if !status.is_active() && !matches!(status, JobStatus::TimeLimit | JobStatus::Cancelled) {
+            let message = "a start has refuted the result of an earlier version; \
+                           `shunter resume` repeats the search";
+            self.fail_job(message.into(), unix_ms);
+        }
+    }
+
+    pub(crate) fn discard_inherited_search(&mut self) -> Reply {
+        if !self.record.needs_upgrade() {
+            return Reply::Ignored;
+        }
+        self.discard_search();
+        Reply::Done
+    }
+
+    pub(crate) fn apply_upgrade(&mut self, upgrade: JobUpgrade, unix_ms: u64) -> Reply {
+        let checked_objective = upgrade.incumbent.as_ref().map(|(objective, _)| *objective);
+        if !self.record.needs_upgrade()
+            || self.record.presolved_blob.is_some()
+            || self.record.get_objective() != checked_objective
+        {
+            return Reply::Ignored;
+        }
+        (self.record.rule_version, self.record.spec.model) = (upgrade.rule_version, upgrade.model);
+        self.record.epoch += 1;
+        let is_confirmed = upgrade.confirms_incumbent();
+        match upgrade.incumbent {
+            Some((objective, CheckedStart { solution: Some(solution), .. }))
+                if is_confirmed && self.admits_objective(objective) =>
+            {
+                self.commit_solution(solution, unix_ms);
+            }
+            Some((_, start)) => {
+                self.record.incumbent = None;
+                self.add_checked_start(start, unix_ms);
+            }
+            None => {}
+        }
+        Reply::Done
+    }
+}
