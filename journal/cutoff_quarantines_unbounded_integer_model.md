@@ -10,4 +10,6 @@ of its rays has a positive cost.
 **Fix.** A sum is left out if it cannot replace its terms, the row has an unbounded continuous column, and no ray without a cost changes a term.
 Of 30 generated models with that batch size and a cutoff, 4 stalled before and none does now. The 60 with exact batch sizes never did.
 
+That fix [stalled other models](omitted_sum_column_stalls_batch_model.md), and was replaced by one for the certification.
+
 **Test.** The test of this name. **Cost.** None measured.

@@ -1,14 +1,20 @@
-# An omitted sum column stalls a batch model (open)
+# An omitted sum column stalled a batch model
 
 **Found by** the modelling tester.
 
-**How it showed.** A model of 2 rows and 8 unbounded integers keeps a gap of 78% after 7e7 nodes. It took 7 nodes at ab15947, and stalls at 6533434 too.
-3 of 61 generated models do.
+**How it showed.** A model of 2 rows and 8 unbounded integers kept a gap of 78% after 7e7 nodes. It took 7 nodes at ab15947, and stalls at 6533434 too.
 
-**Cause** (from the code, not bisected). The fix of `cutoff_quarantines_unbounded_integer_model` omits a sum column if a continuous column absorbs the sum
-and all its terms have a cost (`is_needed` in `sum_columns.rs`). The search is then finite, but each term ranges over about 2,000 values.
+**Cause.** [An earlier fix](cutoff_quarantines_unbounded_integer_model.md) omitted a sum column if a continuous column absorbs the sum and all its terms
+have a cost. The search is then finite, but each term ranges over about 2,000 values.
 
-**Fix.** None was tried. That fix stays, because its bug made a job fail that 6533434 solves. The tester suggests keeping the sum where the absorbing
-columns have a cost.
+**Fix.** That omission is undone, and the earlier bug is fixed at its cause. With a coefficient of 100/3, the row and the definition of its sum are parallel
+only up to rounding, so a Farkas ray needs bounds on the terms. A revenue on one unbounded column kept the objective limit from implying any. Once a ray
+fails, the certifier now derives them from [an exactly feasible dual vector](duration_cost_leaves_large_model_without_bound.md).
 
-**Test.** `test_omitted_sum_column_stalls_batch_model`, expected to fail.
+300 generated batch models were each solved for 2 s, with and without a cutoff. 56 runs were undecided before, and 22 are now. None failed.
+
+**Not chosen.** Keeping the sum only if the absorbing columns have a cost. A model with such a cost and a revenue then stalled under its cutoff.
+
+**Tests.** The test of this name, and `test_cutoff_quarantines_unbounded_integer_model`, which fails if only the omission is undone.
+
+**Cost.** One more LP of the unbounded columns, for a relaxation with such a revenue and a failed ray. Not measured.

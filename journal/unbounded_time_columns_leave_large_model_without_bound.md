@@ -8,7 +8,7 @@ exactly 0. The repair of first-order duals only comes close to 0. One such colum
 **Fix.** Once shrinking the duals has failed up to its limit, the certification sets the duals of all rows with such columns to 0. The window tree
 does the same for its root. After 15 s, the model has a bound of 3,586,003, against 3,588,825 with upper bounds on the times.
 
-**Limit.** That bound ignores those rows. It is weak if they carry much of the cost, until the simplex root is solved.
+**Limit.** That bound ignored those rows. [A later fix](duration_cost_leaves_large_model_without_bound.md) solves for their duals.
 
 **Not chosen.** Anchoring the ray in presolve. That leaves the other times free, and does not help if they can also drift apart without a cost.
 

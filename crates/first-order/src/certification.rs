@@ -1,7 +1,9 @@
 //! Turns approximate duals into a certified bound or a proof of infeasibility.
 
+use std::sync::Arc;
+
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, ImpliedBounds, ReducedCosts};
+use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, RayDuals, ReducedCosts};
 
 use crate::dual_repair::DualRepair;
 
@@ -24,8 +26,10 @@ pub struct Certification {
     /// The consecutive losses of the other repair, and the certifications that skip it.
     loss_count: u32,
     skip_count: u32,
-    /// The rows that [`Self::certify_bounded_rows`] omits, once it has run.
-    unbounded_rows: Option<Vec<usize>>,
+    /// Whether [`Certifier::compute_ray_duals`] has run for these rows, or has failed for earlier ones.
+    has_computed_ray_duals: bool,
+    /// False once [`Certifier::optimize_ray_rows`] has reached its work limit.
+    can_optimize_ray_rows: bool,
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
@@ -46,7 +50,8 @@ impl Certification {
             prefers_distant_repair: false,
             loss_count: 0,
             skip_count: 0,
-            unbounded_rows: None,
+            has_computed_ray_duals: false,
+            can_optimize_ray_rows: true,
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
             covered: CoveredTolerances::default(),
@@ -90,8 +95,10 @@ impl Certification {
             }
             bound = bound.max(other);
         }
-        if bound == CertifiedBound::TRIVIAL && self.shrink_share == SHRINK_RANGE.1 {
-            self.certify_bounded_rows(problem, bounds, point);
+        if bound == CertifiedBound::TRIVIAL
+            && (self.shrink_share == SHRINK_RANGE.1 || self.certifier.get_ray_duals().is_some())
+        {
+            self.certify_unbounded_columns(problem, bounds, point);
         }
         self.shrink_share = match bound == CertifiedBound::TRIVIAL {
             true => (16.0 * self.shrink_share).clamp(SHRINK_RANGE.0, SHRINK_RANGE.1),
@@ -100,38 +107,60 @@ impl Certification {
         };
     }
 
-    /// Omits the rows of the columns that nothing bounds. Along a ray without a cost, such as a shift of all
-    /// event times, a bound needs reduced costs of exactly 0, which no repair reaches.
-    pub fn certify_bounded_rows(
+    /// Corrects the duals for the columns that nothing bounds. Along a ray without a cost, such as a shift of
+    /// all event times, a bound needs reduced costs of exactly 0, which no repair reaches.
+    pub fn certify_unbounded_columns(
+        &mut self,
+        problem: &Problem,
+        bounds: (&[f64], &[f64]),
+        point: (&[f64], &[f64]),
+    ) {
+        let certify = |this: &mut Self, ray_duals: Option<Arc<RayDuals>>| {
+            ray_duals.is_some_and(|x| this.certify_corrected_duals(problem, bounds, point, &x))
+        };
+        if !certify(self, self.certifier.get_ray_duals())
+            && !std::mem::replace(&mut self.has_computed_ray_duals, true)
+        {
+            let ray_duals = self.certifier.compute_ray_duals();
+            certify(self, ray_duals);
+        }
+    }
+
+    /// Solves for the duals of the rows with unbounded columns. Those of `ray_duals` are weaker, and replace
+    /// them if that fails. Returns whether there is a bound.
+    fn certify_corrected_duals(
         &mut self,
         problem: &Problem,
         bounds: (&[f64], &[f64]),
         (primal, duals): (&[f64], &[f64]),
-    ) {
-        let rows = self.unbounded_rows.take().unwrap_or_else(|| {
-            let objective = problem.compute_objective(primal);
-            let implied =
-                ImpliedBounds::compute(problem, objective + 100.0 * (objective.abs() + 1.0));
-            let is_unbounded = |(column, _): (usize, f64)| {
-                (implied.upper[column] - implied.lower[column]).is_infinite()
-            };
-            (0..problem.row_count())
-                .filter(|&row| problem.get_row(row).iter().any(is_unbounded))
-                .collect()
-        });
+        ray_duals: &RayDuals,
+    ) -> bool {
         self.repair.is_strict = false;
         let mut best = (CertifiedBound::TRIVIAL, std::mem::take(&mut self.duals));
-        for distant_from in [None, Some(primal)] {
+        let has_distant_bound = self.repair.has_distant_bound(bounds, primal);
+        for distant_from in [None].into_iter().chain(has_distant_bound.then_some(Some(primal))) {
+            let mut bound = CertifiedBound::TRIVIAL;
             self.duals = duals.to_vec();
-            rows.iter().for_each(|&row| self.duals[row] = 0.0);
-            self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
-            rows.iter().for_each(|&row| self.duals[row] = 0.0);
-            let bound = self.certify_current_duals(bounds);
+            if self.can_optimize_ray_rows {
+                self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
+                let objective = problem.compute_objective(primal);
+                self.can_optimize_ray_rows =
+                    self.certifier.optimize_ray_rows(ray_duals, bounds, objective, &mut self.duals);
+                bound = self.certifier.certify_corrected_duals(ray_duals, bounds, &self.duals);
+            }
+            if bound == CertifiedBound::TRIVIAL || !self.can_optimize_ray_rows {
+                ray_duals.overwrite_duals(problem, &mut self.duals);
+                self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
+                ray_duals.overwrite_duals(problem, &mut self.duals);
+                bound = self.certifier.certify_corrected_duals(ray_duals, bounds, &self.duals);
+            }
+            let bound = self.record_bound(bound);
             if bound > best.0 {
                 best = (bound, std::mem::take(&mut self.duals));
             }
         }
-        (self.duals, self.unbounded_rows) = (best.1, Some(rows));
+        self.duals = best.1;
+        best.0 != CertifiedBound::TRIVIAL
     }
 
     fn certify_repaired_duals(
@@ -145,11 +174,12 @@ impl Certification {
         self.duals.clear();
         self.duals.extend(duals.iter().map(|dual| (1.0 - self.shrink_share) * dual));
         self.repair.repair(problem, bounds, is_distant.then_some(primal), 1.0, &mut self.duals);
-        self.certify_current_duals(bounds)
+        let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
+        self.record_bound(bound)
     }
 
-    fn certify_current_duals(&mut self, bounds: (&[f64], &[f64])) -> CertifiedBound {
-        let bound = self.certifier.certify_duals(bounds.0, bounds.1, &self.duals);
+    /// `bound` is that of `self.duals`.
+    fn record_bound(&mut self, bound: CertifiedBound) -> CertifiedBound {
         let gain = self.covered.compute_objective_gain(&self.duals);
         let bound = bound.cover_tolerance(gain, f64::INFINITY);
         if bound > self.bound {
@@ -161,6 +191,9 @@ impl Certification {
     /// Takes over what `old` has learned about a problem with the same columns and other cuts.
     pub fn inherit_state(&mut self, old: &Self) {
         self.certifier.inherit_implied_bounds(&old.certifier);
+        self.has_computed_ray_duals =
+            old.has_computed_ray_duals && old.certifier.get_ray_duals().is_none();
+        self.can_optimize_ray_rows = old.can_optimize_ray_rows;
         self.covered = old.covered.clone();
         (self.loss_count, self.skip_count) = (old.loss_count, old.skip_count);
         (self.shrink_share, self.prefers_distant_repair) =

@@ -3,12 +3,15 @@
 //! For any `y` and `d = c - A^T y`, a feasible `x` has `c x = y (A x) + d x`. Minimizing each term
 //! over the row and column bounds gives a lower bound, whatever the quality of `y`.
 
-use std::sync::Arc;
+mod ray_duals;
+
+use std::sync::{Arc, OnceLock};
 
 use shunter_model::Problem;
 use shunter_propagate::get_side_error;
 use shunter_propagate::{compute_rounding_share, is_short_decimal};
 
+pub use self::ray_duals::RayDuals;
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
 use crate::{
     CertifiedBound, CompensatedSum, FARKAS_TOLERANCE, ImpliedBounds, PlainSum, ProductSum,
@@ -100,6 +103,9 @@ pub struct Certifier {
     unbounded_columns: Vec<ReducedCostInterval>,
     row_implied_bounds: Option<Arc<ImpliedBounds>>,
     objective_implied_bounds: Option<Arc<ImpliedBounds>>,
+    ray_duals: Option<Arc<RayDuals>>,
+    /// The result of [`Self::extend_implied_bounds`] for all clones. `None` once this one has taken it.
+    shared_ray_duals: Option<Arc<OnceLock<Option<Arc<RayDuals>>>>>,
     reduced_costs: ReducedCosts,
     /// The violation of each row and bound that a ray covers.
     pub(crate) farkas_tolerance: f64,
@@ -128,6 +134,8 @@ impl Certifier {
             unbounded_columns: Vec::new(),
             row_implied_bounds: None,
             objective_implied_bounds: None,
+            ray_duals: None,
+            shared_ray_duals: Some(Arc::default()),
             reduced_costs: ReducedCosts::default(),
             farkas_tolerance: FARKAS_TOLERANCE,
             are_short_rows_exact: false,
@@ -142,6 +150,7 @@ impl Certifier {
     pub fn inherit_implied_bounds(&mut self, other: &Self) {
         self.row_implied_bounds.clone_from(&other.row_implied_bounds);
         self.objective_implied_bounds.clone_from(&other.objective_implied_bounds);
+        self.ray_duals.clone_from(&other.ray_duals);
     }
 
     pub fn set_precision(&mut self, precision: Precision) {
@@ -189,10 +198,14 @@ impl Certifier {
     /// within [`FARKAS_TOLERANCE`].
     /// A proof that needs bounds implied by the objective gives a large finite bound.
     pub fn certify_ray(&mut self, lower: &[f64], upper: &[f64], ray: &[f64]) -> CertifiedBound {
-        match self.precision {
+        let bound = match self.precision {
             Precision::Plain => self.certify_ray_with::<PlainSum>(lower, upper, ray),
             Precision::Compensated => self.certify_ray_with::<CompensatedSum>(lower, upper, ray),
+        };
+        if bound == CertifiedBound::TRIVIAL && self.extend_implied_bounds() {
+            return self.certify_ray(lower, upper, ray);
         }
+        bound
     }
 
     /// Certifies the exact duals in `enclosed`, or its exact ray if `is_ray`.
@@ -408,7 +421,10 @@ impl Certifier {
         let implied =
             self.objective_implied_bounds.take().filter(is_suitable).unwrap_or_else(|| {
                 let objective_limit = bound_estimate + OBJECTIVE_LIMIT_FACTOR * magnitude;
-                Arc::new(ImpliedBounds::compute(&self.problem, objective_limit))
+                Arc::new(match &self.ray_duals {
+                    Some(duals) => duals.compute_implied_bounds(&self.problem, objective_limit),
+                    None => ImpliedBounds::compute(&self.problem, objective_limit),
+                })
             });
         self.objective_implied_bounds.insert(implied).clone()
     }

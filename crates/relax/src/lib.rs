@@ -16,7 +16,7 @@ mod tolerance;
 mod work_vector;
 
 pub use bound::CertifiedBound;
-pub use certifier::{Certifier, Precision};
+pub use certifier::{Certifier, Precision, RayDuals};
 pub use exact::{ExactResult, solve_exactly};
 pub use factor::set_factorization_stop;
 pub use reduced_costs::{ReducedCosts, Tightening};

@@ -42,24 +42,9 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
 /// A branch on one of them can leave the LP's objective unchanged for ever, and one on the sum cannot.
 pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
     let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
-    let implied = implied::find_implied_sums(problem);
-    // If an unbounded continuous column absorbs the sum and any objective limit bounds its terms, the search
-    // ends without it. Unless it replaces those terms, it is then only a free column that is hard to certify.
-    let is_needed = |row: usize, sum: &Sum| {
-        let can_absorb = |(column, _): (usize, f64)| {
-            !problem.is_integer[column]
-                && (problem.column_upper[column] - problem.column_lower[column]).is_infinite()
-        };
-        sum.replacement.is_some()
-            || !problem.get_row(row).iter().any(can_absorb)
-            || sum.terms.iter().any(|term| implied.costly_columns.binary_search(&term.0).is_err())
-    };
-    let find_sum = |row| {
-        let sum = find_unbounded_sum(problem, is_implied_integer, row)?;
-        is_needed(row, &sum).then_some((row, sum))
-    };
+    let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
     let (rows, mut sums): (Vec<_>, Vec<_>) = (0..problem.row_count()).filter_map(find_sum).unzip();
-    for terms in implied.sums {
+    for terms in implied::find_implied_sums(problem) {
         let negated = Terms::from_iter(terms.iter().map(|&(column, value)| (column, -value)));
         if sums.len() < MAX_UNBOUNDED_SUM_COUNT
             && sums.iter().all(|sum| sum.terms != terms && sum.terms != negated)

@@ -36,6 +36,7 @@ pub(crate) struct Correction<'a> {
     pub doubtful_columns: Vec<DoubtfulColumn>,
 }
 
+#[derive(Clone, Debug)]
 pub(crate) struct DoubtfulColumn {
     pub column: usize,
     pub is_basic: bool,

@@ -14,7 +14,7 @@ pub fn set_factorization_stop(should_stop: impl Fn() -> bool + 'static) {
     SHOULD_STOP.with(|cell| _ = cell.set(Box::new(should_stop)));
 }
 
-pub(super) fn is_factorization_stopped() -> bool {
+pub(crate) fn is_factorization_stopped() -> bool {
     SHOULD_STOP.with(|cell| cell.get().is_some_and(|should_stop| should_stop()))
 }
 

@@ -15,6 +15,7 @@ mod vector_list;
 use std::sync::{Arc, OnceLock};
 
 use self::elimination::{Elimination, Factors};
+pub(crate) use self::interruption::is_factorization_stopped;
 pub use self::interruption::set_factorization_stop;
 use self::solves::{solve_column_at, solve_columns, solve_dense_column, solve_row, solve_unit_row};
 use self::sweep::{MARK_GROUP_SIZE, Sweep};

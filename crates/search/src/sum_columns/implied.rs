@@ -22,15 +22,8 @@ const MAX_COEFFICIENT: i128 = 1_000_000;
 /// The nonzero coefficients, by column.
 type Form = BTreeMap<usize, i128>;
 
-#[derive(Default)]
-pub(super) struct ImpliedSums {
-    pub sums: Vec<Terms>,
-    /// The unbounded columns that only rays with a positive cost change, in ascending order.
-    pub costly_columns: Vec<usize>,
-}
-
 /// A proof of infeasibility depends on all rays, and one of optimality on those without a cost.
-pub(super) fn find_implied_sums(problem: &Problem) -> ImpliedSums {
+pub(super) fn find_implied_sums(problem: &Problem) -> Vec<Terms> {
     let is_unbounded = |&column: &usize| {
         problem.column_lower[column].is_infinite() || problem.column_upper[column].is_infinite()
     };
@@ -39,14 +32,10 @@ pub(super) fn find_implied_sums(problem: &Problem) -> ImpliedSums {
         || columns.iter().map(|&column| problem.get_column(column).len().max(1)).sum::<usize>()
             > MAX_NONZERO_COUNT
     {
-        return ImpliedSums::default();
+        return Vec::new();
     }
-    let mut costly_columns = Vec::new();
     let find_forms = |cost_limit| {
-        let (equations, constant_columns) = find_tight_rows(problem, &columns, cost_limit)?;
-        if cost_limit == 0.0 {
-            costly_columns = constant_columns;
-        }
+        let equations = find_tight_rows(problem, &columns, cost_limit)?;
         let mut work = 0;
         let mut forms = eliminate_continuous_columns(problem, equations.clone(), &mut work)?;
         forms.extend(complete_lattice_basis(&forms, &mut work).unwrap_or_default());
@@ -61,16 +50,11 @@ pub(super) fn find_implied_sums(problem: &Problem) -> ImpliedSums {
     forms.dedup();
     let convert_form =
         |form: Form| form.into_iter().map(|(column, value)| (column, value as f64)).collect();
-    ImpliedSums { sums: forms.into_iter().map(convert_form).collect(), costly_columns }
+    forms.into_iter().map(convert_form).collect()
 }
 
-/// Returns the rows and the columns that are 0 on each ray with a cost of at most `cost_limit`. The rows
-/// lack those columns.
-fn find_tight_rows(
-    problem: &Problem,
-    columns: &[usize],
-    cost_limit: f64,
-) -> Option<(Vec<Form>, Vec<usize>)> {
+/// Returns the rows that are 0 on each ray with a cost of at most `cost_limit`, without the columns that are.
+fn find_tight_rows(problem: &Problem, columns: &[usize], cost_limit: f64) -> Option<Vec<Form>> {
     let mut rows = BTreeMap::<usize, Terms>::new();
     let (mut constraints, mut costs) = (Vec::new(), Vec::new());
     let mut builder = ProblemBuilder::default();
@@ -116,11 +100,7 @@ fn find_tight_rows(
         Some(normalize_form(terms.map(scale_term).collect()))
     };
     let tight_rows = (columns.len()..constraints.len()).filter(|&index| is_tight(index));
-    let tight_columns = (0..columns.len()).filter(|&index| is_tight(index));
-    Some((
-        tight_rows.filter_map(create_form).collect(),
-        tight_columns.map(|index| columns[index]).collect(),
-    ))
+    Some(tight_rows.filter_map(create_form).collect())
 }
 
 fn eliminate_continuous_columns(

@@ -4,8 +4,6 @@
 --control gives each event time the upper bound 168.
 """
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 from support.solves import run_shunter
 
@@ -33,7 +31,6 @@ def add_event_times(text, upper_bound):
     )
 
 
-@pytest.mark.xfail(reason="A bound needs reduced costs of exactly 0", raises=AssertionError)
 def test_duration_cost_leaves_large_model_without_bound(directory, is_control):
     path = directory / "model.mps"
     run_shunter(

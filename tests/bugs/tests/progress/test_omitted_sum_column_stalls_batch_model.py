@@ -3,8 +3,6 @@
 --control uses a batch unit of 32 instead of 100/3, so that each sum replaces its terms and is kept.
 """
 
-import pytest
-
 from support.base import describe_result
 from support.cpu_time import solve_within_cpu_limit
 
@@ -23,7 +21,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="The search omits a sum column that it needs", raises=AssertionError)
 def test_omitted_sum_column_stalls_batch_model(directory, is_control):
     unit = 32 if is_control else 100 / 3
     model_path = directory / "model.lp"

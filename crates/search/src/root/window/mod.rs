@@ -87,7 +87,7 @@ impl WindowRoot {
         let point = (&*relaxation.values, &*relaxation.duals);
         certification.certify_duals(problem, bounds, point);
         if certification.bound == CertifiedBound::TRIVIAL {
-            certification.certify_bounded_rows(problem, bounds, point);
+            certification.certify_unbounded_columns(problem, bounds, point);
         }
         tracing::debug!(bound = certification.bound.get_value(), relaxation.bound, "window root");
         let candidates =
