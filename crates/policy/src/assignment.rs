@@ -42,6 +42,8 @@ pub struct Assignment {
     pub job_bound: f64,
     /// At least the running time of the job since its root leaf was last open.
     pub tree_age_seconds: f32,
+    /// The running time of the job in the ledger.
+    pub job_age_seconds: f32,
 }
 
 /// The processes of a group improve one solution of the population together.
@@ -82,6 +84,7 @@ impl Assignment {
             has_tree: false,
             job_bound: f64::NEG_INFINITY,
             tree_age_seconds: 0.0,
+            job_age_seconds: 0.0,
         }
     }
 }

@@ -111,6 +111,7 @@ impl<Id: Copy + Ord> Policy<Id> {
                 has_tree: self.has_tree,
                 job_bound: bound,
                 tree_age_seconds: 0.0,
+                job_age_seconds: 0.0,
             };
             // One process spends the whole cluster's share for the relaxation.
             let cluster_ratio = cluster_thread_count as f32 / member.thread_count.max(1) as f32;

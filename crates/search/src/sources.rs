@@ -101,6 +101,12 @@ pub(crate) fn get_search_age(shared: &Shared) -> Duration {
     shared.lock_state().sources.as_ref().map_or(Duration::ZERO, SourceTable::get_age)
 }
 
+/// Returns an age that no restart of a process resets. It decides when the job changes its engine.
+pub(crate) fn get_job_age(shared: &Shared) -> Duration {
+    let seconds = shared.job.as_ref().map_or(0.0, |job| job.get_assignment().job_age_seconds);
+    get_search_age(shared).max(Duration::from_secs_f32(seconds))
+}
+
 /// Returns the job of a pool with sources, if only one of its processes tries the simplex root.
 pub(crate) fn get_unraced_job(shared: &Shared) -> Option<&Arc<Job>> {
     shared.job.as_ref().filter(|_| {

@@ -109,6 +109,7 @@ impl TeamState {
             self.policy.poll_assignments(record.bound, record.get_objective(), now)
         {
             assignment.tree_age_seconds = self.restart_guard.get_tree_age_seconds(job) as f32;
+            assignment.job_age_seconds = record.running_seconds as f32;
             // A combiner can commit only the successor of the latest version.
             let root_parts = root.parts.map(|kind, latest| match assignment.is_combiner[kind] {
                 true => latest,

@@ -21,12 +21,12 @@ use super::{
 use crate::{
     pool::ThreadContext,
     relaxation::{INTEGRALITY_TOLERANCE, Relaxation},
-    sources::get_search_age,
+    sources::{get_job_age, get_search_age},
 };
 
 /// After this many rounds, the first-order root has most of the gain of its cuts.
 const MIN_ROUND_COUNT: usize = 12;
-/// A node may cost these estimated cycles, and this many more for each second of the search.
+/// A node may cost these estimated cycles, and this many more for each second of the job.
 const MAX_NODE_CYCLES: f64 = 5e8;
 const NODE_CYCLES_PER_SECOND: f64 = 3e6;
 const SAMPLE_NODE_COUNT: usize = 8;
@@ -39,7 +39,7 @@ const NODE_CYCLE_FACTOR: f64 = 0.1;
 /// cuts have raised the bound by this fraction.
 const PLAIN_LP_SECONDS: [u64; 2] = [30, 2];
 const MIN_RELATIVE_CUT_GAIN: f64 = 1e-3;
-/// From this age of the search on, the LP without cuts no longer waits for the first-order root.
+/// From this age of the job on, the LP without cuts no longer waits for the first-order root.
 const CUT_WAIT_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Returns `input` with a basis and the cuts that it belongs to, or [`RootEnd::Deferred`].
@@ -61,13 +61,13 @@ pub(super) fn find_first_basis(
             return Ok(input);
         } else if let Some(root) = get_crossover_root() {
             drop(relaxation);
-            // A job with a simplex tree has no window tree, so its root must not be deferred.
-            let has_tree = job.get_assignment().has_tree;
-            match cross_over(context, input, &root, has_tree) {
+            // With a simplex tree or without a first-order bound, there is no window tree to defer to.
+            let is_required = job.get_assignment().has_tree || root.bound == f64::NEG_INFINITY;
+            match cross_over(context, input, &root, is_required) {
                 Some(mut crossed) => {
                     break finish_basis(context, job, &mut crossed, root.objective_limit)?;
                 }
-                None if has_tree => has_crossover_failed.set(true),
+                None if is_required => has_crossover_failed.set(true),
                 None => return Err(RootEnd::Deferred(Deferral::SlowNodes)),
             }
             relaxation = input.create_relaxation(&context.shared.settings);
@@ -149,7 +149,9 @@ fn have_cuts_gained(context: &ThreadContext, job: &Job, first_bound: &Cell<f64>)
         first_bound.update(|bound| bound.min(root.bound));
         let gain = root.bound - first_bound.get();
         gain > MIN_RELATIVE_CUT_GAIN * root.bound.abs().max(1.0)
-            && is_plain_lp_optional(job.get_incumbent().is_some(), get_search_age(context.shared))
+            && [get_search_age(context.shared), get_job_age(context.shared)]
+                .into_iter()
+                .all(|age| is_plain_lp_optional(job.get_incumbent().is_some(), age))
     })
 }
 
@@ -161,7 +163,7 @@ fn is_plain_lp_optional(has_incumbent: bool, age: Duration) -> bool {
 }
 
 fn get_node_cycle_limit(context: &ThreadContext) -> f64 {
-    MAX_NODE_CYCLES + NODE_CYCLES_PER_SECOND * get_search_age(context.shared).as_secs_f64()
+    MAX_NODE_CYCLES + NODE_CYCLES_PER_SECOND * get_job_age(context.shared).as_secs_f64()
 }
 
 fn read_published_basis(job: &Job, input: &RootInput) -> Option<RootInput> {

@@ -21,7 +21,7 @@ use crate::{
 
 /// A deferred simplex root is tried again when the age of the search has grown by this factor.
 pub(super) const RETRY_AGE_FACTOR: u32 = 4;
-/// Before this age, cuts raise the bound far faster than a tree, and the simplex root may yet succeed.
+/// Before this age of the job, cuts raise the bound far faster than a tree, and the simplex root may yet succeed.
 const WINDOW_TREE_DELAY: Duration = Duration::from_secs(90);
 /// The window tree moves to the latest first-order root when that age has grown by this factor.
 const WINDOW_AGE_FACTOR: f64 = 1.1;
@@ -85,12 +85,13 @@ impl RootSchedule {
         let epoch = (age.as_millis() as f64).log(WINDOW_AGE_FACTOR) as i32;
         // Without a simplex tree, a root leaf that has been branched shows that the window tree has begun.
         let has_begun = assignment.tree_age_seconds > 0.0 || tree.root.is_some();
-        let is_due = (has_begun || age >= WINDOW_TREE_DELAY)
+        let is_due = (has_begun || sources::get_job_age(shared) >= WINDOW_TREE_DELAY)
             && age >= tree.next_attempt_age
             && epoch > tree.epoch
             && job.get_incumbent().is_some();
         let is_stronger = |new: &Arc<RootRelaxation>| {
             new.round_count > 0
+                && new.bound > f64::NEG_INFINITY
                 && !tree.attempted.ptr_eq(&Arc::downgrade(new))
                 && tree.root.as_ref().is_none_or(|old| {
                     new.bound > old.get_bound() || new.objective_limit > old.get_objective_limit()
