@@ -25,8 +25,18 @@ no more lost disks than the log's: then no tolerated loss can hide a change from
 A snapshot of format 2 or 3 records no former members, so an outdated file paused the upgrade (`upgrade_waits_for_removed_replica`, found by the operator
 tester). The first fix exempted every id below the highest known one, for the whole life of such a cluster. A review found that this included a replica that is
 added later under a lower id. Now only the start that reads a log of format 2 or 3 takes the lower ids of its own file for former members, and records them.
-The condition on the size still applies. A disk from before the upgrade, with a later file that lists a lower id, still exempts that id: its inputs equal those
-of an upgrade with an outdated file. `only_the_upgrade_takes_a_lower_id_for_a_former_member` in `stored_cluster.rs` shows the fix.
+The condition on the size still applies.
+
+A disk from before the upgrade, with a later file that listed a lower id, then still exempted that id, as the developer of that fix noted. Old disks formed the earlier
+cluster without any witness. The start now infers former members only if all of these hold:
+
+- The snapshot covers a membership change. Otherwise the log names every former member.
+- The id is at least 1, as those of `init` are.
+- The log's members, which must all answer, are a majority of the file. If the file is the current one, a loss then needs a majority of its replicas
+  with disks from before the change. A disk of format 4 has that limit too, for an id that is added again.
+
+`earlier_disks_wait_for_a_lower_id_that_was_added_later` and `upgrade_omits_a_former_member_only_if_a_majority_of_the_file_answers` in `stored_cluster.rs` show it.
+Removing the inference would pause the upgrade for every outdated file again. Now it pauses only if half of the file's replicas or more have been removed.
 
 The barrier cannot simply skip learners. One that alone received its promotion can campaign with a vote that its giver has forgotten.
 

@@ -14,4 +14,4 @@ none holds. The leader fails a running job that needs such a blob, which would o
 **Tests.** The tests in the file of this name, and `override_keeps_the_entries_after_a_corrupt_blob_and_any_intact_copy`.
 
 **Cost.** One more message between replicas. An unfinished job whose own presolved model or root state is lost now fails with its solution, where it used to
-return to the entry before that blob. If the snapshot's state itself is corrupt, the disk still yields nothing.
+return to the entry before that blob. A corrupt snapshot has [its own entry](corrupt_snapshot_discards_all_jobs.md).

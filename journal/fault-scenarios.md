@@ -17,6 +17,6 @@ penalty, and was content if any job made progress. Three scenarios close those g
   so a majority of the disks was old or empty. In the two whose logs were read, the cluster paused and named both histories, as it should.
 - Waiting for `/readyz` was not enough, and five of eight seeds failed. A replica that was paused or cut off reads its old leader's last heartbeats, and is ready for a moment.
   In one seed the next fault then made a majority of the disks old, and the cluster went on without the later jobs, as in `test_majority_rollback_loses_jobs`.
-  The harness now also asks the leader's `status`, as the documented procedures do.
+  The harness now also asks the leader's `status`, as the documented procedures do. `/readyz` itself was [fixed later](readyz_succeeds_after_missed_restore.md).
 - A random covering model for `general` never asked for a restart, so the check of the open nodes could not fail. A network design does.
 - No generated one-row knapsack lasted a second. Groups of weights that halve do.

@@ -16,3 +16,7 @@ as silent, and then runs the ordinary override. It never copies a leader's log, 
 erase the cluster later.
 
 **Cost.** The procedure has another option. `--force` still restores a backup, but only if every other disk is empty.
+
+**No fix is possible for `--force`.** `test_unemptied_disk_cancels_restore_with_force` is expected to fail. Its disks are an old one with the override, an empty one
+and a recent one. `override_waits_for_the_log_of_a_replica_that_it_restarts` has the same three, and requires the recent log. A pause would break that promise too.
+Nothing acknowledged is lost, and the earlier procedure, which empties all directories, still works.

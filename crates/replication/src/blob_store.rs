@@ -22,6 +22,8 @@ use crate::error::StopSignal;
 pub type BlobId = [u8; 32];
 
 const BLOB_PREFIX: &str = "blob-";
+/// A second copy of the snapshot's state, without which no job on this disk can be read.
+const SNAPSHOT_COPY_FILE_NAME: &str = "snapshot-copy";
 /// Hashing this much takes less time than a handoff to another thread.
 const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
 /// A large blob is synced in parts. One large fsync would stall the log's on the same device.
@@ -47,6 +49,12 @@ struct StoredBlob {
     retained_until: Instant,
 }
 
+impl StoredBlob {
+    fn new() -> Self {
+        Self { pin: Arc::default(), retained_until: Instant::now() }
+    }
+}
+
 pub(crate) struct BlobStore {
     disk: Arc<dyn Disk>,
     stop_signal: StopSignal,
@@ -54,6 +62,10 @@ pub(crate) struct BlobStore {
     index: Mutex<BTreeMap<BlobId, StoredBlob>>,
     /// Writers hold this shared while they publish a name, and the collector exclusively.
     names_lock: tokio::sync::RwLock<()>,
+    /// The hash of [`SNAPSHOT_COPY_FILE_NAME`]. Held while that file is written.
+    snapshot_copy_id: tokio::sync::Mutex<Option<BlobId>>,
+    /// The blob of which only that file is intact, until [`Self::repair_snapshot`].
+    damaged_snapshot_id: Option<BlobId>,
     temporary_file_count: AtomicU64,
     written_bytes: AtomicU64,
 }
@@ -71,8 +83,8 @@ pub(crate) fn is_partial_blob(name: &str) -> bool {
     name.strip_prefix(BLOB_PREFIX).is_some_and(|number| number.parse::<u64>().is_ok())
 }
 
-fn parse_file_name(name: &str) -> Option<BlobId> {
-    Some(blake3::Hash::from_hex(name.strip_prefix(BLOB_PREFIX)?).ok()?.into())
+pub(crate) fn parse_file_name(name: &str, prefix: &str) -> Option<BlobId> {
+    Some(blake3::Hash::from_hex(name.strip_prefix(prefix)?).ok()?.into())
 }
 
 async fn compute_hash(data: Bytes) -> BlobId {
@@ -87,26 +99,67 @@ impl BlobStore {
     pub async fn open(
         disk: Arc<dyn Disk>,
         file_names: &[String],
+        snapshot_id: Option<BlobId>,
         stop_signal: StopSignal,
     ) -> io::Result<Self> {
         let mut index = BTreeMap::new();
         for name in file_names {
-            let Some(id) = parse_file_name(name) else { continue };
+            let Some(id) = parse_file_name(name, BLOB_PREFIX) else { continue };
             if compute_hash(disk.read_file(name).await?).await == id {
-                index
-                    .insert(id, StoredBlob { pin: Arc::default(), retained_until: Instant::now() });
+                index.insert(id, StoredBlob::new());
             } else {
                 tracing::warn!(name, "ignoring a blob whose contents do not match its hash");
             }
         }
+        let mut snapshot_copy_id = None;
+        if file_names.iter().any(|name| name == SNAPSHOT_COPY_FILE_NAME)
+            && let Ok(data) = disk.read_file(SNAPSHOT_COPY_FILE_NAME).await
+        {
+            snapshot_copy_id = Some(compute_hash(data).await);
+        }
+        let damaged_snapshot_id =
+            snapshot_id.filter(|id| snapshot_copy_id == Some(*id) && !index.contains_key(id));
+        index.extend(damaged_snapshot_id.map(|id| (id, StoredBlob::new())));
         Ok(Self {
             disk,
             stop_signal,
             index: Mutex::new(index),
             names_lock: Default::default(),
+            snapshot_copy_id: snapshot_copy_id.into(),
+            damaged_snapshot_id,
             temporary_file_count: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
         })
+    }
+
+    /// Replaces a damaged or missing blob of the snapshot's state with its copy.
+    pub async fn repair_snapshot(&mut self) -> io::Result<()> {
+        let Some(id) = self.damaged_snapshot_id.take() else { return Ok(()) };
+        tracing::warn!("replacing the damaged snapshot with the file `{SNAPSHOT_COPY_FILE_NAME}`");
+        *self.snapshot_copy_id.get_mut() = None;
+        self.disk.rename_file(SNAPSHOT_COPY_FILE_NAME, &get_file_name(&id)).await
+    }
+
+    /// Stores a second copy of `data`, the snapshot's state with the hash `id`. No acknowledgement
+    /// depends on that copy, so a disk without space for it does not stop the replica.
+    pub async fn write_snapshot_copy(&self, id: BlobId, data: Bytes) {
+        let mut copy_id = self.snapshot_copy_id.lock().await;
+        if *copy_id == Some(id) {
+            return;
+        }
+        *copy_id = None;
+        self.disk.remove_file(SNAPSHOT_COPY_FILE_NAME).await.ok();
+        for (index, chunk) in data.chunks(SYNC_INTERVAL_BYTES).enumerate() {
+            let (chunk, mode) =
+                (data.slice_ref(chunk), AppendMode { is_new: index == 0, is_synced: true });
+            if let Err(error) = self.disk.append_to_file(SNAPSHOT_COPY_FILE_NAME, chunk, mode).await
+            {
+                tracing::warn!(%error, "the snapshot has no second copy");
+                self.disk.remove_file(SNAPSHOT_COPY_FILE_NAME).await.ok();
+                return;
+            }
+        }
+        *copy_id = Some(id);
     }
 
     pub fn contains_blob(&self, id: &BlobId) -> bool {
@@ -134,7 +187,11 @@ impl BlobStore {
     /// Returns the verified contents of a blob. A corrupt one stops the replica, whose next boot
     /// copies it from a peer.
     pub async fn read_blob(&self, id: BlobId) -> io::Result<Bytes> {
-        let (mut reference, name) = (BlobReference::new(id), get_file_name(&id));
+        let mut reference = BlobReference::new(id);
+        let name = match self.damaged_snapshot_id == Some(id) {
+            true => SNAPSHOT_COPY_FILE_NAME.to_owned(),
+            false => get_file_name(&id),
+        };
         if !self.pin_blob(&mut reference) {
             return Err(io::Error::new(io::ErrorKind::NotFound, format!("{name} does not exist")));
         }
@@ -172,22 +229,23 @@ impl BlobStore {
         BlobWriter { store: self.clone(), name, has_file: false, unsynced_bytes: 0 }
     }
 
-    /// Removes the blobs that are neither pinned nor retained. `flush_log` must make the log in
-    /// memory durable: until then, the log on the disk may still refer to them.
-    pub async fn collect_garbage(
+    /// Removes the blobs that are neither pinned nor retained. The log on the disk may still refer
+    /// to them, so `save_release` gets their ids first, and must make their release durable.
+    pub async fn collect_garbage<F: Future<Output = io::Result<()>>>(
         &self,
-        flush_log: impl Future<Output = io::Result<()>>,
+        save_release: impl FnOnce(Vec<BlobId>) -> F,
     ) -> io::Result<()> {
         let _exclusive = self.names_lock.write().await;
         let now = Instant::now();
         let is_garbage = |_: &BlobId, blob: &mut StoredBlob| {
             Arc::strong_count(&blob.pin) == 1 && blob.retained_until <= now
         };
-        let garbage: Vec<_> = self.index.lock().extract_if(.., is_garbage).collect();
+        let garbage: Vec<_> =
+            self.index.lock().extract_if(.., is_garbage).map(|(id, _)| id).collect();
         if !garbage.is_empty() {
-            flush_log.await?;
+            save_release(garbage.clone()).await?;
         }
-        for (id, _) in garbage {
+        for id in garbage {
             self.stop_signal.stop_on_error(self.disk.remove_file(&get_file_name(&id)).await)?;
         }
         Ok(())
@@ -216,8 +274,7 @@ impl BlobWriter {
         let renamed = store.disk.rename_file(&self.name, &get_file_name(&id)).await;
         store.stop_signal.stop_on_error(renamed)?;
         self.has_file = false;
-        let new_blob = StoredBlob { pin: Arc::default(), retained_until: Instant::now() };
-        let pin = store.index.lock().entry(id).or_insert(new_blob).pin.clone();
+        let pin = store.index.lock().entry(id).or_insert_with(StoredBlob::new).pin.clone();
         Ok(BlobReference { id, pin: Some(pin) })
     }
 

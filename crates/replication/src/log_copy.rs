@@ -15,6 +15,7 @@ use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, PeerClient, create_unexpected_reply_error};
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
+use crate::released_blobs::write_tombstones;
 use crate::state_machine::read_snapshot;
 use crate::types::{LogId, Snapshot};
 
@@ -52,8 +53,9 @@ pub(crate) async fn copy_log(node: &Arc<Node>, plan: &Plan) -> Result<LogImage, 
         image.known_member_ids.extend(&own.known_member_ids);
     }
     if let Some(snapshot) = source_snapshot
-        && !image.pin_stored_blobs(&node.storage.blobs).is_empty()
+        && snapshot.meta.last_log_id > own.get_snapshot_log_id()
     {
+        image.pin_stored_blobs(&node.storage.blobs);
         remove_released_blobs(node, &snapshot, own, &mut image).await?;
     }
     if let Some(boot_ids) = &plan.fenced_boot_ids {
@@ -72,8 +74,8 @@ async fn connect_to_peer(node: &Arc<Node>, id: ReplicaId) -> io::Result<PeerLink
 }
 
 /// Removes the blobs that the committed entries through `snapshot` have released from both logs, and
-/// then from the disk, which may have no other space for the missing blobs of `copy`. `own` keeps the
-/// superseded blobs, since the copy of their replacements may be interrupted.
+/// then from the disk, which may have no other space for `copy`. `own` keeps the superseded blobs,
+/// since the copy of their replacements may be interrupted.
 async fn remove_released_blobs(
     node: &Node,
     snapshot: &Snapshot,
@@ -95,7 +97,8 @@ async fn remove_released_blobs(
     })
     .await?;
     node.storage.log.replace_image(own);
-    node.storage.blobs.collect_garbage(node.storage.log.flush_log()).await
+    let collection = node.storage.blobs.collect_garbage(|ids| write_tombstones(&*node.disk, ids));
+    node.stop_signal.stop_on_error(collection.await)
 }
 
 /// Fetches each missing blob from any boot that the override has fenced. `image` loses its

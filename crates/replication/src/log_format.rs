@@ -6,6 +6,7 @@
 //!
 //! One sync cannot tell a torn last frame from a corrupt one. So a single voter, which no peer can
 //! repair, also appends a frame with its last log id to a second file before it acknowledges.
+//! Any other replica records its last committed entry there at a shutdown.
 
 use std::io;
 
@@ -44,6 +45,8 @@ pub(crate) struct DecodedLog {
     pub is_damaged: bool,
     /// The file has format 2 or 3, whose snapshots record no former members.
     pub lacks_former_members: bool,
+    /// A crash or an interrupted copy has left a partial frame, or no [`LOG_END_FILE_NAME`].
+    pub may_be_truncated: bool,
 }
 
 fn append_checksum(mut data: Vec<u8>) -> Vec<u8> {
@@ -145,7 +148,8 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     }
     // A frame is written only after the previous one is synced, so a crash tears only the last.
     let is_damaged = (1..rest.len()).any(|offset| split_frame(&rest[offset..]).is_some());
-    Ok(DecodedLog { identity, image, is_damaged, lacks_former_members: version < 4 })
+    let (lacks_former_members, may_be_truncated) = (version < 4, !rest.is_empty());
+    Ok(DecodedLog { identity, image, is_damaged, lacks_former_members, may_be_truncated })
 }
 
 #[cfg(test)]

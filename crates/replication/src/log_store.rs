@@ -28,6 +28,8 @@ const MAX_BATCH_BYTES: usize = 2 << 20;
 struct PendingWrite {
     records: Vec<Record>,
     is_rewrite: bool,
+    /// A committed entry to record in [`LOG_END_FILE_NAME`], after `records`.
+    committed_end: Option<LogId>,
     on_durable: Vec<Box<dyn FnOnce() + Send>>,
 }
 
@@ -144,6 +146,18 @@ impl LogStore {
         receiver.await.map_err(|_| io::Error::other("the log writer has stopped"))
     }
 
+    /// Records that the log file holds all committed entries. A single voter does so at each write.
+    pub async fn save_log_end(&self) -> io::Result<()> {
+        {
+            let mut memory = self.memory.lock();
+            if memory.has_single_voter {
+                return Ok(());
+            }
+            memory.pending.committed_end = memory.image.get_committed_log_id();
+        }
+        self.flush_log().await
+    }
+
     fn request_write(&self, on_durable: impl FnOnce() + Send + 'static) {
         let mut memory = self.memory.lock();
         if !memory.is_closed {
@@ -176,6 +190,10 @@ impl LogStore {
                     let frame = encode_frame(&end_log_id);
                     disk.append_to_file(LOG_END_FILE_NAME, frame.into(), mode).await?;
                 }
+            }
+            if pending.committed_end.is_some() {
+                let frame = encode_frame(&pending.committed_end.max(end_log_id));
+                replace_file(disk, LOG_END_FILE_NAME, frame.into()).await?;
             }
             pending.on_durable.into_iter().for_each(|callback| callback());
         }

@@ -77,6 +77,8 @@ pub(crate) enum RaftRequest {
     /// The pre-vote of `elections.rs`, with the sender's last log id.
     CheckCandidacy(Option<LogId>),
     TransferLeader(TransferLeaderRequest<Types>),
+    /// Asks whether a quorum confirms the receiver as the leader, and the sender is a voter.
+    ConfirmVoter,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,4 +104,5 @@ pub(crate) enum Reply {
         entry_count: u64,
     },
     FindBlobs(BTreeSet<BlobId>),
+    VoterConfirmed,
 }

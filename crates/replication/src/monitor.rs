@@ -146,7 +146,7 @@ async fn publish_leadership(node: &Node, raft: &Raft) -> io::Error {
 }
 
 /// Takes a snapshot when the log and the new blobs outweigh both `compaction_bytes` and the last
-/// snapshot, which bounds the write amplification by 2. Removes unreferenced blobs.
+/// snapshot, which bounds the write amplification by 3. Removes unreferenced blobs.
 ///
 /// Snapshots and entries pin blobs, so a command that releases some gets a snapshot and a purge.
 async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io::Result<()> {
@@ -182,6 +182,6 @@ async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io:
         if is_release_unsaved || has_new_state && new_bytes > threshold_bytes {
             raft.trigger().snapshot().await.map_err(io::Error::other)?;
         }
-        storage.blobs.collect_garbage(storage.log.flush_log()).await?;
+        storage.blobs.collect_garbage(|_| storage.log.flush_log()).await?;
     }
 }

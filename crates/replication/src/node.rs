@@ -14,7 +14,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
 use crate::admission::Admissions;
-use crate::barrier::{Obstacle, Report};
+use crate::barrier::{Obstacle, Report, is_majority};
 use crate::blob_store::{BlobStore, is_partial_blob};
 use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
 use crate::disk_monitor::MonitoredDisk;
@@ -26,7 +26,9 @@ use crate::log_format::{
     ADMISSIONS_FILE_NAME, DecodedLog, Identity, LOG_END_FILE_NAME, LOG_FILE_NAME,
     decode_admissions, decode_log, decode_log_end, encode_frame,
 };
+use crate::log_image::LogImage;
 use crate::log_store::LogStore;
+use crate::released_blobs::{list_released_blobs, parse_tombstone_name};
 use crate::replica::ReplicaOptions;
 use crate::round_trips::RoundTrips;
 use crate::rpc_timeout::ResponseTime;
@@ -110,13 +112,51 @@ pub(crate) async fn load_directory(
     if file_names.iter().any(|name| name == LOG_END_FILE_NAME) {
         let end_log_id = decode_log_end(&disk.read_file(LOG_END_FILE_NAME).await?)?;
         log.is_damaged |= log.image.get_last_log_id() < end_log_id;
+        log.may_be_truncated &= end_log_id.is_none();
+    } else {
+        // Formats 2 and 3 have no such file.
+        log.may_be_truncated |= !log.lacks_former_members;
     }
-    let blobs = BlobStore::open(disk, file_names, stop_signal).await?;
+    let snapshot_id = log.image.snapshot.as_ref().map(|snapshot| snapshot.state.id);
+    let blobs = BlobStore::open(disk, file_names, snapshot_id, stop_signal).await?;
+    let released_ids = list_released_blobs(file_names);
+    let is_retained = |id: &_| !released_ids.contains(id) || blobs.contains_blob(id);
+    log.image.retain_blobs(log.image.get_last_log_id(), is_retained);
     log.is_damaged |= !match is_last_copy {
         true => log.image.pin_replayable_part(&blobs),
         false => log.image.pin_or_truncate(&blobs),
     };
     Ok((log, blobs))
+}
+
+/// Fails unless `log` is a complete backup. A restore erases every other copy of what it lacks.
+pub(crate) fn check_backup(log: &DecodedLog) -> io::Result<()> {
+    if log.is_damaged || log.may_be_truncated {
+        let message = "the backup is damaged or incomplete, and a restore would erase the disks of \
+                       the other replicas. Use another backup. Or run `recover --force` on this \
+                       one and start it after all other replicas, which continues from the most \
+                       recent log among them";
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(())
+}
+
+/// Returns the `configured_ids` that are taken for members whose removal the snapshot of `image`, of
+/// format 2 or 3, conceals. The upgraded log records them, and the barrier does not wait for them.
+///
+/// They may instead have been added after this disk was copied. So the members of `image`, for which
+/// the barrier does wait, must be a majority of `configured_ids`.
+fn infer_former_members(image: &LogImage, configured_ids: &BTreeSet<ReplicaId>) -> Vec<ReplicaId> {
+    let snapshot = image.snapshot.as_ref();
+    let membership_log_id = snapshot.and_then(|snapshot| *snapshot.meta.last_membership.log_id());
+    let member_ids: Vec<_> = image.list_members().into_keys().collect();
+    if membership_log_id.is_none_or(|log_id| log_id.index == 0)
+        || !is_majority(&member_ids, configured_ids)
+    {
+        return Vec::new();
+    }
+    let issued_ids = 1..image.known_member_ids.last().copied().unwrap_or(0);
+    configured_ids.iter().copied().filter(|id| issued_ids.contains(id)).collect()
 }
 
 /// Reads the file of a pending override.
@@ -131,12 +171,16 @@ impl Node {
         let file_names = disk.list_files().await?;
         let is_forced = file_names.iter().any(|name| name == FORCE_FILE_NAME);
         let is_restoring = is_forced && is_restore_requested(&*disk).await?;
-        let (mut log, blobs) =
+        let (mut log, mut blobs) =
             load_directory(disk.clone(), &file_names, stop_signal.clone(), is_forced).await?;
         check_log(&log, options, is_forced)?;
+        if is_restoring {
+            check_backup(&log)?;
+        }
         for name in file_names.iter().filter(|name| is_temporary_file(name)) {
             disk.remove_file(name).await?;
         }
+        blobs.repair_snapshot().await?;
         let storage = Storage {
             state,
             observer: options.observer.clone(),
@@ -149,11 +193,9 @@ impl Node {
         let configured_members: BTreeMap<_, _> =
             options.configured_members.iter().map(|member| (member.id, member.clone())).collect();
         if log.lacks_former_members {
-            // At the upgrade, a listed id below the highest known one is taken for a former member.
-            // The upgraded log records it, so this never applies to a replica that is added later.
-            let known_ids = &mut log.image.known_member_ids;
-            let highest_id = known_ids.last().copied().unwrap_or(0);
-            known_ids.extend(configured_members.range(..highest_id).map(|(id, _)| *id));
+            let configured_ids = configured_members.keys().copied().collect();
+            let former_ids = infer_former_members(&log.image, &configured_ids);
+            log.image.known_member_ids.extend(former_ids);
         }
         storage.log.replace_image(log.image);
         let mut saved_admissions = Admissions::default();
@@ -284,9 +326,13 @@ impl Node {
 
     /// Returns whether the newest membership in the log has this replica as a voter.
     pub fn is_voter(&self) -> bool {
+        self.has_voter(self.id)
+    }
+
+    pub fn has_voter(&self, voter_id: ReplicaId) -> bool {
         self.storage.log.with_image(|image| {
             let memberships = image.list_memberships();
-            memberships.first().is_some_and(|newest| newest.voter_ids().any(|id| id == self.id))
+            memberships.first().is_some_and(|newest| newest.voter_ids().any(|id| id == voter_id))
         })
     }
 
@@ -333,6 +379,7 @@ fn is_temporary_file(name: &str) -> bool {
     name.strip_prefix(TEMPORARY_PREFIX).is_some_and(|name| {
         [LOG_FILE_NAME, LOG_END_FILE_NAME, ADMISSIONS_FILE_NAME, FORCE_FILE_NAME].contains(&name)
             || is_partial_blob(name)
+            || parse_tombstone_name(name).is_some()
     })
 }
 

@@ -10,7 +10,9 @@ use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
 use crate::error::StopSignal;
 use crate::history::HistoryId;
 use crate::log_format::LOG_FILE_NAME;
-use crate::node::{FORCE_FILE_NAME, RESTORE_MARKER, is_restore_requested, load_directory};
+use crate::node::{
+    FORCE_FILE_NAME, RESTORE_MARKER, check_backup, is_restore_requested, load_directory,
+};
 use crate::state_machine::{StateMachine, read_snapshot, replay_log};
 
 /// The state according to one replica's disk. It may lack the latest commits, and may include
@@ -75,8 +77,11 @@ pub async fn force_recovery(disk: Arc<dyn Disk>) -> io::Result<()> {
 }
 
 /// Like [`force_recovery`], but the new history begins from the log on `disk`, and the replicas
-/// discard whatever they hold beyond it.
+/// discard whatever they hold beyond it. Fails if `disk` is damaged or incomplete.
 pub async fn request_restore(disk: Arc<dyn Disk>) -> io::Result<()> {
+    let file_names = list_replica_files(&*disk).await?;
+    let (log, _) = load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
+    check_backup(&log)?;
     write_override(&*disk, RESTORE_MARKER).await
 }
 

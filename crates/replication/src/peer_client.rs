@@ -22,6 +22,7 @@ use crate::log_image::LogImage;
 use crate::messages::{Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::peer_link::PeerLink;
+use crate::replica::READ_TIMEOUT;
 use crate::round_trips::{CONNECT_ROUND_TRIP_COUNT, MAX_ROUND_TRIP};
 use crate::rpc_timeout::ResponseTime;
 use crate::types::{RaftSnapshot, Snapshot, Types, Vote};
@@ -175,6 +176,12 @@ impl PeerClient {
         let last_log_id = self.node.storage.log.with_image(LogImage::get_last_log_id);
         let reply = self.call_raft(RaftRequest::CheckCandidacy(last_log_id), CONTROL_TIMEOUT);
         matches!(reply.await, Ok(Reply::CheckCandidacy(true)))
+    }
+
+    /// Returns whether the peer leads with a quorum now, and has this boot as a voter.
+    pub async fn confirm_voter(&mut self) -> bool {
+        let reply = self.call_raft(RaftRequest::ConfirmVoter, READ_TIMEOUT + MAX_ROUND_TRIP);
+        matches!(reply.await, Ok(Reply::VoterConfirmed))
     }
 
     async fn call_raft(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shunter_defects::{Defect, is_enabled};
-use shunter_transport::{Acceptor, Connection, Role};
+use shunter_transport::{Acceptor, Connection, ReplicaId, Role};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -21,6 +21,7 @@ use crate::messages::{Claim, Hello, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::peer_client::MAX_DATA_TIMEOUT;
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
+use crate::replica::confirm_leadership;
 use crate::types::{LogId, Raft, list_entry_blobs_mut};
 
 /// Frees the connections of peers that vanished without closing them.
@@ -141,7 +142,7 @@ impl PeerSession {
             return Ok(refusal);
         }
         verify_sender(&node, hello).await?;
-        let reply = self.handle_raft_request(raft, request).await?;
+        let reply = self.handle_raft_request(raft, hello.sender_id, request).await?;
         // A report to a boot that was admitted meanwhile may lack the effect of this request.
         Ok(check_admissions(&node, hello).unwrap_or(reply))
     }
@@ -149,6 +150,7 @@ impl PeerSession {
     async fn handle_raft_request(
         &mut self,
         raft: &Raft,
+        sender_id: ReplicaId,
         request: RaftRequest,
     ) -> io::Result<Reply> {
         let reply = match request {
@@ -182,6 +184,10 @@ impl PeerSession {
             RaftRequest::PreVote(request) => raft.pre_vote(request).await.map(Reply::Vote).ok(),
             RaftRequest::TransferLeader(request) => {
                 raft.handle_transfer_leader(request).await.map(Reply::TransferLeader).ok()
+            }
+            RaftRequest::ConfirmVoter => {
+                let is_confirmed = confirm_leadership(&self.node).await.is_ok();
+                (is_confirmed && self.node.has_voter(sender_id)).then_some(Reply::VoterConfirmed)
             }
         };
         Ok(reply.unwrap_or(Reply::Unavailable))

@@ -22,6 +22,7 @@ use crate::log_image::LogImage;
 use crate::messages::{Claim, Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, MAX_DATA_TIMEOUT, PeerClient};
+use crate::released_blobs::remove_tombstones;
 use crate::types::Vote;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -271,6 +272,7 @@ async fn install_image(node: &Node, plan: Plan, mut image: LogImage) -> io::Resu
     tracing::info!(source = plan.source, %history, "passed the recovery barrier");
     node.storage.log.replace_image(image);
     node.storage.log.flush_log().await?;
+    remove_tombstones(&*node.disk).await?;
     *node.fenced_boot_ids.lock() = plan.fenced_boot_ids.unwrap_or_default();
     node.is_forced.store(false, Ordering::SeqCst);
     node.is_damaged.store(false, Ordering::SeqCst);

@@ -18,10 +18,11 @@ use tokio::time::timeout;
 use crate::blob_store::{BlobId, BlobReference, format_blob_id};
 use crate::disk::Disk;
 use crate::error::ReplicaError;
-use crate::health::{Health, Leadership, compute_contact_timeout, derive_health};
+use crate::health::{Health, Leadership, Phase, compute_contact_timeout, derive_health};
 use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
+use crate::readiness::ReadinessChecker;
 use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft};
 use crate::{membership, monitor, peer_server};
@@ -30,7 +31,9 @@ use crate::{membership, monitor, peer_server};
 pub const MAX_COMMAND_BYTES: usize = 48 << 20;
 const MAX_QUEUED_PROPOSALS: usize = 1 << 18;
 const MAX_QUEUED_WORKERS: usize = 1 << 15;
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A stalled disk delays a shutdown by at most this.
+const LOG_END_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ReplicaOptions {
     pub id: ReplicaId,
@@ -84,6 +87,7 @@ pub struct Replica<M> {
     proposals: mpsc::Sender<QueuedProposal>,
     workers: Arc<Mutex<mpsc::Receiver<Connection>>>,
     local_address: Arc<str>,
+    readiness: Arc<ReadinessChecker>,
 }
 
 impl<M: StateMachine> Replica<M> {
@@ -99,7 +103,8 @@ impl<M: StateMachine> Replica<M> {
         node.spawn_task(peer_server::dispatch_connections(node.clone(), acceptor, worker_sender));
         node.spawn_task(forward_proposals(node.clone(), proposal_receiver));
         monitor::spawn_main_task(node.clone(), options.compaction_bytes);
-        Ok(Self { node, state, proposals, workers: Arc::new(Mutex::new(workers)), local_address })
+        let (workers, readiness) = (Arc::new(Mutex::new(workers)), Arc::default());
+        Ok(Self { node, state, proposals, workers, local_address, readiness })
     }
 
     pub fn get_id(&self) -> ReplicaId {
@@ -196,14 +201,17 @@ impl<M: StateMachine> Replica<M> {
         {
             return Ok(self.with_state(read));
         }
-        let (raft, _) = self.check_leading()?;
-        // The confirming heartbeat may queue behind another, so it can take two round trips.
-        let option = LinearizerOption::from(ReadPolicy::ReadIndex)
-            .with_wait_timeout(compute_contact_timeout(&self.node));
-        match timeout(READ_TIMEOUT, raft.ensure_linearizable(option)).await {
-            Ok(Ok(_)) => Ok(self.with_state(read)),
-            _ => Err(explain_refusal(&self.node)),
-        }
+        // Unboxed, this future exceeds the recursion limit of the compiler in its deepest callers.
+        Box::pin(confirm_leadership(&self.node)).await.map(|()| self.with_state(read))
+    }
+
+    /// Returns whether this replica can write, and is a voter in the history of a leader that a
+    /// quorum has confirmed after this call began.
+    pub async fn check_readiness(&self) -> bool {
+        let health = self.get_health();
+        matches!(health.phase, Phase::Leader | Phase::Follower)
+            && health.reason.is_none()
+            && self.readiness.check_readiness(&self.node).await
     }
 
     /// Runs `read` on this replica's state, which is committed but possibly stale. Commands wait
@@ -292,8 +300,12 @@ impl<M: StateMachine> Replica<M> {
         explain_refusal(&self.node)
     }
 
-    /// Stops the replica. Everything acknowledged is durable already, so this writes nothing.
+    /// Stops the replica. Everything acknowledged is durable already, so this only records the end
+    /// of the log, from which a restore detects a truncated copy.
     pub async fn shutdown(&self) {
+        if self.node.raft.initialized() {
+            timeout(LOG_END_TIMEOUT, self.node.storage.log.save_log_end()).await.ok();
+        }
         self.node.stop_signal.stop("shutdown was requested".to_owned());
         self.node.tasks.close();
         self.node.tasks.wait().await;
@@ -307,6 +319,19 @@ impl<M: StateMachine> Replica<M> {
 
     fn convert_error(&self, error: io::Error) -> ReplicaError {
         self.node.stop_signal.get_error().unwrap_or(ReplicaError::Rejected(error.to_string()))
+    }
+}
+
+/// Succeeds once a quorum has confirmed that this replica leads, and it has applied all commits.
+pub(crate) async fn confirm_leadership(node: &Node) -> Result<(), ReplicaError> {
+    let is_leader = node.leadership.borrow().is_leader;
+    let raft = node.raft.get().filter(|_| is_leader).ok_or_else(|| explain_refusal(node))?;
+    // The confirming heartbeat may queue behind another, so it can take two round trips.
+    let option = LinearizerOption::from(ReadPolicy::ReadIndex)
+        .with_wait_timeout(compute_contact_timeout(node));
+    match timeout(READ_TIMEOUT, raft.ensure_linearizable(option)).await {
+        Ok(Ok(_)) => Ok(()),
+        _ => Err(explain_refusal(node)),
     }
 }
 

@@ -217,6 +217,7 @@ impl RaftStateMachine<Types> for Applier {
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
         let data = self.storage.blobs.read_blob(snapshot.state.id).await?;
+        self.storage.blobs.write_snapshot_copy(snapshot.state.id, data.clone()).await;
         let state = self.storage.state.clone();
         run_blocking(move || state.restore_state(&data)).await?;
         self.meta = snapshot.meta.clone();
@@ -249,7 +250,9 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
         // The previous snapshot and the log still pin these. One can be missing only if a later
         // entry releases it, or if an override found it on no replica.
         blobs.retain_mut(|reference| self.storage.blobs.pin_blob(reference));
-        let state = self.storage.blobs.write_blob(data.into()).await?;
+        let data = bytes::Bytes::from(data);
+        let state = self.storage.blobs.write_blob(data.clone()).await?;
+        self.storage.blobs.write_snapshot_copy(state.id, data).await;
         let snapshot = Snapshot { meta: self.meta.clone(), state, blobs };
         self.storage.log.save_snapshot(snapshot.clone()).await?;
         Ok(snapshot.into_raft_snapshot())

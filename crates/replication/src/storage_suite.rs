@@ -74,6 +74,6 @@ impl StoreBuilder<Types, LogStore, Applier, Guard> for FileStoreBuilder {
 async fn storage_passes_the_openraft_suite() {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
-    let blobs = Arc::new(BlobStore::open(disk, &[], Default::default()).await.unwrap());
+    let blobs = Arc::new(BlobStore::open(disk, &[], None, Default::default()).await.unwrap());
     Suite::test_all(FileStoreBuilder { blobs }).await.unwrap();
 }

@@ -58,6 +58,24 @@ def rerun_in_network_namespace(request):
     return True
 
 
+def rerun_in_mount_namespace(request, directory):
+    """Runs the calling test in a new mount namespace. Returns False if it is already in one."""
+    if "SHUNTER_TEST_IN_NAMESPACE" in os.environ:
+        return False
+    require_programs("unshare", "mount")
+    if subprocess.run(["unshare", "-rm", "mount", "-t", "tmpfs", "tmpfs", directory]).returncode:
+        pytest.skip("needs the permission to mount a tmpfs in a mount namespace")
+    rerun_with_unshare(request, "-rm")
+    return True
+
+
+def mount_tmpfs(request, path, size_mib):
+    """Creates the directory `path` as a tmpfs, which lasts until the end of the calling test."""
+    path.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", path], check=True)
+    request.addfinalizer(lambda: subprocess.run(["umount", path]))
+
+
 def rerun_with_unshare(request, flags):
     command = ["unshare", flags, sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
     result = subprocess.run(

@@ -116,10 +116,7 @@ class RestoreFaults(ReplicaFaults):
         return sum(log.count(CONFLICT_MESSAGE) for log in logs)
 
     def _list_waiting(self, replicas: list[Node]) -> list[Node]:
-        """Returns those of `replicas` that have not joined the current leader.
-
-        `/readyz` alone cannot tell: a delayed heartbeat of an earlier leader satisfies it briefly.
-        """
+        """Returns those of `replicas` that have not joined the current leader."""
         ready = [replica for replica in replicas if self._cluster.probe(replica, "ready")]
         peers = self._repeat_command("status")["replicas"] if ready else []
         healthy_ids = {peer["id"] for peer in peers if peer["is_healthy"]}

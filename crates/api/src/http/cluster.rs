@@ -96,11 +96,11 @@ pub async fn check_liveness() -> &'static str {
     "ok\n"
 }
 
-/// Succeed if this replica has passed the recovery barrier and knows a leader.
+/// Succeed if this replica can write, and is a voter under a leader that a quorum confirms.
 #[utoipa::path(get, path = "/readyz", security(()),
     responses((status = OK, body = String), (status = SERVICE_UNAVAILABLE, body = String)))]
 pub async fn check_readiness(State(service): State<Service>) -> (StatusCode, &'static str) {
-    if service.is_ready() {
+    if service.is_ready().await {
         (StatusCode::OK, "ok\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")

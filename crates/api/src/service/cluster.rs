@@ -6,7 +6,7 @@ use shunter_client::{
     ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
 };
 use shunter_ledger::{Operation, Reply, RequestKey};
-use shunter_replication::{Health, Leadership, PeerHealth, Phase, ReplicaError};
+use shunter_replication::{Health, Leadership, PeerHealth, ReplicaError};
 use shunter_transport::{Member, split_address};
 
 use super::{
@@ -46,11 +46,8 @@ impl Service {
         error
     }
 
-    pub fn is_ready(&self) -> bool {
-        let health = self.coordinator.get_replica().get_health();
-        matches!(health.phase, Phase::Leader | Phase::Follower)
-            && health.leader_id.is_some()
-            && health.reason.is_none()
+    pub async fn is_ready(&self) -> bool {
+        self.coordinator.get_replica().check_readiness().await
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {

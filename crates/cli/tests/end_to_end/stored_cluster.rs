@@ -58,21 +58,39 @@ fn run_cluster(directory: &Path) {
 }
 
 #[test]
-fn only_the_upgrade_takes_a_lower_id_for_a_former_member() {
+fn earlier_disks_wait_for_a_lower_id_that_was_added_later() {
     for name in ["cluster-format-2", "cluster-format-3"] {
         let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name);
         let [outdated, current] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         copy_directory(&fixture, outdated.path());
         check_cluster(outdated.path(), &[1, 2, 4], wait_for_pause);
         check_cluster(outdated.path(), &[0, 1, 2, 3, 4], wait_for_pause);
-        for _ in 0..2 {
-            check_cluster(outdated.path(), &[0, 1, 2], wait_for_jobs);
-        }
-        // Replica 0 replaces replica 3 after the upgrade, and then the earlier disks return.
+        // Replica 0 replaces replica 3, and then disks from before or after the upgrade return.
+        check_cluster(outdated.path(), &[0, 1, 2], wait_for_pause);
         copy_directory(&fixture, current.path());
         run_cluster(current.path());
         check_cluster(current.path(), &[0, 1, 2], wait_for_pause);
     }
+}
+
+/// In this fixture of format 3, replica 4 has replaced replica 3, and a snapshot covers that change.
+/// The directory of replica 4 is omitted.
+#[test]
+fn upgrade_omits_a_former_member_only_if_a_majority_of_the_file_answers() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/replaced-member");
+    let [outdated, current] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let wait_for_leader: fn(&Replica<LedgerMachine>) =
+        |replica| _ = wait_until("a leader", || replica.get_health().leader_id);
+    copy_directory(&fixture, outdated.path());
+    for configured_ids in [&[3][..], &[1, 3], &[0, 1, 2], &[1, 2, 5]] {
+        check_cluster(outdated.path(), configured_ids, wait_for_pause);
+    }
+    for _ in 0..2 {
+        check_cluster(outdated.path(), &[1, 2, 3], wait_for_leader);
+    }
+    copy_directory(&fixture, current.path());
+    check_cluster(current.path(), &[1, 2, 4], wait_for_leader);
+    check_cluster(current.path(), &[1, 2, 3], wait_for_pause);
 }
 
 #[test]

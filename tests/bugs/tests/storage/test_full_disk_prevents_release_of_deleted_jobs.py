@@ -3,8 +3,6 @@
 A file size limit of 0 stands for that disk. With --control, the limit leaves space for the log.
 """
 
-import pytest
-
 from support.base import describe_result, require_programs, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -18,7 +16,6 @@ def submit_model(cluster, seed):
     return f"blob-{job['model']['hash']}"
 
 
-@pytest.mark.xfail(reason="The log is rewritten before files are removed", raises=AssertionError)
 def test_full_disk_prevents_release_of_deleted_jobs(directory, is_control):
     require_programs("prlimit")
     with Cluster(directory) as cluster:
@@ -43,3 +40,7 @@ def test_full_disk_prevents_release_of_deleted_jobs(directory, is_control):
         cluster.start_coordinator(3, prefix=["sh", "-c", script, "sh"]).wait(60)
         last_line = cluster.get_log_path(3).read_text().splitlines()[-1]
         assert not paths[2].exists(), describe_result("no deleted model on replica 3", last_line)
+        cluster.start_coordinator(3)
+        cluster.wait_until_healthy()
+        assert "unreadable" not in cluster.get_log_path(3).read_text()
+        assert not list(cluster.get_data_directory(3).glob("released-*"))

@@ -6,12 +6,13 @@ frees the files before it writes a model. The second checks that it rejoins on t
 With --control, the jobs are deleted while the replica runs.
 """
 
-import os
-import subprocess
-
-import pytest
-
-from support.base import describe_result, require_programs, rerun_with_unshare, wait_until
+from support.base import (
+    describe_result,
+    mount_tmpfs,
+    require_programs,
+    rerun_in_mount_namespace,
+    wait_until,
+)
 from support.command_cluster import Cluster, require_success, run_shunter
 
 MIN_MODEL_BYTES = 1 << 20
@@ -75,17 +76,10 @@ def test_full_replica_keeps_deleted_jobs(directory, is_control):
 
 
 def test_full_replica_rejoins_on_the_same_disk(request, directory, is_control):
-    mount_command = ["mount", "-t", "tmpfs", "-o", "size=11m", "tmpfs"]
-    if "SHUNTER_TEST_IN_NAMESPACE" not in os.environ:
-        require_programs("unshare", "mount")
-        if subprocess.run(["unshare", "-rm", *mount_command, directory]).returncode != 0:
-            pytest.skip("needs the permission to mount a tmpfs in a mount namespace")
-        rerun_with_unshare(request, "-rm")
+    if rerun_in_mount_namespace(request, directory):
         return
     with Cluster(directory) as cluster:
-        cluster.get_data_directory(3).mkdir()
-        subprocess.run([*mount_command, cluster.get_data_directory(3)], check=True)
-        request.addfinalizer(lambda: subprocess.run(["umount", cluster.get_data_directory(3)]))
+        mount_tmpfs(request, cluster.get_data_directory(3), 11)
         store_first_jobs(cluster)
         if is_control:
             delete_first_jobs(cluster, [1, 2, 3], 0)

@@ -5,6 +5,8 @@ With --control, that disk's replica starts after the other two have a leader.
 
 import shutil
 
+import pytest
+
 from support.base import describe_result, require, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -17,7 +19,7 @@ def wait_for_replication(cluster):
     wait_until(is_replicated, 20, "replicas without lag")
 
 
-def test_unemptied_disk_cancels_restore(directory, is_control):
+def check_restore(directory, is_control, option):
     with Cluster(directory) as cluster:
         emptied_id = cluster.bootstrap_cluster()["leader_id"]
         restored_id, kept_id = (index for index in cluster.replica_ids if index != emptied_id)
@@ -37,7 +39,7 @@ def test_unemptied_disk_cancels_restore(directory, is_control):
         cluster.erase_disk(emptied_id)
         cluster.erase_disk(restored_id)
         restored_directory = shutil.copytree(backup, cluster.get_data_directory(restored_id))
-        require_success(run_shunter("recover", "--data-dir", restored_directory, "--restore"))
+        require_success(run_shunter("recover", "--data-dir", restored_directory, option))
         first_id, last_id = (restored_id, kept_id) if is_control else (kept_id, restored_id)
         for replica_id in emptied_id, first_id:
             cluster.start_coordinator(replica_id)
@@ -47,3 +49,16 @@ def test_unemptied_disk_cancels_restore(directory, is_control):
         cluster.wait_until_healthy()
         actual = cluster.list_jobs()
         assert actual == expected, describe_result(expected, actual)
+
+
+def test_unemptied_disk_cancels_restore(directory, is_control):
+    check_restore(directory, is_control, "--restore")
+
+
+def test_force_restores_a_backup_if_the_answering_disks_are_empty(directory):
+    check_restore(directory, True, "--force")
+
+
+@pytest.mark.xfail(reason="An override must keep the most recent log", raises=AssertionError)
+def test_unemptied_disk_cancels_restore_with_force(directory, is_control):
+    check_restore(directory, is_control, "--force")

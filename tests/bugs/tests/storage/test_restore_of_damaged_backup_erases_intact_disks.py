@@ -1,0 +1,103 @@
+"""O7: a restore from a corrupt or incomplete backup erases the intact disks of the other replicas.
+
+With --control, the backup is intact.
+"""
+
+import signal
+
+import pytest
+
+from support.base import describe_result, wait_until
+from support.command_cluster import Cluster, require_success, run_shunter
+
+FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 40, 16
+
+
+def find_frame_offset(log, content):
+    """Returns the offset of the frame of `log` that holds the first occurrence of `content`."""
+    end = FILE_HEADER_BYTES
+    while end <= log.index(content):
+        start = end
+        end += FRAME_HEADER_BYTES + int.from_bytes(log[start : start + 8], "little")
+    return start
+
+
+def damage_backup(backup, kind):
+    log = (backup / "log").read_bytes()
+    offset = find_frame_offset(log, b"this week")
+    if kind == "missing_blobs":
+        for path in backup.glob("blob-*"):
+            path.unlink()
+    elif kind == "corrupt_log":
+        (backup / "log").write_bytes(log.replace(b"this week", b"that week"))
+    else:
+        (backup / "log").write_bytes(log[: offset + (5 if kind == "partial_frame" else 0)])
+    if kind == "interrupted_copy":
+        (backup / "log-end").unlink()
+
+
+def store_jobs(cluster, signal_number):
+    """Solves two jobs, stops all replicas with `signal_number`, and returns the jobs."""
+    cluster.bootstrap_cluster()
+    cluster.start_worker()
+    cluster.solve_named_job("last week", 101)
+    cluster.solve_named_job("this week", 102)
+    jobs = cluster.list_jobs()
+    wait_until(
+        lambda: all(r["lag_entry_count"] == 0 for r in cluster.wait_until_healthy()["replicas"]),
+        20,
+        "replicas without lag",
+    )
+    for replica_id in cluster.replica_ids:
+        cluster.stop_node(replica_id, signal_number)
+    return jobs
+
+
+def assert_jobs_are_intact(cluster, expected):
+    cluster.wait_until_healthy()
+    actual = cluster.list_jobs()
+    assert actual == expected, describe_result(expected, actual)
+    result = cluster.run_command("solution", "2", "--solution", cluster.directory / "a.sol")
+    assert result.get("objective") == 102, result
+
+
+@pytest.mark.parametrize(
+    ("kind", "signal_number"),
+    [
+        ("corrupt_log", signal.SIGKILL),
+        ("missing_blobs", signal.SIGKILL),
+        ("partial_frame", signal.SIGKILL),
+        ("interrupted_copy", signal.SIGKILL),
+        ("missing_frames", signal.SIGTERM),
+    ],
+)
+def test_restore_of_damaged_backup_erases_intact_disks(directory, is_control, kind, signal_number):
+    with Cluster(directory) as cluster:
+        expected, backup = store_jobs(cluster, signal_number), cluster.get_data_directory(1)
+        if not is_control:
+            damage_backup(backup, kind)
+        result = run_shunter("recover", "--data-dir", backup, "--restore")
+        if result["exit_code"] == 0:
+            cluster.erase_disk(2)
+        for replica_id in 1, 2:
+            cluster.start_coordinator(replica_id)
+        if result["exit_code"] == 0:
+            cluster.wait_until_healthy([1, 2])
+        cluster.start_coordinator(3)
+        assert_jobs_are_intact(cluster, expected)
+        assert is_control or "incomplete" in result["message"], result
+
+
+def test_backup_that_is_damaged_after_the_command_is_not_restored(directory):
+    with Cluster(directory) as cluster:
+        expected, backup = store_jobs(cluster, signal.SIGTERM), cluster.get_data_directory(1)
+        require_success(run_shunter("recover", "--data-dir", backup, "--restore"))
+        damage_backup(backup, "corrupt_log")
+        for replica_id in cluster.replica_ids:
+            cluster.start_coordinator(replica_id)
+        wait_until(lambda: cluster.list_exited_replicas() or cluster.get_healthy_status(), 60)
+        assert cluster.list_exited_replicas() == [1], cluster.list_jobs()
+        assert "incomplete" in cluster.get_log_path(1).read_text()
+        cluster.force_recovery(1)
+        cluster.start_coordinator(1)
+        assert_jobs_are_intact(cluster, expected)
