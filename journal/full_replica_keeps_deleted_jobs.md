@@ -13,4 +13,4 @@ every entry, so a crash at that point leaves an intact disk. A `delete` that is 
 
 **Not chosen.** Removing the files without rewriting the log. A crash would then turn the disk into a lost one.
 
-**Limits.** The rewrite needed the space for one more copy of `log`, until [tombstones](full_disk_prevents_release_of_deleted_jobs.md) replaced it. A damaged log, or one of an earlier history, frees nothing first.
+**Limits.** The rewrite needed the space for one more copy of `log`, until [tombstones](full_disk_prevents_release_of_deleted_jobs.md) replaced it. A damaged log, or one of an earlier history, keeps its own blobs until it is replaced.

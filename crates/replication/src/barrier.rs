@@ -59,9 +59,18 @@ pub(crate) struct Report {
     pub admissions: Admissions,
     /// The members in this replica's `cluster.toml`. Empty once it has passed the barrier.
     pub configured_members: BTreeMap<ReplicaId, Member>,
+    /// If the reported log ends before a missing blob, this report with the whole log instead.
+    pub with_replayable_log: Option<Box<Report>>,
 }
 
 impl Report {
+    /// Counts the entries after a missing blob too, as an override must.
+    pub fn include_replayable_log(&mut self) {
+        if let Some(report) = self.with_replayable_log.take() {
+            *self = Self { is_fenced: self.is_fenced, ..*report };
+        }
+    }
+
     /// Returns whether this replica may replace its log with one of `history`.
     pub fn can_adopt(&self, history: &History) -> bool {
         self.last_log_id.is_none() || history.is_continuation_of(&self.history)
@@ -123,8 +132,13 @@ pub(crate) enum Obstacle {
     OverridePending(ReplicaId),
     #[error("replica {0} leads with a quorum, so no override is needed; waiting for its answer")]
     LeaderPresent(ReplicaId),
-    #[error("replica {0} leads with a quorum; stop all coordinators, and repeat the restore")]
+    #[error("replica {0} runs with a quorum; stop all coordinators, and repeat the restore")]
     RestoreBlocked(ReplicaId),
+    #[error(
+        "the restore needs a majority of restarted replicas, and does not stop the running \
+         replicas {0:?}"
+    )]
+    ReplicasRunning(Vec<ReplicaId>),
     /// The next round must send these replicas a fence for the history, instead of a poll.
     #[error("the override is stopping replicas {1:?}")]
     Fencing(History, Vec<ReplicaId>),
@@ -134,8 +148,19 @@ pub(crate) fn select_higher_vote(left: Option<Vote>, right: Option<Vote>) -> Opt
     if right > left { right } else { left }
 }
 
-/// Names the replicas of one history that cannot adopt the backup of `own_id`.
+/// Names replicas that answer, but take no part in the restore of `own_id`.
 pub(crate) fn find_restore_conflict(own_id: ReplicaId, round: &PollRound) -> Option<Obstacle> {
+    let running_ids = list_running_replicas(round);
+    find_history_conflict(own_id, round)
+        .or((!running_ids.is_empty()).then_some(Obstacle::ReplicasRunning(running_ids)))
+}
+
+fn list_running_replicas(round: &PollRound) -> Vec<ReplicaId> {
+    round.iter().filter(|(_, report)| report.has_passed_barrier).map(|(id, _)| *id).collect()
+}
+
+/// Names the replicas of one history that cannot adopt the backup of `own_id`.
+fn find_history_conflict(own_id: ReplicaId, round: &PollRound) -> Option<Obstacle> {
     let history = &round[&own_id].history;
     let others = round.iter().filter(|(_, report)| !report.can_adopt(history));
     let other_history = &others.clone().next()?.1.history;
@@ -145,17 +170,20 @@ pub(crate) fn find_restore_conflict(own_id: ReplicaId, round: &PollRound) -> Opt
 }
 
 /// Makes the log of `own_id` the only one in `round`, so that its override continues from it. The
-/// replicas that can adopt its history count as empty, and the others as silent.
+/// recovering replicas that can adopt its history count as empty, and the others as silent.
 ///
-/// Returns a leader with a quorum, which a restore must not stop.
+/// Returns a replica that leads or belongs to a running majority, which a restore must not stop.
 pub(crate) fn hide_other_logs(own_id: ReplicaId, round: &mut PollRound) -> Option<ReplicaId> {
     let leader_id = round.iter().find(|(_, report)| report.is_leader).map(|(id, _)| *id);
+    let running_ids = list_running_replicas(round);
+    let majority_member_id = (running_ids.iter().copied())
+        .find(|id| round[id].voter_sets.iter().any(|voters| is_majority(&running_ids, voters)));
     let history = round[&own_id].history.clone();
-    round.retain(|_, report| report.can_adopt(&history));
+    round.retain(|_, report| report.can_adopt(&history) && !report.has_passed_barrier);
     for (_, report) in round.iter_mut().filter(|(id, _)| **id != own_id) {
         report.last_log_id = None;
     }
-    leader_id
+    leader_id.or(majority_member_id)
 }
 
 /// Decides from two consecutive poll rounds, both started after this boot and including `own_id`.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -188,10 +188,17 @@ impl Disk for FileDisk {
         data: Bytes,
         mode: AppendMode,
     ) -> BoxFuture<'_, io::Result<()>> {
+        let locked_directory = self.directory.clone();
         self.run_operation(name, move |path, directory| {
             let mut file = retry_open(|| {
                 OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path)
             })?;
+            if mode.is_new {
+                // The owner of the directory must be able to read what `sudo` creates. Only root
+                // has the permission for this.
+                let owner_id = locked_directory.handle.metadata()?.uid();
+                fchown(&file, Some(owner_id), None).ok();
+            }
             file.write_all(&data)?;
             if mode.is_synced && directory.is_some() { file.sync_data() } else { Ok(()) }
         })

@@ -36,7 +36,8 @@ pub(crate) async fn copy_log(node: &Arc<Node>, plan: &Plan) -> Result<LogImage, 
         // The source may have released a blob that the log of a forced boot lacks.
         image.pin_or_truncate(&node.storage.blobs);
         let connection = connection.insert(connect_to_peer(node, plan.source).await?);
-        (image, source_snapshot) = fetch_entries(connection, image).await?;
+        let is_override = plan.fenced_boot_ids.is_some();
+        (image, source_snapshot) = fetch_entries(connection, image, is_override).await?;
     }
     let can_adopt = own.get_history().is_none_or(|own| plan.history.is_continuation_of(&own));
     if !can_adopt || image.history != plan.history || image.get_last_log_id() < plan.min_log_id {
@@ -52,9 +53,7 @@ pub(crate) async fn copy_log(node: &Arc<Node>, plan: &Plan) -> Result<LogImage, 
         image.vote = select_higher_vote(image.vote, own.vote);
         image.known_member_ids.extend(&own.known_member_ids);
     }
-    if let Some(snapshot) = source_snapshot
-        && snapshot.meta.last_log_id > own.get_snapshot_log_id()
-    {
+    if let Some(snapshot) = source_snapshot {
         image.pin_stored_blobs(&node.storage.blobs);
         remove_released_blobs(node, &snapshot, own, &mut image).await?;
     }
@@ -84,19 +83,20 @@ async fn remove_released_blobs(
 ) -> io::Result<()> {
     let mut ids: BTreeSet<_> = snapshot.blobs.iter().map(|reference| reference.id).collect();
     copy.retain_blobs(snapshot.meta.last_log_id, |id| ids.contains(id));
-    // Rewriting a damaged log would hide the damage from the next boot.
-    if own.get_history() != copy.get_history() || node.is_damaged.load(Ordering::SeqCst) {
-        return Ok(());
-    }
     let (state, last_log_id) = (node.storage.state.clone(), snapshot.meta.last_log_id);
-    let own_snapshot = read_snapshot(&own, &node.storage.blobs).await?;
-    let own = run_blocking(move || {
-        ids.extend(state.list_undeleted_blobs(own_snapshot.as_deref(), &own, &ids)?);
-        own.retain_blobs(last_log_id, |id| ids.contains(id));
-        io::Result::Ok(own)
-    })
-    .await?;
-    node.storage.log.replace_image(own);
+    // Rewriting a damaged log would hide the damage from the next boot.
+    if own.get_history() == copy.get_history()
+        && last_log_id > own.get_snapshot_log_id()
+        && !node.is_damaged.load(Ordering::SeqCst)
+    {
+        let own_snapshot = read_snapshot(&own, &node.storage.blobs).await?;
+        let own = run_blocking(move || {
+            ids.extend(state.list_undeleted_blobs(own_snapshot.as_deref(), &own, &ids)?);
+            own.retain_blobs(last_log_id, |id| ids.contains(id));
+            io::Result::Ok(own)
+        });
+        node.storage.log.replace_image(own.await?);
+    }
     let collection = node.storage.blobs.collect_garbage(|ids| write_tombstones(&*node.disk, ids));
     node.stop_signal.stop_on_error(collection.await)
 }
@@ -145,10 +145,11 @@ fn find_missing_commit(own: &LogImage, copy: &LogImage) -> Option<LogId> {
 async fn fetch_entries(
     connection: &mut PeerLink,
     mut own: LogImage,
+    is_override: bool,
 ) -> io::Result<(LogImage, Option<Snapshot>)> {
     let known_log_ids = [own.get_last_log_id(), own.committed].into_iter().flatten();
     let known_log_ids = known_log_ids.filter(|log_id| own.contains_log_id(*log_id)).collect();
-    let request = Request::CopyLog { known_log_ids };
+    let request = Request::CopyLog { known_log_ids, is_override };
     connection.send_message(&request, CONTROL_TIMEOUT).await?;
     let Reply::CopyLog { mut image, common_log_id, entry_count } =
         connection.receive_message(TRANSFER_STEP_TIMEOUT).await?

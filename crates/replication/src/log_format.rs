@@ -41,6 +41,8 @@ pub(crate) struct Identity {
 pub(crate) struct DecodedLog {
     pub identity: Option<Identity>,
     pub image: LogImage,
+    /// The whole log, if `image` ends before a missing blob. Only an override may continue from it.
+    pub replayable_image: Option<LogImage>,
     /// Data that had been synced is unreadable. A torn last frame is not damage.
     pub is_damaged: bool,
     /// The file has format 2 or 3, whose snapshots record no former members.
@@ -148,8 +150,14 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     }
     // A frame is written only after the previous one is synced, so a crash tears only the last.
     let is_damaged = (1..rest.len()).any(|offset| split_frame(&rest[offset..]).is_some());
-    let (lacks_former_members, may_be_truncated) = (version < 4, !rest.is_empty());
-    Ok(DecodedLog { identity, image, is_damaged, lacks_former_members, may_be_truncated })
+    Ok(DecodedLog {
+        identity,
+        image,
+        replayable_image: None,
+        is_damaged,
+        lacks_former_members: version < 4,
+        may_be_truncated: !rest.is_empty(),
+    })
 }
 
 #[cfg(test)]

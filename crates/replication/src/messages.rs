@@ -60,6 +60,8 @@ pub(crate) enum Request {
     /// to the sender's history, and another history ignores them.
     CopyLog {
         known_log_ids: Vec<LogId>,
+        /// The log includes the entries after a missing blob.
+        is_override: bool,
     },
     /// Answered by a blob transfer instead of a [`Reply`].
     CopyBlob(BlobId),

@@ -84,6 +84,8 @@ pub(crate) struct Node {
     /// Held from a bootstrap's first check until it has written the log.
     pub bootstrap_lock: tokio::sync::Mutex<()>,
     pub is_damaged: AtomicBool,
+    /// [`DecodedLog::replayable_image`], until the barrier is passed.
+    pub replayable_image: Mutex<Option<LogImage>>,
     pub is_forced: AtomicBool,
     /// The override continues from this replica's log, even if others are more recent.
     pub is_restoring: bool,
@@ -122,10 +124,13 @@ pub(crate) async fn load_directory(
     let released_ids = list_released_blobs(file_names);
     let is_retained = |id: &_| !released_ids.contains(id) || blobs.contains_blob(id);
     log.image.retain_blobs(log.image.get_last_log_id(), is_retained);
-    log.is_damaged |= !match is_last_copy {
-        true => log.image.pin_replayable_part(&blobs),
-        false => log.image.pin_or_truncate(&blobs),
-    };
+    if !log.image.pin_replayable_part(&blobs) {
+        log.is_damaged = true;
+        if !is_last_copy {
+            log.replayable_image = Some(log.image.clone());
+            log.image.pin_or_truncate(&blobs);
+        }
+    }
     Ok((log, blobs))
 }
 
@@ -227,6 +232,7 @@ impl Node {
             image_lock: Default::default(),
             bootstrap_lock: Default::default(),
             is_damaged: log.is_damaged.into(),
+            replayable_image: log.replayable_image.into(),
             is_forced: is_forced.into(),
             is_restoring,
             is_restore_refused: Default::default(),
@@ -344,7 +350,7 @@ impl Node {
         let fenced_boot_ids = self.fenced_boot_ids.lock().clone();
         let has_passed_barrier = self.barrier.borrow().is_passed;
         let is_leader = self.leadership.borrow().is_leader;
-        self.storage.log.with_image(|image| Report {
+        let describe_image = |image: &LogImage| Report {
             boot_id: self.seed,
             history: image.history.clone(),
             vote: image.vote,
@@ -358,7 +364,7 @@ impl Node {
             is_disk_stalled: *self.disk.is_stalled.borrow(),
             is_fenced: false,
             restarted_logs: BTreeMap::new(),
-            fenced_boot_ids,
+            fenced_boot_ids: fenced_boot_ids.clone(),
             voter_sets: (image.list_memberships().first())
                 .map_or(Vec::new(), |newest| newest.get_joint_config().clone()),
             members: image.list_members(),
@@ -370,7 +376,11 @@ impl Node {
                 true => BTreeMap::new(),
                 false => self.configured_members.clone(),
             },
-        })
+            with_replayable_log: None,
+        };
+        let with_replayable_log =
+            self.replayable_image.lock().as_ref().map(|image| describe_image(image).into());
+        Report { with_replayable_log, ..self.storage.log.with_image(describe_image) }
     }
 }
 

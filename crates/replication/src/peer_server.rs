@@ -104,7 +104,9 @@ impl PeerSession {
                     let reply = commit_barrier(&self.node, &hello, admissions).await;
                     self.send_reply(&reply.unwrap_or(Reply::Unavailable)).await?;
                 }
-                Request::CopyLog { known_log_ids } => self.send_log(&hello, known_log_ids).await?,
+                Request::CopyLog { known_log_ids, is_override } => {
+                    self.send_log(&hello, known_log_ids, is_override).await?;
+                }
                 Request::FindBlobs(ids) => {
                     let blobs = &self.node.storage.blobs;
                     let ids = ids.into_iter().filter(|id| blobs.contains_blob(id)).collect();
@@ -207,8 +209,14 @@ impl PeerSession {
         Ok(())
     }
 
-    async fn send_log(&mut self, hello: &Hello, known_log_ids: Vec<LogId>) -> io::Result<()> {
-        let log = self.node.storage.log.with_image(LogImage::clone);
+    async fn send_log(
+        &mut self,
+        hello: &Hello,
+        known_log_ids: Vec<LogId>,
+        is_override: bool,
+    ) -> io::Result<()> {
+        let replayable = is_override.then(|| self.node.replayable_image.lock().clone()).flatten();
+        let log = replayable.unwrap_or_else(|| self.node.storage.log.with_image(LogImage::clone));
         let is_same_history = hello.sender_history == log.get_history();
         let common_log_id = (known_log_ids.into_iter())
             .find(|log_id| is_same_history && log.contains_log_id(*log_id));

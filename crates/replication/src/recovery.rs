@@ -129,6 +129,9 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
             _ => Some(claim.clone().map_or(Request::Poll, Request::Claim)),
         };
         let mut round = clients.poll_contacts(node, choose_request).await;
+        if node.is_forced.load(Ordering::SeqCst) {
+            round.values_mut().for_each(Report::include_replayable_log);
+        }
         if let Some(Obstacle::Fencing(_, ids)) = &obstacle {
             let silent = ids.iter().filter(|id| !round.contains_key(id));
             restarted.extend(silent.map(|id| (*id, previous_round[id].clone())));
@@ -155,12 +158,12 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
         }
         let conflict = node.is_restoring.then(|| find_restore_conflict(node.id, &round)).flatten();
         if node.is_restoring
-            && let Some(leader_id) = hide_other_logs(node.id, &mut round)
+            && let Some(running_id) = hide_other_logs(node.id, &mut round)
         {
-            // The refusal is final: a later round without a leader may be only an election.
+            // The refusal is final: a later round without a quorum may be only a brief outage.
             node.is_restore_refused.store(true, Ordering::SeqCst);
             node.is_forced.store(false, Ordering::SeqCst);
-            node.report_obstacle(Obstacle::RestoreBlocked(leader_id));
+            node.report_obstacle(Obstacle::RestoreBlocked(running_id));
             continue;
         }
         add_reported_contacts(node, &round);
@@ -270,6 +273,7 @@ async fn install_image(node: &Node, plan: Plan, mut image: LogImage) -> io::Resu
     }
     let history = image.history.get_id();
     tracing::info!(source = plan.source, %history, "passed the recovery barrier");
+    *node.replayable_image.lock() = None;
     node.storage.log.replace_image(image);
     node.storage.log.flush_log().await?;
     remove_tombstones(&*node.disk).await?;

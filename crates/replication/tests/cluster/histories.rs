@@ -263,3 +263,28 @@ async fn restore_replaces_more_recent_logs_but_waits_for_a_running_cluster() {
     cluster.append_value(3, None).await;
     cluster.assert_converges(&[1, 3], None).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_does_not_stop_a_follower_whose_leader_it_cannot_reach() {
+    let mut cluster = create_stopped_cluster().await;
+    let backup = cluster.back_up_disk(3);
+    cluster.start_replicas(1..=3).await;
+    cluster.append_value(2, None).await;
+    cluster.assert_converges(&[1, 2], None).await;
+    cluster.stop_replica(3).await;
+    let leader_id = cluster.wait_for_leader().await.get_id();
+    cluster.faults.lock().cut_links = vec![[leader_id, 3]];
+    cluster.restore_disk(3, &backup);
+    request_restore(cluster.open_disk(3).await).await.unwrap();
+    cluster.start_replica(3).await;
+    cluster.wait_for_reason(3, "does not stop the running replicas").await;
+    cluster.append_value(3, None).await;
+
+    // A restarted majority restores, and the running minority then adopts its history.
+    cluster.stop_replica(leader_id).await;
+    cluster.faults.lock().cut_links.clear();
+    cluster.start_replica(leader_id).await;
+    cluster.restart_on_request(3 - leader_id).await;
+    cluster.append_value(4, None).await;
+    cluster.assert_converges(&[1, 4], None).await;
+}

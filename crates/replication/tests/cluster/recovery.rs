@@ -94,6 +94,33 @@ async fn override_keeps_the_entries_after_a_corrupt_blob_and_any_intact_copy() {
 }
 
 #[tokio::test]
+async fn override_keeps_the_entries_after_a_corrupt_blob_of_another_replica() {
+    for has_snapshot in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.compaction_bytes = if has_snapshot { 0 } else { u64::MAX };
+        let mut cluster = cluster.bootstrap_replicas(3).await;
+        cluster.append_value(1, Some(b"model")).await;
+        cluster.assert_converges(&[1], Some(b"model")).await;
+        let index = cluster.replicas[&1].get_health().applied_index;
+        cluster.stop_replica(3).await;
+        let mut expected = vec![1];
+        wait_until("replica 1 has a later entry, and the snapshot if any", async || {
+            cluster.append_value(2, None).await;
+            expected.push(2);
+            let snapshot_index = cluster.replicas[&1].get_health().snapshot_index;
+            (!has_snapshot || snapshot_index > Some(index)).then_some(())
+        })
+        .await;
+        cluster.stop_replicas().await;
+        let name = format!("blob-{}", blake3::hash(b"model"));
+        edit_file(&cluster.get_directory(1), &name, flip_middle_bit);
+        cluster.start_replica(1).await;
+        cluster.start_with_override(3).await;
+        cluster.assert_converges(&expected, Some(b"model")).await;
+    }
+}
+
+#[tokio::test]
 async fn override_continues_without_a_dead_replica() {
     let mut cluster = block_on_lost_value(|_, _| ()).await;
     cluster.stop_replica(3).await;

@@ -75,6 +75,18 @@ def test_full_replica_keeps_deleted_jobs(directory, is_control):
         assert "unreadable" not in cluster.get_log_path(3).read_text()
 
 
+def assert_replica_rejoins(cluster):
+    process = cluster.start_coordinator(3)
+    wait_until(
+        lambda: process.poll() is not None or cluster.fetch_path(3, "/readyz")[0] == 200,
+        30,
+        "replica 3",
+    )
+    last_line = cluster.get_log_path(3).read_text().splitlines()[-1]
+    assert process.poll() is None, describe_result("replica 3 rejoins", last_line)
+    cluster.wait_until_healthy()
+
+
 def test_full_replica_rejoins_on_the_same_disk(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return
@@ -90,12 +102,20 @@ def test_full_replica_rejoins_on_the_same_disk(request, directory, is_control):
             wait_until(lambda: cluster.list_exited_replicas() == [3], 30, "the exit of replica 3")
             delete_first_jobs(cluster, [1, 2], 1)
 
-        process = cluster.start_coordinator(3)
-        wait_until(
-            lambda: process.poll() is not None or cluster.fetch_path(3, "/readyz")[0] == 200,
-            30,
-            "replica 3",
-        )
-        last_line = cluster.get_log_path(3).read_text().splitlines()[-1]
-        assert process.poll() is None, describe_result("replica 3 rejoins", last_line)
-        cluster.wait_until_healthy()
+        assert_replica_rejoins(cluster)
+
+
+def test_empty_replica_keeps_deleted_jobs(request, directory, is_control):
+    """The disk of a replacement fills during its first copy, before it has a log."""
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        store_first_jobs(cluster)
+        submit_model(cluster, 3)
+        cluster.stop_node(3)
+        cluster.erase_disk(3)
+        mount_tmpfs(request, cluster.get_data_directory(3), 11)
+        if not is_control:
+            cluster.start_coordinator(3).wait(60)
+        delete_first_jobs(cluster, [1, 2], 1)
+        assert_replica_rejoins(cluster)
