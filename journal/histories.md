@@ -52,6 +52,9 @@ it wins; if it returns later, it now refuses to be overwritten. Two overrides of
 
 The tests of these names in `tests/bugs`, and `crates/replication/tests/cluster/histories.rs`.
 
+`committed_entries_are_not_replaced_after_all_disks_were_rolled_back` failed in 14 of 240 runs on loaded cores. An admission on the returning disk made a running replica
+ask for a restart, which a real process performs and the test did not. It does now.
+
 `barrier_model/cluster_changes.rs` checks the product's decision with bootstraps, overrides, restores, membership changes and a backup that returns at any time.
 With histories, or the members of `cluster.toml`, left out of the reports, it finds a lost commit. The simulator's scenario `history` does the same on the
 real code: without histories 61 of 150 seeds failed, and without the configured members 11 of 150.

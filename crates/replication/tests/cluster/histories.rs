@@ -6,7 +6,7 @@ use futures::future::join_all;
 use shunter_replication::{HistoryId, ReplicaError, request_restore};
 use tokio::time::sleep;
 
-use crate::fixture::{Cluster, create_member};
+use crate::fixture::{Cluster, create_member, wait_until};
 
 /// Returns a stopped cluster of three replicas with the value 1.
 async fn create_stopped_cluster() -> Cluster {
@@ -238,7 +238,16 @@ async fn committed_entries_are_not_replaced_after_all_disks_were_rolled_back() {
     cluster.stop_replica(3).await;
     cluster.restore_disk(3, &current);
     cluster.start_replica(3).await;
-    cluster.wait_for_reason(3, "holds as committed").await;
+    // An admission on that disk can replace a running boot, whose process then restarts itself.
+    wait_until("replica 3 refuses the log", async || {
+        for id in 1..=2 {
+            if cluster.replicas[&id].is_restart_required() {
+                cluster.restart_on_request(id).await;
+            }
+        }
+        cluster.replicas[&3].get_health().reason.filter(|text| text.contains("holds as committed"))
+    })
+    .await;
 }
 
 #[tokio::test]
