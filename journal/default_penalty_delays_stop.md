@@ -10,8 +10,7 @@ preparation permits. A regression.
 stop that LP.
 
 **Fix.** The LP also ends at 2e10 of the simplex's estimated cycles. It polls a token that is cancelled when the request is dropped.
-A local solve abandons its submit 2 s after a stop signal. `--time-limit` does not bound the LP: the penalty is part of the model's
-hash, so it must be the same in each run of a `--data-dir`.
+A local solve abandons its submit 2 s after a stop signal. `--time-limit` bounds the LP since [a later fix](time_limit_does_not_interrupt_penalty_lp.md).
 
 **Tests.** `test_default_penalty_delays_stop`, and the two `penalty_lp_*` tests in `crates/search/tests/default_penalty.rs`.
 The shorter preparation weakens the triggers of `follower_times_out_small_submit` and `replace_blocks_solutions_of_other_job`, so

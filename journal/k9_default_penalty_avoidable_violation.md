@@ -33,16 +33,17 @@ so the trials may start below the floor. Of 300 random fixed-charge models, 50 h
 - The first version started at the floor. At 1e13 the trial itself reached its work limit, and the estimate stayed.
 - The trials were first sub-MIPs. Their work limit does not bound their time: `dsbmip` took 34 s. A limit of 50,000 polls then ended trials of models
   that a job solves in 25 ms, as the clients tester found (`penalty_trials_leave_avoidable_violation`). So did any stated penalty above the floor.
-  A trial is now the job's own search, for up to 3 s, with the stated penalties as costs. All trials end after 10 s or
-  a quarter of `--time-limit`, which they would otherwise use up (`trials_end_with_their_share_of_the_time_limit`). A repeated submit
-  takes the penalty from the stored model, so that the clock cannot make it a conflict.
-- Those limits are wall-clock time. The model of `test_penalty_trials_leave_avoidable_violation` needs 0.7 s of processor time. It has no
-  violation with a ninth of a core, and one with a seventeenth. So the test is skipped if it sees a violation after over 3 s of which under 3 s were
-  processor time.
+  A trial is now the job's own search, with the stated penalties as costs. A repeated submit takes the penalty from the stored model.
+- The trials then ended by the wall clock, so a model with 0.7 s of trials had no violation on a ninth of a core, and one on a seventeenth.
+  They now [count work](default_penalty_depends_on_machine_speed.md).
+- The trials solve only the columns that rows connect to a relaxed row, since no other column affects the violation of an optimum
+  (`tiny_violation_of_large_model_is_avoided`).
 - A row that caps the total violation would need only one solve. It was rejected, because a start with more violation would become infeasible.
 
-**What remains.** The penalty is an estimate for a model that is too large or too hard for the trials, and beyond 1e15. A complete fix needs
-two searches in one job. The second would change the objective, so that neither the first one's bound nor its order of plans would hold.
+**What remains.** The penalty is an estimate if that part is too large or too hard for the trials, and beyond 1e15
+(`tiny_violation_of_large_connected_model_is_avoided`). A check at the end of the job cannot repair that. If it finds a plan with less violation, that plan's
+objective is at least the proven optimum, at this penalty and at any higher one. Clients have seen the optimum, so taking the plan breaks P2.
+A complete fix has to solve the model before its job begins, which is what the trials do, or to rank plans by two objectives.
 
 **Tried.** W over all columns at every size. The infeasible week at 20,000 variables then got 1e8 in place of 1e7. With `--gap 0.03`
 on 2 threads and five seeds, the violation was alike (15,605 to 15,685 against 15,586 to 15,647), but the true cost was 1.65e6 to

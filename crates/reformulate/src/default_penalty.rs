@@ -4,14 +4,15 @@
 //! above `width / step` makes every optimum a plan of least violation. A linear program needs only a
 //! penalty above a dual value (`journal/k9_default_penalty_avoidable_violation.md`).
 
-use std::time::{Duration, Instant};
-
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::{
-    MAX_PENALTY, Options, cost_range::compute_cost_range, draft::Draft,
-    penalty_trials::PenaltyTrials, relaxation::DEFAULT_PENALTY_FACTOR,
+    MAX_PENALTY, Options,
+    cost_range::compute_cost_range,
+    draft::Draft,
+    penalty_trials::{PenaltyTrials, extract_connected_problem},
+    relaxation::DEFAULT_PENALTY_FACTOR,
 };
 
 /// The smallest step that is assumed for a row of integer columns: the feasibility tolerance.
@@ -21,15 +22,16 @@ const MIN_CONTINUOUS_STEP: f64 = 1e-3;
 /// The simplex iterations of all solves, times the nonzeros.
 const LP_WORK_LIMIT: usize = 1_000_000_000;
 /// The estimated cycles of all solves. Unlike `LP_WORK_LIMIT`, they include the fill of the factors.
-/// A time limit would make the penalty, and so the model's hash, differ between runs.
 const LP_CYCLE_LIMIT: u64 = 20_000_000_000;
 /// A model with more nonzeros, or whose LP takes more cycles, is not solved for its penalty. The work limit
 /// of such a solve does not end its root.
 const MAX_TRIAL_NONZERO_COUNT: usize = 50_000;
 const TRIAL_LP_CYCLE_LIMIT: u64 = 1_000_000_000;
-/// All trials together take a quarter of the job's time limit, within this range.
-const MIN_TRIAL_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_TRIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// All trials together get a tenth of the job's time limit, within this range of estimated microseconds.
+const MIN_TRIAL_WORK: f64 = 5e4;
+const MAX_TRIAL_WORK: f64 = 1e7;
+/// Converts the time limit to work. A clock would make the penalty depend on the machine.
+const CYCLES_PER_SECOND: f64 = 3e9;
 /// A higher estimate can stall the search, so the trials start here at the latest.
 const MAX_FIRST_TRIAL_PENALTY: f64 = 1e10;
 
@@ -89,16 +91,20 @@ impl Draft {
         }
         let range_penalty = range.width / step;
         let columns = Vec::from_iter(indices.iter().map(|&index| slacks[index].column));
-        let mut costs = problem.objective.to_vec();
         // A stated penalty above the default ranks its rows first, so it must not raise the default.
-        for slack in slacks.iter().filter(|slack| problem.objective[slack.column] >= base_penalty) {
-            costs[slack.column] = 0.0;
-        }
-        let lp = Problem { objective: costs.into(), ..problem.clone() };
-        let find_lp_penalty =
-            |cycle_limit| find_lp_penalty(&lp, &columns, base_penalty, cycle_limit, should_stop);
-        let lp_penalty =
-            (!is_discrete || !range.is_complete).then(|| find_lp_penalty(LP_CYCLE_LIMIT)).flatten();
+        let get_lp_cost = |column: usize| match problem.objective[column] {
+            cost if is_slack[column] && cost >= base_penalty => 0.0,
+            cost => cost,
+        };
+        let limit_seconds = options.time_limit.map_or(f64::INFINITY, |limit| limit.as_secs_f64());
+        let solve_whole_lp = || {
+            let objective = (0..problem.column_count()).map(get_lp_cost).collect();
+            let lp = Problem { objective, ..problem.clone() };
+            let cycle_limit = (limit_seconds * CYCLES_PER_SECOND) as u64;
+            let cycle_limit = cycle_limit.clamp(TRIAL_LP_CYCLE_LIMIT, LP_CYCLE_LIMIT);
+            find_lp_penalty(&lp, &columns, base_penalty, cycle_limit, should_stop)
+        };
+        let lp_penalty = (!is_discrete || !range.is_complete).then(solve_whole_lp).flatten();
         let threshold = match lp_penalty {
             Some(penalty) if !problem.is_integer.contains(&true) => penalty,
             Some(penalty) => range_penalty.max(0.1 * DEFAULT_PENALTY_FACTOR * penalty),
@@ -114,17 +120,29 @@ impl Draft {
             && slacks
                 .iter()
                 .all(|slack| slack.has_default_penalty || problem.objective[slack.column] < penalty)
-            && problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT
             && (!is_discrete || !range.is_complete || penalty > MAX_FIRST_TRIAL_PENALTY)
-            && let Some(lp_penalty) = find_lp_penalty(TRIAL_LP_CYCLE_LIMIT)
+            && let (connected_columns, problem) = extract_connected_problem(&problem, &columns)
+            && problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT
         {
+            let find_index = |column| connected_columns.partition_point(|other| other < column);
+            let columns = &Vec::from_iter(columns.iter().map(find_index));
+            let objective = connected_columns.iter().copied().map(get_lp_cost).collect();
+            let lp = Problem { objective, ..problem.clone() };
+            let Some(lp_penalty) =
+                find_lp_penalty(&lp, columns, base_penalty, TRIAL_LP_CYCLE_LIMIT, should_stop)
+            else {
+                return penalty;
+            };
             // Below the penalty of the LP, a trial can be unbounded.
             let first_penalty = penalty.min(MAX_FIRST_TRIAL_PENALTY.max(10.0 * lp_penalty));
-            let share = options.time_limit.map_or(Duration::MAX, |limit| limit / 4);
-            let deadline = Instant::now() + share.clamp(MIN_TRIAL_TIMEOUT, MAX_TRIAL_TIMEOUT);
-            let should_stop = &|| should_stop() || Instant::now() > deadline;
-            let trials =
-                PenaltyTrials { problem: &problem, columns: &columns, solve_mip, should_stop };
+            let remaining_work = (1e5 * limit_seconds).clamp(MIN_TRIAL_WORK, MAX_TRIAL_WORK);
+            let mut trials = PenaltyTrials {
+                problem: &problem,
+                columns,
+                solve_mip,
+                remaining_work,
+                should_stop,
+            };
             penalty = trials.find_penalty(first_penalty, penalty).max(base_penalty);
         }
         penalty

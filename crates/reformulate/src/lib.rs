@@ -32,8 +32,9 @@ use shunter_model::{Logic, Model, Problem};
 /// With a larger penalty, a sum of penalties would round the costs away.
 pub const MAX_PENALTY: f64 = 1e15;
 
-/// Returns a proven optimum, or `None` at its work limit or once its second argument is true.
-pub type MipSolver = fn(&Problem, &dyn Fn() -> bool) -> Option<Vec<f64>>;
+/// Deducts its work, in estimated microseconds, from its second argument. Returns a proven optimum, or
+/// `None` once that is used up or its third argument is true.
+pub type MipSolver = fn(&Problem, &mut f64, &dyn Fn() -> bool) -> Option<Vec<f64>>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -44,7 +45,7 @@ pub struct Options {
     pub is_counting: bool,
     /// Without it, the default penalty of a model with integer columns is never confirmed by a solve.
     pub solve_mip: Option<MipSolver>,
-    /// The job's time limit, of which those solves may take a share.
+    /// The job's time limit, which limits the estimated work for the default penalty.
     pub time_limit: Option<Duration>,
     /// The model of an earlier submit with the same `relaxed_rows`, whose default penalty is reused.
     pub earlier_model: Option<Arc<JobModel>>,

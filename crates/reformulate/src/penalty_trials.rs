@@ -3,7 +3,7 @@
 //! A fixed charge can be saved by an arbitrarily small continuous violation, so no estimate from the data
 //! is sufficient for every model. An estimate can also be so large that it stalls the search.
 
-use shunter_model::Problem;
+use shunter_model::{Problem, ProblemBuilder};
 
 use crate::{MAX_PENALTY, MipSolver};
 
@@ -12,6 +12,8 @@ use crate::{MAX_PENALTY, MipSolver};
 const VIOLATION_COST: f64 = 1e3;
 /// Total violations within this distance, plus 1e-9 of their magnitude, count as equal.
 const VIOLATION_TOLERANCE: f64 = 1e-7;
+/// In estimated microseconds.
+const MAX_SOLVE_WORK: f64 = 2e6;
 
 pub(crate) struct PenaltyTrials<'a> {
     /// Its costs are those that a violation must not save.
@@ -19,13 +21,15 @@ pub(crate) struct PenaltyTrials<'a> {
     /// The slack columns that have the default penalty.
     pub columns: &'a [usize],
     pub solve_mip: MipSolver,
+    /// For all solves, in estimated microseconds.
+    pub remaining_work: f64,
     pub should_stop: &'a dyn Fn() -> bool,
 }
 
 impl PenaltyTrials<'_> {
     /// Returns the lowest power of ten from `first_penalty` on whose optimum has the least violation.
     /// If a solve reaches its work limit, returns `estimate` or the lowest penalty that is not refuted.
-    pub fn find_penalty(&self, first_penalty: f64, estimate: f64) -> f64 {
+    pub fn find_penalty(&mut self, first_penalty: f64, estimate: f64) -> f64 {
         let zero_costs = vec![0.0; self.problem.column_count()];
         let Some(least_violation) = self.solve_for_violation(zero_costs, VIOLATION_COST) else {
             return estimate;
@@ -50,13 +54,49 @@ impl PenaltyTrials<'_> {
     }
 
     /// Returns the total violation of an optimum for `costs` and `penalty`.
-    fn solve_for_violation(&self, mut costs: Vec<f64>, penalty: f64) -> Option<f64> {
+    fn solve_for_violation(&mut self, mut costs: Vec<f64>, penalty: f64) -> Option<f64> {
         self.columns.iter().for_each(|&column| costs[column] = penalty);
         let problem =
             Problem { objective: costs.into(), objective_offset: 0.0, ..self.problem.clone() };
-        let values = (self.solve_mip)(&problem.normalize_integer_parts(), self.should_stop)?;
+        let work_limit = self.remaining_work.min(MAX_SOLVE_WORK);
+        let mut unused_work = work_limit;
+        let values = (self.solve_mip)(&problem, &mut unused_work, self.should_stop)?;
+        self.remaining_work -= work_limit - unused_work;
         Some(self.columns.iter().map(|&column| values[column].max(0.0)).sum())
     }
+}
+
+/// Returns the sorted columns that rows connect to `columns`, and their problem. No other column
+/// affects the values of `columns` in an optimum.
+pub(crate) fn extract_connected_problem(
+    problem: &Problem,
+    columns: &[usize],
+) -> (Vec<usize>, Problem) {
+    let mut has_column = vec![false; problem.column_count()];
+    let (mut has_row, mut stack) = (vec![false; problem.row_count()], columns.to_vec());
+    while let Some(column) = stack.pop() {
+        if std::mem::replace(&mut has_column[column], true) {
+            continue;
+        }
+        for (row, _) in problem.get_column(column).iter() {
+            if !std::mem::replace(&mut has_row[row], true) {
+                stack.extend(problem.get_row(row).iter().map(|(column, _)| column));
+            }
+        }
+    }
+    let connected_columns =
+        Vec::from_iter((0..has_column.len()).filter(|&column| has_column[column]));
+    let (mut builder, mut indices) = (ProblemBuilder::default(), vec![0; has_column.len()]);
+    for &column in &connected_columns {
+        let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+        indices[column] =
+            builder.add_column(problem.objective[column], lower, upper, problem.is_integer[column]);
+    }
+    for row in (0..has_row.len()).filter(|&row| has_row[row]) {
+        let entries = problem.get_row(row).iter().map(|(column, value)| (indices[column], value));
+        builder.add_row(problem.row_lower[row], problem.row_upper[row], entries);
+    }
+    (connected_columns, builder.build())
 }
 
 fn is_larger_violation(violation: f64, reference: f64) -> bool {

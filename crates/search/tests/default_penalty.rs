@@ -185,16 +185,26 @@ fn penalty_lp_with_dense_factors_ends_before_the_iteration_limit() {
     assert!(is_complete && poll_count < 12_000 / 16, "{poll_count}");
 }
 
-/// The model is too large for the trials, so its penalty is an estimate.
-#[test]
-#[should_panic(expected = "expected failure")]
-fn tiny_violation_of_large_model_is_avoided() {
+/// Solves a fixed-charge model with 30,000 further rows, each of which also has `term`.
+fn has_violation_in_large_model(term: &str) -> bool {
     let mut text = String::from("min\n fee\nst\n rent: fee - 500000 trucks >= 0\n");
-    (0..30_000).for_each(|row| text += &format!(" pad{row}: a{row} + b{row} <= 1\n"));
+    (0..30_000).for_each(|row| text += &format!(" pad{row}: a{row} + b{row} {term} <= 1\n"));
     text += " room: load - 99.99999 trucks <= 0\n demand: load >= 100\ngenerals\n trucks\nend\n";
     let job = relax_demands(&text);
     let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
-    assert!(job.evaluate_solution(&values).violations.is_empty(), "expected failure");
+    !job.evaluate_solution(&values).violations.is_empty()
+}
+
+#[test]
+fn tiny_violation_of_large_model_is_avoided() {
+    assert!(!has_violation_in_large_model(""));
+}
+
+/// The model is too large for the trials, so its penalty is an estimate.
+#[test]
+#[should_panic(expected = "expected failure")]
+fn tiny_violation_of_large_connected_model_is_avoided() {
+    assert!(!has_violation_in_large_model("- trucks"), "expected failure");
 }
 
 fn relax_fixed_charge(options: Options) -> JobModel {
@@ -207,15 +217,35 @@ fn relax_fixed_charge(options: Options) -> JobModel {
 
 #[test]
 fn trials_end_with_their_share_of_the_time_limit() {
-    static IS_STOPPED: OnceLock<bool> = OnceLock::new();
-    let solve_mip: MipSolver = |_, should_stop| {
+    static WORK_AND_STOP: OnceLock<(f64, bool)> = OnceLock::new();
+    // A slow machine gets the same work.
+    let solve_mip: MipSolver = |_, remaining_work, should_stop| {
         std::thread::sleep(Duration::from_millis(300));
-        IS_STOPPED.set(should_stop()).unwrap();
+        WORK_AND_STOP.set((*remaining_work, should_stop())).unwrap();
         None
     };
     let time_limit = Some(Duration::from_secs(1));
     relax_fixed_charge(Options { solve_mip: Some(solve_mip), time_limit, ..Options::default() });
-    assert_eq!(IS_STOPPED.get(), Some(&true));
+    assert_eq!(WORK_AND_STOP.get(), Some(&(1e5, false)));
+}
+
+#[test]
+fn unfinished_trial_spends_the_same_work_in_each_run() {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut builder = shunter_model::ProblemBuilder::default();
+    let columns = Vec::from_iter((0..70).map(|_| builder.add_column(0.0, 0.0, 1.0, true)));
+    for _ in 0..8 {
+        let shortage = builder.add_column(1.0, 0.0, f64::INFINITY, false);
+        let entries =
+            columns.iter().map(|&column| (column, f64::from(generator.random_range(1..100))));
+        builder.add_row(1750.0, 1750.0, entries.chain([(shortage, 1.0)]));
+    }
+    let problem = builder.build();
+    let [first, second] = [1e5; 2].map(|mut remaining_work| {
+        assert_eq!(solve_small_problem(&problem, &mut remaining_work, &|| false), None);
+        remaining_work
+    });
+    assert!(first == second && (-1e5..=0.0).contains(&first), "{first}, {second}");
 }
 
 #[test]

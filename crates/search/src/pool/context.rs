@@ -60,7 +60,7 @@ impl ActiveTask {
                     && !is_unraced(shared.prepared.get_problem())
             });
         let end = match is_reproducible {
-            true => SliceEnd::Work(context.work + MAX_SLICE_WORK),
+            true => SliceEnd::Work((context.work + MAX_SLICE_WORK).min(context.work_limit)),
             false => SliceEnd::Time(Instant::now() + MAX_SLICE_DURATION),
         };
         Self { id, formulation, holds_witness, remaining_poll_count, clock_mask, end }
@@ -101,6 +101,8 @@ pub(crate) struct ThreadContext<'a> {
     pub(super) task: Option<ActiveTask>,
     pub(super) statistics: Statistics,
     pub(super) work: f64,
+    /// Interrupts the current task, job or heuristic.
+    pub(super) work_limit: f64,
     pub(super) is_preemptible: bool,
     /// The artificial threshold of a pass. What the engine derives from it holds only in that pass.
     pub(super) pass_threshold: Option<f64>,
@@ -130,6 +132,7 @@ impl<'a> ThreadContext<'a> {
             task: None,
             statistics: Statistics::default(),
             work: 0.0,
+            work_limit: f64::INFINITY,
             is_preemptible: false,
             pass_threshold: None,
             should_parent_stop,
@@ -184,6 +187,7 @@ impl<'a> ThreadContext<'a> {
                 .wait_while(&mut state, |state| state.is_suspended && !state.is_stopped);
         }
         signals.is_finished.load(Relaxed)
+            || self.work > self.work_limit
             || (self.is_preemptible
                 && (self.has_queued_work() || signals.has_shared_step.load(Relaxed)))
             || self.should_parent_stop.is_some_and(|should_stop| should_stop())

@@ -28,6 +28,8 @@ pub(crate) const THREAD_STACK_BYTES: usize = 16 << 20;
 const SPIN_DURATION: Duration = Duration::from_micros(100);
 /// A thread that has found no node for this long runs heuristics.
 const IDLE_HEURISTIC_DELAY: Duration = Duration::from_millis(2);
+/// The estimated microseconds for loading one decision of a task. The limits of sub-MIPs omit it.
+const DECISION_WORK: f64 = 0.02;
 
 enum Work {
     Job(Job),
@@ -134,6 +136,10 @@ impl<'a> PoolThread<'a> {
     fn acquire_work(&mut self, state: &mut MutexGuard<'a, State>) -> Option<Work> {
         let shared = self.context.shared;
         if let Some(work_limit) = self.work_limit {
+            // A sub-MIP finishes the step that passes its limit.
+            if shared.settings.sub_mip_depth == 0 {
+                self.context.work_limit = work_limit - self.total_work;
+            }
             let is_over = self.total_work > work_limit || self.context.should_stop();
             return if is_over { None } else { self.take_work(state) };
         }
@@ -262,6 +268,9 @@ impl<'a> PoolThread<'a> {
 
     fn run_task(&mut self, task: Task, formulation: Arc<Formulation>) -> MutexGuard<'a, State> {
         let context = &mut self.context;
+        if context.shared.settings.sub_mip_depth == 0 {
+            self.total_work += DECISION_WORK * task.path.len() as f64;
+        }
         self.engine.take_if(|(current, _)| !Arc::ptr_eq(current, &formulation));
         let (_, engine) = (self.engine)
             .get_or_insert_with(|| (formulation.clone(), formulation.create_engine(context)));

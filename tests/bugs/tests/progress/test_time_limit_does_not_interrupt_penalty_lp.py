@@ -3,15 +3,12 @@
 --control states the penalty.
 """
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 from support.sparse_lp import build_sparse_lp
 
 CPU_SECONDS = 2
 
 
-@pytest.mark.xfail(reason="The penalty must not depend on the time limit", raises=AssertionError)
 def test_time_limit_does_not_interrupt_penalty_lp(directory, is_control):
     path = directory / "model.lp"
     path.write_text(build_sparse_lp())
