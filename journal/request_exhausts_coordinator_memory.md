@@ -30,5 +30,6 @@ With two thirds, 3 of 6 did. With half, none of those 6 did, in steps of 15% und
 below 450 MiB. Its plain submit took 2.0 to 3.3 s instead of 1.5 to 2.1 s, on cores that also ran tests.
 
 **Limits.** The estimate leaves a quarter of the memory for the open tree and for cached models, and does not measure them. Coordinators with different memory refuse different requests.
+[A later fix](smaller_coordinator_refuses_committed_request.md) covers both.
 
 **Tests.** `test_request_exhausts_coordinator_memory.py`; all eight cases failed before.

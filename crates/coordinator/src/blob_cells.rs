@@ -27,6 +27,10 @@ impl<Value, const CAPACITY: usize> BlobCells<Value, CAPACITY> {
         cells[0].1.clone()
     }
 
+    pub fn clear_cells(&self) {
+        self.0.lock().clear();
+    }
+
     pub fn contains_value(&self, hash: BlobHash) -> bool {
         self.0.lock().iter().any(|(other, cell)| *other == hash && cell.initialized())
     }

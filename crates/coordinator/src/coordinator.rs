@@ -165,6 +165,13 @@ impl Coordinator {
         Ok(cell.get_or_try_init(|| self.replica.get_blob(hash.0)).await?.clone())
     }
 
+    /// Drops the cached blobs. They are read from the disk again when they are needed.
+    pub fn clear_caches(&self) {
+        self.shared.blobs.clear_cells();
+        self.shared.served_blobs.clear_blobs();
+        *self.shared.problem.lock() = None;
+    }
+
     /// Returns the leader's recent view of its workers. It is empty on a follower.
     pub fn get_summary(&self) -> Arc<ClusterSummary> {
         self.shared.summary.lock().clone()

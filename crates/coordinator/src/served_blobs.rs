@@ -29,6 +29,10 @@ impl ServedBlobs {
         _ = self.blobs.get_cell(blob.hash).set(blob);
     }
 
+    pub fn clear_blobs(&self) {
+        self.blobs.clear_cells();
+    }
+
     pub fn contains_blob(&self, hash: BlobHash) -> bool {
         self.blobs.contains_value(hash)
     }

@@ -18,6 +18,11 @@ pub struct RequestKey {
     pub content_hash: BlobHash,
 }
 
+impl RequestKey {
+    /// The `content_hash` of an attempt that was refused before it was read. It matches any other.
+    pub const UNREAD_CONTENT: BlobHash = BlobHash([0; 32]);
+}
+
 /// The log stores the variant's index, so a new operation goes last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {

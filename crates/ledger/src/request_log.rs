@@ -40,7 +40,8 @@ impl Ledger {
 impl RequestLog {
     pub fn find_result(&self, key: RequestKey) -> Option<Result<Reply, LedgerError>> {
         let (content_hash, result) = self.results.get(&key.id_hash)?;
-        Some(match *content_hash == key.content_hash {
+        let is_unread = [*content_hash, key.content_hash].contains(&RequestKey::UNREAD_CONTENT);
+        Some(match is_unread || *content_hash == key.content_hash {
             true => result.clone(),
             false => Err(LedgerError::RequestIdReused),
         })

@@ -194,9 +194,9 @@ def format_knapsack(profits, weight_rows, capacities):
 SMALL_MODEL = format_knapsack([5, 4, 3], [[2, 3, 1]], [5])
 
 
-def write_covering_model_and_start(directory, is_rounded_up):
+def write_covering_model_and_start(directory, is_rounded_up, row_count=30_000):
     """Writes a covering model with continuous columns, and a start with the value 1/6 in each."""
-    row_count, column_count, depot_count = 30_000, 60_000, 100
+    column_count, depot_count = 2 * row_count, 100
     generator = random.Random(1)
     flows = [f"flow_{index}" for index in range(column_count)]
     depots = [f"depot_{index}" for index in range(depot_count)]

@@ -55,9 +55,14 @@ pub async fn submit_job(
     RequestId(request_id): RequestId,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let memory = Reservation::default();
-    let submission = receive_submission(request, &memory).await?;
-    Ok(Json(service.submit_job(submission, request_id.as_deref()).await?))
+    let memory = Reservation::new(&service);
+    let submission = receive_submission(request, &memory).await;
+    if let Err(refusal) = memory.check_limit() {
+        return Ok(Json(
+            service.refuse_unread_request(request_id.as_deref(), None, refusal).await?,
+        ));
+    }
+    Ok(Json(service.submit_job(submission?, request_id.as_deref()).await?))
 }
 
 /// List all jobs.
@@ -87,9 +92,12 @@ pub async fn update_job(
     Path(job_id): Path<String>,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let memory = Reservation::default();
-    let update = receive_update(request, &memory).await?;
-    Ok(Json(service.update_job(&job_id, update, request_id.as_deref()).await?))
+    let memory = Reservation::new(&service);
+    let (update, request_id) = (receive_update(request, &memory).await, request_id.as_deref());
+    if let Err(refusal) = memory.check_limit() {
+        return Ok(Json(service.refuse_unread_request(request_id, Some(&job_id), refusal).await?));
+    }
+    Ok(Json(service.update_job(&job_id, update?, request_id).await?))
 }
 
 /// Remove a job that is not queued or running, with its solution.
@@ -124,9 +132,12 @@ pub async fn resume_job(
     Path(job_id): Path<String>,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let memory = Reservation::default();
-    let update = receive_update(request, &memory).await?;
-    Ok(Json(service.resume_job(&job_id, update, request_id.as_deref()).await?))
+    let memory = Reservation::new(&service);
+    let (update, request_id) = (receive_update(request, &memory).await, request_id.as_deref());
+    if let Err(refusal) = memory.check_limit() {
+        return Ok(Json(service.refuse_unread_request(request_id, Some(&job_id), refusal).await?));
+    }
+    Ok(Json(service.resume_job(&job_id, update?, request_id).await?))
 }
 
 /// Get the best solution so far, with the status at the same instant.

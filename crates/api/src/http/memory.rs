@@ -1,8 +1,8 @@
 //! Limits the memory of a request. A failed allocation ends the process, and the client's retry
 //! would then end the next leader.
 //!
-//! The estimates depend only on the request, so equal coordinators refuse the same requests.
-//! `journal/request_exhausts_coordinator_memory.md` has the measurements behind them.
+//! The limit depends on the coordinator and its open trees, so a refusal is committed under its request id.
+//! `journal/request_exhausts_coordinator_memory.md` has the measurements behind the estimates.
 
 use std::{
     io::{BufRead, BufReader, Read},
@@ -19,6 +19,8 @@ use shunter_client::{ApiError, ErrorCode};
 use shunter_transport::run_blocking;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::{Mutex, MutexGuard, OnceCell};
+
+use crate::Service;
 
 /// A growing buffer doubles, and holds both allocations meanwhile.
 pub const BUFFER_COPY_COUNT: usize = 3;
@@ -54,17 +56,30 @@ fn get_request_limit() -> usize {
 /// The memory that one request may need. Its handler holds a clone until it replies.
 #[derive(Clone, Default)]
 pub struct Reservation {
+    service: Option<Service>,
+    tree_bytes: usize,
     byte_count: Arc<AtomicUsize>,
     exclusive: Arc<OnceCell<MutexGuard<'static, ()>>>,
 }
 
 impl Reservation {
+    pub fn new(service: &Service) -> Self {
+        let tree_bytes = service.estimate_tree_bytes();
+        Self { service: Some(service.clone()), tree_bytes, ..Self::default() }
+    }
+
     /// Waits if this request and another one are both large.
     pub async fn add_bytes(&self, byte_count: usize) -> Result<(), ApiError> {
         let total_bytes = self.byte_count.fetch_add(byte_count, Relaxed) + byte_count;
         self.check_limit()?;
         if total_bytes > get_request_limit() / LARGE_REQUEST_DIVISOR {
             self.exclusive.get_or_init(|| LARGE_REQUEST_LOCK.lock()).await;
+        }
+        let threshold = self.get_limit() / 2;
+        if let Some(service) = &self.service
+            && (total_bytes - byte_count..total_bytes).contains(&threshold)
+        {
+            service.clear_caches().await;
         }
         Ok(())
     }
@@ -74,15 +89,24 @@ impl Reservation {
         self.add_bytes(run_blocking(move || estimate_solution_bytes(&content)).await).await
     }
 
+    /// A small request is always possible, since it may stop the job of a large tree.
+    fn get_limit(&self) -> usize {
+        let (limit, remainder) =
+            (get_request_limit(), PROCESS_LIMIT_BYTES.saturating_sub(self.tree_bytes));
+        remainder.clamp(limit / LARGE_REQUEST_DIVISOR, limit)
+    }
+
     pub fn check_limit(&self) -> Result<(), ApiError> {
-        if self.byte_count.load(Relaxed) <= get_request_limit() {
+        if self.byte_count.load(Relaxed) <= self.get_limit() {
             return Ok(());
         }
         let message = format!(
             "the files and penalties of this request may need over {} MiB, which is the limit of a \
-             coordinator that can use {} MiB; give the coordinators more memory",
-            get_request_limit() >> 20,
-            *PROCESS_LIMIT_BYTES >> 20
+             coordinator that can use {} MiB, with {} MiB in the trees of unfinished jobs; give the \
+             coordinators more memory",
+            self.get_limit() >> 20,
+            *PROCESS_LIMIT_BYTES >> 20,
+            self.tree_bytes >> 20
         );
         Err(ApiError::new(ErrorCode::TooLarge, message))
     }
@@ -105,4 +129,26 @@ fn estimate_solution_bytes(content: &[u8]) -> usize {
         text.consume(length);
     }
     estimate
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_tree_lowers_the_limit_but_admits_a_small_request() {
+        let percent = *PROCESS_LIMIT_BYTES / 100;
+        for (tree_share, request_share, is_admitted) in [
+            (0, 74, true),
+            (0, 76, false),
+            (24, 74, true),
+            (50, 49, true),
+            (50, 51, false),
+            (100, 4, true),
+        ] {
+            let memory = Reservation { tree_bytes: tree_share * percent, ..Reservation::default() };
+            memory.byte_count.store(request_share * percent, Relaxed);
+            assert_eq!(memory.check_limit().is_ok(), is_admitted, "{tree_share}, {request_share}");
+        }
+    }
 }

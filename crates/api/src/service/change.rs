@@ -1,13 +1,13 @@
 //! The operations that change and remove jobs.
 
 use jiff::Timestamp;
-use shunter_client::{ApiError, JobStatus, JobUpdate, MAX_SHORT_BODY_BYTES, StartMatch, Upload};
+use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
 use shunter_ledger::{BlobHash, ChangeKind, CheckedStart, JobChange, JobId, Operation};
 
 use super::{
     Service, parse_job_id,
     request::{convert_error_after_commit, create_key},
-    solution::{SHORT_START_CHECK_TIMEOUT, START_CHECK_TIMEOUT},
+    solution::START_CHECK_TIMEOUT,
     start::{parse_upload, prepare_start, run_preparation},
     status::describe_start,
 };
@@ -109,15 +109,13 @@ impl Service {
     ) -> Result<(CheckedStart, StartFindings), ApiError> {
         let record = self.read_record(id).await?;
         let model = self.load_model(&record).await?;
-        let is_short = content.len() as u64 <= MAX_SHORT_BODY_BYTES;
-        let timeout = if is_short { SHORT_START_CHECK_TIMEOUT } else { START_CHECK_TIMEOUT };
         let upload = Upload { file_name: "start".to_owned(), content: content.into() };
         let prepare = move |_: &_| {
             parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named))
         };
         let start = run_preparation(prepare).await?;
         let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
-        let checked = self.check_start(&record.spec, start, timeout).await?;
+        let checked = self.check_start(&record.spec, start, START_CHECK_TIMEOUT).await?;
         let blob = checked.start.blob;
         Ok((checked, StartFindings { blob, name_match, warnings }))
     }

@@ -13,6 +13,7 @@ mod plan;
 mod request;
 mod solution;
 mod start;
+mod start_checks;
 mod status;
 mod streaming;
 mod submit;
@@ -40,6 +41,7 @@ pub struct Service {
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
+    start_checks: Arc<start_checks::StartChecks>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
     /// The job whose inherited search this replica has last checked. An upgrade holds the lock.
@@ -65,6 +67,7 @@ impl Service {
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             cached_plans: Arc::default(),
+            start_checks: Arc::default(),
             change_lock: Arc::default(),
             checked_inherited_job: Arc::default(),
         }
@@ -77,6 +80,13 @@ impl Service {
     /// Returns the status without the plan and the leader's soft state.
     pub(crate) async fn describe_committed_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
         describe_job(&self.read_record(parse_job_id(job_id)?).await?)
+    }
+
+    pub(crate) fn estimate_tree_bytes(&self) -> usize {
+        self.coordinator.get_replica().with_state(|state| {
+            let trees = state.0.iter_jobs().filter_map(|job| job.tree.as_ref());
+            trees.map(|tree| tree.estimate_memory_bytes()).sum()
+        })
     }
 
     pub(crate) fn list_member_addresses(&self) -> Vec<String> {

@@ -18,6 +18,11 @@ pub(super) struct ModelCache {
 }
 
 impl Service {
+    pub(crate) async fn clear_caches(&self) {
+        self.cached_model.lock().await.last_model = None;
+        self.coordinator.clear_caches();
+    }
+
     pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
         self.load_model_blob(record.spec.model).await
     }

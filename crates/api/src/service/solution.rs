@@ -1,12 +1,6 @@
 //! A job's best solution, with the names of its model.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
 use shunter_ledger::{CheckedStart, Incumbent, JobId, JobRecord, JobSpec, Start, StartOutcome};
@@ -21,13 +15,11 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
-    status::{JobMetadata, convert_state},
+    status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state},
 };
 
-/// A submit has up to two starts, and clients wait 300 s for its reply.
+/// A submit has up to two starts, and clients wait 300 s for its reply. They repeat a change for 150 s.
 pub(super) const START_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
-/// Clients wait only 7 s for the reply to a change of up to `MAX_SHORT_BODY_BYTES`.
-pub(super) const SHORT_START_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Bounds the memory in which solution files are built. Further requests wait.
 static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -115,20 +107,12 @@ impl Service {
         let Some(values) = feasible_values else {
             return Ok(CheckedStart::create_pending(blob, String::new()));
         };
-        let stop = Arc::new(AtomicBool::new(false));
-        // An abandoned request also drops the guard.
-        let (guard, dropped) = tokio::sync::oneshot::channel::<()>();
-        tokio::spawn({
-            let stop = stop.clone();
-            async move {
-                _ = tokio::time::timeout(timeout, dropped).await;
-                stop.store(true, Relaxed);
-            }
-        });
-        let (accuracy, values, problem) =
-            run_blocking(move || (check_start_accuracy(&problem, &values, &stop), values, problem))
-                .await;
-        drop(guard);
+        let (checked_problem, checked_values) = (problem.clone(), values.clone());
+        let check = move |stop: &_| check_start_accuracy(&checked_problem, &checked_values, stop);
+        let Some(accuracy) = self.start_checks.run_check((spec.model, blob, timeout), check).await
+        else {
+            return Ok(CheckedStart::create_pending(blob, CHECK_TIMEOUT_MESSAGE.to_owned()));
+        };
         let (values, (outcome, message)) = match accuracy {
             StartAccuracy::Accurate => {
                 (values, (StartOutcome::Accepted, "feasible as given".to_owned()))

@@ -128,6 +128,13 @@ impl OpenTree {
         self.leaves.value_count()
     }
 
+    /// Returns the memory of the nodes, of their copy during a snapshot, and of the indexes.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        const INDEX_BYTES_PER_LEAF: usize = 64;
+        self.leaves.capacity() * (2 * size_of::<LeafNode>() + INDEX_BYTES_PER_LEAF)
+            + self.branches.capacity() * 2 * size_of::<BranchNode>()
+    }
+
     pub fn is_open(&self, id: LeafId) -> bool {
         self.find_leaf(id).is_some()
     }

@@ -1,0 +1,93 @@
+//! The running checks of starts. A check can outlast an attempt of its request, so the next attempt joins it.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use parking_lot::Mutex;
+use shunter_ledger::BlobHash;
+use shunter_search::StartAccuracy;
+use shunter_transport::run_blocking;
+
+/// An earlier check stops as soon as no request waits for it.
+const MAX_RETAINED_CHECK_COUNT: usize = 2;
+
+/// The model, the start and the timeout.
+type CheckKey = (BlobHash, BlobHash, Duration);
+type Check = Shared<BoxFuture<'static, Option<StartAccuracy>>>;
+
+#[derive(Default)]
+pub(super) struct StartChecks(Mutex<VecDeque<(CheckKey, Check)>>);
+
+impl StartChecks {
+    /// Returns `None` if the timeout of `key` interrupts `check_accuracy` through its argument.
+    pub async fn run_check(
+        &self,
+        key: CheckKey,
+        check_accuracy: impl FnOnce(&AtomicBool) -> StartAccuracy + Send + 'static,
+    ) -> Option<StartAccuracy> {
+        let run_with_timeout = async move {
+            let stop = Arc::new(AtomicBool::new(false));
+            let (_guard, dropped) = tokio::sync::oneshot::channel::<()>();
+            tokio::spawn({
+                let stop = stop.clone();
+                async move {
+                    _ = tokio::time::timeout(key.2, dropped).await;
+                    stop.store(true, Relaxed);
+                }
+            });
+            run_blocking(move || Some(check_accuracy(&stop)).filter(|_| !stop.load(Relaxed))).await
+        };
+        let accuracy = self.find_or_insert_check(key, run_with_timeout.boxed().shared()).await;
+        self.0.lock().retain(|(other_key, _)| *other_key != key);
+        accuracy
+    }
+
+    fn find_or_insert_check(&self, key: CheckKey, new_check: Check) -> Check {
+        let mut checks = self.0.lock();
+        if let Some((_, check)) = checks.iter().find(|(other_key, _)| *other_key == key) {
+            return check.clone();
+        }
+        checks.push_front((key, new_check.clone()));
+        checks.truncate(MAX_RETAINED_CHECK_COUNT);
+        new_check
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BLOB: BlobHash = BlobHash([0; 32]);
+
+    #[tokio::test]
+    async fn next_attempt_joins_the_check_of_an_abandoned_one() {
+        let (checks, key) = (StartChecks::default(), (BLOB, BLOB, Duration::MAX));
+        let (sender, results) = std::sync::mpsc::channel();
+        assert_eq!(checks.run_check(key, move |_| results.recv().unwrap()).now_or_never(), None);
+        sender.send(StartAccuracy::Accurate).unwrap();
+        let accuracy = checks.run_check(key, |_| StartAccuracy::Unconfirmed).await;
+        assert_eq!(accuracy, Some(StartAccuracy::Accurate));
+    }
+
+    #[tokio::test]
+    async fn timeout_interrupts_a_check() {
+        let wait_for_stop = |stop: &AtomicBool| {
+            while !stop.load(Relaxed) {
+                std::thread::yield_now();
+            }
+            StartAccuracy::Unconfirmed
+        };
+        let key = (BLOB, BLOB, Duration::ZERO);
+        assert_eq!(StartChecks::default().run_check(key, wait_for_stop).await, None);
+    }
+}
