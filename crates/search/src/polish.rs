@@ -11,12 +11,16 @@ use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
 use shunter_tree::get_optimality_tolerance;
 
+use crate::nearest_point::find_nearest_point;
+
 /// A larger relative violation is not a numerical error.
 const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
 /// A solution with a larger violation is always refined.
 const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// So is one whose violation, relative to its terms, exceeds the error of numbers with 12 digits.
 pub(crate) const RELATIVE_NOISE: f64 = 1e-11;
+/// The LP of a larger problem can take minutes, during which the job would not have the solution.
+const MAX_QUICK_LP_NONZERO_COUNT: usize = 20_000;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 
@@ -107,8 +111,23 @@ pub(crate) fn refine_solution(
         return None;
     }
     let violation = problem.compute_largest_violation(values);
-    complete_solution(problem, values, stop)
+    (problem.nonzero_count() > MAX_QUICK_LP_NONZERO_COUNT)
+        .then(|| find_equivalent_solution(problem, values, stop))
+        .flatten()
+        .or_else(|| complete_solution(problem, values, stop))
         .filter(|(_, values)| problem.compute_largest_violation(values) < violation)
+}
+
+/// Returns a nearby solution without violations that has the objective of `values`, up to a negligible gain.
+fn find_equivalent_solution(
+    problem: &Problem,
+    values: &[f64],
+    stop: &AtomicBool,
+) -> Option<(f64, Vec<f64>)> {
+    let mut nearest = find_nearest_point(problem, values, 2.0, stop)?;
+    let objective = problem.verify_solution(&mut nearest).ok()?;
+    (objective <= problem.compute_objective(values) + get_negligible_gain(objective))
+        .then_some((objective, nearest))
 }
 
 pub(crate) fn are_integer_columns_fixed(problem: &Problem) -> bool {
@@ -186,6 +205,23 @@ mod tests {
             let repaired =
                 Polisher::default().repair_solution(&problem, &[3.0, amount], &violations, &stop);
             assert_eq!(repaired, expected);
+        }
+    }
+
+    #[test]
+    fn large_problem_needs_its_lp_only_if_the_violation_gains_objective() {
+        let mut builder = ProblemBuilder::default();
+        let count = builder.add_column(1.0, 0.0, 9.0, true);
+        let [cheap, costly] = [1.0, 2.0].map(|cost| builder.add_column(cost, 0.0, 9.0, false));
+        builder.add_row(3.5, 3.5, [(count, 1.0), (cheap, 1.0), (costly, 1.0)]);
+        for _ in 0..MAX_QUICK_LP_NONZERO_COUNT {
+            builder.add_row(0.0, 9.0, [(count, 1.0)]);
+        }
+        let (problem, stop) = (builder.build(), AtomicBool::new(false));
+        for (violation, expected) in [(2e-9, 4.0), (9e-7, 3.5)] {
+            let refined = refine_solution(&problem, &[3.0, 0.0, 0.5 - violation], &stop).unwrap();
+            assert_eq!(problem.compute_largest_violation(&refined.1), 0.0);
+            assert!((refined.0 - expected).abs() < 1e-12, "{refined:?}");
         }
     }
 
