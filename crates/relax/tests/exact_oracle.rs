@@ -3,7 +3,10 @@
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
-use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly, widen_problem};
+use shunter_model::Problem;
+use shunter_relax::{ExactResult, Limits, LpStatus, Simplex, solve_exactly};
+
+const SEED_COUNT: usize = 8000;
 
 /// Large coefficients widen the tolerance of a row by what a relative `column_error` causes.
 fn is_within_tolerance(simplex: &Simplex, column_error: f64) -> bool {
@@ -20,11 +23,48 @@ fn is_within_tolerance(simplex: &Simplex, column_error: f64) -> bool {
     })
 }
 
+fn is_feasible_within_tolerance(problem: &Problem) -> bool {
+    let shift_limits =
+        |limits: &[f64], shift: f64| limits.iter().map(|limit| limit + shift).collect();
+    let widened = Problem {
+        row_lower: shift_limits(&problem.row_lower, -1e-6),
+        row_upper: shift_limits(&problem.row_upper, 1e-6),
+        column_lower: shift_limits(&problem.column_lower, -1e-6),
+        column_upper: shift_limits(&problem.column_upper, 1e-6),
+        ..problem.clone()
+    };
+    !matches!(solve_by_enumeration(&widened), Answer::Infeasible)
+}
+
+/// The seeds whose result is valid, but not the exact one.
+#[derive(Debug, Default)]
+struct InexactSeeds {
+    weak_bounds: Vec<u64>,
+    /// `Optimal` for an LP that only the tolerance makes feasible, with a violation above the tolerance.
+    concentrated_violations: Vec<u64>,
+    /// `Optimal` for an LP that is infeasible even with the tolerance.
+    missed_rays: Vec<u64>,
+}
+
 #[test]
 fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
-    const SEED_COUNT: u64 = 8000;
-    let (mut inexact_seeds, mut missed_ray_seeds) = (Vec::new(), Vec::new());
-    for seed in 0..SEED_COUNT {
+    let seeds = check_random_problems();
+    assert!(seeds.weak_bounds.len() <= SEED_COUNT / 1000, "{seeds:?}");
+    assert!(seeds.missed_rays.len() <= SEED_COUNT / 1000, "{seeds:?}");
+    assert!(seeds.concentrated_violations.len() <= 3 * SEED_COUNT / 1000, "{seeds:?}");
+}
+
+/// Open bug: after a ray that the tolerance undoes, the simplex method seeks no other ray through that row.
+#[test]
+#[should_panic(expected = "missed_rays=")]
+fn lp_that_is_infeasible_with_the_tolerance_has_a_ray() {
+    let missed_rays = check_random_problems().missed_rays;
+    assert!(missed_rays.is_empty(), "missed_rays={missed_rays:?}");
+}
+
+fn check_random_problems() -> InexactSeeds {
+    let mut seeds = InexactSeeds::default();
+    for seed in 0..SEED_COUNT as u64 {
         let options = RandomOptions { max_integer_count: 3, ..RandomOptions::default() };
         let mut problem = generate_random_model(seed, &options).problem;
         problem.is_integer = vec![false; problem.column_count()].into();
@@ -52,23 +92,25 @@ fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
             // second case, one row takes the violation of all rows of the ray.
             if !is_within_tolerance(&simplex, 1e-12) {
                 assert_eq!(optimum, f64::INFINITY, "seed {seed}: infeasible point");
-                if matches!(
-                    solve_by_enumeration(&widen_problem(&problem, 1e-6)),
-                    Answer::Infeasible
-                ) {
+                let coefficient_sum: f64 =
+                    problem.rows.values.iter().map(|value| value.abs()).sum();
+                let violation = problem.compute_largest_violation(simplex.get_column_values());
+                assert!(violation <= 1e-6 * coefficient_sum, "seed {seed}: violation={violation}");
+                if is_feasible_within_tolerance(&problem) {
+                    seeds.concentrated_violations.push(seed);
+                } else {
                     assert!(is_within_tolerance(&simplex, 1e-6), "seed {seed}: infeasible point");
-                    missed_ray_seeds.push(seed);
+                    seeds.missed_rays.push(seed);
                 }
             }
         }
         if !simplex.certify(target).bound.reaches(target)
             || (is_unbounded && status != LpStatus::Unbounded)
         {
-            inexact_seeds.push((seed, status, optimum, certificate.bound));
+            seeds.weak_bounds.push(seed);
         }
     }
-    assert!(missed_ray_seeds.len() as u64 <= SEED_COUNT / 1000, "{missed_ray_seeds:?}");
-    assert!(inexact_seeds.len() as u64 <= SEED_COUNT / 1000, "{inexact_seeds:#?}");
+    seeds
 }
 
 #[test]

@@ -14,9 +14,10 @@ use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{ExactResult, FARKAS_TOLERANCE, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
-use strict_oracle::StrictOracle;
+use strict_oracle::{StrictOracle, check_excused_seeds};
 
 const INFINITY: f64 = f64::INFINITY;
+const SEED_COUNT: u64 = 1000;
 const MAX_ASSIGNMENT_COUNT: f64 = 100.0;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,12 +97,12 @@ fn enumerate_optimum(problem: &Problem) -> Option<f64> {
     })
 }
 
-/// In a model with a strict inequality, only rows and bounds with long numbers have a tolerance.
-fn widen_by_covered_tolerance(problem: &Problem) -> Problem {
-    StrictOracle::new(problem).select_limits(&widen_problem(problem, 0.98 * FARKAS_TOLERANCE))
-}
-
-fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
+/// Adds `seed` to `excused_seeds` if only a strict inequality justifies its status.
+fn find_failure(
+    seed: u64,
+    perturbation: Perturbation,
+    excused_seeds: &mut Vec<u64>,
+) -> Option<String> {
     let problem = generate_problem(seed, perturbation);
     let expected = enumerate_optimum(&problem)?;
     let settings =
@@ -116,7 +117,14 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
             bound <= objective && objective - 2.0 * get_optimality_tolerance(objective) <= expected
         }
         SolveStatus::Infeasible => {
-            enumerate_optimum(&widen_by_covered_tolerance(&problem)).unwrap_or(expected) == INFINITY
+            let is_infeasible =
+                |problem: &Problem| enumerate_optimum(problem).unwrap_or(expected) == INFINITY;
+            let widened = widen_problem(&problem, 0.98 * FARKAS_TOLERANCE);
+            // In a model with a strict inequality, only rows and bounds with long numbers have a tolerance.
+            is_infeasible(&widened) || {
+                excused_seeds.push(seed);
+                is_infeasible(&StrictOracle::new(&problem).select_limits(&widened))
+            }
         }
         SolveStatus::Unbounded => expected.is_infinite(),
         _ => false,
@@ -127,12 +135,16 @@ fn find_failure(seed: u64, perturbation: Perturbation) -> Option<String> {
 }
 
 fn check_models(perturbation: Perturbation, regression_seeds: &[u64]) {
+    let mut excused_seeds = Vec::new();
     let failures = Vec::from_iter(
-        seeds::list_seeds(1000)
+        seeds::list_seeds(SEED_COUNT)
             .chain(regression_seeds.iter().copied())
-            .filter_map(|seed| find_failure(seed, perturbation)),
+            .filter_map(|seed| find_failure(seed, perturbation, &mut excused_seeds)),
     );
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
+    // A side that moves by 1e-6 becomes a margin. Other margins arise only by chance.
+    let max_share = if perturbation == Perturbation::MovedSides { 0.005 } else { 0.001 };
+    check_excused_seeds(&excused_seeds, seeds::list_seeds(SEED_COUNT).count(), max_share);
 }
 
 #[test]
@@ -149,5 +161,5 @@ fn nearly_parallel_rows_give_the_exact_result() {
 /// Presolve keeps a point that a strict row with terms of 1e9 refuses.
 #[test]
 fn strict_model_with_large_terms_is_infeasible() {
-    assert_eq!(find_failure(1988, Perturbation::MovedSides), None);
+    assert_eq!(find_failure(1988, Perturbation::MovedSides, &mut Vec::new()), None);
 }

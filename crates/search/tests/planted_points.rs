@@ -13,17 +13,18 @@ use shunter_model::{Problem, SparseMatrix, write_mps_file};
 use shunter_relax::{ExactResult, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
-use strict_oracle::StrictOracle;
+use strict_oracle::{StrictOracle, check_excused_seeds};
 
+const SEED_COUNT: u64 = 2000;
 /// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound,
 /// leaves that only rational arithmetic closes, and a bound just above a lattice point.
 const REGRESSION_SEEDS: [u64; 10] =
     [34_118, 9359, 28_699, 63_879, 34_949, 129_563, 138_942, 141_116, 326_171, 454_382];
 
 /// Runs `check` on the model of each seed, and reports all failures together.
-fn check_models(check: impl Fn(u64, &PlantedModel) -> Result<(), String>) {
+fn check_models(mut check: impl FnMut(u64, &PlantedModel) -> Result<(), String>) {
     let mut failures = Vec::new();
-    for seed in seeds::list_seeds(2000).chain(REGRESSION_SEEDS) {
+    for seed in seeds::list_seeds(SEED_COUNT).chain(REGRESSION_SEEDS) {
         let planted = generate_planted_model(seed);
         let Err(message) = check(seed, &planted) else { continue };
         failures.push(format!("seed {seed} ({:?}): {message}", planted.kind));
@@ -95,6 +96,7 @@ fn get_objective_limit(planted: &PlantedModel) -> f64 {
 
 #[test]
 fn optimum_is_no_worse_than_the_planted_point() {
+    let mut excused_seeds = Vec::new();
     check_models(|seed, planted| {
         let settings = Settings { uses_special_engines: seed / 4 % 2 == 0, ..Settings::default() };
         let time_limit = Some(Duration::from_secs(10));
@@ -103,6 +105,7 @@ fn optimum_is_no_worse_than_the_planted_point() {
         if result.status == SolveStatus::Infeasible
             && let Some(problem) = remove_undone_margins(planted)
         {
+            excused_seeds.push(seed);
             result = solve(&problem, &options);
         }
         let (status, bound, limit) = (result.status, result.bound, get_objective_limit(planted));
@@ -117,4 +120,5 @@ fn optimum_is_no_worse_than_the_planted_point() {
             _ => Ok(()),
         }
     });
+    check_excused_seeds(&excused_seeds, seeds::list_seeds(SEED_COUNT).count(), 0.001);
 }

@@ -17,6 +17,12 @@ fn parse_fraction(places: &str) -> i64 {
     millionths.min(1_000_000 - millionths)
 }
 
+/// Fails if margins excuse `infeasible` for more than `max_share` of `seed_count` models, plus 1.
+pub fn check_excused_seeds(excused_seeds: &[u64], seed_count: usize, max_share: f64) {
+    let max_count = 1.0 + max_share * seed_count as f64;
+    assert!(excused_seeds.len() as f64 <= max_count, "excused_seeds={excused_seeds:?}");
+}
+
 pub struct StrictOracle<'a> {
     problem: &'a Problem,
     margins: Vec<f64>,
@@ -89,9 +95,11 @@ impl<'a> StrictOracle<'a> {
         let rows = Vec::from_iter((0..problem.row_count()).map(|row| self.classify_row(row)));
         let has_continuous_column =
             |row: usize| problem.get_row(row).iter().any(|entry| !problem.is_integer[entry.0]);
-        let mut bounds = problem.column_lower.iter().chain(&*problem.column_upper);
+        let mut bounds = (0..problem.column_count())
+            .filter(|&column| !problem.is_integer[column])
+            .flat_map(|column| [problem.column_lower[column], problem.column_upper[column]]);
         let is_strict = (0..rows.len()).any(|row| rows[row].1 && has_continuous_column(row))
-            || bounds.any(|&bound| self.is_margin(bound));
+            || bounds.any(|bound| self.is_margin(bound));
         let select_sides = |exact: &[f64], wide: &[f64]| {
             let has_tolerance = |row: usize| rows[row].0 || !rows[row].1 && !is_strict;
             (0..rows.len())
