@@ -16,5 +16,10 @@ before this fix, and in none of 96 after it.
 
 **Tests.** `repaired_start_does_not_gain_from_the_tolerance` and `test_own_start_beats_proven_blend_optimum`.
 
-**Still open.** That completion is a rational solve, for models of up to 5,000 nonzeros
-(`repaired_start_of_large_model_does_not_gain_from_the_tolerance`).
+**Large models** (`repaired_start_of_large_model_does_not_gain_from_the_tolerance`). That completion was one rational solve, skipped above 5,000 nonzeros,
+so 3,000 unrelated rows brought the gain of 34 back. `minimize_violations` now completes each violated component by itself. One that is too large for rational
+arithmetic takes two LPs in floating point: the least total violation, and then the best point with it. One LP with a penalty would not do, as the dual is 5e7 here.
+
+**A feasible start above 20,000 nonzeros** [moves to a nearby point](inexact_start_stays_pending.md) instead of being optimized. That point is exactly feasible, so it is
+an incumbent like any exact start, and the search improves on it. If there is none, the start takes the path of a small model. The variant `InexactStart` of
+`tolerance_rule` checks the status and the optimum with starts that use the whole tolerance, on both sides of that size.

@@ -17,9 +17,7 @@ That condition depends on the model alone, so every worker reaches the same answ
   rational arithmetic (`general/exact_node.rs`).
 - Under the rule, a long coefficient gives its row 1e-6 per unit of its column, up to 1e-6. So `share <= 0.333333333 open` is exact at `open` = 0.
 
-`check` still accepts the point, since it is within 1e-6: deciding the condition there could take as long as a solve.
-It would also refuse the solution of a job whose `--fix` leaves no other one. The exact tester showed the disagreement, which is open
-(`test_amplification_rule_disagrees_with_check`).
+`check` first kept accepting the point, and the rule also refused rounded capacities. [Both are fixed](amplification_rule_disagrees_with_check.md).
 
 | Attempt | Result |
 |---|---|

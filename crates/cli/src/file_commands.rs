@@ -98,7 +98,7 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
 }
 
 fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> CommandResult {
-    let ParsedModel { model, logic, .. } = load_model(file)?;
+    let ParsedModel { mut model, logic, .. } = load_model(file)?;
     let solution = read_solution(solution_file, &model).map_err(ApiError::bad_file)?;
     let matched = model.match_solution(&solution);
     let values = matched.to_dense();
@@ -130,8 +130,22 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
             true => value.round(),
             false => value,
         };
-        let rounded = Vec::from_iter(values.iter().zip(&*problem.is_integer).map(round_value));
+        let mut rounded = Vec::from_iter(values.iter().zip(&*problem.is_integer).map(round_value));
         violations = shunter_api::find_strict_violations(&problem, &rounded);
+        // The rule for amplified violations depends on all solutions of the linear model that a job has.
+        if violations.is_empty()
+            && problem.compute_largest_violation(&rounded) > 0.0
+            && let Ok(job_model) = reformulate_model(model.clone(), &logic, &Default::default())
+        {
+            job_model.extend_values(&mut rounded);
+            model = job_model.linear;
+            problem = model.problem.normalize_integer_parts();
+            if problem.verify_solution(&mut rounded).is_ok() {
+                let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+                violations =
+                    shunter_api::find_amplified_violations(&problem, &rounded, thread_count);
+            }
+        }
     }
     let violation_count = violations.len() + logic_violations.len();
     let problem_count = violation_count + unknown_names.len();

@@ -109,8 +109,8 @@ pub struct Certifier {
     reduced_costs: ReducedCosts,
     /// The violation of each row and bound that a ray covers.
     pub(crate) farkas_tolerance: f64,
-    /// Whether a ray covers only what the rounding of long numbers can explain.
-    pub(crate) are_short_rows_exact: bool,
+    /// The share of `farkas_tolerance` that rows and bounds without long numbers have, if not all of it.
+    pub(crate) short_row_share: Option<f64>,
     /// Bounds the magnitude of each column in the current region. It is empty if that is unknown.
     pub(crate) column_magnitudes: Vec<f64>,
     ray_tolerance: f64,
@@ -138,7 +138,7 @@ impl Certifier {
             shared_ray_duals: Some(Arc::default()),
             reduced_costs: ReducedCosts::default(),
             farkas_tolerance: FARKAS_TOLERANCE,
-            are_short_rows_exact: false,
+            short_row_share: None,
             column_magnitudes: Vec::new(),
             ray_tolerance: 0.0,
             ray_row: Vec::new(),
@@ -292,10 +292,9 @@ impl Certifier {
                 continue;
             }
             let side_error = get_side_error(problem.row_lower[row], problem.row_upper[row]);
-            let share = match self.are_short_rows_exact {
-                true => compute_rounding_share(problem, row, get_magnitude),
-                false => 1.0,
-            };
+            let share = (self.short_row_share).map_or(1.0, |share| {
+                share.max(compute_rounding_share(problem, row, get_magnitude))
+            });
             weight += multiplier.abs() * (share + side_error / FARKAS_TOLERANCE);
             for (column, value) in problem.get_row(row).iter() {
                 if !problem.is_integer[column] {
@@ -307,10 +306,9 @@ impl Certifier {
         let get_bound_weight = |column: usize| {
             let weight = std::mem::take(&mut ray_row[column]).abs();
             let bounds = [problem.column_lower[column], problem.column_upper[column]];
-            if self.are_short_rows_exact && bounds.into_iter().all(is_short_decimal) {
-                0.0
-            } else {
-                weight
+            match self.short_row_share {
+                Some(share) if bounds.into_iter().all(is_short_decimal) => share * weight,
+                _ => weight,
             }
         };
         weight + continuous_columns.into_iter().map(get_bound_weight).sum::<f64>()

@@ -53,8 +53,8 @@ pub struct RoundedRows {
     pub(crate) rounded: CoveredTolerances,
     /// Whether only exactly feasible points are of interest.
     pub(crate) refuses_inexact_points: bool,
-    /// Whether the points of interest satisfy the rows and bounds with short numbers exactly.
-    pub(crate) are_short_rows_exact: bool,
+    /// Under a strict rule, the share of the tolerance that rows and bounds with short numbers have.
+    pub(crate) short_row_share: Option<f64>,
 }
 
 impl RoundedRows {
@@ -69,7 +69,7 @@ impl RoundedRows {
 
     /// Returns the tolerances that pruning covers where they can move an integer column.
     pub(crate) fn get_pruning_cover(&self) -> &CoveredTolerances {
-        if self.are_short_rows_exact || self.refuses_inexact_points {
+        if self.short_row_share.is_some() || self.refuses_inexact_points {
             &self.rounded
         } else {
             &self.covered

@@ -58,25 +58,69 @@ pub(crate) fn remove_violations(
         if !solver.may_have_nearly_parallel_rows() && solver.is_accurate(&given) {
             continue;
         }
-        let (column_count, row_count) = (solver.count_columns(), component.rows.len());
-        solver.is_small = column_count <= MAX_EXACT_COLUMN_COUNT && exact_work < EXACT_WORK_LIMIT;
-        if solver.is_small {
-            exact_work += EXACT_SETUP_WORK + column_count * column_count.min(row_count).pow(2);
-        }
+        solver.is_small = reserve_exact_work(&solver.problem, &mut exact_work);
         let completed = solver.complete_values(given)?;
         component.columns.iter().zip(completed).for_each(|(&column, value)| values[column] = value);
     }
     Ok((problem.compute_objective(&values), values))
 }
 
-struct Component {
+/// Returns `values` with the best completion of least total violation in each component that it violates.
+pub(crate) fn minimize_violations(
+    problem: &Problem,
+    values: &[f64],
+    rule: Option<&StrictRule>,
+    stop: &AtomicBool,
+) -> Option<(f64, Vec<f64>)> {
+    let (mut values, mut exact_work) = (values.to_vec(), 0);
+    for component in find_violated_components(problem, &values) {
+        let part = component.extract_problem(problem, &values);
+        let given = select_values(&values, &component.columns);
+        if part.compute_largest_violation(&given) == 0.0 {
+            continue;
+        }
+        let tolerances = match rule {
+            Some(rule) => {
+                component.select_tolerances(&rule.tolerances).restrict_to_point(&part, &given)
+            }
+            None => Tolerances::from_problem(&part),
+        };
+        let solve_exactly = || tolerances.solve_exactly(&part, &|| stop.load(Relaxed));
+        let completed = match reserve_exact_work(&part, &mut exact_work).then(solve_exactly) {
+            Some(ExactResult::Optimal(completed)) => completed,
+            _ => tolerances.minimize_violation(&part, &given, stop).unwrap_or(given),
+        };
+        if stop.load(Relaxed) {
+            return None;
+        }
+        component.columns.iter().zip(completed).for_each(|(&column, value)| values[column] = value);
+    }
+    Some((problem.verify_solution(&mut values).ok()?, values))
+}
+
+/// Returns whether `component` is solved in rational arithmetic, and then adds that work to `exact_work`.
+fn reserve_exact_work(component: &Problem, exact_work: &mut usize) -> bool {
+    let column_count = count_continuous_columns(component);
+    let is_small = column_count <= MAX_EXACT_COLUMN_COUNT && *exact_work < EXACT_WORK_LIMIT;
+    if is_small {
+        *exact_work +=
+            EXACT_SETUP_WORK + column_count * column_count.min(component.row_count()).pow(2);
+    }
+    is_small
+}
+
+fn count_continuous_columns(problem: &Problem) -> usize {
+    problem.is_integer.iter().filter(|&&is_integer| !is_integer).count()
+}
+
+pub(crate) struct Component {
     /// Ascending, with the integer columns of `rows`.
-    columns: Vec<usize>,
-    rows: Vec<usize>,
+    pub columns: Vec<usize>,
+    pub rows: Vec<usize>,
 }
 
 /// Returns the components in which `values` violates a row or a bound, also by mere rounding error.
-fn find_violated_components(problem: &Problem, values: &[f64]) -> Vec<Component> {
+pub(crate) fn find_violated_components(problem: &Problem, values: &[f64]) -> Vec<Component> {
     let mut is_visited = problem.is_integer.to_vec();
     let (mut is_row_visited, mut components) = (vec![false; problem.row_count()], Vec::new());
     let iterate_columns = |row: usize| problem.get_row(row).iter().map(|(column, _)| column);
@@ -138,6 +182,7 @@ impl Component {
             rows: select_values(&tolerances.rows, &self.rows),
             lower: select_values(&tolerances.lower, &self.columns),
             upper: select_values(&tolerances.upper, &self.columns),
+            relative: tolerances.relative,
         }
     }
 }
@@ -148,7 +193,7 @@ fn is_literal_number(value: f64) -> bool {
     is_integer(value) || value.is_infinite() || has_at_most_digits(value, 11)
 }
 
-fn has_at_most_digits(value: f64, digit_count: i32) -> bool {
+pub(crate) fn has_at_most_digits(value: f64, digit_count: i32) -> bool {
     let place_count = digit_count - 1 - value.abs().log10().floor() as i32;
     let scale = 10f64.powi(place_count.abs());
     if place_count < 0 { value % scale == 0.0 } else { (value * scale).round() / scale == value }
@@ -169,7 +214,7 @@ impl ComponentSolver<'_> {
         let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = &self.problem;
         let numbers = [&rows.values, row_lower, row_upper, column_lower, column_upper];
         let needs_exact_solve = self.is_small
-            && self.count_columns() <= MAX_DIRECT_EXACT_COLUMN_COUNT
+            && count_continuous_columns(&self.problem) <= MAX_DIRECT_EXACT_COLUMN_COUNT
             && numbers.iter().all(|numbers| numbers.iter().copied().all(is_literal_number));
         let correction = match needs_exact_solve.then(|| self.solve_exactly()) {
             Some(Correction::Undecided) if self.stop.load(Relaxed) => {
@@ -212,8 +257,8 @@ impl ComponentSolver<'_> {
         if rows.iter().all(|&noise| noise == 0.0) {
             return None;
         }
-        let tolerances =
-            Tolerances { rows, lower: vec![0.0; given.len()], upper: vec![0.0; given.len()] };
+        let bounds = vec![0.0; given.len()];
+        let tolerances = Tolerances { rows, lower: bounds.clone(), upper: bounds, relative: 0.0 };
         let solve_exactly = || {
             tolerances
                 .clone()
@@ -230,16 +275,12 @@ impl ComponentSolver<'_> {
             .then_some(values)
     }
 
-    fn count_columns(&self) -> usize {
-        self.problem.is_integer.iter().filter(|&&is_integer| !is_integer).count()
-    }
-
     /// Such rows turn even rounding error into a gain. Their coefficients need over 5 digits to differ.
     fn may_have_nearly_parallel_rows(&self) -> bool {
         let problem = &self.problem;
         let columns = (0..problem.column_count()).filter(|&column| !problem.is_integer[column]);
         let mut coefficients = columns.flat_map(|column| problem.get_column(column).values);
-        self.count_columns().min(problem.row_count()) > 1
+        count_continuous_columns(problem).min(problem.row_count()) > 1
             && coefficients.any(|&value| !has_at_most_digits(value, 5))
     }
 
@@ -292,8 +333,9 @@ impl ComponentSolver<'_> {
         let (problem, should_stop) = (&self.problem, || self.stop.load(Relaxed));
         let objective = problem.compute_objective(given);
         if problem.compute_objective(&least) > objective + self.negligible_gain
-            && let ExactResult::Optimal(values) = (tolerances.restrict_to_point(problem, given))
-                .solve_above_objective(problem, objective, &should_stop)
+            && let ExactResult::Optimal(values) =
+                (tolerances.omit_relative().restrict_to_point(problem, given))
+                    .solve_above_objective(problem, objective, &should_stop)
             && self.is_rule_met(&values)
         {
             return values;

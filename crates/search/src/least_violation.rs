@@ -27,6 +27,8 @@ pub(crate) struct Tolerances {
     pub rows: Vec<f64>,
     pub lower: Vec<f64>,
     pub upper: Vec<f64>,
+    /// What a strict rule grants to any row or bound for each unit of the magnitude of its terms, up to one unit.
+    pub relative: f64,
 }
 
 impl Tolerances {
@@ -38,7 +40,26 @@ impl Tolerances {
         };
         let bounds = vec![MAX_VIOLATION; problem.column_count()];
         let rows = (0..problem.row_count()).map(get_tolerance).collect();
-        Self { rows, lower: bounds.clone(), upper: bounds }
+        Self { rows, lower: bounds.clone(), upper: bounds, relative: 0.0 }
+    }
+
+    /// Returns the tolerances that long numbers explain.
+    pub fn omit_relative(&self) -> Self {
+        Self { relative: 0.0, ..self.clone() }
+    }
+
+    /// Raises each tolerance to the relative one, if the terms of each row have `get_magnitude`.
+    fn include_relative(mut self, problem: &Problem, get_magnitude: impl Fn(usize) -> f64) -> Self {
+        let relative = self.relative;
+        let raise_tolerances = |tolerances: &mut [f64], get_magnitude: &dyn Fn(usize) -> f64| {
+            for (index, tolerance) in tolerances.iter_mut().enumerate() {
+                *tolerance = tolerance.max(relative * get_magnitude(index).min(1.0));
+            }
+        };
+        raise_tolerances(&mut self.rows, &get_magnitude);
+        raise_tolerances(&mut self.lower, &|column| problem.column_lower[column].abs());
+        raise_tolerances(&mut self.upper, &|column| problem.column_upper[column].abs());
+        self
     }
 
     /// Returns what a strict rule with these tolerances grants to the row or bound `index` at `values`.
@@ -50,11 +71,19 @@ impl Tolerances {
     ) -> f64 {
         match kind {
             ViolationKind::Row => {
-                self.rows[index]
-                    * compute_rounding_share(problem, index, |column| values[column].abs())
+                let share = compute_rounding_share(problem, index, |column| values[column].abs());
+                let magnitude = problem.compute_activity_and_magnitude(index, values).1;
+                (self.rows[index] * share).max(self.relative * magnitude.min(1.0))
             }
-            _ if values[index] < problem.column_lower[index] => self.lower[index],
-            _ => self.upper[index],
+            _ => {
+                let (tolerance, bound) = match values[index] < problem.column_lower[index] {
+                    true => (self.lower[index], problem.column_lower[index]),
+                    false => (self.upper[index], problem.column_upper[index]),
+                };
+                // A value at the edge of the relative tolerance is rounded to either side of it.
+                let error = self.relative.min(f64::EPSILON * bound.abs());
+                tolerance.max(self.relative * bound.abs().min(1.0) + error)
+            }
         }
     }
 
@@ -76,7 +105,8 @@ impl Tolerances {
             // The factor leaves room for a small change of the point.
             *tolerance *= if share < 1.0 { 0.9 * share } else { 1.0 };
         }
-        restricted.add_data_errors(problem, values)
+        let get_magnitude = |row| 0.9 * problem.compute_activity_and_magnitude(row, values).1;
+        restricted.include_relative(problem, get_magnitude).add_data_errors(problem, values)
     }
 
     /// Returns a point of `problem` that meets a strict rule with these tolerances, with the least violation.
@@ -87,8 +117,16 @@ impl Tolerances {
         values: &[f64],
         should_stop: &dyn Fn() -> bool,
     ) -> ExactResult {
+        // The relative tolerance adds a column for each side and bound, which makes the solve much slower.
+        if self.relative > 0.0 {
+            match self.omit_relative().solve_strictly(problem, values, should_stop) {
+                ExactResult::Infeasible => {}
+                result => return result,
+            }
+        }
         let mut exact_rows: Vec<usize> = Vec::new();
-        let mut tolerances = self.clone().add_data_errors(problem, values);
+        let mut tolerances =
+            self.clone().include_relative(problem, |_| 1.0).add_data_errors(problem, values);
         for solve_index in 0..MAX_STRICT_SOLVE_COUNT {
             match tolerances.solve_exactly(problem, should_stop) {
                 ExactResult::Optimal(values) | ExactResult::Unbounded(values)
@@ -183,6 +221,36 @@ impl Tolerances {
             values.truncate(problem.column_count());
         }
         correction
+    }
+
+    /// As [`Self::solve_exactly`], in floating point and for the integer columns of `values`. One LP finds the
+    /// least total violation, and a second the best point with it, since a dominant penalty would hide the costs.
+    pub fn minimize_violation(
+        &self,
+        problem: &Problem,
+        values: &[f64],
+        stop: &AtomicBool,
+    ) -> Option<Vec<f64>> {
+        let without_costs =
+            Problem { objective: vec![0.0; values.len()].into(), ..problem.clone() };
+        let (elastic, mut values) =
+            (self.penalize_violations(&without_costs, 1.0), values.to_vec());
+        values.resize(elastic.column_count(), 0.0);
+        let Correction::Solved(mut values) = correct_solution(&elastic, &values, stop) else {
+            return None;
+        };
+        let least_violation = elastic.compute_objective(&values);
+        let mut costs = problem.objective.to_vec();
+        costs.resize(elastic.column_count(), 0.0);
+        let restricted = Problem {
+            objective: costs.into(),
+            ..add_objective_row(&elastic, f64::NEG_INFINITY, least_violation)
+        };
+        if let Correction::Solved(best) = correct_solution(&restricted, &values, stop) {
+            values = best;
+        }
+        values.truncate(problem.column_count());
+        Some(values)
     }
 
     /// Returns a problem that contains the points within the tolerances.

@@ -66,7 +66,9 @@ pub(crate) fn search_any_solution(
 ) -> bool {
     let objective = vec![0.0; problem.column_count()].into();
     let original = Problem { objective, objective_offset: 0.0, ..problem.clone() };
-    let magnified = shared.get_strict_rule().map(|_| magnify_exact_rows(&original));
+    // Magnified rows would lose their relative tolerance too.
+    let rule = shared.get_strict_rule().filter(|rule| rule.tolerances.relative == 0.0);
+    let magnified = rule.map(|_| magnify_exact_rows(&original));
     let (options, stop) = (PrepareOptions::default(), &shared.signals.is_finished);
     let prepared = prepare(magnified.as_ref().unwrap_or(&original), &options, stop);
     let parent = shared.clone();

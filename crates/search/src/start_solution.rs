@@ -12,6 +12,7 @@ use shunter_task::SubMip;
 
 use crate::{
     SearchEvent, StartAccuracy, StartOutcome, check_start_accuracy,
+    completion::minimize_violations,
     domain::Domain,
     polish::is_accurate,
     pool::{Heuristic, Shared, ThreadContext},
@@ -199,8 +200,9 @@ impl StartRepair {
             context,
             move |values| {
                 // A sub-MIP can use more tolerance than it needs, and no bound may exist yet to refuse that.
+                let (rule, stop) = (shared.get_applied_rule(), &shared.signals.is_finished);
                 let values = (!is_accurate(&shared.original, values))
-                    .then(|| shared.complete_with_least_violation(values))
+                    .then(|| minimize_violations(&shared.original, values, rule, stop))
                     .flatten()
                     .map_or_else(|| values.to_vec(), |(_, completed)| completed);
                 if shared.submit_original_solution(values) != Submission::BelowBound {

@@ -2,25 +2,30 @@
 //! against `share <= 0.15`, and from passing through a large coefficient, as in `flow <= 1e9 share`.
 //!
 //! In such a model, integer values are accepted only if they have a completion in which only rows and
-//! bounds with long numbers, such as 2.66666667, use the tolerance.
+//! bounds with long numbers, such as 2.66666667, use the tolerance. Without a strict inequality, the others keep
+//! as much of it as the rounding of a number such as 168189.6825 needs.
 
-use std::sync::{OnceLock, atomic::AtomicBool};
+use std::sync::OnceLock;
 
 use shunter_model::{
-    Digits, FEASIBILITY_TOLERANCE, Problem, ProblemDigits, SparseMatrix, Violation,
-    compute_decimal_residual, is_short_decimal,
+    Digits, FEASIBILITY_TOLERANCE, Problem, ProblemDigits, SparseMatrix, compute_decimal_residual,
+    is_short_decimal,
 };
 use shunter_propagate::has_rounded_digits;
 
 use crate::{
-    amplification::estimate_amplification, completion::remove_violations,
-    least_violation::Tolerances,
+    amplification::estimate_amplification,
+    completion::has_at_most_digits,
+    least_violation::{MAX_VIOLATION, Tolerances},
 };
 
 /// Floating-point arithmetic does not reliably remove a smaller violation.
 pub(crate) const MAX_UNRESOLVED_VIOLATION: f64 = 1e-11;
 /// From this factor on, the tolerance of one row or bound is worth 0.01 in another row.
 const MIN_STRICT_AMPLIFICATION: f64 = 1e4;
+/// A number with more significant digits may be rounded, by at most [`MAX_RELATIVE_ROUNDING_ERROR`].
+const MAX_EXACT_DIGIT_COUNT: i32 = 5;
+const MAX_RELATIVE_ROUNDING_ERROR: f64 = 1e-5;
 
 /// The acceptance rule of a model with a strict inequality, or with coefficients that amplify the tolerance.
 pub(crate) struct StrictRule {
@@ -42,6 +47,26 @@ fn get_limit_tolerance(limit: f64, digits: Digits) -> f64 {
         // The factor covers the rounding of both numbers.
         _ => 2.0 * (limit - (limit * 1e6).round() / 1e6).abs(),
     }
+}
+
+/// Returns whether a bound or a row of a continuous column has a number with over
+/// [`MAX_EXACT_DIGIT_COUNT`] significant digits.
+fn may_have_rounding_error(problem: &Problem) -> bool {
+    let may_be_rounded = |&value: &f64| {
+        value != 0.0 && value.is_finite() && !has_at_most_digits(value, MAX_EXACT_DIGIT_COUNT)
+    };
+    let has_rounded_bound = |column: usize| {
+        let bounds = [problem.column_lower[column], problem.column_upper[column]];
+        !problem.is_integer[column] && bounds.iter().any(may_be_rounded)
+    };
+    let is_rounded_row = |row: usize| {
+        let (entries, sides) =
+            (problem.get_row(row), [problem.row_lower[row], problem.row_upper[row]]);
+        entries.iter().any(|(column, _)| !problem.is_integer[column])
+            && entries.values.iter().chain(&sides).any(may_be_rounded)
+    };
+    (0..problem.column_count()).any(has_rounded_bound)
+        || (0..problem.row_count()).any(is_rounded_row)
 }
 
 impl StrictRule {
@@ -79,11 +104,17 @@ impl StrictRule {
         };
         let has_strict_inequality =
             (0..lower.len()).any(has_strict_bound) || (0..rows.len()).any(is_strict_row);
-        // The factor covers the rounding of the estimate.
-        if !has_strict_inequality
-            && estimate_amplification(problem) * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION
-        {
-            return None;
+        let mut relative = 0.0;
+        if !has_strict_inequality {
+            let amplification = estimate_amplification(problem);
+            // The factor covers the rounding of the estimate.
+            if amplification.absolute * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION {
+                return None;
+            }
+            let limit = MAX_RELATIVE_ROUNDING_ERROR / amplification.relative;
+            if limit > MAX_UNRESOLVED_VIOLATION && may_have_rounding_error(problem) {
+                relative = limit.min(MAX_VIOLATION);
+            }
         }
         let get_row_tolerance = |row: usize| {
             // The verifier alone decides a row of integer columns.
@@ -100,6 +131,7 @@ impl StrictRule {
                 rows: (0..rows.len()).map(get_row_tolerance).collect(),
                 lower: get_bound_tolerances(&problem.column_lower, &lower),
                 upper: get_bound_tolerances(&problem.column_upper, &upper),
+                relative,
             },
             has_strict_inequality,
             // A bound may be a value of another solver that `--fix` gives, with any number of digits.
@@ -107,6 +139,11 @@ impl StrictRule {
                 || has_rounded_row,
             decision: if has_strict_inequality { true.into() } else { OnceLock::new() },
         })
+    }
+
+    /// Returns the largest share of the feasibility tolerance that a row or bound without a long number has.
+    pub fn get_short_row_share(&self) -> f64 {
+        self.tolerances.relative / MAX_VIOLATION
     }
 
     pub fn get_decision(&self) -> Option<bool> {
@@ -140,23 +177,4 @@ pub(crate) fn magnify_exact_rows(problem: &Problem) -> Problem {
     let rows = SparseMatrix { values: values.into(), ..problem.rows.clone() };
     let columns = rows.transpose(problem.column_count());
     Problem { rows, columns, row_lower: lower.into(), row_upper: upper.into(), ..problem.clone() }
-}
-
-/// Returns the violations by which `values`, which has passed the verifier, undoes a strict
-/// inequality. There are none if a solve accepts its integer columns.
-pub fn find_strict_violations(problem: &Problem, values: &[f64]) -> Vec<Violation> {
-    let rule = StrictRule::from_problem(problem).filter(|rule| rule.has_strict_inequality);
-    let Some(rule) = rule else { return Vec::new() };
-    let solution = (problem.compute_objective(values), values.to_vec());
-    if rule.tolerances.compute_excess(problem, values) == 0.0
-        || remove_violations(problem, Some(&rule), solution, &AtomicBool::new(false)).is_ok()
-    {
-        return Vec::new();
-    }
-    (problem.list_exact_violations(values).into_iter().zip(problem.iterate_violations(values)))
-        .filter(|&(_, (kind, index, amount))| {
-            amount > rule.tolerances.get_tolerance(problem, values, (kind, index))
-        })
-        .map(|(violation, _)| violation)
-        .collect()
 }

@@ -7,7 +7,7 @@ mod seeds;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_search::{SolveOptions, SolveStatus, solve};
+use shunter_search::{SolveOptions, SolveStatus, find_amplified_violations, solve};
 
 const INFINITY: f64 = f64::INFINITY;
 /// The tolerance of a row shrinks with each solve, and never reaches 0.
@@ -100,5 +100,100 @@ fn model_without_another_solution_keeps_the_tolerance() {
     let flow = builder.add_column(0.0, 1.0, 1.0, false);
     let switch = builder.add_column(0.0, 0.0, 0.0, true);
     add_switch(&mut builder, &[flow], switch, 0, 1e7);
-    assert_eq!(solve(&builder.build(), &SolveOptions::default()).status, SolveStatus::Optimal);
+    let problem = builder.build();
+    let result = solve(&problem, &SolveOptions::default());
+    assert_eq!(result.status, SolveStatus::Optimal);
+    assert_eq!(find_amplified_violations(&problem, &result.values.unwrap(), 1), []);
+}
+
+/// The open depot lacks `shortage`, which the closed one can ship with a violation below 1e-6.
+#[test]
+fn solve_and_check_refuse_a_closed_depot_that_covers_a_shortage() {
+    for (demand, shortage, is_complemented) in [
+        (9.0, 5.0, false),
+        (9.0, 5.0, true),
+        (1234.567, 1.0, true),
+        (1_000_001.0, 1.0, false),
+        (12_345.67, 0.01, false),
+    ] {
+        let mut builder = ProblemBuilder::default();
+        let switch = builder.add_column(50.0, 0.0, 1.0, true);
+        let [share, flow, other_flow] = [INFINITY, INFINITY, demand - shortage]
+            .map(|upper| builder.add_column(0.0, 0.0, upper, false));
+        // A complemented `share` is 1 at a closed depot, so its violation is small beside its terms.
+        let (closed_share, sign) = if is_complemented { (1.0, -1.0) } else { (0.0, 1.0) };
+        builder.add_row(-INFINITY, 1e7 * closed_share, [(flow, 1.0), (share, -1e7 * sign)]);
+        let link = builder.add_row(-INFINITY, -closed_share, [(share, sign), (switch, -1.0)]);
+        builder.add_row(demand, demand, [(flow, 1.0), (other_flow, 1.0)]);
+        let problem = builder.build();
+        let mut values = [0.0, closed_share + sign * 6e-7, shortage, demand - shortage];
+        assert_eq!(problem.verify_solution(&mut values), Ok(0.0));
+        let violations = find_amplified_violations(&problem, &values, 2);
+        assert_eq!(Vec::from_iter(violations.iter().map(|one| one.index)), [link], "{demand}");
+        assert_eq!(solve(&problem, &SolveOptions::default()).objective, Some(50.0), "{demand}");
+    }
+}
+
+/// Returns a problem in which any `open_count` depots serve the demand up to the rounding of all numbers,
+/// and such a point. Each depot costs 1.
+fn generate_rounded_capacities(seed: u64, open_count: usize) -> (Problem, Vec<f64>) {
+    let (random, mut builder) =
+        (&mut Xoshiro256PlusPlus::seed_from_u64(seed), ProblemBuilder::default());
+    let place_count: usize = random.random_range(7..=14);
+    let round_number = |value: f64| format!("{value:.place_count$e}").parse::<f64>().unwrap();
+    let unit = *[1e4, 1e5, 1e7].choose(random).unwrap();
+    let customer_count = *[3, 9, 30].choose(random).unwrap();
+    let demands = Vec::from_iter((0..customer_count).map(|_| unit * random.random_range(1.0..7.0)));
+    let capacity = round_number(demands.iter().sum::<f64>() / open_count as f64);
+    let demands = Vec::from_iter(demands.into_iter().map(round_number));
+    let served_share = (capacity / demands.iter().sum::<f64>()).min(1.0 / open_count as f64);
+    let mut values = Vec::new();
+    let depots = Vec::from_iter((0..open_count + 2).map(|depot| {
+        let switch_value = f64::from(depot < open_count);
+        let switch = builder.add_column(1.0, 0.0, 1.0, true);
+        let shares =
+            Vec::from_iter(demands.iter().map(|_| builder.add_column(0.0, 0.0, 1.0, false)));
+        values.push(switch_value);
+        values.extend(vec![switch_value * served_share; customer_count]);
+        let mut entries = Vec::from_iter(shares.iter().copied().zip(demands.iter().copied()));
+        if seed.is_multiple_of(2) {
+            let load = builder.add_column(0.0, 0.0, INFINITY, false);
+            values.push(switch_value * served_share * demands.iter().sum::<f64>());
+            builder.add_row(0.0, 0.0, entries.into_iter().chain([(load, -1.0)]));
+            entries = vec![(load, 1.0)];
+        }
+        builder.add_row(-INFINITY, 0.0, entries.into_iter().chain([(switch, -capacity)]));
+        (switch, shares)
+    }));
+    for customer in 0..customer_count {
+        builder.add_row(1.0, 1.0, depots.iter().map(|depot| (depot.1[customer], 1.0)));
+    }
+    if seed.is_multiple_of(5) {
+        // Every solution needs the tolerance, and a further depot must still not ship while it is closed.
+        builder.add_row(0.0, open_count as f64, depots.iter().map(|depot| (depot.0, 1.0)));
+        let switch = builder.add_column(1.0, 0.0, 1.0, true);
+        let [share, flow] = [(); 2].map(|()| builder.add_column(0.0, 0.0, INFINITY, false));
+        let other_flow = builder.add_column(0.0, 0.0, 1e6, false);
+        builder.add_row(-INFINITY, 0.0, [(flow, 1.0), (share, -1e7)]);
+        builder.add_row(-INFINITY, 0.0, [(share, 1.0), (switch, -1.0)]);
+        builder.add_row(1e6 + 1.0, INFINITY, [(flow, 1.0), (other_flow, 1.0)]);
+        builder.objective_offset = -1.0;
+        values.extend([1.0, 1.0, 1.0, 1e6]);
+    }
+    (builder.build(), values)
+}
+
+#[test]
+fn solve_and_check_accept_a_rounded_capacity() {
+    for seed in seeds::list_seeds(120) {
+        let open_count = 1 + seed as usize % 3;
+        let (problem, mut values) = generate_rounded_capacities(seed, open_count);
+        assert_eq!(problem.verify_solution(&mut values), Ok(open_count as f64), "seed {seed}");
+        assert_eq!(find_amplified_violations(&problem, &values, 1), [], "seed {seed}");
+        let result = solve(&problem, &SolveOptions { seed, ..SolveOptions::default() });
+        let expected = (SolveStatus::Optimal, Some(open_count as f64));
+        assert_eq!((result.status, result.objective), expected, "seed {seed}");
+        let violations = find_amplified_violations(&problem, &result.values.unwrap(), 1);
+        assert_eq!(violations, [], "seed {seed}");
+    }
 }

@@ -201,7 +201,7 @@ fn start_solutions_are_accepted_repaired_or_ignored() {
 }
 
 /// The least violation is 2e-9, and one of 6e-7 gains 34. The pool has no leaf, and so no bound.
-fn measure_repair_gain(padding_row_count: usize) -> f64 {
+fn measure_repair_gain(padding_row_count: usize, is_padding_linked: bool) -> f64 {
     let mut builder = ProblemBuilder::default();
     let lots = builder.add_column(39.0, 0.0, 0.0, true);
     let fuel = builder.add_column(19.0, -1.0, 19.0, false);
@@ -212,7 +212,8 @@ fn measure_repair_gain(padding_row_count: usize) -> f64 {
     builder.add_row(f64::NEG_INFINITY, -2.25, [(lots, 3.0), (share, -1.0)]);
     for _ in 0..padding_row_count {
         let entries = [(); 2].map(|()| (builder.add_column(0.0, 0.0, 1.0, false), 1.0));
-        builder.add_row(f64::NEG_INFINITY, 1.0, entries);
+        let link = is_padding_linked.then_some((share, -1.0));
+        builder.add_row(f64::NEG_INFINITY, 1.0, entries.into_iter().chain(link));
     }
     let harness = Harness::start(&builder.build(), false);
     harness.pool.repair_start_solution(vec![None; 4 + 2 * padding_row_count]);
@@ -225,15 +226,19 @@ fn measure_repair_gain(padding_row_count: usize) -> f64 {
 
 #[test]
 fn repaired_start_does_not_gain_from_the_tolerance() {
-    let gain = measure_repair_gain(0);
+    let gain = measure_repair_gain(0, false);
     assert!(gain.abs() <= 1e-6, "{gain}");
 }
 
 #[test]
-#[should_panic(expected = "expected failure")]
 fn repaired_start_of_large_model_does_not_gain_from_the_tolerance() {
-    let gain = measure_repair_gain(3000);
-    assert!(gain.abs() <= 1e-6, "expected failure: {gain}");
+    for (row_count, is_linked) in [(3000, false), (3000, true), (11_000, false), (11_000, true)] {
+        let gain = measure_repair_gain(row_count, is_linked);
+        assert!(
+            gain.abs() <= 1e-6,
+            "gain={gain} with row_count={row_count}, is_linked={is_linked}"
+        );
+    }
 }
 
 #[test]

@@ -36,9 +36,10 @@ impl Simplex {
         self.rounded_rows.refuses_inexact_points = true;
     }
 
-    /// From now on, a ray covers only the violations that numbers with over 5 decimal places can explain.
-    pub fn omit_short_row_tolerances(&mut self) {
-        self.rounded_rows.are_short_rows_exact = true;
+    /// From now on, a ray covers only the violations that numbers with over 5 decimal places can explain,
+    /// and `share` of the tolerance of other rows and bounds.
+    pub fn reduce_short_row_tolerances(&mut self, share: f64) {
+        self.rounded_rows.short_row_share = Some(share);
     }
 
     /// Bounds the magnitude of each column at the points of interest, and so what its long coefficients can
@@ -166,7 +167,7 @@ impl Simplex {
 
     fn certify_ray(&mut self, precision: Precision) -> CertifiedBound {
         self.certifier.farkas_tolerance = self.rounded_rows.get_farkas_tolerance();
-        self.certifier.are_short_rows_exact = self.rounded_rows.are_short_rows_exact;
+        self.certifier.short_row_share = self.rounded_rows.short_row_share;
         self.certifier.set_precision(precision);
         self.certifier.certify_ray(&self.column_lower, &self.column_upper, &self.farkas_ray)
     }

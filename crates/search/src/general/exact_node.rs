@@ -11,16 +11,18 @@ use shunter_relax::{CertifiedBound, ExactResult, FARKAS_TOLERANCE, solve_exactly
 
 use crate::relaxation::Relaxation;
 
-/// Returns the bound of the node, and its optimal point unless it is infeasible. Only rows and bounds with
-/// long numbers have a tolerance. Returns `None` if the LP is unbounded or too large.
+/// Returns the bound of the node, and its optimal point unless it is infeasible. Rows and bounds without
+/// long numbers have `short_row_share` of the tolerance. Returns `None` if the LP is unbounded or too large.
 pub(super) fn solve_node_exactly(
     relaxation: &Relaxation,
+    short_row_share: f64,
     stop: &AtomicBool,
 ) -> Option<(CertifiedBound, Vec<f64>)> {
     let (lower, upper) = relaxation.domain.get_integer_bounds();
     let (column_lower, column_upper) = (lower.into(), upper.into());
     let problem = Problem { column_lower, column_upper, ..relaxation.problem.clone() };
-    match solve_exactly(&widen_long_limits(&problem, &relaxation.domain), &|| stop.load(Relaxed)) {
+    let widened = widen_limits(&problem, &relaxation.domain, short_row_share);
+    match solve_exactly(&widened, &|| stop.load(Relaxed)) {
         ExactResult::Optimal(values) => {
             let terms = problem.objective.iter().zip(&values).map(|(cost, value)| cost * value);
             let magnitude = problem.objective_offset.abs() + terms.map(f64::abs).sum::<f64>();
@@ -34,21 +36,29 @@ pub(super) fn solve_node_exactly(
     }
 }
 
-fn widen_long_limits(problem: &Problem, domain: &Domain) -> Problem {
+fn widen_limits(problem: &Problem, domain: &Domain, short_row_share: f64) -> Problem {
     let widened = widen_problem(problem, FARKAS_TOLERANCE);
     let get_magnitude =
         |column: usize| (-domain.get_lower()[column]).max(domain.get_upper()[column]);
+    let interpolate_limit = |exact: f64, wide: f64, share: f64| {
+        if share < 1.0 && exact.is_finite() { exact + share * (wide - exact) } else { wide }
+    };
     let select_sides = |exact: &[f64], wide: &[f64]| {
-        let select_side = |row: usize| match compute_rounding_share(problem, row, get_magnitude) {
-            share if share < 1.0 && exact[row].is_finite() => {
-                exact[row] + share * (wide[row] - exact[row])
-            }
-            _ => wide[row],
+        let select_side = |row: usize| {
+            let entries = problem.get_row(row).iter();
+            let magnitude: f64 =
+                entries.map(|(column, value)| value.abs() * get_magnitude(column)).sum();
+            let share = compute_rounding_share(problem, row, get_magnitude)
+                .max(short_row_share * magnitude.min(1.0));
+            interpolate_limit(exact[row], wide[row], share)
         };
         (0..exact.len()).map(select_side).collect()
     };
     let select_bounds = |exact: &[f64], wide: &[f64]| {
-        let select_bound = |(&exact, &wide)| if is_short_decimal(exact) { exact } else { wide };
+        let select_bound = |(&exact, &wide): (&f64, &f64)| match is_short_decimal(exact) {
+            true => interpolate_limit(exact, wide, short_row_share * exact.abs().min(1.0)),
+            false => wide,
+        };
         exact.iter().zip(wide).map(select_bound).collect()
     };
     Problem {

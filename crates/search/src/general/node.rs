@@ -32,7 +32,9 @@ impl GeneralEngine {
     ) -> Result<NodeResult, Infeasible> {
         self.propagate_entry()?;
         if self.shared.signals.are_short_rows_exact.load(Relaxed) {
-            self.relaxation.lp.omit_short_row_tolerances();
+            self.relaxation
+                .lp
+                .reduce_short_row_tolerances(self.shared.signals.short_row_share.load());
         }
         if self.shared.signals.has_inexact_point.load(Relaxed) {
             self.relaxation.raise_accuracy();
@@ -299,8 +301,11 @@ impl GeneralEngine {
         {
             return Ok(None);
         }
-        let Some((bound, values)) = solve_node_exactly(&self.relaxation, &signals.is_finished)
-        else {
+        let Some((bound, values)) = solve_node_exactly(
+            &self.relaxation,
+            signals.short_row_share.load(),
+            &signals.is_finished,
+        ) else {
             signals.has_exact_node_failed.store(true, Relaxed);
             return Ok(None);
         };

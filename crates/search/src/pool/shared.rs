@@ -197,6 +197,8 @@ pub(crate) struct Signals {
     pub is_finished: AtomicBool,
     /// Whether rays may omit the tolerance of rows and bounds that have only short numbers.
     pub are_short_rows_exact: AtomicBool,
+    /// The share of that tolerance which they still have to cover.
+    pub short_row_share: AtomicFloat,
     /// Whether a solution was refused, or lost objective, because it used the tolerance.
     pub has_inexact_point: AtomicBool,
     /// Whether the rational solve of a node gave no result, so that no other node tries it.
@@ -213,6 +215,7 @@ impl Signals {
         sub_mips.retain(|other| other.strong_count() > 0);
         sub_mips.push(Arc::downgrade(sub_mip));
         sub_mip.are_short_rows_exact.store(self.are_short_rows_exact.load(Relaxed), Relaxed);
+        sub_mip.short_row_share.store(self.short_row_share.load());
         if self.is_finished.load(Relaxed) {
             sub_mip.set_finished();
         }
@@ -327,6 +330,9 @@ impl Shared {
                 .as_ref()
                 .is_some_and(|rule| rule.has_strict_inequality)
                 .into(),
+            short_row_share: AtomicFloat::new(
+                strict_rule.as_ref().map_or(0.0, StrictRule::get_short_row_share),
+            ),
             has_inexact_point: AtomicBool::new(false),
             has_exact_node_failed: AtomicBool::new(false),
             sub_mips: Mutex::default(),
@@ -385,6 +391,11 @@ impl Shared {
     /// Returns the strict rule, unless it is known not to apply.
     pub fn get_strict_rule(&self) -> Option<&StrictRule> {
         self.strict_rule.as_ref().filter(|rule| rule.get_decision() != Some(false))
+    }
+
+    /// Returns the strict rule if it is known to apply.
+    pub fn get_applied_rule(&self) -> Option<&StrictRule> {
+        self.strict_rule.as_ref().filter(|rule| rule.get_decision() == Some(true))
     }
 
     /// Makes the search more accurate, so that it does not meet further such points leaf by leaf.

@@ -29,6 +29,8 @@ enum Variant {
     DistantCutoff,
     CutoffAtOptimum,
     Start,
+    /// A start that uses the whole tolerance, in a model that may be large.
+    InexactStart,
     FourThreads,
 }
 
@@ -68,6 +70,17 @@ fn solve_variant(
             let start = exact_points.next_back().or(assignments.last().map(|last| &last.loose));
             options.start_solution =
                 start.map(|start| start.values.iter().copied().map(Some).collect());
+        }
+        Variant::InexactStart => {
+            if seed.is_multiple_of(7) && exact_points.next().is_some() {
+                add_padding(&mut builder, LARGE_PADDING_NONZERO_COUNT);
+            }
+            let starts = assignments.iter().map(|assignment| &assignment.loose);
+            let start = starts.min_by(|first, second| first.objective.total_cmp(&second.objective));
+            options.start_solution = start.map(|start| {
+                let get_value = |column| Some(start.values.get(column).copied().unwrap_or(0.0));
+                (0..builder.objective.len()).map(get_value).collect()
+            });
         }
         Variant::FourThreads => options.thread_count = 4,
     }
@@ -136,7 +149,9 @@ fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
         let model = FixedModel::generate_from_seed(seed);
         let mut alternatives = list_solution_sets(&model);
-        for variant in [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, FourThreads] {
+        for variant in
+            [Plain, Padding, DistantCutoff, CutoffAtOptimum, Start, InexactStart, FourThreads]
+        {
             let result = solve_variant(&model, &alternatives[0], variant, seed);
             // One alternative has to accept all variants.
             while alternatives.len() > 1

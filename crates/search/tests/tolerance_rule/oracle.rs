@@ -110,6 +110,32 @@ impl FixedModel {
         })
     }
 
+    /// Returns the most that the strict rule grants to a row or bound without a long number. A chain of
+    /// several columns can lower it, so no result has to cover it.
+    fn bound_rounding_allowance(&self) -> f64 {
+        let is_many_digits = |value: Fixed| value.abs().to_string().trim_end_matches('0').len() > 5;
+        let (mut has_many_digits, mut amplification) = (false, 10.0f64);
+        for column in self.columns.iter().filter(|column| !column.is_integer) {
+            has_many_digits |= column.bounds.into_iter().any(is_many_digits);
+        }
+        for row in self.rows.iter().filter(|row| !self.is_integer_row(row)) {
+            let (mut constants, mut largest) = (Vec::from_iter(row.sides.into_iter().flatten()), 0);
+            for &(column, value) in &row.entries {
+                has_many_digits |= is_many_digits(value);
+                match self.columns[column].is_integer {
+                    true => constants.push(value),
+                    false => largest = value.abs().max(largest),
+                }
+            }
+            for constant in constants.into_iter().filter(|&constant| constant != 0) {
+                has_many_digits |= is_many_digits(constant);
+                amplification = amplification.max(largest as f64 / constant.abs() as f64);
+            }
+        }
+        let is_granted = has_many_digits && !self.has_strict_continuous_part();
+        if is_granted { 1e-5 / amplification } else { 0.0 }
+    }
+
     /// Returns whether `row` has a side that is not short, or such a coefficient on a column of `used_columns`.
     fn uses_long_number(row: &Row, used_columns: &[bool]) -> bool {
         row.sides.iter().flatten().any(|&side| !is_short(side))
@@ -154,13 +180,17 @@ impl FixedModel {
             false => self.get_row_allowance(row, tolerance, is_strict),
         };
         rows.extend(self.rows.iter().map(|row| (row.clone(), get_allowance(row))));
+        let rounding_allowance = match is_strict && tolerance == TOLERANCE {
+            true => self.bound_rounding_allowance(),
+            false => 0.0,
+        };
         for (row, allowance) in rows {
             let activity: Fixed = row.entries.iter().map(|entry| entry.1 * point[entry.0]).sum();
             let [lower, upper] = row.sides.map(|side| side.map(|side| side - activity));
             if !self.is_integer_row(&row) {
-                let violations = [1.0, -1.0].map(|sign| {
-                    (builder.add_column(penalty, 0.0, convert_to_float(allowance), false), sign)
-                });
+                let limit = convert_to_float(allowance).max(rounding_allowance);
+                let violations =
+                    [1.0, -1.0].map(|sign| (builder.add_column(penalty, 0.0, limit, false), sign));
                 let entries = row.entries.iter().filter(|entry| !self.columns[entry.0].is_integer);
                 builder.add_row(
                     lower.map_or(f64::NEG_INFINITY, convert_to_float),

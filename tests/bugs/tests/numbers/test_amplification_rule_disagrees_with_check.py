@@ -5,8 +5,6 @@
 
 import re
 
-import pytest
-
 from support.base import describe_result
 from support.solves import run_shunter, solve_model, write_solution
 
@@ -51,11 +49,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="check does not apply the rule for amplified tolerances",
-    strict=True,
-    raises=AssertionError,
-)
 def test_amplification_rule_disagrees_with_check(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(re.sub(r"<=\s+0.0\n", "<= 1\n", MODEL) if is_control else MODEL)
@@ -76,6 +69,20 @@ def test_amplification_rule_disagrees_with_check(directory, is_control):
     )
     checked = run_shunter(directory, "check", model_path, witness_path)
     job = solve_model(directory, model_path)
-    assert not checked["feasible"] or job["objective"] < 1.001 * checked["objective"], (
-        describe_result(f"about {checked['objective']}, which check accepts", job["objective"])
+    assert checked["feasible"] and job["objective"] < 1.001 * checked["objective"], describe_result(
+        f"about {checked['objective']}, which check accepts", job["objective"]
     )
+
+
+def test_check_refuses_closed_depot_that_ships(directory):
+    point = {"flow": 5, "share": 5e-7}
+    for link in ["share - open <= 0", "open = 0 -> share <= 0"]:
+        model_path = directory / "depot.lp"
+        model_path.write_text(
+            f"min\n obj: 50 open\nst\n demand: flow = 5\n limit: flow - 1e7 share <= 0\n"
+            f" link: {link}\nbounds\n share <= 1\nbin\n open\nend\n"
+        )
+        point_path = write_solution(directory / "depot.sol", point)
+        checked = run_shunter(directory, "check", model_path, point_path)
+        assert [violation["name"] for violation in checked["violations"]] == ["link"], checked
+        assert solve_model(directory, model_path)["objective"] == 50

@@ -1,0 +1,54 @@
+//! Applies the strict rule to a given point, so that `check` accepts the integer values that a solve accepts.
+
+use std::sync::atomic::AtomicBool;
+
+use shunter_model::{Problem, Violation};
+
+use crate::{SolveOptions, completion::remove_violations, solve, strict::StrictRule};
+
+/// Returns the violations by which `values`, which has passed the verifier, undoes a strict
+/// inequality. There are none if a solve accepts its integer columns.
+pub fn find_strict_violations(problem: &Problem, values: &[f64]) -> Vec<Violation> {
+    let rule = StrictRule::from_problem(problem).filter(|rule| rule.has_strict_inequality);
+    rule.map_or_else(Vec::new, |rule| list_rule_violations(problem, &rule, values))
+}
+
+/// As [`find_strict_violations`], for a `problem` whose coefficients amplify the tolerance. If `values`
+/// breaks the rule, `thread_count` threads search for a solution that meets it.
+pub fn find_amplified_violations(
+    problem: &Problem,
+    values: &[f64],
+    thread_count: usize,
+) -> Vec<Violation> {
+    let rule = StrictRule::from_problem(problem).filter(|rule| !rule.has_strict_inequality);
+    let Some(rule) = rule else { return Vec::new() };
+    let violations = list_rule_violations(problem, &rule, values);
+    if violations.is_empty() {
+        return violations;
+    }
+    let objective = vec![0.0; problem.column_count()].into();
+    let feasibility_problem = Problem { objective, objective_offset: 0.0, ..problem.clone() };
+    let start_solution = Some(values.iter().copied().map(Some).collect());
+    let options = SolveOptions { thread_count, start_solution, ..SolveOptions::default() };
+    // A solve returns a solution that breaks the rule only if no solution meets it.
+    let is_rule_applied = (solve(&feasibility_problem, &options).values)
+        .is_some_and(|other| list_rule_violations(problem, &rule, &other).is_empty());
+    if is_rule_applied { violations } else { Vec::new() }
+}
+
+/// Returns the violations of `values` beyond what `rule` grants, unless its integer columns have a
+/// completion that meets `rule`.
+fn list_rule_violations(problem: &Problem, rule: &StrictRule, values: &[f64]) -> Vec<Violation> {
+    let solution = (problem.compute_objective(values), values.to_vec());
+    if rule.tolerances.compute_excess(problem, values) == 0.0
+        || remove_violations(problem, Some(rule), solution, &AtomicBool::new(false)).is_ok()
+    {
+        return Vec::new();
+    }
+    (problem.list_exact_violations(values).into_iter().zip(problem.iterate_violations(values)))
+        .filter(|&(_, (kind, index, amount))| {
+            amount > rule.tolerances.get_tolerance(problem, values, (kind, index))
+        })
+        .map(|(violation, _)| violation)
+        .collect()
+}
