@@ -5,4 +5,4 @@ Found by the fault harness's scenario `progress-window`, which is its test. Afte
 The window engine starts 90 s after the search, and that age was the process's own. So every new worker waited again, and one that lived less than 90 s never searched.
 
 A worker now starts it at once if the job has no simplex tree and its root leaf has been branched. The leader derives both from the ledger. A job whose root is
-still open waits for 90 s of one process, as before.
+still open has [its own entry](short_lived_workers_never_start_window_tree.md).

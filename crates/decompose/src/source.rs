@@ -180,6 +180,7 @@ impl DecomposeSource {
 
     /// Continues from the published state, or else starts from a partition and the root duals.
     fn start_combiner(&self, control: &mut Control, context: &mut dyn TaskContext) {
+        let is_small = self.problem.nonzero_count() <= MAX_OWN_LP_NONZERO_COUNT;
         if let Some(state) = self.get_state_after(control.snapshot_version) {
             control.snapshot_version = Some(state.version);
             if control.combiner.as_ref().is_none_or(|own| state.bound > own.get_bound().get_value())
@@ -188,7 +189,13 @@ impl DecomposeSource {
                 let (snapshot, seed) =
                     (decode_snapshot(&state.payload), context.get_random().random());
                 control.combiner = snapshot.and_then(|snapshot| {
+                    // A sample without LP values counts as too weak, and the state does not store them.
+                    let needs_lp = is_small
+                        && snapshot.0.bounding.is_sampling()
+                        && self.job.get_relaxation().is_none();
+                    let values = needs_lp.then(|| solve_first_relaxation(&self.problem).values);
                     Combiner::from_snapshot(self.job.clone(), structure, snapshot, seed)
+                        .map(|combiner| combiner.with_lp_values(values))
                 });
             }
         }
@@ -203,7 +210,6 @@ impl DecomposeSource {
             let age = control.first_relaxation_at.get_or_insert_with(Instant::now).elapsed();
             *has_links && (relaxation.round_count > 0 || age >= RELAXATION_TIMEOUT)
         });
-        let is_small = self.problem.nonzero_count() <= MAX_OWN_LP_NONZERO_COUNT;
         let relaxation = relaxation.or_else(|| {
             (*has_links && is_small).then(|| solve_first_relaxation(&self.problem).into())
         });

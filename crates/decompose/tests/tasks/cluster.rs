@@ -93,6 +93,8 @@ pub struct Cluster {
     pub thread_count: usize,
     partition: Partition,
     pub relaxation: Arc<RootRelaxation>,
+    /// Whether new processes get `relaxation`.
+    pub has_relaxation: bool,
     processes: Vec<Process>,
     combiner_index: usize,
     messages: Vec<(usize, Message)>,
@@ -128,6 +130,7 @@ impl Cluster {
                 objective_limit: f64::INFINITY,
             }
             .into(),
+            has_relaxation: true,
             processes: Vec::new(),
             combiner_index: 0,
             messages: Vec::new(),
@@ -141,7 +144,9 @@ impl Cluster {
         let create_process = |_| {
             let (sender, events) = mpsc::channel();
             let job = Arc::new(Job::new(1, false, move |event| _ = sender.send(event)));
-            job.set_relaxation(self.relaxation.clone());
+            if self.has_relaxation {
+                job.set_relaxation(self.relaxation.clone());
+            }
             self.state.iter().for_each(|state| job.set_state(KIND, state.clone()));
             let (problem, partition) = (self.findings.problem.clone(), self.partition.clone());
             Process {

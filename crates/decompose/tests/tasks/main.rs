@@ -123,6 +123,23 @@ fn linked_blocks_close_most_of_the_gap_despite_faults_and_two_combiners() {
 }
 
 #[test]
+fn new_combiner_passes_its_sample_without_a_first_order_root() {
+    run_seeds(8, |seed| {
+        let (problem, partition) = generate_block_model(LINKED, seed);
+        let mut cluster = Cluster::new(&problem, partition, 1, seed);
+        // With few threads, the sample omits some blocks.
+        (cluster.thread_count, cluster.has_relaxation) = (4, false);
+        cluster.root_bound = compute_lp_bound(&problem) - 100.0;
+        cluster.restart_processes(1);
+        cluster.run_until(|cluster| cluster.state.is_some());
+        assert_eq!(cluster.findings.bound.get(), f64::NEG_INFINITY);
+        cluster.restart_processes(1);
+        cluster.run_until(|cluster| cluster.findings.bound.get() > cluster.root_bound);
+        0
+    });
+}
+
+#[test]
 fn interrupted_block_trees_are_split_and_completed_despite_faults() {
     let resumed_count = run_seeds(4, |seed| {
         let shape =
