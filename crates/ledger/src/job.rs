@@ -375,11 +375,8 @@ impl Job {
     pub(crate) fn finish_job(&mut self, status: JobStatus, unix_ms: u64) {
         if let (JobStatus::Optimal, Some(objective)) = (status, self.record.get_objective()) {
             let rule = CutoffRule { gap: 0.0, ..self.record.get_cutoff_rule() };
-            let cutoff = rule.get_cutoff(Some(objective));
-            self.prune_leaves(cutoff);
-            // Without a lattice, the proof stops short of the objective by the optimality tolerance.
-            let bound = if rule.is_version_0 { objective } else { cutoff.value };
-            self.record.bound = self.record.bound.max(bound);
+            self.prune_leaves(rule.get_cutoff(Some(objective)));
+            self.record.bound = self.record.bound.max(rule.compute_optimal_bound(objective));
         }
         self.tree.take_if(|tree| tree.leaf_count() == 0 || status == JobStatus::Unbounded);
         if self.tree.is_none() {

@@ -33,7 +33,11 @@ pub struct ObjectiveLattice {
 impl ObjectiveLattice {
     /// Returns the distance within which `value` counts as a lattice point.
     pub fn get_slack(self, value: f64) -> f64 {
-        1e-6 * self.step.min(1.0) + 2.0 * f64::EPSILON * (value.abs() + self.offset.abs())
+        1e-6 * self.step.min(1.0) + self.get_rounding_error(value)
+    }
+
+    fn get_rounding_error(self, value: f64) -> f64 {
+        2.0 * f64::EPSILON * (value.abs() + self.offset.abs())
     }
 
     /// Returns whether `f64` still separates the lattice points around `value`.
@@ -152,7 +156,7 @@ impl CutoffRule {
             Some(Rounding::Float(lattice)) => {
                 let point = Rounding::Float(lattice).round_up(limit);
                 let error = LIMIT_STEP_ERROR * lattice.step.min(1.0)
-                    + 4.0 * f64::EPSILON * (limit.abs() + lattice.offset.abs());
+                    + 2.0 * lattice.get_rounding_error(limit);
                 if point > limit + error {
                     point
                 } else {
@@ -167,7 +171,9 @@ impl CutoffRule {
             // The last factor and the point error keep the reported gap at or below `gap` despite rounding.
             let allowance = self.gap.min(1.0) * objective.abs() * (1.0 - 1e-9);
             let allowance = allowance - 3.0 * self.get_point_error(objective);
-            objective - allowance.max(self.get_tolerance(objective))
+            let value = objective - allowance.max(self.get_tolerance(objective));
+            // The error of continuous values can put `objective` just above its lattice point.
+            if self.is_version_0 { value } else { value.min(self.round_bound(value)) }
         });
         self.convert_to_cutoff(
             from_limit.into_iter().chain(from_incumbent).fold(f64::INFINITY, f64::min),
@@ -218,6 +224,24 @@ impl CutoffRule {
         }
         let point = self.round_bound(bound);
         point - self.get_point_error(point)
+    }
+
+    /// Returns the bound to report once `objective` is proven optimal. Without a lattice, the proof
+    /// stops short of the objective by the optimality tolerance.
+    pub fn compute_optimal_bound(&self, objective: f64) -> f64 {
+        if self.is_version_0 {
+            return objective;
+        }
+        let value = Self { gap: 0.0, ..*self }.get_cutoff(Some(objective)).value;
+        match self.lattice.filter(|_| self.get_point_error(objective) > 0.0) {
+            // The computed point is inexact. Its error spans only one decimal of 13 digits.
+            Some(lattice) => {
+                let error = 2.0 * lattice.get_rounding_error(objective);
+                let is_decimal = format!("{objective:.12e}").parse() == Ok(objective);
+                if is_decimal && objective - value <= error { objective } else { value - error }
+            }
+            None => value,
+        }
     }
 
     /// Returns by how much a computed lattice point near `value` can pass the objective that it denotes.
@@ -319,6 +343,22 @@ mod tests {
             let bound = rule.compute_job_bound(f64::INFINITY, cutoff.value);
             assert!(cutoff.prunes(bound), "{objective}");
             assert!((objective - bound) / objective <= 0.01, "{objective}");
+        }
+    }
+
+    #[test]
+    fn error_of_an_optimal_objective_does_not_raise_the_bound() {
+        for (step, offset, denominator) in [(1.0, 0.0, 1.0), (0.25, -3.0, 4.0), (0.01, 0.3, 100.0)]
+        {
+            let rule = make_rule(step, offset);
+            for index in -20_000..20_000 {
+                let point = f64::from(index) / denominator;
+                assert_eq!(rule.compute_optimal_bound(point), point);
+                for objective in [point + 1e-15 * point.abs(), point + 2.5e-11, point + 4e-10] {
+                    let bound = rule.compute_optimal_bound(objective);
+                    assert!(bound <= point && rule.proves_optimal(objective, bound), "{objective}");
+                }
+            }
         }
     }
 

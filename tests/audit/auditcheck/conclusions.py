@@ -18,7 +18,8 @@ def check_solution(export: Export, original: Model) -> None:
     if text is None:
         return
     values = original.parse_solution(text)
-    violation = original.find_violation(values, FEASIBILITY_TOLERANCE)
+    # The shortest decimal of each factor can differ from its binary value by half an epsilon.
+    violation = original.find_violation(values, FEASIBILITY_TOLERANCE, 2 * sys.float_info.epsilon)
     require(violation is None, f"the solution is infeasible: {violation}")
     actual = original.compute_objective(values)
     tolerance = min(export.get_tolerance(objective), get_optimality_tolerance(objective))

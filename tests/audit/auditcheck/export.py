@@ -62,6 +62,11 @@ class Lattice:
         slack = 0 if self.is_exact(value) else self.get_slack(value)
         return self._get_point(math.ceil(self._count_steps(value, -slack)))
 
+    def lower_to_point(self, value: float) -> float:
+        """Returns the point that `value` passes by at most the slack, or else `value`."""
+        slack = min(self.get_slack(value), self.step / 4)
+        return min(value, self._get_point(math.ceil(self._count_steps(value, -slack))))
+
     def find_next_point(self, value: float, slack: float) -> float:
         """Returns the lowest point above `value + slack`."""
         return self._get_point(math.floor(self._count_steps(value, slack)) + 1)

@@ -47,6 +47,10 @@ class Row:
     entries: dict[int, float]
 
 
+def exceeds_digit_count(value: float, digit_count: int) -> bool:
+    return value % 1 != 0 and float(f"{value:.{digit_count}g}") != value
+
+
 def read_model(mps_text: str) -> "Model":
     highs = highspy.Highs()
     highs.silent()
@@ -155,21 +159,34 @@ class Model:
         terms = (abs(self.costs[index] * constant) for constant in constants)
         return max((term for term in terms if term <= MAX_SUBSTITUTED_TERM), default=0.0)
 
-    def find_violation(self, values: Sequence[float], tolerance: float) -> str | None:
-        """Describes a violated bound, integrality or row, if there is one."""
-        terms: list[list[float]] = [[] for _ in self.row_names]
+    def find_violation(
+        self, values: Sequence[float], tolerance: float, relative_error: float = 0.0
+    ) -> str | None:
+        """Describes a violated bound, integrality or row, if there is one.
+
+        A row is summed in decimal. It also allows `relative_error` of each continuous term, of
+        each term with a coefficient of over 15 digits, and of a side with over 13.
+        """
+        activities = [Fraction(0)] * len(self.row_names)
+        inexact_magnitudes = [0.0] * len(self.row_names)
         for index, value in enumerate(values):
             is_fractional = self.is_integer[index] and value != round(value)
             lower, upper = self.box.lower[index] - tolerance, self.box.upper[index] + tolerance
             if is_fractional or not lower <= value <= upper:
                 return f"{self.names[index]} = {value} is outside its domain"
-            for row, coefficient in self.columns[index]:
-                terms[row].append(coefficient * value)
-        for row, name in enumerate(self.row_names):
-            activity = math.fsum(terms[row])
+            for row, coefficient in self.columns[index] if value else []:
+                activities[row] += Fraction(str(coefficient)) * Fraction(str(value))
+                if not self.is_integer[index] or exceeds_digit_count(coefficient, 15):
+                    inexact_magnitudes[row] += abs(coefficient * value)
+        for row, (name, activity) in enumerate(zip(self.row_names, activities, strict=True)):
             lower, upper = self.row_box.lower[row], self.row_box.upper[row]
-            if not lower - tolerance <= activity <= upper + tolerance:
-                return f"row {name} has activity {activity}, outside [{lower}, {upper}]"
+            for side, sign in (lower, -1), (upper, 1):
+                if math.isinf(side):
+                    continue
+                magnitude = inexact_magnitudes[row] + abs(side) * exceeds_digit_count(side, 13)
+                violation = float(sign * (activity - Fraction(str(side))))
+                if violation > tolerance + relative_error * magnitude:
+                    return f"row {name} has activity {float(activity)}, outside [{lower}, {upper}]"
         return None
 
     def parse_solution(self, text: str) -> list[float]:

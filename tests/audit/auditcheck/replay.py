@@ -73,8 +73,9 @@ def replay_refinements(export: Export, model: Model) -> Tree:
     for number, refinement in enumerate(export.refinements, start=1):
         cutoff = parse_value(refinement["cutoff"])
         # The search may prune one point beyond `--cutoff`, but does not keep or count that point.
-        if export.get_lattice_at(cutoff):
-            cutoff = min(cutoff, export.get_limit_cutoff())
+        # In exports of earlier versions, the cutoff includes the incumbent's rounding error.
+        if lattice := export.get_lattice_at(cutoff):
+            cutoff = min(lattice.lower_to_point(cutoff), export.get_limit_cutoff())
         apply_refinement(tree, model, refinement, cutoff, f"refinement {number}")
     listed_ids = [leaf["leaf_id"] for leaf in export.open_leaves]
     require(len(set(listed_ids)) == len(listed_ids), "an open leaf is listed twice")

@@ -1,0 +1,33 @@
+"""U6, U7: the audit checker lacks the documented rounding allowance of a row with large terms.
+
+With --control, the row's side is 1,000 times smaller.
+"""
+
+from support.audits import export_audit, run_audit_checker
+from support.base import describe_result, require
+from support.command_cluster import run_shunter
+
+MODEL = """\
+Minimize
+ obj: x + 5 y
+Subject To
+ demand: {coefficient} x + y = {side}
+Binary
+ y
+End
+"""
+
+
+def test_audit_refutes_solution_with_large_row(directory, is_control):
+    model_path, solution_path = directory / "model.lp", directory / "model.sol"
+    for coefficient in 0.3, 0.7, 1.1, 1.3:
+        for side in 17, 29, 31, 59:
+            side *= 10**6 if is_control else 10**9
+            model_path.write_text(MODEL.format(coefficient=coefficient, side=side))
+            _, export_path = export_audit(directory, model_path, "--solution", solution_path)
+            verdict = run_shunter("check", model_path, solution_path)
+            require(verdict["feasible"], f"`check` gives {verdict}")
+            exit_code, message = run_audit_checker(export_path)
+            assert exit_code == 0, describe_result(
+                f"the checker accepts the solution of {coefficient} x + y = {side}", message
+            )
