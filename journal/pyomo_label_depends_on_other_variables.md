@@ -24,3 +24,9 @@ The plugin's `result.values` also has the Pyomo name of each label. As a `start`
 replaces another with the same label takes its value. The tester's test in `tests/bugs` is expected to fail. The two models that have only `ICE 1`
 or only `ICE-1` give identical jobs, so no reader can tell them apart. Injective labels in the job alone would keep the plugin's interface, but
 would rename most variables in downloaded plans, and scripts that look them up would read 0 without an error.
+
+The plugin now warns whenever it matches such a label without its name (`test_label_without_its_name_draws_a_warning`). It does not for the commas of a tuple, which would take
+an index of another dimension. That is no fix. Two ways to store the names were rejected:
+
+- A fingerprint of the indices' punctuation in the job's model name. It decides the tester's case, but not a model that has both `ICE 1` and `RE-7`, and no file.
+- Extra columns with the names. They would appear in downloaded plans, or need a new request to read them.

@@ -11,4 +11,7 @@ goes to a further worker with a solved relaxation after 2 s, and then at doublin
 
 **Tests.** `test_slow_worker_keeps_root_after_other_restarts.py`, `worker_with_a_solved_relaxation_gets_the_root_from_slow_holders`.
 
+The first test waited only for a node, so it took a job that ended as `optimal` with 0 nodes for a hang. Its replacement also accepts that status, with the
+same model, faults and limits. It still fails on 6533434, where the job stays `running` with 0 nodes.
+
 **Cost.** None measured.

@@ -3,6 +3,7 @@ import pickle
 from pathlib import Path
 
 import pyomo.environ as pyo
+import pyomo.kernel as kernel
 import pytest
 
 import shunter.pyomo
@@ -349,5 +350,64 @@ def test_returned_values_match_by_name(option):
             "change_penalty": 100 if option == "start" else None,
         }
         assert solve_week({other: 8, first: 10, "RE 7": 9}, **options)[0] == first
-        values["duty(S_2)"] = 0
-        assert solve_week({other: 10, "RE 7": 9, "S 2": 1}, **options)[0] == "RE 7"
+        values["duty(S_2)"] = 1
+        assert solve_week({other: 10, "RE 7": 9, "S 2": 20}, **options)[0] == "S 2"
+
+
+def test_zeros_of_returned_values_are_part_of_the_reference():
+    values = solve_week({"ICE 1": 10, "RE 7": 20}, threads=1)[1].values
+    # The move saves 3, and changes two variables.
+    options = {"threads": 1, "start": values, "change_penalty": 2}
+    assert solve_week({"ICE 1": 10, "RE 7": 7}, **options)[0] == "ICE 1"
+
+
+def test_label_without_its_name_draws_a_warning(shared_cluster, recwarn):
+    location = {"cluster": shared_cluster.file}
+    _, result = solve_week({"ICE 1": 10, "RE7": 20}, **location)
+    for start in result.values, {"duty(RE7)": 1}:
+        solve_week({"ICE-1": 10, "RE7": 9}, start=start, **location)
+    assert not [warning for warning in recwarn if warning.category is UserWarning]
+    for start in {"start": dict(result.values)}, {"start_job": result.job.job_id}:
+        with pytest.warns(UserWarning, match=r"duty\(ICE_1\) is taken as duty\[ICE-1\]"):
+            solve_week({"ICE-1": 10, "RE7": 9}, **start, **location)
+
+
+def test_fixed_continuous_variables_serve_as_coefficients_and_sides():
+    model = pyo.ConcreteModel()
+    model.data, model.spare = pyo.Var(range(7), bounds=(0, 1)), pyo.Var(within=pyo.Binary)
+    model.data.fix(2, skip_validation=True)
+    model.spare.fix(0.99999999, skip_validation=True)
+    price, divisor, exponent, limit, condition, stock, fee = model.data.values()
+    model.trains = pyo.Var(within=pyo.Integers)
+    model.rent = pyo.Expression(expr=3 * (model.trains * price + fee))
+    model.cost = pyo.Objective(expr=model.rent + pyo.Expr_if(condition >= 1, 5, 0))
+    model.demand = pyo.Constraint(expr=model.trains / divisor + stock >= 2**exponent)
+    model.reserve = pyo.Constraint(expr=model.trains + model.spare >= 5)
+    model.fleet = pyo.Constraint(expr=pyo.inequality(limit, model.trains, 9))
+    solver = pyo.SolverFactory("shunter", threads=1)
+    solver.solve(model)
+    assert (model.trains.value, solver.result.job.objective) == (4, 35)
+    assert {(item.fixed, item.value, item.ub) for item in model.data.values()} == {(True, 2, 1)}
+    assert (model.spare.fixed, model.spare.value) == (True, 0.99999999)
+
+
+def test_kernel_model_has_starts_sets_and_relaxed_rows():
+    model = kernel.block()
+    model.crews = kernel.variable_list(
+        kernel.variable(domain_type=kernel.IntegerSet, lb=0, ub=2, value=0) for _ in range(2)
+    )
+    model.reserve = kernel.variable(value=1.0, fixed=True)
+    model.cost = kernel.objective(model.crews[0] + 2 * model.crews[1])
+    model.cover = kernel.constraint_dict(
+        early=kernel.constraint(sum(model.crews) + model.reserve >= 4)
+    )
+    model.fleet = kernel.linear_constraint(
+        variables=list(model.crews), coefficients=[1, 1], lb=0, ub=9
+    )
+    model.choice = kernel.sos1(model.crews)
+    solver = pyo.SolverFactory("shunter", threads=1, relax_rows="cover*=100")
+    results = solver.solve(model, warmstart=True, load_solutions=False)
+    model.load_solution(results.solution(0))
+    assert [item.value for item in model.crews] == [2, 0]
+    assert solver.result.job.fields["start"]["outcome"] == "accepted"
+    assert [row["name"] for row in solver.result.job.plan["violated_rows"]] == ["cover[early]"]

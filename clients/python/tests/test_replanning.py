@@ -1,3 +1,6 @@
+import datetime
+import pickle
+
 import shunter
 
 SHORT_MODEL = """Minimize
@@ -31,3 +34,29 @@ def test_change_penalty_keeps_the_start(small_model, location):
     start = {"express": 1, "freight": 0, "local": 1}
     plan = shunter.solve(small_model, start=start, change_penalty=5, **location).job.plan
     assert (plan["true_cost"], plan["change_count"]) == (17, 0)
+
+
+def test_returned_values_are_a_complete_reference(tmp_path, location):
+    def solve_week(late_cost, **options):
+        model = tmp_path / "week.lp"
+        rows = "Subject To\n cover: early + late >= 1\nBinaries\n early late\nEnd\n"
+        model.write_text(f"Minimize\n cost: 2 early {late_cost:+} late\n{rows}")
+        return shunter.solve(model, **options, **location)
+
+    values = solve_week(3).values
+    for start in values, values.copy(), pickle.loads(pickle.dumps(values)):
+        result = solve_week(-1, start=start, change_penalty=100)
+        assert (result.values, result.job.fields["start"]["outcome"]) == ({"early": 1}, "accepted")
+    assert solve_week(-1, fix=values).values == {"early": 1, "late": 1}
+    del values["early"]
+    values["late"] = 0
+    assert solve_week(3, start=values, change_penalty=100).job.objective == 2
+
+
+def test_deadline_may_be_a_subclass_of_datetime(small_model):
+    class Timestamp(datetime.datetime):
+        def astimezone(self, tz):
+            raise TypeError("as in pandas, a naive value cannot be converted")
+
+    job = shunter.solve(small_model, threads=1, deadline=Timestamp(2001, 1, 2)).job
+    assert job.status == "time_limit"

@@ -31,7 +31,9 @@ class SolverLog:
         if not self._has_header:
             self._has_header = True
             for warning in job.warnings:
-                self.write_line(f"warning: {warning}")
+                # As with `--quiet`, a solve without a log still prints its warnings.
+                for stream in self.streams or [sys.stderr]:
+                    print(f"warning: {warning}", file=stream, flush=True)
             self.write_line(f"Job {job.job_id}\n{ROW_FORMAT.format(*COLUMN_TITLES)}")
         cells = [
             f"{job.elapsed_seconds:.1f}s",

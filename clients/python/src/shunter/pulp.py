@@ -13,7 +13,7 @@ from .errors import ShunterError
 from .plugins import has_explicit_start, list_relaxations, solve_with_row_names
 from .pulp_model import IS_PULP_4, encode_name, get_constraints, map_labels, write_model
 from .solver import find_binary, get_stop_reason
-from .types import Result, StrPath, encode_assignment
+from .types import Result, StrPath, encode_assignment, rename_variables
 
 # The names of `status` and `sol_status`. PuLP 3's own plugins report a reached gap as optimal.
 PULP_3_STATUSES = {
@@ -139,7 +139,7 @@ def solve_file(
     options = {**options, "relax_rows": list(map(encode_name, list_relaxations(options))) or None}
     for option in ("start", "fix"):
         if isinstance(assignment := options.get(option), Mapping):
-            options[option] = {encode_name(str(key)): value for key, value in assignment.items()}
+            options[option] = rename_variables(assignment, lambda name: encode_name(str(name)))
     row_names = map_labels(list(get_constraints(problem)))
     encoded_name = next((name for label, name in row_names.items() if label != name), None)
     if encoded_name and any("?" in pattern for pattern in list_relaxations(options)):
@@ -149,5 +149,5 @@ def solve_file(
     result = solve_with_row_names(model_file, options, row_names)
     if result.values is None:
         return result
-    values = {variable_names[label]: value for label, value in result.values.items()}
+    values = rename_variables(result.values, variable_names.__getitem__)
     return dataclasses.replace(result, values=values)

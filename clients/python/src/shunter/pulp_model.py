@@ -96,7 +96,7 @@ def format_model(
             columns[variable.name].append(f" {labels[variable.name]} {name} {float(coefficient)!r}")
     for variable in variables:
         lines = columns[variable.name] or [f" {labels[variable.name]} {objective_name} 0"]
-        if is_mip and variable.cat != pulp.LpContinuous:
+        if is_mip and variable.cat in (pulp.LpInteger, pulp.LpBinary):
             lines = [" MARK 'MARKER' 'INTORG'", *lines, " MARK 'MARKER' 'INTEND'"]
         yield from lines
     yield "RHS"

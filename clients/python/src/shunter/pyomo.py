@@ -12,6 +12,7 @@ from typing import Any, Self
 from pyomo.common.collections import Bunch
 from pyomo.common.tempfiles import TempfileManager
 from pyomo.core.base.PyomoModel import ModelSolutions
+from pyomo.core.kernel.block import IBlock
 from pyomo.opt import (
     Solution,
     SolutionStatus,
@@ -128,14 +129,20 @@ class Shunter:
         reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
         free_labels = [label for label, item in variables.items() if not item.fixed]
         results = create_results(self.result, reason, free_labels)
-        # A block has no `solutions` of its own. Pyomo's `write` adds them in the same way.
-        if not hasattr(model, "solutions"):
+        if isinstance(model, IBlock):
+            for solution in results.solution:
+                solution.symbol_map, solution.default_variable_value = model_file.symbol_map, None
+        elif not hasattr(model, "solutions"):
+            # A block has no `solutions` of its own. Pyomo's `write` adds them in the same way.
             model.solutions = ModelSolutions(model)
         # `load_from` finds the variables through this attribute.
         results._smap = model_file.symbol_map
         if load_solutions and self.result.values is not None:
             with time_step("for postsolve", report_timing):
-                model.solutions.load_from(results)
+                if isinstance(model, IBlock):
+                    model.load_solution(results.solution(0))
+                else:
+                    model.solutions.load_from(results)
             results.solution.clear()
         return results
 

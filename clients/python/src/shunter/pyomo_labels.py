@@ -5,17 +5,19 @@ import gzip
 import hashlib
 import re
 import unicodedata
+import warnings
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from pyomo.core.base.label import cpxlp_label_from_name
+from pyomo.core.kernel.constraint import IConstraint
 
 from .client import Client
 from .errors import ShunterError
 from .plugins import INVISIBLE_CHARACTERS
-from .types import read_file
+from .types import SolutionValues, read_file, rename_variables
 
 DASHES = r"\u2010-\u2014"
 OPERATORS = (
@@ -31,7 +33,7 @@ MAX_STEM_LENGTH = 200
 GZIP_MAGIC = b"\x1f\x8b"
 
 
-class LabelledValues(dict[str, float]):
+class LabelledValues(SolutionValues):
     """A solution by label that also has the Pyomo name for which each label stood."""
 
     names: Mapping[str, str] = {}
@@ -51,7 +53,7 @@ class LabelledValues(dict[str, float]):
             ]
             return labels[0] if len(labels) == 1 else label
 
-        return {translate_label(label): value for label, value in self.items()}
+        return rename_variables(self, translate_label)
 
 
 def append_hash(label: str, name: str) -> str:
@@ -91,7 +93,28 @@ def assign_labels(names: Iterable[str], references: Mapping[str, set[str]]) -> d
                     choices = " or ".join(f"{labels[item]} for {item}" for item in group)
                     message = f"{option} has the ambiguous label {label}; expected {choices}"
                     raise ShunterError("bad_input", message)
+    warn_about_shared_labels(labels, references)
     return labels
+
+
+def warn_about_shared_labels(labels: Mapping[str, str], references: Mapping[str, set[str]]) -> None:
+    """Warn about labels in `references` that another index of the same variable could have had."""
+    for option, known_labels in references.items():
+        names = [
+            name
+            for name, label in labels.items()
+            if label in known_labels
+            and label == create_label(name)
+            # The underscores for the commas of a tuple are the same for each index.
+            and label.partition("(")[2].count("_") > name.count(",")
+        ]
+        if names:
+            message = (
+                f"{option}: labels that do not identify their index: {len(names)}; for example, "
+                f"{labels[names[0]]} is taken as {names[0]}, but may stem from an index with other "
+                "punctuation; result.values is matched by exact names"
+            )
+            warnings.warn(message, stacklevel=2)
 
 
 def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
@@ -144,7 +167,9 @@ def match_constraints(
     """Return the index of the last of `patterns` that matches each name in `constraints`."""
     names_by_id = defaultdict(list)
     for name, constraint in constraints.items():
-        for component_id in {id(constraint), id(constraint.parent_component())}:
+        is_kernel = isinstance(constraint, IConstraint)
+        container = constraint.parent if is_kernel else constraint.parent_component()
+        for component_id in {id(constraint), id(container)}:
             names_by_id[component_id].append(name)
     pattern_indices: dict[str, int] = {}
     for index, pattern in enumerate(patterns):

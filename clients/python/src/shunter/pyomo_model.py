@@ -8,10 +8,14 @@ from pathlib import Path
 from typing import Any
 
 from pyomo.core import Constraint, SOSConstraint, Var
+from pyomo.core.kernel.constraint import IConstraint
+from pyomo.core.kernel.sos import ISOS
+from pyomo.core.kernel.variable import IVariable
 from pyomo.repn.plugins.lp_writer import LPWriter
 
 from .errors import ShunterError
 from .plugins import list_relaxations
+from .pyomo_fixings import get_fixed_value, has_finite_value, keep_fixed_terms
 from .pyomo_labels import (
     append_hash,
     assign_labels,
@@ -25,9 +29,15 @@ from .types import StrPath, read_file
 # Pyomo's writer gets the placeholder `@INDEX@` for each label, since a label depends on which
 # other components are written.
 PLACEHOLDER = re.compile(r"@(\d+)@")
-INFINITY = 1e20
+BOUND_LINE = re.compile(r"\S+ <= (\S+) <= \S+")
 RELAXATION_MARKER = re.compile(r"\.relaxed\d+(?=_$)")
 HEADER = "\\* Source Pyomo model name=model *\\\n"
+KERNEL_CTYPES = {IVariable: Var, IConstraint: Constraint}
+
+
+def get_ctype(component: Any) -> Any:
+    """Return `Var` and `Constraint` also for the components of `pyomo.kernel`."""
+    return KERNEL_CTYPES.get(component.ctype, component.ctype)
 
 
 class ModelFile:
@@ -38,7 +48,9 @@ class ModelFile:
     ) -> None:
         self._components: list[Any] = []
         stream = io.StringIO()
-        self.symbol_map = LPWriter().write(model, stream, labeler=self._add_placeholder).symbol_map
+        with keep_fixed_terms(model):
+            output = LPWriter().write(model, stream, labeler=self._add_placeholder)
+        self.symbol_map = output.symbol_map
         # The header has the model's name, which may contain a line break.
         text = HEADER + stream.getvalue().rpartition("*\\\n")[2]
         text = self._declare_omitted_variables(model, text)
@@ -58,9 +70,11 @@ class ModelFile:
         symbol_map.aliases = {insert_labels(k): item for k, item in symbol_map.aliases.items()}
         symbol_map.byObject = {id(item): label for label, item in symbol_map.bySymbol.items()}
         symbols = symbol_map.bySymbol | symbol_map.aliases
-        self.variables = {label: item for label, item in symbols.items() if item.ctype is Var}
+        self.variables = {label: item for label, item in symbols.items() if get_ctype(item) is Var}
         self.row_names = {
-            label: str(item.name) for label, item in symbols.items() if item.ctype is Constraint
+            label: str(item.name)
+            for label, item in symbols.items()
+            if get_ctype(item) is Constraint
         }
 
     def translate_decomposition(self, source: StrPath, target: Path) -> None:
@@ -79,24 +93,33 @@ class ModelFile:
         self._components.append(component)
         return f"@{len(self._components) - 1}@"
 
+    def _apply_fixing(self, bound_line: re.Match[str]) -> str:
+        variable = self.symbol_map.bySymbol[bound_line[1]]
+        if not variable.fixed:
+            return bound_line[0]
+        value = get_fixed_value(variable)
+        return f"{value} <= {bound_line[1]} <= {value}"
+
     def _declare_omitted_variables(self, model: Any, text: str) -> str:
         """Add the columns that Pyomo omits: fixed variables, and set members in no row."""
         objective, _, rest = text.partition("\ns.t.\n")
         rows, _, bounds = rest.partition("\nbounds")
-        declared_symbols = set(re.findall(r"<= (\S+) <=", bounds))
+        declared_symbols = set(BOUND_LINE.findall(bounds))
+        bounds = BOUND_LINE.sub(self._apply_fixing, bounds)
         variables = [item for item in model.component_data_objects(Var) if item.fixed]
         for constraint in model.component_data_objects(SOSConstraint, active=True):
-            variables += constraint.get_variables()
+            is_kernel = isinstance(constraint, ISOS)
+            variables += constraint.variables if is_kernel else constraint.get_variables()
         terms, bound_lines, integer_lines = [], [], []
         for variable in variables:
             # A column cannot be fixed at an infinite or missing value.
-            if variable.fixed and (variable.value is None or not abs(variable.value) < INFINITY):
+            if variable.fixed and not has_finite_value(variable):
                 continue
             symbol = self.symbol_map.getSymbol(variable)
             if symbol in declared_symbols:
                 continue
             declared_symbols.add(symbol)
-            lower, upper = (float(variable.value),) * 2 if variable.fixed else variable.bounds
+            lower, upper = (get_fixed_value(variable),) * 2 if variable.fixed else variable.bounds
             lower_text = "-inf" if lower is None else lower
             upper_text = "+inf" if upper is None else upper
             terms.append(f"+0 {symbol}\n")
@@ -110,7 +133,7 @@ class ModelFile:
 
     def _create_symbolic_labels(self, references: Mapping[str, set[str]]) -> list[str]:
         names = [str(component.name) for component in self._components]
-        types = [component.ctype for component in self._components]
+        types = [get_ctype(component) for component in self._components]
         for (name, ctype), count in Counter(zip(names, types, strict=True)).items():
             # Starts and fixings could not tell such variables apart.
             if count > 1 and ctype is Var:
@@ -141,7 +164,7 @@ class ModelFile:
         rows = {
             index: str(item.name)
             for index, item in enumerate(self._components)
-            if item.ctype is Constraint
+            if get_ctype(item) is Constraint
         }
         constraints = {name: self._components[index] for index, name in rows.items()}
         pattern_indices = match_constraints(model, constraints, patterns)

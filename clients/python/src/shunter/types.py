@@ -1,8 +1,9 @@
 """Options and results. Objective values are in the model's own sense."""
 
+import copy
 import dataclasses
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict
@@ -10,7 +11,7 @@ from typing import Any, Literal, Self, TypedDict
 from .errors import ShunterError
 
 StrPath = str | os.PathLike[str]
-# A solution file, or values by variable name. A mapping leaves omitted variables undecided.
+# A solution file, or values by variable name. A plain mapping leaves omitted variables undecided.
 Assignment = StrPath | Mapping[str, float]
 JobState = Literal[
     "queued",
@@ -122,10 +123,31 @@ class Result:
     values: dict[str, float] | None = dataclasses.field(repr=False)
 
 
-def parse_solution(text: str) -> dict[str, float]:
+class SolutionValues(dict[str, float]):
+    """The nonzero variables of a solution. As a start, it sets all others to 0."""
+
+    def __init__(self, values: Mapping[str, float] | Iterable[tuple[str, float]] = ()) -> None:
+        super().__init__(values)
+        self.nonzero_names = frozenset(self)
+
+    def copy(self) -> Self:
+        return copy.copy(self)
+
+
+def is_complete_solution(values: Mapping[str, float]) -> bool:
+    """Removing a variable from `SolutionValues` makes it a partial start."""
+    return isinstance(values, SolutionValues) and values.keys() >= values.nonzero_names
+
+
+def rename_variables(values: Mapping[str, float], rename: Callable[[str], str]) -> dict[str, float]:
+    renamed = {rename(name): value for name, value in values.items()}
+    return SolutionValues(renamed) if is_complete_solution(values) else renamed
+
+
+def parse_solution(text: str) -> SolutionValues:
     """Parse a solution file as Shunter writes it. A name may contain spaces."""
     entries = (line.rsplit(" ", 1) for line in text.split("\n")[1:] if line)
-    return {name: float(value) for name, value in entries}
+    return SolutionValues((name, float(value)) for name, value in entries)
 
 
 def read_file(path: StrPath) -> bytes:
@@ -141,6 +163,8 @@ def encode_assignment(assignment: Assignment) -> bytes:
     if not isinstance(assignment, Mapping):
         return read_file(assignment)
     text = "".join(f"{name} {float(value)!r}\n" for name, value in assignment.items())
+    if is_complete_solution(assignment):
+        return f"=obj= 0\n{text}".encode()
     # The reader refuses an empty file, and takes such a first line for a header. Gurobi's
     # comment, whose objective is unused, prevents both and leaves omitted variables undecided.
     if not text or text.lower().startswith(("=obj=", "objective value:")):
@@ -157,7 +181,8 @@ def convert_numpy_values(options: Mapping[str, Any]) -> dict[str, Any]:
 
 def format_deadline(deadline: datetime) -> str:
     """Format `deadline` as RFC 3339. A naive value is local time, as everywhere in Python."""
-    return deadline.astimezone().isoformat()
+    # The `astimezone` of a `pandas.Timestamp` needs an argument, and refuses a naive value.
+    return datetime.fromisoformat(deadline.isoformat()).astimezone().isoformat()
 
 
 def validate_option_names(options: Mapping[str, object], schema: type) -> None:

@@ -59,6 +59,12 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
         matched.values[column] = (lower == problem.column_upper[column]).then_some(lower);
         matched.values[column].is_none()
     });
+    // The model of a start that omits zeros may have lacked that constant.
+    for column in (0..column_count).filter(|&column| is_constant(problem, column)) {
+        if solution.omits_zeros && matched.values[column] == Some(0.0) {
+            matched.values[column] = Some(problem.column_lower[column]);
+        }
+    }
     let mut values: Vec<_> = matched.values.iter().map(|value| value.unwrap_or(f64::NAN)).collect();
     job.extend_values(&mut values);
     let blob = encode_solution(&values).into();
@@ -99,6 +105,13 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
         name_match,
         warnings,
     }
+}
+
+/// Returns whether `column` is continuous, fixed, and shares no row with another column.
+fn is_constant(problem: &Problem, column: usize) -> bool {
+    !problem.is_integer[column]
+        && problem.column_lower[column] == problem.column_upper[column]
+        && problem.get_column(column).iter().all(|(row, _)| problem.get_row(row).len() == 1)
 }
 
 /// Sets both bounds of each variable that `fix` lists. Returns their count, and warnings.

@@ -31,6 +31,11 @@ def starve_search_threads(pid, core):
     return has_thread
 
 
+def has_left_root(status):
+    """The bound of the root can prove the optimum before any node."""
+    return status["node_count"] > 0 or status["status"] == "optimal"
+
+
 def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
     run_json(["generate", "rail", "--variables", 3000, "--output", directory / "model.mps"], 30)
     core = max(os.sched_getaffinity(0))
@@ -58,7 +63,7 @@ def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
         cluster.wait_until(job_id, lambda status: status["worker_count"] == 1, TIMEOUT_SECONDS)
         cluster.start_process(healthy["argv"], healthy["log_file"])
         assert wait_within_cpu_limit(
-            lambda: cluster.run_command("status", job_id)["node_count"] > 0,
+            lambda: has_left_root(cluster.run_command("status", job_id)),
             cluster.processes[-1:],
             HEALTHY_CPU_SECONDS,
-        ), "expected nodes once the healthy worker has its root"
+        ), "expected nodes or the optimum once the healthy worker has its root"
