@@ -173,6 +173,9 @@ pub fn describe_start(
         ledger::StartOutcome::Pending if start.message.is_empty() => {
             (StartOutcome::Ignored, "the job ended before its repair")
         }
+        ledger::StartOutcome::Ignored if start.message.is_empty() => {
+            (StartOutcome::Ignored, "its repair found no solution within its work limit")
+        }
         ledger::StartOutcome::Accepted => (StartOutcome::Accepted, &*start.message),
         ledger::StartOutcome::Repaired => (StartOutcome::Repaired, &*start.message),
         ledger::StartOutcome::Pending | ledger::StartOutcome::Ignored => {

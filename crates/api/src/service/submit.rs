@@ -7,8 +7,8 @@ use shunter_client::{
     ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
 };
 use shunter_ledger::{
-    self as ledger, BlobHash, Job, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob,
-    Operation, Reply,
+    self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob, Operation,
+    Reply,
 };
 use shunter_model::{Model, NamedSolution, ParsedModel};
 use shunter_reformulate::{
@@ -72,6 +72,10 @@ impl Submission {
     }
 }
 
+fn get_limits(options: &JobOptions) -> (f64, Option<f64>, Option<u64>) {
+    (options.gap, options.time_limit, options.deadline.map(convert_deadline))
+}
+
 fn get_content(upload: &Option<Upload>) -> &[u8] {
     upload.as_ref().map_or(&[], |upload| &upload.content)
 }
@@ -116,6 +120,7 @@ impl Service {
             create_key(attempt_id, &[&files_hash.0, &options, get_content(&submission.start)])?;
         let request_id =
             submission.options.request_id.get_or_insert_with(generate_request_id).clone();
+        let limits = get_limits(&submission.options);
         let submit = async {
             // The replaced job must not improve between the read of its solution and its stop.
             let JobOptions { start_job, replace, .. } = &submission.options;
@@ -144,7 +149,15 @@ impl Service {
                 }
             }
         };
-        submit.await.map_err(|error| error.with_request_id(&request_id))
+        let mut job = submit.await.map_err(|error| error.with_request_id(&request_id))?;
+        if get_limits(&job.options) != limits {
+            job.warnings.push(format!(
+                "the request id belongs to job {}, which keeps its own gap, time limit and deadline; \
+                 `shunter update` or `shunter resume` changes them",
+                job.job_id
+            ));
+        }
+        Ok(job)
     }
 
     /// Sets `findings` for a repeated submit, whose start may not be the job's latest.
@@ -163,19 +176,19 @@ impl Service {
             submission.has_job_as_reference().then(|| hash_parts(&[&files_hash.0, &penalties]));
         // A retry does not read `start_job`, which may have improved or been deleted since.
         let request_id = options.request_id.as_deref().unwrap_or_default();
-        let is_comparable = |job: &Job| submission_hash.is_none() || job.submission_hash.is_some();
         let find_job = |ledger: &Ledger| {
-            ledger
-                .find_job_by_request_id(request_id)
-                .filter(|job| is_comparable(job))
-                .map(|job| job.record.clone())
+            let job = ledger.find_job_by_request_id(request_id)?;
+            // An earlier version stored no `submission_hash`, so its model has to be built again.
+            Some((job.record.clone(), submission_hash.is_none() || job.submission_hash.is_some()))
         };
-        let earlier_job = self.coordinator.read(find_job).await.map_err(convert_error)?;
-        let (start_objective, job_solution) = match (start_job, &earlier_job) {
-            (Some(id), None) => self.load_start_from_job(id, &mut submission).await?.unzip(),
-            _ => (None, None),
+        let (earlier_job, is_comparable) =
+            self.coordinator.read(find_job).await.map_err(convert_error)?.unzip();
+        let needs_start_job = is_comparable != Some(true);
+        let (start_objective, job_solution) = match start_job.filter(|_| needs_start_job) {
+            Some(id) => self.load_start_from_job(id, &mut submission).await?.unzip(),
+            None => (None, None),
         };
-        if earlier_job.is_some() && submission_hash.is_some() {
+        if !needs_start_job && submission_hash.is_some() {
             submission.options.change_penalty = None;
         }
         let version_0_model = earlier_job.as_ref().and_then(JobRecord::get_version_0_model);

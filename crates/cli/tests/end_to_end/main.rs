@@ -14,6 +14,7 @@ mod maintenance;
 mod models;
 mod plans;
 mod process;
+mod replanned_job;
 mod replanning;
 mod requests;
 mod stored_cluster;

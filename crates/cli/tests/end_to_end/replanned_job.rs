@@ -1,0 +1,41 @@
+//! The repeat of a submit that an earlier version has committed. Never regenerate the fixture.
+
+use std::{sync::Arc, time::Duration};
+
+use shunter_api::{Service, Submission};
+use shunter_client::JobOptions;
+use shunter_coordinator::{Coordinator, CoordinatorConfig};
+use shunter_model::parse_model;
+use shunter_replication::{FileDisk, ReplicaOptions};
+use shunter_transport::{ClusterConfig, Endpoint, MemoryNetwork, Role};
+
+use crate::process::Sandbox;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/replanned-job");
+
+/// Commit 6533434 solved `week.lp` on one replica, and then took this submit as job 2.
+#[test]
+fn repeated_replanning_submit_finds_its_stored_job() {
+    let sandbox = Sandbox::new();
+    assert!(sandbox.build_command("cp").args(["-rT", FIXTURE, "."]).status().unwrap().success());
+    let config = ClusterConfig::load(&sandbox.get_path("cluster.toml")).unwrap();
+    let network = Arc::new(MemoryNetwork::default());
+    let endpoint = Endpoint::new_in_process(network, config.cluster_id, Role::Coordinator);
+    let disk = Arc::new(FileDisk::open(sandbox.get_path("state")).unwrap());
+    let replica = ReplicaOptions::new(1, &config.replicas[0].address, endpoint, disk);
+    let options = JobOptions {
+        request_id: Some("changed".into()),
+        start_job: Some("1".into()),
+        change_penalty: Some(100.0),
+        ..JobOptions::default()
+    };
+    let model = parse_model(sandbox.read_file("week.lp").as_bytes(), "week.lp", None).unwrap();
+    let submission = Submission { model, options, start: None, fix: None, decomposition: None };
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let coordinator = Coordinator::start(CoordinatorConfig::new(replica)).await.unwrap();
+        let service = Service::new(coordinator, config.replicas);
+        service.wait_for_other_leader(Duration::from_secs(300)).await.unwrap();
+        service.submit_job(submission, None).await
+    });
+    assert_eq!(result.unwrap().job_id, "2");
+}
