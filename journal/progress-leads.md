@@ -25,7 +25,12 @@ and counted 133 of 588,799 nodes twice, which was not traced. The cost of both f
 | The send buffer grows, and a slow worker keeps a role | `rail` with 60,000 variables and two workers, for 90 s. At 100 kB/s for each connection of the larger worker, it never reconnected. At 15 kB/s it did 9 times. Its memory did not grow, and bound and solution improved throughout. Task messages still have no limit in that buffer, and these runs predate the fix for slow links |
 | 20 joined regions stall above their optimum | Six seeds reached their known optimum in 3 to 30 s. A tester's model of 726 rows kept a gap of 0.008 for 60 s, at 2,000 nodes a second: a weak bound, and no stall of the search |
 
-## Open
+## Slow, but no stall
 
-ns1952667 has no solution after 300 s and 13,150 nodes on one core. The search goes on, so this is a weakness of the heuristics. The pauses of the
-full-size bound were not run again.
+| Lead | What was found |
+|---|---|
+| A model of 25,600 rows stays in the window tree although its basis is affordable | With 3 threads its simplex tree started within 25 s. With 2, the root shares its thread with the other tasks, and the tree started after 205 s. The bound after 240 s was 84,891 on 2 threads and 84,882 on 3, with a solution of 84,919, so the shares were not changed |
+| The model of 726 rows | It keeps its gap of 0.008, at an objective of 987,757.51, after 300 s and 903,155 nodes |
+| ns1952667 has no solution after 300 s and 13,150 nodes on one core | HiGHS finds none in 300 s on one shared core either. The search goes on |
+
+The pauses of the full-size bound were not run again.

@@ -3,7 +3,7 @@
 use std::sync::mpsc::Receiver;
 
 use shunter_model::Problem;
-use shunter_relax::{Limits, LpStatus, Simplex};
+use shunter_relax::{Limits, LpStatus, RayColumns, Simplex};
 
 use crate::{
     Cut, CutKinds, Separator, progress::Progress, separator::SIMPLEX_SELECTION,
@@ -29,6 +29,8 @@ pub struct RootLoopOptions {
     pub is_concurrent: bool,
     /// Valid cuts from other threads, which join the pool before each round.
     pub external_cuts: Option<Receiver<Cut>>,
+    /// The LP gets only the cuts that these allow.
+    pub ray_columns: RayColumns,
 }
 
 impl Default for RootLoopOptions {
@@ -41,6 +43,7 @@ impl Default for RootLoopOptions {
             kinds: CutKinds::ALL,
             is_concurrent: false,
             external_cuts: None,
+            ray_columns: RayColumns::default(),
         }
     }
 }
@@ -89,7 +92,8 @@ impl Separator<'_> {
             self.effort = progress.choose_effort();
             (options.external_cuts.iter().flat_map(Receiver::try_iter))
                 .for_each(|cut| self.pool.add_cut(cut));
-            let cuts = self.choose_cuts(simplex, options.kinds, should_stop);
+            let mut cuts = self.choose_cuts(simplex, options.kinds, should_stop);
+            cuts.retain(|cut| options.ray_columns.allows_cut(cut.get_vector()));
             if cuts.is_empty() || should_stop() {
                 break;
             }
@@ -104,7 +108,8 @@ impl Separator<'_> {
             if status != LpStatus::Optimal || !on_round(simplex) {
                 break;
             }
-            let cuts = window_rounds.choose_cuts(self, simplex, should_stop);
+            let mut cuts = window_rounds.choose_cuts(self, simplex, should_stop);
+            cuts.retain(|cut| options.ray_columns.allows_cut(cut.get_vector()));
             if cuts.is_empty() || should_stop() {
                 break;
             }

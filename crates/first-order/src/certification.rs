@@ -1,6 +1,6 @@
 //! Turns approximate duals into a certified bound or a proof of infeasibility.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, RayDuals, ReducedCosts};
@@ -30,6 +30,8 @@ pub struct Certification {
     has_computed_ray_duals: bool,
     /// False once [`Certifier::optimize_ray_rows`] has reached its work limit.
     can_optimize_ray_rows: bool,
+    /// True once its duals have failed with [`RayDuals::list_rounded_rows`].
+    omits_rounded_rows: bool,
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
@@ -52,6 +54,7 @@ impl Certification {
             skip_count: 0,
             has_computed_ray_duals: false,
             can_optimize_ray_rows: true,
+            omits_rounded_rows: false,
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
             covered: CoveredTolerances::default(),
@@ -144,9 +147,26 @@ impl Certification {
             if self.can_optimize_ray_rows {
                 self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
                 let objective = problem.compute_objective(primal);
-                self.can_optimize_ray_rows =
-                    self.certifier.optimize_ray_rows(ray_duals, bounds, objective, &mut self.duals);
-                bound = self.certifier.certify_corrected_duals(ray_duals, bounds, &self.duals);
+                let (no_rows, rounded_rows) =
+                    (BTreeSet::new(), ray_duals.list_rounded_rows(problem));
+                loop {
+                    let rows = if self.omits_rounded_rows { &rounded_rows } else { &no_rows };
+                    self.can_optimize_ray_rows = self.certifier.optimize_ray_rows(
+                        ray_duals,
+                        bounds,
+                        objective,
+                        rows,
+                        &mut self.duals,
+                    );
+                    bound = self.certifier.certify_corrected_duals(ray_duals, bounds, &self.duals);
+                    if bound != CertifiedBound::TRIVIAL
+                        || !self.can_optimize_ray_rows
+                        || *rows == rounded_rows
+                    {
+                        break;
+                    }
+                    self.omits_rounded_rows = true;
+                }
             }
             if bound == CertifiedBound::TRIVIAL || !self.can_optimize_ray_rows {
                 ray_duals.overwrite_duals(problem, &mut self.duals);

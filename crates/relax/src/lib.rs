@@ -14,6 +14,7 @@ mod simplex;
 mod summation;
 mod tolerance;
 mod work_vector;
+mod zero_cost_rays;
 
 pub use bound::CertifiedBound;
 pub use certifier::{Certifier, Precision, RayDuals};
@@ -29,3 +30,4 @@ pub use summation::{CompensatedSum, PlainSum, ProductSum};
 pub use tolerance::{
     CoveredTolerances, FARKAS_TOLERANCE, RoundedRows, has_row_tolerance, widen_problem,
 };
+pub use zero_cost_rays::RayColumns;

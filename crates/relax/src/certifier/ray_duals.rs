@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_propagate::RowTolerance;
+use shunter_propagate::{RowTolerance, is_short_decimal};
 
 use super::Certifier;
 use crate::{
@@ -44,12 +44,19 @@ impl RayDuals {
         }
     }
 
+    /// Returns the rows with a rounded coefficient on an unbounded column. The rounding of such a cut can let
+    /// a ray without a cost leave it, so that it has a dual of 0 in every proof.
+    pub fn list_rounded_rows(&self, problem: &Problem) -> BTreeSet<usize> {
+        let entries = self.columns.iter().flat_map(|x| problem.get_column(x.column).iter());
+        entries.filter(|entry| !is_short_decimal(entry.1)).map(|entry| entry.0).collect()
+    }
+
     fn list_rows(&self, problem: &Problem) -> Vec<usize> {
         let rows = self.columns.iter().flat_map(|x| problem.get_column(x.column).indices);
         Vec::from_iter(BTreeSet::from_iter(rows.map(|&row| row as usize)))
     }
 
-    pub(super) fn compute_implied_bounds(&self, problem: &Problem, limit: f64) -> ImpliedBounds {
+    pub(crate) fn compute_implied_bounds(&self, problem: &Problem, limit: f64) -> ImpliedBounds {
         let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
         for &(column, cost, reference) in &self.costs {
             // The factor 2 covers the rounding errors of `cost` and of the quotient.
@@ -128,18 +135,20 @@ impl Certifier {
     }
 
     /// Replaces `duals` in the rows of the unbounded columns by the best ones for the given duals of all other
-    /// rows. Returns false at a work limit.
+    /// rows. `omitted_rows` get 0. Returns false at a work limit.
     pub fn optimize_ray_rows(
         &mut self,
         ray_duals: &RayDuals,
         (lower, upper): (&[f64], &[f64]),
         objective_estimate: f64,
+        omitted_rows: &BTreeSet<usize>,
         duals: &mut [f64],
     ) -> bool {
         let implied = self.get_objective_implied_bounds(objective_estimate);
         let (problem, mut builder) = (&self.problem, ProblemBuilder::default());
-        let (rows, mut indices) = (ray_duals.list_rows(problem), vec![None; lower.len()]);
+        let (mut rows, mut indices) = (ray_duals.list_rows(problem), vec![None; lower.len()]);
         rows.iter().for_each(|&row| duals[row] = 0.0);
+        rows.retain(|row| !omitted_rows.contains(row));
         for &row in &rows {
             let map_entry = |(column, value): (usize, f64)| {
                 let add_column = || {

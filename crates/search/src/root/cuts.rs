@@ -2,7 +2,7 @@
 
 use shunter_cuts::RootLoopOptions;
 use shunter_engine::SearchContext;
-use shunter_relax::{Certificate, LpStatus, Simplex};
+use shunter_relax::{Certificate, LpStatus, RayColumns, Simplex};
 
 use super::{RootInput, cut_sources::CutSources};
 use crate::{
@@ -35,6 +35,12 @@ pub(super) fn separate_cuts(
 ) -> Result<(), Infeasible> {
     // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
     relaxation.lp.remove_slack_cuts(relaxation.problem.row_count());
+    let (ray_columns, problem) =
+        (RayColumns::from_problem(&relaxation.problem), relaxation.lp.get_problem());
+    let is_removed = |row| {
+        row >= relaxation.problem.row_count() && !ray_columns.allows_cut(problem.get_row(row))
+    };
+    relaxation.lp.remove_rows(&Vec::from_iter((0..problem.row_count()).map(is_removed)));
     if relaxation.solve_lp(context) != LpStatus::Optimal {
         return Ok(());
     }
@@ -45,6 +51,7 @@ pub(super) fn separate_cuts(
         // After a restart, a kept tree waits for the smaller problem.
         is_concurrent: context.shared.thread_count >= super::race::MIN_THREAD_COUNT
             && (input.basis.is_none() || context.shared.lock_state().frontier.is_provisional()),
+        ray_columns,
         ..RootLoopOptions::default()
     };
     if context.shared.settings.limits_cut_work {
@@ -88,6 +95,7 @@ pub(super) fn separate_local_cuts(
         round_limit: context.shared.settings.cut_round_limit.min(LOCAL_ROUND_LIMIT),
         objective_limit: context.get_threshold().next_up(),
         work_limit: LOCAL_WORK_LIMIT,
+        ray_columns: RayColumns::from_problem(&relaxation.problem),
         ..RootLoopOptions::default()
     };
     run_rounds(context, input, relaxation, &options, &mut |_, _, _| true)
