@@ -116,7 +116,7 @@ fn assert_same_fields(actual: &Value, expected: &Value, path: &str) {
     }
 }
 
-fn assert_log_replays_to_stored_results(fixture_name: &str) {
+fn assert_log_replays_to_stored_results(fixture_name: &str, rule_version: u32) {
     let fixture = format!("{}/tests/data/{fixture_name}", env!("CARGO_MANIFEST_DIR"));
     let sandbox = Sandbox::new();
     copy_directory(&sandbox, &fixture, ".");
@@ -142,15 +142,25 @@ fn assert_log_replays_to_stored_results(fixture_name: &str) {
     assert!(
         decoded.iter_jobs().map(|job| &job.record).eq(ledger.iter_jobs().map(|job| &job.record))
     );
-    assert!(decoded.iter_jobs().all(|job| job.record.rule_version == 0));
+    assert!(decoded.iter_jobs().all(|job| job.record.rule_version == rule_version));
 }
 
 #[test]
 fn log_of_format_2_replays_to_stored_results() {
-    assert_log_replays_to_stored_results("jobs-format-2");
+    assert_log_replays_to_stored_results("jobs-format-2", 0);
 }
 
 #[test]
 fn log_of_format_3_replays_to_stored_results() {
-    assert_log_replays_to_stored_results("jobs-format-3");
+    assert_log_replays_to_stored_results("jobs-format-3", 0);
+}
+
+#[test]
+fn log_of_format_4_replays_to_stored_results() {
+    assert_log_replays_to_stored_results("jobs-format-4", 1);
+}
+
+#[test]
+fn snapshot_of_format_4_restores_to_stored_results() {
+    assert_log_replays_to_stored_results("jobs-format-4-snapshot", 1);
 }
