@@ -10,6 +10,7 @@ mod client_commands;
 mod embedded;
 mod export;
 mod file_commands;
+mod logging;
 mod membership;
 mod node;
 mod output;
@@ -19,17 +20,16 @@ mod row_files;
 mod up;
 mod watch;
 
-use std::{io::IsTerminal, process::ExitCode};
+use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::Signal;
 use shunter_client::ApiError;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::{
-    arguments::{CLUSTER_VARIABLE, Cli, Command, LogFormat},
+    arguments::{CLUSTER_VARIABLE, Cli, Command},
     output::Output,
 };
 
@@ -61,12 +61,14 @@ fn main() -> ExitCode {
 
 fn run_process(cli: Cli, output: Output) -> CommandResult {
     let is_node = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
-    install_logger(
+    let is_coordinator = matches!(cli.command, Command::Coordinator(_));
+    logging::install_logger(
         cli.log_format,
         if is_node { "info,openraft=off" } else { "warn,openraft=off" },
+        is_coordinator,
     )?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    if matches!(cli.command, Command::Coordinator(_)) {
+    if is_coordinator {
         builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(node::count_cores().clamp(2, COORDINATOR_IO_THREAD_LIMIT));
     }
@@ -74,6 +76,7 @@ fn run_process(cli: Cli, output: Output) -> CommandResult {
     let result = runtime.block_on(run_command(cli.command, output));
     // Everything durable is already on disk, so abandoned blocking work need not finish.
     runtime.shutdown_background();
+    logging::close_logger();
     result
 }
 
@@ -109,22 +112,6 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
         Command::Replica(command) => membership::change_membership(command, output).await,
         Command::Recover(arguments) => recover::recover_replica(arguments, output).await,
     }
-}
-
-fn install_logger(format: LogFormat, default_levels: &str) -> Result<(), ApiError> {
-    let levels = std::env::var("SHUNTER_LOG").unwrap_or_else(|_| default_levels.to_owned());
-    let filter: Targets = levels.parse().map_err(|error| {
-        ApiError::bad_input(format!("SHUNTER_LOG is {levels:?}: {error}; try \"debug\""))
-    })?;
-    let layer = (tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
-        .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false);
-    let layer = match format {
-        LogFormat::Text => layer.boxed(),
-        LogFormat::Json => layer.json().flatten_event(true).boxed(),
-    };
-    tracing_subscriber::registry().with(layer).with(filter).init();
-    Ok(())
 }
 
 /// Returns a token that the first SIGINT or SIGTERM cancels. A second one exits at once.

@@ -83,6 +83,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     {
         if coordinator.get_replica().is_restart_required() {
             tracing::warn!("{error}; restarting to pass the recovery barrier");
+            crate::logging::close_logger();
             let Err(cause) = restart_process(program);
             return Err(ApiError::failed(format!(
                 "{error}, and cannot restart: {cause}; start the replica again"

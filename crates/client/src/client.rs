@@ -23,7 +23,8 @@ use crate::{
 
 /// Covers the options, the file names and the part headers of a submit.
 const FORM_OVERHEAD_BYTES: usize = 64 << 10;
-const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers the first election at the longest supported round trip.
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(120);
 /// A coordinator that was started just before the call may not listen yet.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -91,11 +91,13 @@ impl HttpTransport {
         send_request(request.timeout(PROBE_TIMEOUT)).await.map(drop)
     }
 
-    /// Returns when the replica at `base_url` fails a probe.
-    pub async fn wait_for_leader_loss(&self, base_url: &str) {
+    /// Returns when the replica at `base_url` fails a probe. The connection and the request of a
+    /// probe take three times `round_trip`, besides the leader's read.
+    pub async fn wait_for_leader_loss(&self, base_url: &str, round_trip: Duration) {
         loop {
             sleep(LIVENESS_INTERVAL).await;
-            if self.probe_leader(base_url).await.is_err() {
+            let probe = self.build_request(Method::GET, base_url, "/v1/leader");
+            if send_request(probe.timeout(PROBE_TIMEOUT + 3 * round_trip)).await.is_err() {
                 return;
             }
         }

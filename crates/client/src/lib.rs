@@ -27,7 +27,7 @@ pub use job::{
     Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
 pub use plan::{JobConflict, JobViolations, PlanSummary, ViolatedRow};
-pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, send_with_timeout};
+pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, MAX_SHORT_BODY_BYTES, send_with_timeout};
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.
 pub const MAX_UPLOAD_BYTES: usize = 2 << 30;

@@ -62,6 +62,7 @@ fn get_operation_time(method: &Method, url: &Url, has_large_body: bool) -> Durat
         || is_submit
         || url.path().ends_with("/audit")
         || url.path().starts_with("/v1/replicas")
+        || url.path() == "/v1/bootstrap"
     {
         LONG_OPERATION_TIME
     } else if find_parameter("revision").is_some() {

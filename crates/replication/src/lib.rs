@@ -10,6 +10,7 @@
 //!   in that history. To adopt a later one, it stops and must be started again.
 //! - Safety depends on no clock. Time comes from `tokio::time`, and randomness from one seed.
 
+mod address_check;
 mod admission;
 mod barrier;
 #[cfg(test)]
@@ -42,6 +43,7 @@ mod readiness;
 mod recovery;
 mod released_blobs;
 mod replica;
+mod request_scope;
 mod round_trips;
 mod rpc_timeout;
 mod state_machine;
@@ -60,4 +62,5 @@ pub use offline::{
     OfflineState, force_recovery, list_replica_files, read_offline_state, request_restore,
 };
 pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};
+pub use request_scope::run_in_request_scope;
 pub use state_machine::{ApplyObserver, StateMachine};

@@ -22,6 +22,10 @@ use crate::peer_client::PeerClient;
 use crate::types::{Entry, Membership, Metrics, Raft, Types, create_log_id};
 
 const ELECTION_WAIT: Duration = Duration::from_secs(8);
+/// A new cluster passes the barrier and elects a leader within this many round trips.
+const BOOTSTRAP_ROUND_TRIP_COUNT: u32 = 50;
+/// A replica that has handed over is the last choice as a successor for this long. It may be under removal.
+const HANDOVER_COOLDOWN: Duration = Duration::from_secs(10);
 /// A change needs a quorum of the new voters, which may lag although they answer heartbeats.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -43,6 +47,14 @@ pub(crate) async fn bootstrap_cluster(
     if !members.contains_key(&node.id) {
         return Err(Rejected(format!("replica {} is not among the initial members", node.id)));
     }
+    // The polls report a replica that is unreachable.
+    join_all(
+        members
+            .values()
+            .filter(|member| member.id != node.id)
+            .map(|member| measure_round_trip(node, member)),
+    )
+    .await;
     let bootstrapping = exclude_other_bootstraps(node, &members).await?;
     let membership = Membership::new(vec![members.keys().copied().collect()], members)
         .map_err(|error| Rejected(error.to_string()))?;
@@ -57,7 +69,17 @@ pub(crate) async fn bootstrap_cluster(
     drop(bootstrapping);
     // The entry now spreads through the ordinary recovery barrier.
     node.contacts.send_modify(|_| {});
-    wait_for_leader(node, |_| true).await.map(drop).ok_or(ReplicaError::OutcomeUnknown)
+    let wait_timeout = ELECTION_WAIT + BOOTSTRAP_ROUND_TRIP_COUNT * node.round_trips.get_maximum();
+    wait_for_leader(node, wait_timeout, |_| true)
+        .await
+        .map(drop)
+        .ok_or(ReplicaError::OutcomeUnknown)
+}
+
+/// Connects to `member`, which records the round trip from which the polls take their timeout.
+async fn measure_round_trip(node: &Arc<Node>, member: &Member) -> Result<(), ReplicaError> {
+    let client = PeerClient::new(node.clone(), member.id, member.address.clone());
+    client.open_connection().await.map(drop).map_err(|error| explain_unreachable(member, &error))
 }
 
 /// Returns this replica's bootstrap lock, once all other members were empty and without theirs while
@@ -119,10 +141,14 @@ fn explain_unreachable(Member { id, address }: &Member, error: &std::io::Error) 
     Rejected(format!("cannot reach replica {id} at {address}: {error}"))
 }
 
-async fn wait_for_leader(node: &Node, is_expected: impl Fn(&Member) -> bool) -> Option<Member> {
+async fn wait_for_leader(
+    node: &Node,
+    wait_timeout: Duration,
+    is_expected: impl Fn(&Member) -> bool,
+) -> Option<Member> {
     let mut leadership = node.leadership.subscribe();
     let wait = leadership.wait_for(|view| view.leader.as_ref().is_some_and(&is_expected));
-    timeout(ELECTION_WAIT, wait).await.ok()?.ok()?.leader.clone()
+    timeout(wait_timeout, wait).await.ok()?.ok()?.leader.clone()
 }
 
 /// Adds `member` as a learner, and waits until [`resolve_learners`] has made it a voter. Idempotent.
@@ -143,9 +169,7 @@ pub(crate) async fn add_member(
         }
     }
     if !peers.iter().any(|peer| peer.member.id == id && peer.is_voter) {
-        // This measures the round trip, from which the polls take their timeout.
-        let client = PeerClient::new(node.clone(), id, member.address.clone());
-        client.open_connection().await.map_err(|error| explain_unreachable(&member, &error))?;
+        measure_round_trip(node, &member).await?;
         let (report, history) =
             (poll_member(node, &member, &Request::Poll).await?, node.get_history());
         if !report.can_adopt(&history) {
@@ -330,9 +354,14 @@ pub(crate) async fn hand_over(
     candidates: &BTreeSet<ReplicaId>,
 ) -> Option<Member> {
     let peers = get_peers(node).into_iter().filter(|peer| candidates.contains(&peer.member.id));
-    let successor = peers.max_by_key(|peer| (peer.is_reachable, peer.matched_index))?;
+    let has_handed_over = |id| {
+        node.handover_times.lock().get(&id).is_some_and(|time| time.elapsed() < HANDOVER_COOLDOWN)
+    };
+    let successor = peers.max_by_key(|peer| {
+        (peer.is_reachable, !has_handed_over(peer.member.id), peer.matched_index)
+    })?;
     raft.trigger().transfer_leader(successor.member.id).await.ok()?;
-    wait_for_leader(node, |leader| leader.id != node.id).await
+    wait_for_leader(node, ELECTION_WAIT, |leader| leader.id != node.id).await
 }
 
 fn get_peers(node: &Node) -> Vec<PeerHealth> {

@@ -81,6 +81,8 @@ pub(crate) enum RaftRequest {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Asks whether a quorum confirms the receiver as the leader, and the sender is a voter.
     ConfirmVoter,
+    /// Asks the receiver to open a connection to its leader.
+    CheckLeaderAddress,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,4 +109,7 @@ pub(crate) enum Reply {
     },
     FindBlobs(BTreeSet<BlobId>),
     VoterConfirmed,
+    CheckLeaderAddress {
+        is_unreachable: bool,
+    },
 }

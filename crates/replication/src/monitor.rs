@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::address_check::watch_own_address;
 use crate::elections::{ELECTION_DELAY_MS, run_elections};
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
@@ -105,6 +106,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = complete_membership_change(node, &raft) => Ok(()),
         () = resolve_learners(node, &raft) => Ok(()),
         () = watch_impairments(node, &raft) => Ok(()),
+        () = watch_own_address(node, &raft) => Ok(()),
         () = release_followers(node, &raft) => Ok(()),
         () = run_elections(node, &raft) => Ok(()),
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use shunter_defects::{Defect, is_enabled};
 use shunter_transport::{Endpoint, Member, ReplicaId, run_blocking};
 use tokio::sync::{SetOnce, watch};
+use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::admission::Admissions;
@@ -79,6 +80,10 @@ pub(crate) struct Node {
     /// Each vote request in progress holds a clone.
     pub pending_votes: Arc<()>,
     pub impairment: Mutex<Option<Impairment>>,
+    /// Another node has connected since `address_check.rs` last cleared this.
+    pub has_accepted_connection: AtomicBool,
+    /// When each replica last announced that it hands the leadership over.
+    pub handover_times: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
     pub image_lock: tokio::sync::Mutex<()>,
     /// Held from a bootstrap's first check until it has written the log.
@@ -229,6 +234,8 @@ impl Node {
             obstacle: Default::default(),
             pending_votes: Default::default(),
             impairment: Default::default(),
+            has_accepted_connection: Default::default(),
+            handover_times: Default::default(),
             image_lock: Default::default(),
             bootstrap_lock: Default::default(),
             is_damaged: log.is_damaged.into(),

@@ -184,6 +184,13 @@ impl PeerClient {
         matches!(reply.await, Ok(Reply::VoterConfirmed))
     }
 
+    /// Returns whether the peer answers that it cannot connect to its leader.
+    pub async fn is_leader_unreachable(&mut self) -> bool {
+        let reply =
+            self.call_raft(RaftRequest::CheckLeaderAddress, MAX_CONNECT_TIMEOUT + CONTROL_TIMEOUT);
+        matches!(reply.await, Ok(Reply::CheckLeaderAddress { is_unreachable: true }))
+    }
+
     async fn call_raft(
         &mut self,
         request: RaftRequest,

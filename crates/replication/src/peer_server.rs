@@ -2,13 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shunter_defects::{Defect, is_enabled};
 use shunter_transport::{Acceptor, Connection, ReplicaId, Role};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::address_check::is_leader_unreachable;
 use crate::admission::Admissions;
 use crate::barrier::{Obstacle, Report};
 use crate::blob_store::BlobReference;
@@ -39,8 +41,11 @@ pub(crate) async fn dispatch_connections(
     loop {
         let connection = acceptor.accept().await;
         match connection.peer_role {
-            // A full queue closes the connection, and the worker retries.
-            Role::Worker => drop(workers.try_send(connection)),
+            Role::Worker => {
+                node.has_accepted_connection.store(true, Ordering::Relaxed);
+                // A full queue closes the connection, and the worker retries.
+                drop(workers.try_send(connection));
+            }
             Role::Coordinator => {
                 let session = PeerSession {
                     node: node.clone(),
@@ -75,6 +80,9 @@ impl PeerSession {
                 "a peer expects another replica at this address"
             );
             return Ok(());
+        }
+        if hello.sender_id != self.node.id {
+            self.node.has_accepted_connection.store(true, Ordering::Relaxed);
         }
         let contact = hello.sender_address.clone().map(|address| (hello.sender_id, address));
         self.node.add_contacts(contact);
@@ -185,7 +193,12 @@ impl PeerSession {
             }
             RaftRequest::PreVote(request) => raft.pre_vote(request).await.map(Reply::Vote).ok(),
             RaftRequest::TransferLeader(request) => {
+                self.node.handover_times.lock().insert(sender_id, Instant::now());
                 raft.handle_transfer_leader(request).await.map(Reply::TransferLeader).ok()
+            }
+            RaftRequest::CheckLeaderAddress => {
+                let is_unreachable = is_leader_unreachable(&self.node).await;
+                Some(Reply::CheckLeaderAddress { is_unreachable })
             }
             RaftRequest::ConfirmVoter => {
                 let is_confirmed = confirm_leadership(&self.node).await.is_ok();

@@ -23,6 +23,7 @@ use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::readiness::ReadinessChecker;
+use crate::request_scope::{has_recent_confirmation, record_confirmation};
 use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft};
 use crate::{membership, monitor, peer_server};
@@ -151,6 +152,7 @@ impl<M: StateMachine> Replica<M> {
             submission.await.map_err(|_| explain_refusal(&node))?;
             match run_while_leading(&node, term, completion).await? {
                 Ok(Ok(response)) => {
+                    record_confirmation();
                     let reply = response.data.value.and_then(|reply| reply.downcast().ok());
                     Ok(*reply.expect("a command yields the reply type of its state machine"))
                 }
@@ -201,8 +203,12 @@ impl<M: StateMachine> Replica<M> {
         {
             return Ok(self.with_state(read));
         }
-        // Unboxed, this future exceeds the recursion limit of the compiler in its deepest callers.
-        Box::pin(confirm_leadership(&self.node)).await.map(|()| self.with_state(read))
+        if !has_recent_confirmation(&self.node) {
+            // Unboxed, this future exceeds the recursion limit in its deepest callers.
+            Box::pin(confirm_leadership(&self.node)).await?;
+            record_confirmation();
+        }
+        Ok(self.with_state(read))
     }
 
     /// Returns whether this replica can write, and is a voter in the history of a leader that a
@@ -226,6 +232,11 @@ impl<M: StateMachine> Replica<M> {
 
     pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
         self.node.storage.applied_index.subscribe()
+    }
+
+    /// Returns the longest recent round trip to another replica, among those of up to 1.4 s.
+    pub fn get_round_trip(&self) -> Duration {
+        self.node.round_trips.get_maximum()
     }
 
     pub fn get_health(&self) -> Health {

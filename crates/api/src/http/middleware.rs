@@ -12,11 +12,14 @@ use axum::{
 };
 use shunter_client::{
     ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES,
-    MAX_UPLOAD_BYTES, NO_FORWARD_HEADER, REQUEST_ID_HEADER, build_base_url, send_with_timeout,
+    MAX_SHORT_BODY_BYTES, MAX_UPLOAD_BYTES, NO_FORWARD_HEADER, REQUEST_ID_HEADER, build_base_url,
+    send_with_timeout,
 };
 use subtle::ConstantTimeEq;
+use tokio::time::Instant;
 use tower_http::timeout::TimeoutBody;
 
+use super::deadline::run_handler;
 use crate::Service;
 
 /// Marks a follower's request. Its client counts against that follower's connection limit.
@@ -81,11 +84,14 @@ pub async fn forward_to_leader(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
+    let is_short = request.uri().path().starts_with("/v1/jobs/")
+        && get_body_bytes(request.headers()).is_some_and(|bytes| bytes <= MAX_SHORT_BODY_BYTES);
+    let deadline = is_short.then(|| Instant::now() + LEADER_TIMEOUT + FORWARD_TIMEOUT);
     if request.headers().contains_key(NO_FORWARD_HEADER) {
-        return Ok(next.run(request).await);
+        return Ok(run_handler(deadline, next.run(request)).await);
     }
     let Some(leader) = service.wait_for_other_leader(LEADER_TIMEOUT).await? else {
-        return Ok(next.run(request).await);
+        return Ok(run_handler(deadline, next.run(request)).await);
     };
     let (head, body) = request.into_parts();
     let body_bytes = get_body_bytes(&head.headers);
@@ -109,7 +115,7 @@ pub async fn forward_to_leader(
     }
     let result = tokio::select! {
         result = send_with_timeout(forwarded, body_bytes, FORWARD_TIMEOUT) => result,
-        () = transport.wait_for_leader_loss(&leader_url) => {
+        () = transport.wait_for_leader_loss(&leader_url, service.get_round_trip()) => {
             Err(ApiError::new(ErrorCode::OutcomeUnknown, "it has no quorum or does not respond"))
         }
     };

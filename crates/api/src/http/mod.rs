@@ -1,6 +1,7 @@
 //! The routes of the HTTP API, and its OpenAPI document.
 
 mod cluster;
+pub(crate) mod deadline;
 mod draining;
 mod identity;
 mod jobs;

@@ -46,6 +46,10 @@ impl Service {
         error
     }
 
+    pub(crate) fn get_round_trip(&self) -> Duration {
+        self.coordinator.get_replica().get_round_trip()
+    }
+
     pub async fn is_ready(&self) -> bool {
         self.coordinator.get_replica().check_readiness().await
     }

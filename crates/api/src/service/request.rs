@@ -7,6 +7,7 @@ use shunter_ledger::{
 use tokio::sync::MutexGuard;
 
 use super::{Service, describe_job, error::convert_error, parse_job_id};
+use crate::http::deadline::acquire_before_deadline;
 
 pub const MAX_LABEL_BYTES: usize = 256;
 /// The ledger stores this much of the message of a refusal.
@@ -128,7 +129,7 @@ impl Service {
             }
             _ => None,
         };
-        let guard = self.change_lock.lock().await;
+        let guard = acquire_before_deadline(self.change_lock.lock(), self.get_round_trip()).await?;
         let action = Action::Request(Box::new(Request { key, operation }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
     }

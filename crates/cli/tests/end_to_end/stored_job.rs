@@ -116,7 +116,7 @@ fn assert_same_fields(actual: &Value, expected: &Value, path: &str) {
     }
 }
 
-fn assert_log_replays_to_stored_results(fixture_name: &str, rule_version: u32) {
+fn assert_log_replays_to_stored_results(fixture_name: &str, rule_version: u8) {
     let fixture = format!("{}/tests/data/{fixture_name}", env!("CARGO_MANIFEST_DIR"));
     let sandbox = Sandbox::new();
     copy_directory(&sandbox, &fixture, ".");

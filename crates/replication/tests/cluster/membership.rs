@@ -162,3 +162,17 @@ async fn overlapping_attempts_of_a_change_are_not_rejected() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_under_removal_does_not_hand_over_to_an_earlier_one() {
+    let cluster = Cluster::new().bootstrap_replicas(5).await;
+    let mut leader_ids = Vec::new();
+    for _ in 0..4 {
+        // No replica lags after this.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        let leader = cluster.wait_for_leader().await;
+        assert!(!leader_ids.contains(&leader.get_id()), "{leader_ids:?}, {}", leader.get_id());
+        leader_ids.push(leader.get_id());
+        leader.remove_member(leader.get_id()).await.unwrap_err();
+    }
+}

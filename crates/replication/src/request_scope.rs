@@ -1,0 +1,31 @@
+//! Lets the consecutive reads of one client request share one confirmation by a quorum.
+//!
+//! Once a read or a proposal of a request is confirmed, the applied state includes everything that
+//! was acknowledged before the request began. So its later reads are linearizable without a quorum,
+//! whatever the clock says. The time limit only keeps the detection of a lost quorum prompt.
+
+use std::cell::Cell;
+
+use tokio::time::Instant;
+
+use crate::node::Node;
+
+tokio::task_local! {
+    static CONFIRMED_AT: Cell<Option<Instant>>;
+}
+
+/// Runs `request`, which must serve one client request on one replica. A read that follows a
+/// confirmation of the same request within one round trip does not ask the quorum again.
+pub async fn run_in_request_scope<T>(request: impl Future<Output = T>) -> T {
+    CONFIRMED_AT.scope(Cell::new(None), request).await
+}
+
+pub(crate) fn record_confirmation() {
+    CONFIRMED_AT.try_with(|time| time.set(Some(Instant::now()))).ok();
+}
+
+pub(crate) fn has_recent_confirmation(node: &Node) -> bool {
+    let confirmed_at = CONFIRMED_AT.try_with(Cell::get).ok().flatten();
+    confirmed_at.is_some_and(|time| time.elapsed() < node.round_trips.get_maximum())
+        && node.leadership.borrow().is_leader
+}
