@@ -16,6 +16,9 @@ const PIVOT_THRESHOLD: f64 = 1e-3;
 const FILL_LIMIT: usize = 4;
 /// The error that one substitution may add to the objective, far below the optimality tolerance.
 const OBJECTIVE_ERROR_LIMIT: f64 = 1e-8;
+/// From this size on, the bound may depend on a first-order method, which stalls on a row of all costs.
+const FIRST_ORDER_NONZERO_COUNT: u64 = 50_000;
+const MIN_COST_ROW_LENGTH: usize = 1000;
 
 /// Returns whether adding `term` to a coefficient, a side or the offset loses no needed accuracy.
 fn is_accurate(term: f64) -> bool {
@@ -115,17 +118,74 @@ impl WorkingProblem<'_> {
             }
         }
         let constant = equality.upper / pivot;
+        let is_total = self.is_cost_total(column);
         self.allows_substitution()
             && (is_integral || !state.is_integral())
-            && largest_ratio * PIVOT_THRESHOLD <= 1.0
+            && (is_total || largest_ratio * PIVOT_THRESHOLD <= 1.0)
             && is_accurate(state.cost * constant)
             && self.iterate_column(column).all(|(_, value)| {
                 (is_integral || value.abs() * PIVOT_THRESHOLD <= pivot.abs())
                     && is_accurate(value * constant)
                     && is_accurate(value * largest_ratio)
             })
-            && !state.is_sensitive
+            && (is_total || !state.is_sensitive)
             && self.has_small_rounding_error(column, equality, row)
+    }
+
+    /// Returns whether `column` only sums the costs of a large problem, as in `min total` with `c x = total`.
+    /// Substituting it gives the problem that states those costs directly. It may have a row for a budget.
+    fn is_cost_total(&self, column: usize) -> bool {
+        let state = &self.columns[column];
+        let mut rows = self.iterate_column(column).filter(|entry| self.rows[entry.0].length > 1);
+        let is_cost_row = |(row, _): (usize, f64)| {
+            self.rows[row].length as usize > MIN_COST_ROW_LENGTH
+                || self.iterate_row(row).any(|(other, _)| self.is_subtotal(other))
+        };
+        self.mode == Mode::Full
+            && self.nonzero_count >= FIRST_ORDER_NONZERO_COUNT
+            && state.length <= 2
+            && state.cost != 0.0
+            && state.kind != Kind::Integer
+            && rows.next().is_some_and(is_cost_row)
+            && rows.next().is_none()
+    }
+
+    /// Moves the cost of a total whose bounds may be binding to its terms. Its row then holds those bounds.
+    fn remove_bounded_total(&mut self, column: usize, activities: &mut ActivityCache) {
+        let (row, _) = self.iterate_column(column).next().expect("a total has a row");
+        let equality = self.copy_constraint(row, column);
+        self.work += equality.entries.len() as u64;
+        let (minimum, maximum) = self.columns[column].get_term_range(equality.coefficient);
+        // The terms beside a penalized slack have costs of their own.
+        let has_cost = |entry: &&(u32, f64)| self.columns[entry.0 as usize].cost != 0.0;
+        if self.columns[column].length != 1
+            || 2 * equality.entries.iter().filter(has_cost).count() > equality.entries.len()
+            || !self.rows[row].is_equality()
+            || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
+            || !self.can_substitute(column, &equality, Some(row))
+        {
+            return;
+        }
+        let constant = self.get_equality_side(&equality, Some(row)) / equality.coefficient;
+        self.add_cost_to_offset(column, constant);
+        let cost = std::mem::take(&mut self.columns[column].cost);
+        for &(other, value) in &equality.entries {
+            let (state, ratio) =
+                (&mut self.columns[other as usize], Number::from(value) / equality.coefficient);
+            state.cost = subtract_with_cancellation(state.cost, ratio * cost).value;
+            self.is_column_dirty[other as usize] = true;
+        }
+        activities.invalidate_column(self, column);
+        self.remove_slack_column(column);
+    }
+
+    fn is_subtotal(&self, column: usize) -> bool {
+        let is_long = |(row, _): (usize, f64)| self.rows[row].length as usize > MIN_COST_ROW_LENGTH;
+        let state = &self.columns[column];
+        state.length == 2
+            && state.cost == 0.0
+            && state.kind != Kind::Integer
+            && self.iterate_column(column).any(is_long)
     }
 
     /// Returns whether the substitution adds a negligible error to each row and to the objective.
@@ -208,15 +268,20 @@ impl WorkingProblem<'_> {
                 || self.is_switch(column)
                 || !self.is_implied_free(column, &mut activities)
             {
+                if self.is_cost_total(column) {
+                    self.remove_bounded_total(column, &mut activities);
+                }
                 continue;
             }
             for (row, side) in pivots {
                 self.work += self.rows[row].entries.len() as u64;
                 let equality =
                     Constraint { lower: side, upper: side, ..self.copy_constraint(row, column) };
-                if self.keeps_objective_bounded(column, &equality)
+                if (self.keeps_objective_bounded(column, &equality) || self.is_cost_total(column))
                     && self.has_small_fill(column, row)
-                    && (self.columns[column].length == 1 || !self.has_rounded_data(row))
+                    && (self.columns[column].length == 1
+                        || self.is_cost_total(column)
+                        || !self.has_rounded_data(row))
                     && self.can_substitute(column, &equality, Some(row))
                 {
                     activities.invalidate_column(self, column);
@@ -233,6 +298,7 @@ impl WorkingProblem<'_> {
         let state = &self.columns[column];
         let length_limit = match state.length {
             1 => u32::MAX,
+            2 if self.is_cost_total(column) => u32::MAX,
             2 => 200,
             _ => 20,
         };

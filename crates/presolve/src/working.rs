@@ -340,15 +340,19 @@ impl<'a> WorkingProblem<'a> {
         }
     }
 
+    pub fn add_cost_to_offset(&mut self, column: usize, value: Number) {
+        self.objective_offset.add_term(value * self.columns[column].cost);
+        self.offset_representation_error +=
+            value.value.abs() * get_representation_error(self.columns[column].cost);
+    }
+
     /// Removes `column` and moves its contribution at `value` to the sides and the offset.
     pub fn remove_column(&mut self, column: usize, value: impl Into<Number>) {
         let value: Number = value.into();
         self.is_column_active[column] = false;
         self.columns[column].length = 0;
         self.change_count += 1;
-        self.objective_offset.add_term(value * self.columns[column].cost);
-        self.offset_representation_error +=
-            value.value.abs() * get_representation_error(self.columns[column].cost);
+        self.add_cost_to_offset(column, value);
         let entries = std::mem::take(&mut self.columns[column].entries);
         for (row, coefficient) in iterate_active(&entries, &self.is_row_active) {
             self.is_row_dirty[row] = true;
