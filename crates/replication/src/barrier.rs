@@ -313,8 +313,13 @@ fn decide_override(
 /// Refuses if the losses that are visible already exceed what the promises assume. Either voter set
 /// of a joint membership may have committed entries alone.
 fn check_known_losses(newest: &Report, round: &PollRound) -> Result<(), Obstacle> {
-    // Right after the bootstrap, all logs but one are rightly empty.
-    let has_history = newest.last_log_id.is_some_and(|log_id| log_id.index > 0);
+    // Right after the bootstrap, all logs but one are rightly empty. So they are after an override,
+    // while the boot that began the history still runs and no log has a later entry.
+    let is_overrider =
+        |report: &Report| report.history == newest.history && !report.fenced_boot_ids.is_empty();
+    let is_new_override =
+        newest.last_log_id == newest.history.get_fork_log_id() && round.values().any(is_overrider);
+    let has_history = !is_new_override && newest.last_log_id.is_some_and(|log_id| log_id.index > 0);
     let has_lost_data =
         |report: &Report| report.is_damaged || (has_history && report.last_log_id.is_none());
     let lost: Vec<_> =

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use shunter_transport::run_blocking;
 use tokio::time::Instant;
@@ -105,7 +106,14 @@ impl BlobStore {
         let mut index = BTreeMap::new();
         for name in file_names {
             let Some(id) = parse_file_name(name, BLOB_PREFIX) else { continue };
-            if compute_hash(disk.read_file(name).await?).await == id {
+            let data = match disk.read_file(name).await {
+                Err(error) if error.kind() == io::Error::from(Errno::IO).kind() => {
+                    tracing::warn!(%error, "ignoring an unreadable blob");
+                    continue;
+                }
+                result => result?,
+            };
+            if compute_hash(data).await == id {
                 index.insert(id, StoredBlob::new());
             } else {
                 tracing::warn!(name, "ignoring a blob whose contents do not match its hash");

@@ -57,6 +57,11 @@ impl History {
         self.forks.last().map_or(self.bootstrap_id, |fork| fork.id)
     }
 
+    /// Returns the last entry that the override of this history kept. A bootstrap has none.
+    pub fn get_fork_log_id(&self) -> Option<LogId> {
+        self.forks.last()?.last_log_id
+    }
+
     /// Returns whether `other` is this history or one of its ancestors.
     pub fn is_continuation_of(&self, other: &Self) -> bool {
         self.bootstrap_id == other.bootstrap_id && self.forks.starts_with(&other.forks)

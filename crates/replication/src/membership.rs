@@ -236,15 +236,18 @@ pub(crate) async fn resolve_learners(node: &Arc<Node>, raft: &Raft) {
         for PeerHealth { member, matched_index, .. } in learners {
             let (id, start) = (member.id, Instant::now());
             let change = match poll_member(node, &member, &Request::Poll).await {
-                Ok(report) => {
+                Ok(report) if !report.is_disk_stalled => {
                     silent_since.remove(&id);
                     let has_log = report.has_passed_barrier && matched_index >= membership_index;
                     has_log.then(|| ChangeMembers::AddVoterIds([id].into()))
                 }
-                Err(_) => {
+                _ => {
                     let silence = silent_since.entry(id).or_insert(start).elapsed();
                     (silence >= LEARNER_SILENCE_TIMEOUT).then(|| {
-                        tracing::warn!(id, "removing a learner that does not answer");
+                        tracing::warn!(
+                            id,
+                            "removing a learner that is silent or has a stalled disk"
+                        );
                         ChangeMembers::RemoveNodes([id].into())
                     })
                 }

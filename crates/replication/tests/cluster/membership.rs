@@ -176,3 +176,13 @@ async fn leader_under_removal_does_not_hand_over_to_an_earlier_one() {
         leader.remove_member(leader.get_id()).await.unwrap_err();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn learner_with_a_stalled_disk_is_removed() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.faults.lock().write_delays.insert(4, std::time::Duration::MAX);
+    cluster.start_replica(4).await;
+    let leader = cluster.wait_for_leader().await;
+    let error = leader.add_member(create_member(4)).await.unwrap_err();
+    assert_eq!(leader.get_health().peers.len(), 3, "{error}");
+}

@@ -321,3 +321,20 @@ async fn single_voter_notices_any_loss_at_the_end_of_its_log() {
     cluster.start_replica(1).await;
     cluster.assert_converges(&[1], None).await;
 }
+
+#[tokio::test]
+async fn blob_with_an_io_error_counts_as_damage() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, Some(b"model")).await;
+    cluster.assert_converges(&[1], Some(b"model")).await;
+    cluster.stop_replica(3).await;
+    let path = cluster.get_directory(3).join(format!("blob-{}", blake3::hash(b"model")));
+    std::fs::remove_file(&path).unwrap();
+    // Address 0 is not mapped, so the first read fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    let offline = read_offline_state(cluster.open_disk(3).await, History::default()).await.unwrap();
+    assert!(offline.is_damaged && offline.state.values == [1]);
+    drop(offline);
+    cluster.start_replica(3).await;
+    cluster.assert_converges(&[1], Some(b"model")).await;
+}
