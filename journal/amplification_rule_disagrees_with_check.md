@@ -26,10 +26,15 @@
 | Let rays cover the whole tolerance in such models | `test_solution_gains_from_tolerance_in_cost_row` did not end in 50 s |
 | Always complete with the relative tolerance | Planted seed 3788 timed out in rational arithmetic. It is now used only where long numbers explain too little |
 | Keep the magnified rows in the search that decides the rule | That search missed the solutions that need the relative tolerance, and a closed depot shipped |
+| Let rays cover half the relative tolerance, as they do the absolute one | 1 of 623 random models ended 37% above a point that `check` accepts |
+| Let `check` complete an inexact point by its LP | Over 20 s on 12,000 columns. A nearby point takes 0.09 s |
+
+Of 280 random facility models with rounded capacities, 34 ended above 6533434 before the fix, and 2 after it. Those have 6 digits, and `check` refuses the better point.
 
 **Limits.** One relative tolerance serves the whole model, so an unrelated big-M can remove it. `solve` and `check` then both take the capacity as exact.
-`check` judges the model without fixings. If `--fix` leaves only points that break the rule, the job returns one, and `check` refuses it.
+`check` judges the model without fixings. If `--fix` leaves only points that break the rule, the job returns one, and `check` refuses it
+(`test_fixed_job_returns_point_that_check_refuses`). That job should be `infeasible`, but its workers have only the fixed model, and cannot decide the rule for the other.
 
 **Cost.** For a point that breaks the rule, `check` takes as long as the search for a first solution.
 
-**Tests.** `test_amplification_rule_disagrees_with_check`, `test_check_refuses_closed_depot_that_ships`, and the two `solve_and_check` tests of `amplified_tolerance.rs`.
+**Tests.** Those of `test_amplification_rule_disagrees_with_check.py` and `amplified_tolerance.rs`.

@@ -29,7 +29,16 @@ requires 0, and a bound within the optimality tolerance.
 **Cost.** `bound == objective` no longer holds at `optimal` without a lattice. A running job with costs in cents shows a bound such
 as 1822.12999999.
 
-**Still open.** A solution that needs the feasibility tolerance is accepted up to one optimality tolerance below the bound, and the
-reported bound then falls to it. The developer found this in the code; no run showed it. Refusing such a solution leaves a tie on rounded data open for ever, and
-a margin would lower every bound, such as 0 to -1e-6. Recording the bound as that solution's objective was built and undone: the status then
-disagrees with `check`, which is worse. The test is `a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound`.
+**Still open** (`a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound`). A solution that needs the feasibility tolerance is accepted up to one
+optimality tolerance below the bound, and the reported bound then falls to it. Both bounds are valid for exactly feasible points, and the status and the optimum are right.
+But P3 says that the bound never decreases, so it does break that promise. The developer found this in the code. Of 3,662 random small models, 7 ended with
+the bound at an objective with rounding error, such as 679.9999999999991. No run showed a fall.
+
+Given such a solution, one of three promises has to yield, or every earlier bound has to allow for it:
+
+| Option | Result |
+|---|---|
+| Refuse the solution | The model no longer decides alone, and a tie on rounded data stays open for ever |
+| Keep the bound | It passes the objective |
+| Record the bound as the solution's objective | Built and undone: the status then disagrees with `check` |
+| Lower every reported bound by the optimality tolerance | Not built. Every job would show -1e-6 for 0, and a bound two tolerances from an optimal objective |

@@ -10,4 +10,13 @@ No run of the 116 models gave a wrong answer or ended as `failed`. The figures a
 
 At 863e4b8, dano3_3, rocII-5-11 and neos-873061 have no solution in any run, and cryptanalysiskb128n5obj16 has no bound. The gap is over twice as large for
 blp-ar98, n2seq36q, neos-4387871-tavua, ns1208400, uccase7 and unitcal_7. blp-ir98 takes 8.1 s instead of 3.8 s. Of these, only blp-ar98, ns1208400 and uccase7
-had fallen behind at ab15947. The rule for amplified violations presolves 16 public models less; the single cases were not traced.
+had fallen behind at ab15947. The rule for amplified violations presolves 16 public models less.
+
+The four losses were then traced at 6810fdc, with profiles and logs on a loaded machine. None of the profiles has a nested search.
+
+| Model | Cause |
+|---|---|
+| dano3_3 | [A bug, now fixed](re-solve-withholds-solution.md): solutions waited for two LPs |
+| rocII-5-11 | It did not repeat: both runs had a solution, and so did three later ones |
+| cryptanalysiskb128n5obj16 | It did not repeat: every run had the bound 0, as with ab15947 |
+| neos-873061 | The first solution takes 6 to 12 s with ab15947 too, so 15 s is marginal. Presolve now keeps 175,204 columns instead of 171,996. The first-order bound of that model stays at 95.1 for 50 s, where ab15947 reaches 109.0. The cover of the tolerance costs only 0.5 of that; why the duals certify no more was not found |

@@ -4,7 +4,10 @@ use std::sync::atomic::AtomicBool;
 
 use shunter_model::{Problem, Violation};
 
-use crate::{SolveOptions, completion::remove_violations, solve, strict::StrictRule};
+use crate::{
+    SolveOptions, completion::remove_violations, nearest_point::find_nearest_point, solve,
+    strict::StrictRule,
+};
 
 /// Returns the violations by which `values`, which has passed the verifier, undoes a strict
 /// inequality. There are none if a solve accepts its integer columns.
@@ -40,8 +43,11 @@ pub fn find_amplified_violations(
 /// completion that meets `rule`.
 fn list_rule_violations(problem: &Problem, rule: &StrictRule, values: &[f64]) -> Vec<Violation> {
     let solution = (problem.compute_objective(values), values.to_vec());
+    let stop = &AtomicBool::new(false);
+    // On a large problem, a nearby point is much quicker to find than the best one.
     if rule.tolerances.compute_excess(problem, values) == 0.0
-        || remove_violations(problem, Some(rule), solution, &AtomicBool::new(false)).is_ok()
+        || find_nearest_point(problem, values, 2.0, stop).is_some()
+        || remove_violations(problem, Some(rule), solution, stop).is_ok()
     {
         return Vec::new();
     }

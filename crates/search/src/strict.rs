@@ -12,6 +12,7 @@ use shunter_model::{
     is_short_decimal,
 };
 use shunter_propagate::has_rounded_digits;
+use shunter_relax::FARKAS_TOLERANCE;
 
 use crate::{
     amplification::estimate_amplification,
@@ -141,9 +142,9 @@ impl StrictRule {
         })
     }
 
-    /// Returns the largest share of the feasibility tolerance that a row or bound without a long number has.
+    /// Returns the share of [`FARKAS_TOLERANCE`] that proofs cover on a row or bound without a long number.
     pub fn get_short_row_share(&self) -> f64 {
-        self.tolerances.relative / MAX_VIOLATION
+        (self.tolerances.relative / FARKAS_TOLERANCE).min(1.0)
     }
 
     pub fn get_decision(&self) -> Option<bool> {

@@ -197,3 +197,23 @@ fn solve_and_check_accept_a_rounded_capacity() {
         assert_eq!(violations, [], "seed {seed}");
     }
 }
+
+/// The demands differ 100-fold, so the relative tolerance is 1e-7. The capacity of two depots lacks 8e-8.
+#[test]
+fn proofs_cover_the_whole_relative_tolerance() {
+    let (mut builder, demands) = (ProblemBuilder::default(), [1e3, 1e5, 99e3]);
+    let depots = [(); 4].map(|()| {
+        let switch = builder.add_column(1.0, 0.0, 1.0, true);
+        let shares = demands.map(|_| builder.add_column(0.0, 0.0, 1.0, false));
+        let entries = shares.into_iter().zip(demands).chain([(switch, -99_999.992)]);
+        builder.add_row(-INFINITY, 0.0, entries);
+        shares
+    });
+    for customer in 0..demands.len() {
+        builder.add_row(1.0, 1.0, depots.map(|shares| (shares[customer], 1.0)));
+    }
+    // An exact start decides that the rule applies.
+    let start_solution = Some([1.0, 0.25, 0.25, 0.25].map(Some).repeat(depots.len()));
+    let options = SolveOptions { start_solution, ..SolveOptions::default() };
+    assert_eq!(solve(&builder.build(), &options).objective, Some(2.0));
+}

@@ -3,6 +3,7 @@
 --control adds 1 to each capacity.
 """
 
+import random
 import re
 
 from support.base import describe_result
@@ -86,3 +87,24 @@ def test_check_refuses_closed_depot_that_ships(directory):
         checked = run_shunter(directory, "check", model_path, point_path)
         assert [violation["name"] for violation in checked["violations"]] == ["link"], checked
         assert solve_model(directory, model_path)["objective"] == 50
+
+
+def test_check_of_large_inexact_point_solves_no_lp(directory):
+    generator = random.Random(1)
+    values = [generator.randint(1, 9) for _ in range(30_000)]
+    lines = ["min", " obj: z"]
+    lines += [f" + {generator.randint(1, 9)} x{column}" for column in range(len(values))]
+    lines += ["st", " link: x0 - 100000 x1 - z <= 0"]
+    for row in range(len(values) // 2):
+        columns = generator.sample(range(len(values)), 6)
+        entries = [(column, generator.randint(1, 9)) for column in columns]
+        terms = " ".join(f"+ {coefficient} x{column}" for column, coefficient in entries)
+        side = sum(coefficient * values[column] for column, coefficient in entries)
+        lines.append(f" r{row}: {terms} = {side}")
+    model_path = directory / "large.lp"
+    model_path.write_text("\n".join([*lines, "bin", " z", "end", ""]))
+    point = {
+        f"x{column}": value + generator.uniform(-1e-9, 1e-9) for column, value in enumerate(values)
+    }
+    point_path = write_solution(directory / "large.sol", point)
+    assert run_shunter(directory, "check", model_path, point_path)["feasible"]
