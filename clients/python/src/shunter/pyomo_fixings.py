@@ -8,11 +8,15 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from pyomo.core import Constraint, Objective, Var, polynomial_degree
-from pyomo.core.expr import SumExpression, identify_variables
+from pyomo.core import Var, is_fixed, value
+from pyomo.core.expr import NegationExpression, SumExpression, identify_variables
 
 INFINITY = 1e20
 INTEGRALITY_TOLERANCE = 1e-5
+# Below the margin of a strict inequality, which is 1e-6.
+SIDE_TOLERANCE = 9e-7
+RELATIVE_ERROR = 1e-15
+MAX_ROUNDING_ERROR = 0.01
 
 
 def has_finite_value(variable: Any) -> bool:
@@ -20,56 +24,41 @@ def has_finite_value(variable: Any) -> bool:
 
 
 def get_fixed_value(variable: Any) -> float:
-    value = float(variable.value)
-    is_integer = variable.is_integer() and abs(value - round(value)) <= INTEGRALITY_TOLERANCE
-    return float(round(value)) if is_integer else value
+    number = float(variable.value)
+    is_integer = variable.is_integer() and abs(number - round(number)) <= INTEGRALITY_TOLERANCE
+    return float(round(number)) if is_integer else number
 
 
 @contextmanager
-def keep_fixed_terms(model: Any) -> Iterator[None]:
-    """Temporarily round fixed integers, and unfix continuous variables with only linear terms."""
+def round_fixed_integers(model: Any) -> Iterator[None]:
     with ExitStack() as stack:
-        unfixed_ids = set()
         for variable in model.component_data_objects(Var):
             if not (variable.fixed and has_finite_value(variable)):
                 continue
-            if variable.is_continuous():
-                stack.callback(variable.fix)
-                variable.unfix()
-                unfixed_ids.add(id(variable))
-            elif (value := get_fixed_value(variable)) != variable.value:
+            if (rounded := get_fixed_value(variable)) != variable.value:
                 stack.callback(variable.set_value, variable.value, skip_validation=True)
-                variable.set_value(value, skip_validation=True)
-        if unfixed_ids:
-            for objective in model.component_data_objects(Objective, active=True):
-                fix_nonlinear_terms(objective.expr, unfixed_ids)
-            for constraint in model.component_data_objects(Constraint, active=True):
-                fix_constraint_terms(constraint.expr, unfixed_ids)
+                variable.set_value(rounded, skip_validation=True)
         yield
 
 
-def fix_constraint_terms(relation: Any, unfixed_ids: set[int]) -> None:
-    arguments = getattr(relation, "args", ())
-    # The sides of a range must be constant.
-    for side in arguments[::2] if len(arguments) == 3 else ():
-        fix_variables(side, unfixed_ids)
-    for argument in arguments:
-        fix_nonlinear_terms(argument, unfixed_ids)
+def round_side(constraint: Any, side: float) -> float:
+    """Return the integer that `side` denotes, if all continuous variables of its row are fixed."""
+    distance = abs(side - round(side))
+    if not 0 < distance < MAX_ROUNDING_ERROR:
+        return side
+    parts = [
+        part for part in (constraint.lower, constraint.body, constraint.upper) if part is not None
+    ]
+    variables = [item for part in parts for item in identify_variables(part)]
+    if {item.fixed for item in variables if item.is_continuous()} != {True}:
+        return side
+    tolerance = max(SIDE_TOLERANCE, RELATIVE_ERROR * sum(map(compute_fixed_magnitude, parts)))
+    return round(side) if distance < tolerance else side
 
 
-def fix_nonlinear_terms(expression: Any, unfixed_ids: set[int]) -> None:
-    if polynomial_degree(expression) in (0, 1):
-        return
-    for argument in expression.args:
-        fix_nonlinear_terms(argument, unfixed_ids)
-    # A sum is linear once its terms are, and can be too long to test after each of them.
-    for argument in () if isinstance(expression, SumExpression) else expression.args:
-        if polynomial_degree(expression) in (0, 1):
-            return
-        fix_variables(argument, unfixed_ids)
-
-
-def fix_variables(expression: Any, unfixed_ids: set[int]) -> None:
-    for variable in identify_variables(expression):
-        if id(variable) in unfixed_ids:
-            variable.fix()
+def compute_fixed_magnitude(expression: Any) -> float:
+    if isinstance(expression, SumExpression | NegationExpression) or not is_fixed(expression):
+        return sum(map(compute_fixed_magnitude, getattr(expression, "args", ())))
+    if hasattr(expression, "expr"):
+        return compute_fixed_magnitude(expression.expr)
+    return abs(float(value(expression)))

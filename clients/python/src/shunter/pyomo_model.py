@@ -1,6 +1,7 @@
 """Writes a Pyomo model as LP, and translates between its names and those in the file."""
 
 import io
+import math
 import re
 from collections import Counter
 from collections.abc import Mapping
@@ -15,7 +16,7 @@ from pyomo.repn.plugins.lp_writer import LPWriter
 
 from .errors import ShunterError
 from .plugins import list_relaxations
-from .pyomo_fixings import get_fixed_value, has_finite_value, keep_fixed_terms
+from .pyomo_fixings import get_fixed_value, has_finite_value, round_fixed_integers, round_side
 from .pyomo_labels import (
     append_hash,
     assign_labels,
@@ -29,7 +30,7 @@ from .types import StrPath, read_file
 # Pyomo's writer gets the placeholder `@INDEX@` for each label, since a label depends on which
 # other components are written.
 PLACEHOLDER = re.compile(r"@(\d+)@")
-BOUND_LINE = re.compile(r"\S+ <= (\S+) <= \S+")
+ROW = re.compile(r"(?m)^(\S+):\n(?:[+-].*\n)+[<>]?= (\S+)$")
 RELAXATION_MARKER = re.compile(r"\.relaxed\d+(?=_$)")
 HEADER = "\\* Source Pyomo model name=model *\\\n"
 KERNEL_CTYPES = {IVariable: Var, IConstraint: Constraint}
@@ -48,12 +49,12 @@ class ModelFile:
     ) -> None:
         self._components: list[Any] = []
         stream = io.StringIO()
-        with keep_fixed_terms(model):
+        with round_fixed_integers(model):
             output = LPWriter().write(model, stream, labeler=self._add_placeholder)
         self.symbol_map = output.symbol_map
         # The header has the model's name, which may contain a line break.
         text = HEADER + stream.getvalue().rpartition("*\\\n")[2]
-        text = self._declare_omitted_variables(model, text)
+        text = self._declare_omitted_variables(model, ROW.sub(self._round_row_side, text))
 
         labels = [f"x{index + 1}" for index in range(len(self._components))]
         if has_symbolic_labels or list_relaxations(options):
@@ -93,19 +94,18 @@ class ModelFile:
         self._components.append(component)
         return f"@{len(self._components) - 1}@"
 
-    def _apply_fixing(self, bound_line: re.Match[str]) -> str:
-        variable = self.symbol_map.bySymbol[bound_line[1]]
-        if not variable.fixed:
-            return bound_line[0]
-        value = get_fixed_value(variable)
-        return f"{value} <= {bound_line[1]} <= {value}"
+    def _round_row_side(self, row: re.Match[str]) -> str:
+        side = float(row[2])
+        if not math.isfinite(side):
+            return row[0]
+        rounded = round_side(self.symbol_map.getObject(row[1]), side)
+        return row[0] if rounded == side else row[0].removesuffix(row[2]) + str(rounded)
 
     def _declare_omitted_variables(self, model: Any, text: str) -> str:
         """Add the columns that Pyomo omits: fixed variables, and set members in no row."""
         objective, _, rest = text.partition("\ns.t.\n")
         rows, _, bounds = rest.partition("\nbounds")
-        declared_symbols = set(BOUND_LINE.findall(bounds))
-        bounds = BOUND_LINE.sub(self._apply_fixing, bounds)
+        declared_symbols = set(re.findall(r"<= (\S+) <=", bounds))
         variables = [item for item in model.component_data_objects(Var) if item.fixed]
         for constraint in model.component_data_objects(SOSConstraint, active=True):
             is_kernel = isinstance(constraint, ISOS)
