@@ -29,6 +29,8 @@ use crate::{
 const CACHED_BLOB_COUNT: usize = 4;
 /// A reading that is older belongs to a leader that was paused.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
+/// The time that the workers have for their last checkpoint before a read enforces a deadline.
+const MAX_DEADLINE_DELAY_MS: u64 = 1000;
 
 /// Returns the milliseconds since the Unix epoch.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -153,7 +155,12 @@ impl Coordinator {
 
     /// A linearizable read.
     pub async fn read<T>(&self, read: impl FnOnce(&Ledger) -> T) -> Result<T, CoordinatorError> {
-        Ok(self.replica.read(|machine| read(&machine.0)).await?)
+        let overdue_ms = (self.shared.wall_clock)().saturating_sub(MAX_DEADLINE_DELAY_MS);
+        // The first read after a loss of the quorum can precede the scheduler's next tick.
+        if self.replica.read(|machine| machine.0.has_expired_deadline(overdue_ms)).await? {
+            self.propose(Action::Tick).await.map_err(|_| ReplicaError::NoQuorum)?;
+        }
+        Ok(self.read_local(read))
     }
 
     pub async fn put_blob(&self, blob: Bytes) -> Result<BlobHash, CoordinatorError> {

@@ -54,6 +54,12 @@ impl Ledger {
         self.queue.iter().map(|id| &self.jobs[id])
     }
 
+    /// Returns whether a command at `unix_ms` may end a job by its deadline.
+    pub fn has_expired_deadline(&self, unix_ms: u64) -> bool {
+        self.deadlines.first().is_some_and(|&(deadline, _)| deadline <= unix_ms)
+            || self.get_running_job().is_some_and(|job| job.is_past_deadline(unix_ms))
+    }
+
     /// Iterates in order of submission.
     pub fn iter_jobs(&self) -> impl DoubleEndedIterator<Item = &Job> {
         self.jobs.values()
