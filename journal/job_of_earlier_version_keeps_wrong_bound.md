@@ -8,14 +8,15 @@ ended as `gap_limit`. A feasible point costs under -190,000. A better start fail
 **Cause.** A stored job kept its presolve result, cuts, closed regions and bound, and this version finished that proof.
 
 **Both promises cannot be kept.** P3 says that a bound is valid, and that it never weakens. The earlier version has reported -100,000 for
-this job, and every valid bound is lower. So one half has to give way, and it is monotonicity. A right bound could stay, but the tree
-stores no certificates, so only a second search tells it from a wrong one.
+this job, and every valid bound is lower. So for a wrong job one half has to give way. The tree stores no certificates, so only a second search
+tells a wrong bound from a right one. Until then, either every such job loses its bound, or a wrong one keeps it.
 
 **Fix.** The leader appends `MarkInheritedJobs` before its first other entry, so all earlier entries replay as they did. After it:
 
-- A stopped job reports its stored results, with a warning.
-- A running job continues its tree, so its plan arrives as early as without the upgrade. Its bound moves from `bound` to a warning.
+- A stopped job reports its stored results.
+- A running job continues its tree, so its plan arrives as early as without the upgrade. It has a warning, and `--absolute-gap` ignores its bound.
 - Where the job would end with a proof, or a solution refutes its bound, the ledger discards all but the solution. The warning keeps the first result.
+- Clients keep seeing the first bound and count. They drop only on evidence against that job: a refuting solution, a second count that differs, or one of the next three.
 - The leader normalizes the stored model as a submit does, checks the solution as a start, and appends `UpgradeJob`. The job then has rule version 1.
   If the model changes, the solution is refused or a bound was uncertified, the leader discards the stored search at once.
 
@@ -25,14 +26,18 @@ A job can now have two presolved models in turn, so root states and conflict mes
 |---|---|
 | Discard every tree at the upgrade | It is simpler and proves sooner, but a search of days would lose its progress towards the plan |
 | Keep the tree if a new presolve gives the same result | It misses the invalid network cut and the faults of the tolerances |
-| Report the stored bound until the second search | A job that ends at its time limit, as most rail jobs do, would still report it, and `--absolute-gap` would stop on it |
+| Keep the proof of a model that has none of the faulty inputs | The changelog also lists false proofs from stale workers and damaged blobs, which no stored model or option excludes |
 | Presolve the stored model again as it is | The rounding of near-integer sides is part of the submit, not of presolve |
 
-**What stays.** The results of jobs that an earlier version stopped, until they are resumed. A model that it misread, since a cluster does not store the file.
+**First attempt.** It withheld the bound of every continued job, and restarted its count from 0. That broke monotonicity for all the right jobs, and programs that read `bound`.
+Its warning on stopped jobs also changed their stored status.
+
+**Still open.** A wrong stored bound or final status stays until there is evidence against it (`test_stored_bound_stays_until_refuted`). A misread model stays too,
+since a cluster does not store the file.
 
 **Tests.** `test_job_of_earlier_version_keeps_wrong_bound.py` and `crates/ledger/tests/inheritance.rs`. The two resumed fixtures of `stored_job.rs` also
-assert the result of the stored tree, which the second search would otherwise hide. Of 29 MIPLIB jobs that the earlier versions
+assert the result of the stored tree, which the second search would otherwise hide, and that bound and counts never fall. Of 29 MIPLIB jobs that the earlier versions
 stopped after 0.05 s, 20 ended as `optimal` within 4 s of their resumption, each with the optimum of a new job. The others reached that limit.
 
-**Cost.** A proof takes the rest of the stored search plus a whole new one. Such a job has no `bound` or `gap` until the second search.
+**Cost.** A proof takes the rest of the stored search plus a whole new one. `--absolute-gap` waits for that one too.
 P2 gives way for a stored solution that this version refuses.

@@ -212,6 +212,9 @@ pub struct JobStatus {
     pub last_improvement_at: Option<Timestamp>,
     /// Above 0 only for a job that an earlier version searched, whose result may then be wrong.
     pub uncertified_bound_count: u64,
+    /// Present and true while `bound` rests on the search of an earlier version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_bound_inherited: bool,
     pub quarantined_leaf_count: u64,
     /// Running time, which the time limit applies to.
     pub elapsed_seconds: f64,

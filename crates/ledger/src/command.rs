@@ -79,7 +79,7 @@ pub enum Action {
     },
     /// From this entry on, no job of rule version 0 ends with a proof before its upgrade.
     MarkInheritedJobs,
-    /// Returns such a job to its state before presolve. It keeps its solution.
+    /// Returns such a job to its state before presolve. It keeps its solution, and withdraws its bound and count.
     DiscardInheritedSearch(JobId),
     UpgradeJob(JobId, Box<JobUpgrade>),
 }

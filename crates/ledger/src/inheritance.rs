@@ -1,7 +1,8 @@
 //! Jobs of rule version 0, whose presolve result, cuts and closed regions may be wrong.
 //!
-//! Such a job continues its stored search, but takes no bound or final status from it. At its end that
-//! search is discarded, and the job is searched again under the current rules.
+//! Such a job continues its stored search, but takes no final status from it. At its end that search is
+//! discarded, and the job is searched again under the current rules. Clients keep seeing the bound and the
+//! count of the stored search, until the second one passes them or there is evidence against them.
 
 use serde::{Deserialize, Serialize};
 use shunter_tree::is_bound_undercut;
@@ -12,8 +13,12 @@ use crate::{BlobHash, CheckedStart, Job, JobRecord, JobStatus, RULE_VERSION, Rep
 pub struct Inheritance {
     /// The model before [`JobUpgrade`], with which a repeated submit is compared.
     pub submitted_model: BlobHash,
-    /// Until the job runs again, it reports its stored results.
-    pub is_continued: bool,
+    /// The epoch and the running time at the mark.
+    pub stored_progress: (u64, f64),
+    /// The last finite bound of the stored search, or negative infinity once it is withdrawn.
+    pub bound: f64,
+    /// The count of the stored search, or 0 once it is withdrawn.
+    pub solution_count: u128,
     /// Set if the stored search has run to its end.
     pub result: Option<InheritedResult>,
 }
@@ -67,8 +72,20 @@ impl JobRecord {
 
     /// Returns the bound that clients see.
     pub fn get_reported_bound(&self) -> f64 {
-        let is_continued = self.inheritance.is_some_and(|inheritance| inheritance.is_continued);
-        if self.needs_upgrade() && is_continued { f64::NEG_INFINITY } else { self.bound }
+        self.inheritance.map_or(self.bound, |inheritance| inheritance.bound.max(self.bound))
+    }
+
+    /// Returns the solution count that clients see.
+    pub fn get_reported_count(&self) -> u128 {
+        let inheritance = self.inheritance.filter(|_| self.status != JobStatus::Counted);
+        inheritance.map_or(0, |inheritance| inheritance.solution_count).max(self.solution_count)
+    }
+
+    /// Returns whether the reported bound rests on the search of an earlier version.
+    pub fn is_bound_inherited(&self) -> bool {
+        let bound = self.get_reported_bound();
+        bound.is_finite()
+            && (self.rule_version == 0 || bound > self.bound && self.status != JobStatus::Optimal)
     }
 
     /// Returns the model that the submit has stored, if that was under rule version 0.
@@ -83,7 +100,13 @@ impl Job {
         let record = &mut self.record;
         if record.rule_version == 0 {
             let submitted_model = record.spec.model;
-            let inheritance = Inheritance { submitted_model, is_continued: false, result: None };
+            let inheritance = Inheritance {
+                submitted_model,
+                stored_progress: (record.epoch, record.running_seconds),
+                bound: f64::NEG_INFINITY,
+                solution_count: 0,
+                result: None,
+            };
             record.inheritance.get_or_insert(inheritance);
         }
     }
@@ -93,17 +116,29 @@ impl Job {
         let bound = self.record.bound.min(self.record.get_objective().unwrap_or(f64::INFINITY));
         let solution_count = self.record.solution_count;
         let Some(inheritance) = &mut self.record.inheritance else { return };
-        if !std::mem::replace(&mut inheritance.is_continued, true) {
-            self.history.clear_bounds();
+        inheritance.solution_count = inheritance.solution_count.max(solution_count);
+        if bound.is_finite() {
+            inheritance.bound = bound;
         }
         if let Some(status) = final_status.filter(|&status| status != JobStatus::TimeLimit) {
             inheritance.result = Some(InheritedResult { status, bound, solution_count });
+            if self.record.statistics.uncertified_bound_count > 0 {
+                self.withdraw_inherited_results();
+            }
             self.discard_search();
+        }
+    }
+
+    pub(crate) fn withdraw_inherited_results(&mut self) {
+        if let Some(inheritance) = &mut self.record.inheritance {
+            (inheritance.bound, inheritance.solution_count) = (f64::NEG_INFINITY, 0);
+            self.history.clear_bounds();
         }
     }
 
     /// A stopped job whose status was a proof becomes `Failed`, and resumable.
     pub(crate) fn discard_refuted_search(&mut self, unix_ms: u64) {
+        self.withdraw_inherited_results();
         self.discard_search();
         let status = self.record.status;
         if !status.is_active() && !matches!(status, JobStatus::TimeLimit | JobStatus::Cancelled) {
@@ -117,6 +152,7 @@ impl Job {
         if !self.record.needs_upgrade() {
             return Reply::Ignored;
         }
+        self.withdraw_inherited_results();
         self.discard_search();
         Reply::Done
     }
@@ -129,9 +165,12 @@ impl Job {
         {
             return Reply::Ignored;
         }
+        let is_confirmed = upgrade.confirms_incumbent();
+        if !is_confirmed || upgrade.model != self.record.spec.model {
+            self.withdraw_inherited_results();
+        }
         (self.record.rule_version, self.record.spec.model) = (upgrade.rule_version, upgrade.model);
         self.record.epoch += 1;
-        let is_confirmed = upgrade.confirms_incumbent();
         match upgrade.incumbent {
             Some((objective, CheckedStart { solution: Some(solution), .. }))
                 if is_confirmed && self.admits_objective(objective) =>

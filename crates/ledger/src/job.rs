@@ -206,6 +206,10 @@ impl Job {
         }
         record.incumbent = Some(solution);
         record.last_improvement_unix_ms = Some(unix_ms);
+        if record.inheritance.is_some_and(|stored| is_bound_undercut(stored.bound, objective)) {
+            self.withdraw_inherited_results();
+        }
+        let record = &mut self.record;
         let undercut = record.bound - objective;
         if record.needs_upgrade()
             && (is_bound_undercut(record.bound, objective)
@@ -331,7 +335,6 @@ impl Job {
         self.root = RootState { tree_epoch: self.root.tree_epoch + 1, ..RootState::default() };
         self.quarantined_leaves.clear();
         self.audit_log = AuditLog::default();
-        self.history.clear_bounds();
     }
 
     pub(crate) fn quarantine_leaves(&mut self, ids: Vec<LeafId>) {

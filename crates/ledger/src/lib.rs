@@ -5,8 +5,8 @@
 //! Invariants:
 //! - A leaf is consumed once: a refinement applies only while its leaf is open.
 //! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
-//! - The incumbent never gets worse, and the bound never decreases, except in the upgrade of a job
-//!   that an earlier version began.
+//! - The incumbent never gets worse, and the bound never decreases, except on evidence against the
+//!   search of an earlier version.
 //! - A root state is replaced only by a successor whose bound is no lower.
 //! - A request with a key takes effect at most once, and all its attempts get one result.
 //! - Only the ledger ends a job, and at most one job is running.

@@ -1,4 +1,4 @@
-//! A job of rule version 0 takes no bound or final status from its stored search.
+//! A job of rule version 0 takes no final status from its stored search.
 
 use shunter_ledger::*;
 use shunter_tree::{Refinement, Subtree};
@@ -38,7 +38,7 @@ fn create_start(objective: f64) -> CheckedStart {
 }
 
 fn create_upgrade(incumbent: Option<(f64, CheckedStart)>) -> Action {
-    Action::UpgradeJob(JOB, JobUpgrade::new(BlobHash::hash_bytes(b"normalized"), incumbent).into())
+    Action::UpgradeJob(JOB, JobUpgrade::new(BlobHash::hash_bytes(b"model"), incumbent).into())
 }
 
 fn create_stored_job(options: JobOptions) -> Ledger {
@@ -79,7 +79,8 @@ fn each_kind_of_proof_is_repeated_after_the_mark_and_replayed_before_it() {
 
         apply_action(&mut ledger, Action::MarkInheritedJobs);
         let record = get_record(&ledger);
-        assert_eq!((record.open_node_count, record.get_reported_bound()), (1, f64::NEG_INFINITY));
+        let stored_bound = if options.is_counting { f64::NEG_INFINITY } else { STORED_BOUND };
+        assert_eq!((record.open_node_count, record.get_reported_bound()), (1, stored_bound));
         close_root(&mut ledger, 5 * count);
         let record = get_record(&ledger);
         assert_eq!((record.status, record.get_objective()), (JobStatus::Running, objective));
@@ -88,9 +89,13 @@ fn each_kind_of_proof_is_repeated_after_the_mark_and_replayed_before_it() {
 
         apply_action(&mut ledger, create_upgrade(objective.zip(objective.map(create_start))));
         assert_eq!(apply_action(&mut ledger, create_presolve()), Reply::Done);
-        close_root(&mut ledger, 7 * count);
         let record = get_record(&ledger);
-        assert_eq!((record.status, record.solution_count), (expected_status, 7 * count));
+        assert!((stored_bound..f64::INFINITY).contains(&record.get_reported_bound()));
+        assert_eq!(record.get_reported_count(), 5 * count);
+        assert_eq!(record.is_bound_inherited(), !options.is_counting);
+        close_root(&mut ledger, 3 * count);
+        let record = get_record(&ledger);
+        assert_eq!((record.status, record.get_reported_count()), (expected_status, 3 * count));
         assert_eq!((record.rule_version, record.get_objective()), (RULE_VERSION, objective));
         let spec = create_spec(options);
         assert_eq!(ledger.get_job(JOB).unwrap().match_submission(&spec, None), Ok(JOB));
@@ -106,10 +111,9 @@ fn stopped_job_reports_its_stored_bound_and_resumes_with_its_tree() {
     assert_eq!(get_record(&ledger).get_reported_bound(), STORED_BOUND);
     let root_id = ledger.get_job(JOB).unwrap().get_root_id();
     apply_action(&mut ledger, Action::Resume(JOB, JobChange::default()));
-    assert_eq!(get_record(&ledger).get_reported_bound(), f64::NEG_INFINITY);
+    assert_eq!(get_record(&ledger).get_reported_bound(), STORED_BOUND);
     let job = ledger.get_job(JOB).unwrap();
     assert_eq!((job.get_root_id(), job.record.bound), (root_id, STORED_BOUND));
-    assert!(job.history.points.iter().all(|point| point.bound == f64::NEG_INFINITY));
 }
 
 #[test]
@@ -126,7 +130,7 @@ fn start_that_refutes_the_stored_result_leaves_a_search_to_run() {
         apply_action(&mut ledger, Operation::Resubmit { job: JOB, start: create_start(50.0) });
         let record = get_record(&ledger);
         assert_eq!((record.status, record.get_objective()), (expected_status, Some(50.0)));
-        assert_eq!((record.presolved_blob, record.bound), (None, f64::NEG_INFINITY));
+        assert_eq!((record.presolved_blob, record.get_reported_bound()), (None, f64::NEG_INFINITY));
         assert!(record.status.is_active() || record.is_resumable());
     }
 }
@@ -148,5 +152,24 @@ fn upgrade_replaces_only_a_refused_incumbent() {
         assert_eq!(apply_action(&mut ledger, outdated), Reply::Ignored);
         apply_action(&mut ledger, create_upgrade(Some((110.0, start))));
         assert_eq!(get_record(&ledger).get_objective(), expected_objective);
+    }
+}
+
+#[test]
+fn solution_of_the_second_search_withdraws_the_stored_bound() {
+    let mut ledger = create_stored_job(JobOptions::default());
+    apply_action(&mut ledger, Action::MarkInheritedJobs);
+    close_root(&mut ledger, 0);
+    apply_action(&mut ledger, create_upgrade(None));
+    apply_action(&mut ledger, create_presolve());
+    apply_action(&mut ledger, Action::RaiseBound(JOB, 10.0));
+    for (objective, expected_bound) in [(120.0, STORED_BOUND), (50.0, 10.0)] {
+        apply_action(&mut ledger, Action::CommitSolution(JOB, create_solution(objective)));
+        let record = get_record(&ledger);
+        assert_eq!(
+            (record.status, record.get_reported_bound()),
+            (JobStatus::Running, expected_bound)
+        );
+        assert_eq!(record.is_bound_inherited(), expected_bound == STORED_BOUND);
     }
 }

@@ -82,7 +82,9 @@ impl Service {
         job_id: &str,
     ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
         let permit = EXPORT_PERMITS.acquire().await;
-        let snapshot = self.read_job(parse_job_id(job_id)?, take_snapshot).await?;
+        let mut snapshot = self.read_job(parse_job_id(job_id)?, take_snapshot).await?;
+        // An export claims only what its own tree proves.
+        snapshot.record.inheritance = None;
         let record = &snapshot.record;
         if !record.spec.options.is_audited {
             let message = format!("job {job_id} kept no refinements; submit it with --audit");
@@ -118,7 +120,7 @@ impl Service {
                 job: job.into(),
                 objective: snapshot.record.get_objective(),
                 bound: encode_number(cap_bound(
-                    snapshot.record.get_reported_bound(),
+                    snapshot.record.bound,
                     snapshot.record.get_objective(),
                 )),
                 objective_limit: snapshot.record.spec.options.objective_limit,

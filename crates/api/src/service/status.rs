@@ -96,7 +96,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         gap: if status == JobState::Optimal { Some(0.0) } else { compute_gap(objective, bound) },
         node_count: record.statistics.node_count,
         open_node_count: record.open_node_count,
-        solution_count: options.count.then_some(record.solution_count),
+        solution_count: options.count.then_some(record.get_reported_count()),
+        is_bound_inherited: record.is_bound_inherited(),
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
         detail: record.message.as_deref().map(|message| split_conflict(message).0.to_owned()),
@@ -127,7 +128,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     })
 }
 
-/// Returns the warning for a `job` whose proof is, or was, that of an earlier version.
+/// Returns the warning for a `job` that an earlier version began, and this one has continued.
 pub fn describe_inheritance(record: &JobRecord, job: &JobStatus) -> Option<String> {
     let describe_claim =
         |bound: f64, solution_count: u128| match convert_finite(get_sense(&job.model), bound) {
@@ -138,23 +139,22 @@ pub fn describe_inheritance(record: &JobRecord, job: &JobStatus) -> Option<Strin
     match record.inheritance {
         Some(Inheritance { result: Some(result), .. }) => Some(format!(
             "the search of an earlier version ended as {} with {}, which may be wrong; \
-             the status is that of a second search",
+             a second search gives the final status",
             convert_state(result.status),
             describe_claim(result.bound, result.solution_count),
         )),
-        _ if record.rule_version > 0 => None,
-        _ if record.presolved_blob.is_none() && (job.is_resumable || !job.status.is_finished()) => {
-            None
+        Some(Inheritance { stored_progress, .. })
+            if record.rule_version == 0
+                && record.presolved_blob.is_some()
+                && stored_progress != (record.epoch, record.running_seconds) =>
+        {
+            Some(format!(
+                "the search of an earlier version has {}, which may be wrong; \
+             a second search follows it, and gives the final status",
+                describe_claim(record.bound, record.solution_count),
+            ))
         }
-        Some(Inheritance { is_continued: true, .. }) => Some(format!(
-            "the search of an earlier version has {}, which may be wrong; \
-             a second search follows it, and gives the bound and the final status",
-            describe_claim(record.bound, record.solution_count),
-        )),
-        _ => Some(
-            "this is the result of an earlier version, which may be wrong; see the changelog"
-                .into(),
-        ),
+        _ => None,
     }
 }
 

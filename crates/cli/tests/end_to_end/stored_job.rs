@@ -56,6 +56,23 @@ fn get_count(job: &Value) -> u64 {
     job["solution_count"].as_u64().unwrap_or(0)
 }
 
+/// Resumes a copy of the directory `state`, with which `command` ends, until the job has ended.
+fn assert_short_runs_are_monotone(sandbox: &Sandbox, command: &str, field: &str) {
+    copy_directory(sandbox, "state", "state-copy");
+    let mut previous = sandbox.run_json("recover --data-dir state")["jobs"][0].clone();
+    let mut limit_seconds = 0.02;
+    while previous["status"] == "time_limit" {
+        let job = sandbox.run_json(&format!("{command}-copy --time-limit {limit_seconds}"));
+        for name in [field, "node_count"] {
+            assert!(
+                job[name].as_f64() >= Some(previous[name].as_f64().unwrap()),
+                "{previous}\n{job}"
+            );
+        }
+        (previous, limit_seconds) = (job, 1.5 * limit_seconds);
+    }
+}
+
 #[test]
 fn fixture_has_a_snapshot_and_later_log_entries() {
     let sandbox = Sandbox::new();
@@ -77,6 +94,7 @@ fn stored_count_keeps_its_incumbent_and_resumes_to_the_exact_total() {
     assert!(stored["open_node_count"].as_u64() > Some(1), "{stored}");
     assert_eq!(sandbox.run_json("check knapsack.lp stored.sol")["objective"], stored["objective"]);
 
+    assert_short_runs_are_monotone(&sandbox, SOLVE_COMMAND, "solution_count");
     let outcome = sandbox.run_command(&format!("{SOLVE_COMMAND} --json"));
     let job = outcome.expect_json(0);
     assert_contains(&outcome.stderr, "Resuming after");
@@ -98,6 +116,11 @@ fn stored_root_states_resume_to_the_optimum() {
         "time_limit"
     );
 
+    assert_short_runs_are_monotone(
+        &sandbox,
+        "solve rail.mps --threads 2 --data-dir state",
+        "bound",
+    );
     let outcome = sandbox.run_command("solve rail.mps --threads 4 --data-dir state --json");
     let job = outcome.expect_json(0);
     assert_contains(&outcome.stderr, "Resuming after");

@@ -40,3 +40,30 @@ def test_stored_bound_does_not_prove_a_gap(resume_job):
         job = resume_job("--gap", 0.01)
         assert (job["job_id"], job["status"]) == ("1", "gap_limit")
         assert job["bound"] <= job["objective"] <= FEASIBLE_OBJECTIVE
+
+
+def repeat_finished_solve(directory, *options):
+    """An invalid cut made 6533434 end this job as `optimal` at 256.5. The optimum is 151.5."""
+    shutil.copytree(DATA_DIRECTORY / "finished_job", directory / "job")
+    options = ["--threads", 1, "--data-dir", directory / "job", *options]
+    return require_success(run_shunter("solve", DATA_DIRECTORY / "network.lp", *options))
+
+
+@pytest.mark.xfail(
+    reason="A stored bound stays until there is evidence against it",
+    strict=True,
+    raises=AssertionError,
+)
+def test_stored_bound_stays_until_refuted(directory):
+    assert repeat_finished_solve(directory)["bound"] <= 151.5
+
+
+def test_start_that_refutes_a_stored_optimum_leads_to_the_true_one(directory):
+    start = directory / "start.sol"
+    start.write_text("=obj= 154.5\nbuy_e 23.5\nhub_to_f 10\ne_to_hub 15\nopen_e 1\nsplit 1\n")
+    job = repeat_finished_solve(directory, "--start", start)
+    assert (job["job_id"], job["status"], job["objective"]) == (
+        "1",
+        "optimal",
+        pytest.approx(151.5),
+    )
