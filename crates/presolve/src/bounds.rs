@@ -1,9 +1,9 @@
 //! Tightens column bounds from single rows.
 
+use shunter_model::EXACT_INTEGER_LIMIT;
+
 use crate::{
-    activity::{
-        BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term,
-    },
+    activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term},
     number::Number,
     working::{Outcome, WorkingProblem},
 };
@@ -89,9 +89,9 @@ impl WorkingProblem<'_> {
         let is_exact = self.rows[row].length == 1
             && coefficient.abs() == 1.0
             && activity.tolerance < 1.0
-            && [lower, upper]
-                .into_iter()
-                .all(|side| side.is_infinite() || side.fract() == 0.0 && side.abs() < EXACT_LIMIT);
+            && [lower, upper].into_iter().all(|side| {
+                side.is_infinite() || side.fract() == 0.0 && side.abs() < EXACT_INTEGER_LIMIT
+            });
         is_exact.then_some(if coefficient > 0.0 { (lower, upper) } else { (-upper, -lower) })
     }
 

@@ -179,14 +179,14 @@ impl NodeEngine for CountEngine {
 pub(crate) fn bisect_range(column: usize, lower: f64, upper: f64) -> Option<Branch> {
     // Some modelling tools write such bounds for infinity, so the search starts near the other one.
     const HUGE_BOUND: f64 = 1e9;
-    let middle = (0.5 * lower + 0.5 * upper).floor();
+    let middle = (0.5 * lower + 0.5 * upper).floor().min(upper - 1.0);
     let value = match (lower > -HUGE_BOUND, upper < HUGE_BOUND) {
         (true, true) => middle,
         (true, false) => (lower + lower.abs()).min(middle),
         (false, true) => (upper - upper.abs() - 1.0).max(middle),
         (false, false) => 0.0,
     };
-    (value.abs() < EXACT_INTEGER_LIMIT / 2.0)
+    (value.abs() < EXACT_INTEGER_LIMIT)
         .then_some(Branch { column: column as u32, value: value as i64 })
 }
 
