@@ -172,7 +172,9 @@ impl Domain {
         while let Some(entry) = self.trail.get(self.conflicts.visited_length) {
             let index = entry.change.get_index();
             self.conflicts.visited_length += 1;
-            if !self.conflicts.watches[index].is_empty() {
+            // A path can tighten one bound thousands of times, and the visit for the last change covers all.
+            let is_last_change = self.trail_ends[index] as usize == self.conflicts.visited_length;
+            if is_last_change && !self.conflicts.watches[index].is_empty() {
                 self.visit_watches(index)?;
             }
         }
