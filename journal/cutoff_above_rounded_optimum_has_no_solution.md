@@ -13,5 +13,5 @@ small model gets its best completion with the least violation. The margin alone 
 
 **Test.** `test_cutoff_at_optimum_that_needs_the_tolerance`.
 
-**Still open.** The blending model needs a margin above 1e-3 of its cutoff. That would make a cutoff just below the optimum of a hard model as slow as no
-cutoff. Its test is expected to fail. A fix would have each certificate cover its own gain until the job has a solution.
+The blending model would need a margin above 1e-3 of its cutoff. That would make a cutoff just below the optimum of a hard model as slow as no
+cutoff. A [search of the widened problem](own-solution-round-trip.md) finds such solutions instead.

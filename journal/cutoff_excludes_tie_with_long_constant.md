@@ -1,4 +1,4 @@
-# Open: `--cutoff` excludes a tie if a cost or the constant has over 15 digits
+# `--cutoff` excluded a tie if a cost or the constant has over 15 digits
 
 **Found by** the restored check of ties in `bench/differential`, in 2 of 525 models: `knapsack` with seed 78, and `sets` with seed 17.
 
@@ -7,6 +7,9 @@
 
 **Cause.** Such a number counts at its binary value. That of 3008151087300.667 is 7.8e-6 lower, so the objective -299.667 becomes -299.666992.
 
-**Fix.** None was tried. The comparison and the pruning would have to allow the representation error of these terms.
+**Fix.** If terms above 1e8 cancel, such a number counts as the shortest decimal number that rounds to it, as it does in the rational solver. That is the number
+that Python, JavaScript and Shunter write. Bounds already allow for the representation error.
 
-**Test.** `test_cutoff_excludes_tie_with_long_constant`, expected to fail.
+Widening the cutoff by that error was not built: it would count points beyond the cutoff.
+
+**Test.** `test_cutoff_excludes_tie_with_long_constant`. **Cost.** None measured.

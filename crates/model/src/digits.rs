@@ -1,5 +1,7 @@
 //! What the decimal digits of a number say about it (`docs/guarantees.md`, Tolerances).
 
+use bigdecimal::{BigDecimal, ToPrimitive};
+
 use crate::is_integer;
 
 /// Returns whether `value` is infinite or has at most 5 decimal places. A sum of such numbers is
@@ -60,6 +62,12 @@ pub fn compute_decimal_residual(value: f64) -> Option<f64> {
     let power = POWERS[power_count.checked_sub(1)?];
     let mantissa = (value * power).round();
     (mantissa / power == value).then(|| -value.mul_add(power, -mantissa) / power)
+}
+
+/// Returns the shortest decimal number that rounds to the finite `value`, minus `value`.
+pub(crate) fn compute_shortest_residual(value: f64) -> Option<f64> {
+    let decimal: BigDecimal = format!("{value:e}").parse().ok()?;
+    (decimal - BigDecimal::try_from(value).ok()?).to_f64()
 }
 
 #[cfg(test)]

@@ -46,21 +46,22 @@ fn get_adjacent_threshold(value: f64) -> Option<u64> {
 impl Problem {
     /// Classifies numbers as [`Digits::classify_number`] does, except that a number 1e-6 from a
     /// threshold with 4 or 5 decimal places is a margin too in two cases:
-    /// - A row or a bound of one of its columns has that threshold.
+    /// - A row or a bound of one of its columns has that threshold. A fixed value is no such bound.
     /// - Every number with 6 to 11 places is 1e-6 from one with at most 4, or from a threshold of the problem.
     pub fn classify_digits(&self) -> ProblemDigits {
         let digits = self.classify_with_thresholds(|_, _| false);
         let bounds = (0..self.column_count()).flat_map(|column| self.iterate_bounds(column));
         let numbers = (self.rows.values.iter().chain(&*self.row_lower).chain(&*self.row_upper))
             .copied()
-            .chain(bounds);
+            .chain(bounds.clone());
         let adjacent =
             HashSet::<u64>::from_iter(numbers.clone().filter_map(get_adjacent_threshold));
         if adjacent.iter().all(|threshold| threshold % 1000 == 0) {
             return digits;
         }
         let uses = self.find_threshold_uses(&adjacent, &digits);
-        let used = HashSet::<u64>::from_iter(uses.iter().map(|&(threshold, _)| threshold));
+        let used = uses.iter().map(|&(threshold, _)| threshold);
+        let used = HashSet::<u64>::from_iter(used.chain(bounds.filter_map(get_threshold)));
         let is_margin = |value: f64| {
             get_adjacent_threshold(value)
                 .is_some_and(|threshold| threshold % 100 == 0 || used.contains(&threshold))
@@ -90,7 +91,9 @@ impl Problem {
     ) -> HashSet<(u64, usize)> {
         let find_threshold = |value| get_threshold(value).filter(|key| thresholds.contains(key));
         let mut uses = HashSet::new();
-        for column in 0..self.column_count() {
+        // A value of `--fix` can be 1e-6 from a rounded number, because its solution needs the tolerance.
+        let is_free = |&column: &usize| self.column_lower[column] != self.column_upper[column];
+        for column in (0..self.column_count()).filter(is_free) {
             let found = self.iterate_bounds(column).filter_map(find_threshold);
             uses.extend(found.map(|threshold| (threshold, column)));
         }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Model, Problem, compute_decimal_residual};
+use crate::{Model, Problem, compute_decimal_residual, digits::compute_shortest_residual};
 
 /// The absolute tolerance on column bounds, and on rows that are not checked exactly.
 pub const FEASIBILITY_TOLERANCE: f64 = 1e-6;
@@ -115,6 +115,10 @@ impl DecimalSum {
         self.add_product(side, -1.0, true);
         (self.sum.get_value(), f64::EPSILON * self.inexact_magnitude)
     }
+}
+
+fn has_over_15_digits(value: f64) -> bool {
+    value.abs() > EXACT_INTEGER_LIMIT || compute_decimal_residual(value).is_none()
 }
 
 /// Returns the rounding error of a large `side` that needs 14 or 15 digits. A number of 17 digits often
@@ -285,8 +289,17 @@ impl Problem {
 
     fn sum_objective(&self, values: &[f64]) -> DecimalSum {
         let costs = self.objective.iter().copied().enumerate().take(values.len());
-        let mut objective = self.sum_terms(costs, values);
+        let mut objective = self.sum_terms(costs.clone(), values);
         objective.add_product(self.objective_offset, 1.0, true);
+        // The digits after the 15th are slow to find, and matter only if large terms cancel.
+        if objective.inexact_magnitude > (4.0 * objective.sum.get_value().abs()).max(1e8) {
+            let terms = costs.map(|(column, cost)| (cost, values[column]));
+            for (cost, value) in terms.chain([(self.objective_offset, 1.0)]) {
+                if (cost * value).abs() > 1e4 && has_over_15_digits(cost) {
+                    objective.sum.error += compute_shortest_residual(cost).unwrap_or(0.0) * value;
+                }
+            }
+        }
         objective
     }
 

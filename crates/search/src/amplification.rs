@@ -40,8 +40,11 @@ pub(crate) fn estimate_amplification(problem: &Problem) -> Amplification {
         queue.push_back((first_column, 1.0f64));
         while let Some((column, change)) = queue.pop_front() {
             let bounds = [problem.column_lower[column], problem.column_upper[column]];
-            largest_relative_change =
-                largest_relative_change.max(change / find_smallest_magnitude(bounds));
+            // Fixing a column at its small value in a solution must not make that solution unacceptable.
+            if bounds[0] != bounds[1] {
+                largest_relative_change =
+                    largest_relative_change.max(change / find_smallest_magnitude(bounds));
+            }
             for (row, value) in problem.get_column(column).iter() {
                 if problem.row_lower[row].is_infinite() && problem.row_upper[row].is_infinite() {
                     continue;

@@ -65,7 +65,7 @@ pub(crate) fn remove_violations(
     Ok((problem.compute_objective(&values), values))
 }
 
-/// Returns `values` with the best completion of least total violation in each component that it violates.
+/// Returns `values` with the best completion of least total violation in each inexact component.
 pub(crate) fn minimize_violations(
     problem: &Problem,
     values: &[f64],
@@ -73,29 +73,51 @@ pub(crate) fn minimize_violations(
     stop: &AtomicBool,
 ) -> Option<(f64, Vec<f64>)> {
     let (mut values, mut exact_work) = (values.to_vec(), 0);
-    for component in find_violated_components(problem, &values) {
+    for component in find_inexact_components(problem, &values) {
         let part = component.extract_problem(problem, &values);
         let given = select_values(&values, &component.columns);
-        if part.compute_largest_violation(&given) == 0.0 {
-            continue;
-        }
         let tolerances = match rule {
             Some(rule) => {
                 component.select_tolerances(&rule.tolerances).restrict_to_point(&part, &given)
             }
             None => Tolerances::from_problem(&part),
         };
-        let solve_exactly = || tolerances.solve_exactly(&part, &|| stop.load(Relaxed));
-        let completed = match reserve_exact_work(&part, &mut exact_work).then(solve_exactly) {
-            Some(ExactResult::Optimal(completed)) => completed,
-            _ => tolerances.minimize_violation(&part, &given, stop).unwrap_or(given),
+        let complete_values = |is_exact: bool| {
+            let mut completed = if is_exact {
+                reserve_exact_work(&part, &mut exact_work).then_some(())?;
+                match tolerances.solve_exactly(&part, &|| stop.load(Relaxed)) {
+                    ExactResult::Optimal(completed) => completed,
+                    _ => return None,
+                }
+            } else {
+                tolerances.minimize_violation(&part, &given, stop)?
+            };
+            part.verify_solution(&mut completed).is_ok().then_some(completed)
         };
+        let is_tiny = count_continuous_columns(&part) <= MAX_DIRECT_EXACT_COLUMN_COUNT;
+        let completed = [is_tiny, !is_tiny].into_iter().find_map(complete_values).unwrap_or(given);
         if stop.load(Relaxed) {
             return None;
         }
         component.columns.iter().zip(completed).for_each(|(&column, value)| values[column] = value);
     }
     Some((problem.verify_solution(&mut values).ok()?, values))
+}
+
+/// Returns the components in which `values` violates a row or a bound by more than noise.
+pub(crate) fn find_inexact_components(problem: &Problem, values: &[f64]) -> Vec<Component> {
+    let mut components = find_violated_components(problem, values);
+    let negligible_gain =
+        get_negligible_gain(problem.compute_objective(values)) / components.len() as f64;
+    components.retain(|component| {
+        let given = select_values(values, &component.columns);
+        !are_violations_negligible(
+            &component.extract_problem(problem, values),
+            &given,
+            negligible_gain,
+        )
+    });
+    components
 }
 
 /// Returns whether `component` is solved in rational arithmetic, and then adds that work to `exact_work`.
@@ -120,7 +142,7 @@ pub(crate) struct Component {
 }
 
 /// Returns the components in which `values` violates a row or a bound, also by mere rounding error.
-pub(crate) fn find_violated_components(problem: &Problem, values: &[f64]) -> Vec<Component> {
+fn find_violated_components(problem: &Problem, values: &[f64]) -> Vec<Component> {
     let mut is_visited = problem.is_integer.to_vec();
     let (mut is_row_visited, mut components) = (vec![false; problem.row_count()], Vec::new());
     let iterate_columns = |row: usize| problem.get_row(row).iter().map(|(column, _)| column);
@@ -264,9 +286,11 @@ impl ComponentSolver<'_> {
                 .clone()
                 .solve_above_objective(problem, objective, &|| self.stop.load(Relaxed))
         };
-        let mut values = match self.is_small.then(solve_exactly) {
+        let is_exact =
+            self.is_small && count_continuous_columns(problem) <= MAX_DIRECT_EXACT_COLUMN_COUNT;
+        let mut values = match is_exact.then(solve_exactly) {
             Some(ExactResult::Optimal(values)) => values,
-            _ => match tolerances.correct_solution(problem, given, self.stop) {
+            _ => match tolerances.correct_above_objective(problem, given, objective, self.stop) {
                 Correction::Solved(values) => values,
                 Correction::Infeasible | Correction::Undecided => return None,
             },

@@ -43,6 +43,7 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
         decide_rule(shared, rule, seed, &should_stop);
         outcome = decide_leaf(shared, presolved_values);
     }
+    shared.leaf_budget.record_leaf(matches!(outcome, LeafOutcome::Closed | LeafOutcome::Refused));
     match outcome {
         LeafOutcome::Closed => true,
         LeafOutcome::Refused => exhaust_unreduced_model(shared),
@@ -82,19 +83,18 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     let problem = fix_integer_columns(&shared.original, &values);
     let mut result = solve_exactly(&problem, &should_stop);
     let is_exactly_infeasible = result == ExactResult::Infeasible;
-    let solve_without_rule =
-        || Tolerances::from_problem(&problem).solve_exactly(&problem, &should_stop);
+    let tolerances = Tolerances::from_problem(&problem);
     let rule = shared.strict_rule.as_ref().filter(|_| decision != Some(false));
     if let Some(rule) = rule.filter(|_| is_exactly_infeasible) {
         result = rule.tolerances.solve_strictly(&problem, &values, &should_stop);
         if result == ExactResult::Infeasible
-            && (rule.has_strict_inequality || solve_without_rule() != ExactResult::Infeasible)
+            && (rule.has_strict_inequality || !tolerances.is_infeasible(&problem, &should_stop))
         {
             shared.record_inexact_point();
             return if decision.is_some() { refused } else { LeafOutcome::NeedsDecision };
         }
     } else if is_exactly_infeasible {
-        result = solve_without_rule();
+        result = tolerances.solve_exactly(&problem, &should_stop);
     }
     // Presolve widens rows with continuous columns by their rounding error, so that they may admit
     // integer values that the verifier refuses.

@@ -192,6 +192,23 @@ impl Tolerances {
         self.solve_with_penalty(&problem, MODERATE_PENALTY, should_stop)
     }
 
+    /// As [`Self::solve_above_objective`], in floating point.
+    pub fn correct_above_objective(
+        mut self,
+        problem: &Problem,
+        values: &[f64],
+        objective: f64,
+        stop: &AtomicBool,
+    ) -> Correction {
+        self.rows.push(0.0);
+        self.correct_solution(&add_objective_row(problem, objective, f64::INFINITY), values, stop)
+    }
+
+    /// Returns whether no point of `problem` is within the tolerances.
+    pub fn is_infeasible(&self, problem: &Problem, should_stop: &dyn Fn() -> bool) -> bool {
+        solve_exactly(&self.widen_problem(problem), should_stop) == ExactResult::Infeasible
+    }
+
     fn solve_with_penalty(
         &self,
         problem: &Problem,

@@ -20,7 +20,7 @@ const NEGLIGIBLE_VIOLATION: f64 = 1e-9;
 /// So is one whose violation, relative to its terms, exceeds the error of numbers with 12 digits.
 pub(crate) const RELATIVE_NOISE: f64 = 1e-11;
 /// The LP of a larger problem can take minutes, during which the job would not have the solution.
-const MAX_QUICK_LP_NONZERO_COUNT: usize = 20_000;
+pub(crate) const MAX_QUICK_LP_NONZERO_COUNT: usize = 20_000;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
 

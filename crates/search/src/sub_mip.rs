@@ -35,6 +35,8 @@ pub(crate) struct SubMipSearch<'a> {
     pub sub_mip: SubMip<'a>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
+    /// Whether only exactly feasible points are of interest, as in a widened problem.
+    pub refuses_inexact_points: bool,
     /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
 }
@@ -61,7 +63,7 @@ pub fn presolve_proof(sub_mip: &SubMip) -> Option<(LeafId, Problem)> {
 
 impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
     fn from(sub_mip: SubMip<'a>) -> Self {
-        Self { sub_mip, is_general_proof: false, pool_columns: None }
+        Self { sub_mip, is_general_proof: false, refuses_inexact_points: false, pool_columns: None }
     }
 }
 
@@ -217,6 +219,8 @@ impl<'a> SubMipSearch<'a> {
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,
+            refuses_inexact_points: parent_settings.refuses_inexact_points
+                || self.refuses_inexact_points,
             searches_neighbourhoods: self.sub_mip.start.is_some(),
             heuristic_share: if is_quick {
                 0.1

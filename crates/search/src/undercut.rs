@@ -8,7 +8,7 @@ use shunter_relax::{ExactResult, solve_exactly};
 use shunter_tree::is_bound_undercut;
 
 use crate::{
-    completion::{Refusal, remove_violations},
+    completion::{Refusal, minimize_violations, remove_violations},
     least_violation::{MAX_VIOLATION, Tolerances},
     nearest_point::find_nearest_point,
     polish::{
@@ -16,6 +16,7 @@ use crate::{
         is_accurate, refine_solution,
     },
     pool::Shared,
+    spare_tolerance::remove_spare_tolerance,
     strict::StrictRule,
 };
 
@@ -44,16 +45,22 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
     if violation == 0.0 || !problem.is_integer.contains(&false) {
         return StartAccuracy::Accurate;
     }
+    let rule = StrictRule::from_problem(problem);
     let solution = (problem.nonzero_count() > MAX_OPTIMIZED_START_NONZERO_COUNT)
         .then(|| find_nearest_point(problem, values, 2.0, stop))
         .flatten()
         .and_then(|mut values| Some((problem.verify_solution(&mut values).ok()?, values)))
         .or_else(|| complete_solution(problem, values, stop));
     let given_objective = problem.compute_objective(values);
-    let rule = StrictRule::from_problem(problem);
-    match solution
-        .and_then(|solution| remove_violations(problem, rule.as_ref(), solution, stop).ok())
-    {
+    let apply_rule = |solution| remove_violations(problem, rule.as_ref(), solution, stop).ok();
+    let mut solution = solution.and_then(apply_rule);
+    if solution.as_ref().is_none_or(|(_, values)| !is_accurate(problem, values)) {
+        let values = solution.as_ref().map_or(values, |(_, corrected)| corrected);
+        let least = minimize_violations(problem, values, rule.as_ref(), stop).and_then(apply_rule);
+        solution =
+            solution.into_iter().chain(least).min_by(|first, second| first.0.total_cmp(&second.0));
+    }
+    match solution {
         Some((objective, values)) if is_bound_undercut(objective, given_objective) => {
             StartAccuracy::GainsFromTolerance { gain: objective - given_objective, values }
         }
@@ -98,6 +105,9 @@ pub(crate) fn remove_tolerance_gain(
                 shared.record_inexact_point();
             }
             shared.record_rule_decision(rule.is_some());
+            let (corrected_objective, values) =
+                remove_spare_tolerance(shared, corrected_objective, &values)
+                    .unwrap_or((corrected_objective, values));
             resolve_undercut(shared, corrected_objective, values)
         }
         Err(Refusal::BreaksRule) => {
@@ -150,10 +160,14 @@ fn resolve_undercut(shared: &Shared, objective: f64, values: Vec<f64>) -> Option
 
 /// Yields the coefficients, sides and bounds that have 6 to 12 decimal places.
 pub(crate) fn iterate_rounded_numbers(problem: &Problem) -> impl Iterator<Item = f64> {
+    iterate_numbers(problem).filter(|&value| has_rounded_digits(value))
+}
+
+/// Yields all coefficients, sides and bounds.
+pub(crate) fn iterate_numbers(problem: &Problem) -> impl Iterator<Item = f64> {
     let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = problem;
     ([&rows.values, row_lower, row_upper, column_lower, column_upper].into_iter())
         .flat_map(|values| values.iter().copied())
-        .filter(|&value| has_rounded_digits(value))
 }
 
 /// Returns the bound of the root and that of this pool's leaves. The job's bound lies between them,

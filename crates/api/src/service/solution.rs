@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use shunter_client::{ApiError, ErrorCode, JobSolution};
 use shunter_ledger::{CheckedStart, Incumbent, JobId, JobRecord, JobSpec, Start, StartOutcome};
-use shunter_model::{FEASIBILITY_TOLERANCE, decode_solution, write_named_values};
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
-use shunter_search::{StartAccuracy, check_start_accuracy};
+use shunter_search::{StartAccuracy, check_start_accuracy, move_start_to_limit};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 
@@ -15,6 +15,7 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
+    start_checks::run_with_timeout,
     status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state},
 };
 
@@ -55,6 +56,23 @@ pub(super) fn format_text(
     let mut bytes = Vec::new();
     write_text(&mut bytes).map_err(ApiError::failed)?;
     String::from_utf8(bytes).map_err(ApiError::failed)
+}
+
+/// Returns `values`, or a solution within `limit` that differs only in the accuracy of its continuous columns.
+async fn meet_objective_limit(
+    problem: Problem,
+    given_objective: f64,
+    values: Vec<f64>,
+    limit: f64,
+    timeout: Duration,
+) -> Vec<f64> {
+    let move_values = move |stop: &_| match problem.compute_objective(&values) > limit {
+        true => {
+            move_start_to_limit(&problem, given_objective, &values, limit, stop).unwrap_or(values)
+        }
+        false => values,
+    };
+    run_with_timeout(timeout, move_values).await
 }
 
 impl Service {
@@ -113,6 +131,7 @@ impl Service {
         else {
             return Ok(CheckedStart::create_pending(blob, CHECK_TIMEOUT_MESSAGE.to_owned()));
         };
+        let given_objective = problem.compute_objective(&values);
         let (values, (outcome, message)) = match accuracy {
             StartAccuracy::Accurate => {
                 (values, (StartOutcome::Accepted, "feasible as given".to_owned()))
@@ -126,6 +145,12 @@ impl Service {
                 let message = "as given, it uses the feasibility tolerance".to_owned();
                 return Ok(CheckedStart::create_pending(blob, message));
             }
+        };
+        let values = match spec.options.objective_limit {
+            Some(limit) => {
+                meet_objective_limit(problem.clone(), given_objective, values, limit, timeout).await
+            }
+            None => values,
         };
         let verdict = self.coordinator.build_incumbent(spec.model, None, values).await;
         let Ok(solution) = verdict.map_err(convert_error)? else {

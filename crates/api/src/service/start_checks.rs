@@ -25,6 +25,23 @@ const MAX_RETAINED_CHECK_COUNT: usize = 2;
 type CheckKey = (BlobHash, BlobHash, Duration);
 type Check = Shared<BoxFuture<'static, Option<StartAccuracy>>>;
 
+/// Runs `work` on a blocking thread. Its argument is set after `timeout`, or when the future is dropped.
+pub(super) async fn run_with_timeout<T: Send + 'static>(
+    timeout: Duration,
+    work: impl FnOnce(&AtomicBool) -> T + Send + 'static,
+) -> T {
+    let stop = Arc::new(AtomicBool::new(false));
+    let (_guard, dropped) = tokio::sync::oneshot::channel::<()>();
+    tokio::spawn({
+        let stop = stop.clone();
+        async move {
+            _ = tokio::time::timeout(timeout, dropped).await;
+            stop.store(true, Relaxed);
+        }
+    });
+    run_blocking(move || work(&stop)).await
+}
+
 #[derive(Default)]
 pub(super) struct StartChecks(Mutex<VecDeque<(CheckKey, Check)>>);
 
@@ -35,19 +52,10 @@ impl StartChecks {
         key: CheckKey,
         check_accuracy: impl FnOnce(&AtomicBool) -> StartAccuracy + Send + 'static,
     ) -> Option<StartAccuracy> {
-        let run_with_timeout = async move {
-            let stop = Arc::new(AtomicBool::new(false));
-            let (_guard, dropped) = tokio::sync::oneshot::channel::<()>();
-            tokio::spawn({
-                let stop = stop.clone();
-                async move {
-                    _ = tokio::time::timeout(key.2, dropped).await;
-                    stop.store(true, Relaxed);
-                }
-            });
-            run_blocking(move || Some(check_accuracy(&stop)).filter(|_| !stop.load(Relaxed))).await
-        };
-        let accuracy = self.find_or_insert_check(key, run_with_timeout.boxed().shared()).await;
+        let check = run_with_timeout(key.2, |stop| {
+            Some(check_accuracy(stop)).filter(|_| !stop.load(Relaxed))
+        });
+        let accuracy = self.find_or_insert_check(key, check.boxed().shared()).await;
         self.0.lock().retain(|(other_key, _)| *other_key != key);
         accuracy
     }

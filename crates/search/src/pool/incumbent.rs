@@ -7,7 +7,10 @@ use shunter_task::Solution;
 use shunter_tree::CutoffRule;
 
 use super::{SearchEvent, Shared};
-use crate::undercut::remove_tolerance_gain;
+use crate::{
+    completion::minimize_violations, objective_rounding::remove_noise_gain,
+    undercut::remove_tolerance_gain,
+};
 
 impl Shared {
     /// Returns the best known solution, projected on the presolved columns.
@@ -19,18 +22,32 @@ impl Shared {
     /// Verifies a point in the original columns, and makes it the incumbent if it is better.
     pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
         match self.original.verify_solution(&mut values) {
-            Ok(objective) => self.accept_solution(objective, values),
+            Ok(objective) => self.accept_solution(objective, (objective, values)),
             Err(_) => Submission::Rejected,
         }
     }
 
-    fn accept_solution(&self, objective: f64, values: Vec<f64>) -> Submission {
+    /// Submits the integer columns of a point that uses the whole feasibility tolerance.
+    pub fn submit_widened_solution(&self, values: &[f64]) {
+        let (rule, stop) = (self.get_applied_rule(), &self.signals.is_finished);
+        if let Some(solution) = minimize_violations(&self.original, values, rule, stop) {
+            self.accept_solution(self.original.compute_objective(values), solution);
+        }
+    }
+
+    /// `given_objective` is that of the point from which the verified solution was completed.
+    fn accept_solution(
+        &self,
+        given_objective: f64,
+        (objective, values): (f64, Vec<f64>),
+    ) -> Submission {
         let (objective, values) =
             self.prepared.penalties.remove_excess_charges(&self.original, objective, values);
         let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
             return Submission::BelowBound;
         };
-        let (objective, values) = self.round_toward_limit(objective, values);
+        let (objective, values) = self.remove_noise_gain(objective, values);
+        let (objective, values) = self.move_toward_limit(given_objective, objective, values);
         // The cutoff of the objective limit includes the tolerances of pruning.
         let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
         if is_admitted && !self.is_within_limit(&values) {
@@ -54,6 +71,18 @@ impl Shared {
             self.share_incumbent(objective, &values);
         }
         Submission::Feasible { objective }
+    }
+
+    /// Corrects only a solution that the job may report.
+    fn remove_noise_gain(&self, objective: f64, values: Vec<f64>) -> (f64, Vec<f64>) {
+        let is_reported = self.settings.sub_mip_depth == 0
+            && objective <= self.signals.improvement_threshold.load();
+        is_reported
+            .then(|| {
+                remove_noise_gain(&self.original, objective, &values, &self.signals.is_finished)
+            })
+            .flatten()
+            .unwrap_or((objective, values))
     }
 
     /// Returns whether the objective of `values` is within the job's objective limit. That of a
@@ -85,7 +114,7 @@ impl Shared {
             }
         };
         solution.map_or(Submission::Rejected, |(objective, values)| {
-            self.accept_solution(objective, values)
+            self.accept_solution(objective, (objective, values))
         })
     }
 

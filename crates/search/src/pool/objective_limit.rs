@@ -3,28 +3,18 @@
 //! The rounding of continuous values can put a reported objective below the exact one. With that objective
 //! as the limit, a certified bound would prune the solution (`journal/cutoff_at_reported_optimum_has_no_solution.md`).
 
-use std::sync::atomic::Ordering::Relaxed;
-
-use shunter_relax::ExactResult;
 use shunter_tree::get_optimality_tolerance;
 
 use super::{PoolConfig, Shared, State};
 use crate::{
     atomic_float::AtomicFloat,
-    least_violation::Tolerances,
-    nearest_point::find_nearest_point,
-    polish::{add_objective_row, fix_integer_columns},
+    objective_rounding::{has_continuous_cost, move_to_limit},
     undercut::iterate_rounded_numbers,
 };
 
-/// A solution may use this multiple of each row's rounding error to meet the limit. One that counts as
-/// exactly feasible uses up to 2.
-const ERROR_FACTOR: f64 = 4.0;
 /// With numbers such as 33.333333, a solution can need the feasibility tolerance, and gain from it. The
 /// margin is then this multiple of the optimality tolerance.
 const ROUNDED_MARGIN_FACTOR: f64 = 1e4;
-/// The rational solve of a larger model would mostly reach its work limit.
-const MAX_EXACT_NONZERO_COUNT: usize = 5_000;
 
 /// The objectives above the limit that a pool searches until it has an incumbent.
 pub(super) struct LimitMargin {
@@ -37,11 +27,10 @@ impl LimitMargin {
     /// Returns `None` unless the objective of a job with a limit depends on continuous values.
     pub fn from_config(config: &PoolConfig) -> Option<Self> {
         let (problem, limit) = (&config.original, config.cutoff_rule.objective_limit?);
-        let mut costs = problem.objective.iter().zip(&*problem.is_integer);
         let is_needed = config.settings.sub_mip_depth == 0
             && config.cutoff_rule.lattice.is_none()
             && !config.cutoff_rule.is_counting
-            && costs.any(|(&cost, &is_integer)| cost != 0.0 && !is_integer);
+            && has_continuous_cost(problem);
         is_needed.then(|| {
             let has_rounded_numbers = iterate_rounded_numbers(problem).next().is_some();
             let factor = if has_rounded_numbers { ROUNDED_MARGIN_FACTOR } else { 1.0 };
@@ -69,62 +58,39 @@ impl Shared {
         }
     }
 
-    /// Returns the solution, rounded to within the limit if only rounding error keeps it above.
-    pub(super) fn round_toward_limit(&self, objective: f64, values: Vec<f64>) -> (f64, Vec<f64>) {
+    /// Returns the solution, or one within the limit that has its integer columns. `given_objective` is its
+    /// objective before the removal of its violations.
+    pub(super) fn move_toward_limit(
+        &self,
+        given_objective: f64,
+        objective: f64,
+        values: Vec<f64>,
+    ) -> (f64, Vec<f64>) {
+        let is_admitted = |(objective, values): &(f64, Vec<f64>)| {
+            let is_admitted = self.lock_state().cutoff_rule.admits_objective(*objective);
+            is_admitted && self.is_within_limit(values)
+        };
+        let solution = (objective, values);
         let is_in_margin = |_: &&LimitMargin| {
-            objective <= self.signals.threshold.load()
-                && !self.lock_state().cutoff_rule.admits_objective(objective)
+            given_objective.min(objective) <= self.signals.threshold.load()
+                && !is_admitted(&solution)
         };
         let Some(margin) = self.limit_margin.as_ref().filter(is_in_margin) else {
-            return (objective, values);
+            return solution;
         };
-        let completed = self.complete_with_least_violation(&values);
-        let (objective, values) =
-            completed.filter(|other| other.0 < objective).unwrap_or((objective, values));
-        if self.lock_state().cutoff_rule.admits_objective(objective) {
-            return (objective, values);
-        }
-        let terms = self.original.objective.iter().zip(&values).map(|(cost, value)| cost * value);
-        let error = ERROR_FACTOR * f64::EPSILON * terms.map(f64::abs).sum::<f64>();
-        // Nearly parallel rows would turn their rounding error into a larger gain.
-        self.is_within_limit(&values)
-            .then(|| add_objective_row(&self.original, f64::NEG_INFINITY, margin.limit - error))
-            .and_then(|problem| {
-                find_nearest_point(&problem, &values, ERROR_FACTOR, &self.signals.is_finished)
-            })
-            .and_then(|mut values| Some((self.original.verify_solution(&mut values).ok()?, values)))
-            .filter(|rounded| self.lock_state().cutoff_rule.admits_objective(rounded.0))
+        let (rule, stop) = (self.get_applied_rule(), &self.signals.is_finished);
+        let is_kept = |least_objective| {
+            !self.leaf_budget.requires_least_violation(given_objective, least_objective)
+        };
+        move_to_limit(&self.original, rule, &solution.1, margin.limit, is_kept, stop)
+            .filter(is_admitted)
             .unwrap_or_else(|| {
                 // This prunes the solution and all that tie with it.
                 let threshold = margin.limit.midpoint(objective);
                 self.update_state(|_| {
                     margin.threshold.store(margin.threshold.load().min(threshold))
                 });
-                (objective, values)
+                solution
             })
-    }
-
-    /// Returns the best completion with the least violation, if `values` of a small model has one. Such
-    /// integer values have many completions, whose objectives differ.
-    pub fn complete_with_least_violation(&self, values: &[f64]) -> Option<(f64, Vec<f64>)> {
-        let problem = &self.original;
-        if problem.nonzero_count() > MAX_EXACT_NONZERO_COUNT
-            || problem.compute_largest_violation(values) == 0.0
-        {
-            return None;
-        }
-        // An undecided rule may turn out not to apply.
-        let rule = self.get_strict_rule().filter(|rule| rule.get_decision() == Some(true));
-        let tolerances = match rule {
-            Some(rule) => rule.tolerances.restrict_to_point(problem, values),
-            None => Tolerances::from_problem(problem),
-        };
-        let should_stop = || self.signals.is_finished.load(Relaxed);
-        match tolerances.solve_exactly(&fix_integer_columns(problem, values), &should_stop) {
-            ExactResult::Optimal(mut values) => {
-                Some((problem.verify_solution(&mut values).ok()?, values))
-            }
-            _ => None,
-        }
     }
 }

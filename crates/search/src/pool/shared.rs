@@ -28,7 +28,7 @@ use crate::{
     Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
     general::KernelSchedule, heuristics::NeighbourhoodSizes, learning::ConflictLog,
     polish::Polisher, proof_roots::ProofRoots, pseudocosts::Pseudocosts, root::SimplexRootState,
-    strict::StrictRule, undercut::iterate_rounded_numbers,
+    spare_tolerance::LeafBudget, strict::StrictRule, undercut::iterate_rounded_numbers,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -261,6 +261,7 @@ pub(crate) struct Shared {
     pub strict_rule: Option<StrictRule>,
     /// The result of [`crate::nested_search::exhaust_unreduced_model`].
     pub is_model_exhausted: std::sync::OnceLock<bool>,
+    pub leaf_budget: LeafBudget,
     pub(super) polisher: Polisher,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
@@ -346,6 +347,7 @@ impl Shared {
         let shared = Arc::new(Self {
             limit_margin: LimitMargin::from_config(&config),
             margin_rule: CutoffRule { lattice, ..CutoffRule::default() },
+            leaf_budget: LeafBudget::from_problem(&config.original),
             original: config.original,
             pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
             conflicts: ConflictLog::default(),

@@ -15,6 +15,7 @@ mod dense_guard;
 mod diophantine;
 mod early_conflict;
 mod exchange;
+mod inexact_solutions;
 mod knapsack;
 mod large;
 mod local;
@@ -81,6 +82,10 @@ impl From<Infeasible> for RootEnd {
 /// The first job of a pool.
 pub(crate) fn process_root(context: &mut ThreadContext) {
     let shared = context.shared;
+    if shared.settings.sub_mip_depth == 0 && !shared.lock_state().cutoff_rule.is_counting {
+        inexact_solutions::submit_fixed_solution(shared);
+        inexact_solutions::search_widened_problem(context);
+    }
     let Some(presolved) = shared.prepared.get_presolved() else {
         return publish_result(shared, Err(RootEnd::Closed));
     };

@@ -3,8 +3,6 @@
 --control scales the large costs down.
 """
 
-import pytest
-
 from support.solves import solve_model
 
 MODEL = """\
@@ -25,7 +23,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="Terms of 4e16 are rounded", raises=AssertionError)
 def test_cancelling_continuous_costs_shift_objective(directory, is_control):
     text = MODEL.replace("1105017173191", "11") if is_control else MODEL
     model_path = directory / "model.lp"

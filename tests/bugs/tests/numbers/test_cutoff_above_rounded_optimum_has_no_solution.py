@@ -119,7 +119,6 @@ def test_cutoff_at_optimum_that_needs_the_tolerance(directory, costs, demands):
     assert job["objective"] <= cutoff + 5e-7
 
 
-@pytest.mark.xfail(reason="A cutoff can prune a solution that gains much from the tolerance")
 def test_cutoff_above_rounded_optimum_has_no_solution(directory, is_control):
     model_path = directory / "model.lp"
     solution_path = directory / "plan.sol"

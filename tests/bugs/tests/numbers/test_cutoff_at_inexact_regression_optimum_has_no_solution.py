@@ -102,7 +102,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="The reported objective is 8e-7 below the exact one", strict=False)
 def test_cutoff_at_inexact_regression_optimum_has_no_solution(directory, is_control):
     model_path = directory / "model.lp"
     solution_path = directory / "plan.sol"

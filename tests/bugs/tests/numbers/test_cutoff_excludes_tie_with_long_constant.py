@@ -3,8 +3,6 @@
 With --control, the constant has 15 digits.
 """
 
-import pytest
-
 from support.base import describe_result
 from support.solves import solve_model
 
@@ -21,11 +19,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="A number with over 15 digits counts at its binary value",
-    strict=True,
-    raises=AssertionError,
-)
 def test_cutoff_excludes_tie_with_long_constant(directory, is_control):
     model_path, decimals = directory / "model.lp", "67" if is_control else "667"
     model_path.write_text(MODEL.format(decimals=decimals))

@@ -36,7 +36,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="The solution needs more tolerance than a proof covers", strict=False)
 def test_fix_of_own_blend_solution_is_infeasible(directory, is_control):
     model_path = directory / "model.lp"
     solution_path = directory / "plan.sol"

@@ -1,7 +1,5 @@
 """With --relax-rows, a job's solution is ignored as a start if its objective is the cutoff."""
 
-import pytest
-
 from support.base import describe_result
 from support.command_cluster import require_success, run_shunter
 
@@ -32,7 +30,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="A penalty magnifies the rounding error of a start", strict=False)
 def test_own_relaxed_solution_ignored_at_cutoff(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "plan.sol"
     model_path.write_text(MODEL)

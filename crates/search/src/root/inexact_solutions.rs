@@ -1,0 +1,79 @@
+//! Heuristics for solutions that need more of the feasibility tolerance than a proof covers.
+//!
+//! Another job may have reported such a solution. As fixings, or with its objective as the limit, it would
+//! otherwise be excluded (`journal/own-solution-round-trip.md`).
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use shunter_engine::SearchContext;
+use shunter_model::{Problem, is_short_decimal};
+use shunter_relax::widen_problem;
+use shunter_task::{SubMip, TaskContext};
+
+use crate::{
+    completion::has_at_most_digits,
+    least_violation::MAX_VIOLATION,
+    pool::{Shared, ThreadContext},
+    sub_mip::SubMipSearch,
+    undercut::iterate_numbers,
+};
+
+/// The root of a larger widened problem would exceed the work limit.
+const MAX_WIDENED_NONZERO_COUNT: usize = 5_000;
+/// In estimated microseconds.
+const WIDENED_WORK_LIMIT: f64 = 5e5;
+
+/// Submits the point in which each column is nearest to 0, if it needs the tolerance. That is the solution
+/// whose file, which omits zeros, has fixed the other columns.
+pub(super) fn submit_fixed_solution(shared: &Shared) {
+    let problem = &shared.original;
+    let bounds = problem.column_lower.iter().zip(&*problem.column_upper);
+    if !bounds.clone().any(|(&lower, &upper)| lower == upper && lower != 0.0) {
+        return;
+    }
+    let mut values = Vec::from_iter(bounds.map(|(&lower, &upper)| lower.max(0.0).min(upper)));
+    if problem.verify_solution(&mut values).is_ok()
+        && problem.compute_largest_violation(&values) > 0.0
+    {
+        shared.submit_original_solution(values);
+    }
+}
+
+/// Searches the problem whose sides and bounds include the tolerance for one solution within the objective limit.
+pub(super) fn search_widened_problem(context: &mut ThreadContext) {
+    let shared = context.shared.clone();
+    let needs_solution = {
+        let state = shared.lock_state();
+        state.cutoff_rule.objective_limit.is_some() && state.incumbent_objective.is_none()
+    };
+    if !needs_solution || !may_need_tolerance(&shared.original) {
+        return;
+    }
+    let widened = widen_problem(&shared.original, MAX_VIOLATION);
+    let is_solved = Arc::new(AtomicBool::new(false));
+    let solved_flag = is_solved.clone();
+    let should_cancel = |_: &dyn TaskContext| is_solved.load(Relaxed);
+    let sub_mip = SubMip {
+        threshold: context.get_threshold(),
+        should_cancel: Some(&should_cancel),
+        ..SubMip::new(&widened, WIDENED_WORK_LIMIT)
+    };
+    let search =
+        SubMipSearch { refuses_inexact_points: true, is_general_proof: true, ..sub_mip.into() };
+    search.solve(context, move |values| {
+        shared.submit_widened_solution(values);
+        solved_flag.store(shared.lock_state().incumbent_objective.is_some(), Relaxed);
+    });
+}
+
+fn may_need_tolerance(problem: &Problem) -> bool {
+    let may_be_rounded = |value: f64| {
+        value.is_normal() && !(is_short_decimal(value) && has_at_most_digits(value, 4))
+    };
+    problem.nonzero_count() <= MAX_WIDENED_NONZERO_COUNT
+        && problem.is_integer.contains(&false)
+        && iterate_numbers(problem).any(may_be_rounded)
+}
