@@ -134,7 +134,6 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
             .map(|limit| limit.as_u64())
             .or(defaults.memory_limit_bytes),
         is_memory_limit_enforced: arguments.memory_limit.is_some(),
-        release_free_memory: || mimalloc::collect(true),
         exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
         ..defaults
     };
@@ -155,6 +154,15 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
     report_stop("worker", output)
 }
 
+/// A collection alone does not reach the free pages of other threads.
+fn release_free_memory(is_memory_low: bool) {
+    let delay_ms = if is_memory_low { 0 } else { crate::PURGE_DELAY_MS };
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
+    if is_memory_low {
+        mimalloc::collect(true);
+    }
+}
+
 /// Returns the settings of a worker that stays within the limits of this process's cgroup.
 pub fn create_worker_config(
     coordinators: Vec<String>,
@@ -163,6 +171,7 @@ pub fn create_worker_config(
     let thread_count = thread_count.map_or_else(count_cores, Into::into);
     WorkerConfig {
         memory_limit_bytes: shunter_api::find_memory_limit(),
+        release_free_memory,
         ..WorkerConfig::new(coordinators, thread_count, rand::random())
     }
 }

@@ -87,7 +87,7 @@ impl std::fmt::Display for MemoryShortage {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(
             formatter,
-            "the job needs at least {} MiB in a worker whose --memory-limit is {} MiB",
+            "the job needs about {} MiB or more in a worker whose --memory-limit is {} MiB",
             self.resident_bytes.div_ceil(1 << 20),
             self.limit_bytes >> 20
         )

@@ -31,7 +31,7 @@ pub use sharing::{
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
 pub use to_worker::{BlobSource, Heaviness, JobDescription, LeafSet, Pacing, ToWorker};
-pub use transfer::{PackedBlob, receive_blob, send_blob};
+pub use transfer::{PackedBlob, receive_blob, receive_blob_if, send_blob};
 
 /// One uninterrupted run of a job under one cutoff rule. A worker keeps no state across runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

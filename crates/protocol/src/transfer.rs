@@ -82,12 +82,22 @@ pub async fn send_blob(writer: &mut FrameWriter, blob: &PackedBlob) -> io::Resul
 
 /// Returns a blob as it arrived, and its verified contents.
 pub async fn receive_blob(reader: &mut FrameReader) -> io::Result<(PackedBlob, Bytes)> {
+    receive_blob_if(reader, |_| true).await
+}
+
+/// Fails with `OutOfMemory` before it reads the payload, unless `accepts_length` holds for the contents.
+pub async fn receive_blob_if(
+    reader: &mut FrameReader,
+    accepts_length: impl FnOnce(u64) -> bool,
+) -> io::Result<(PackedBlob, Bytes)> {
     let Header { hash, payload_length, unpacked_length } =
         timeout(CHUNK_TIMEOUT, reader.receive()).await??;
     let length = payload_length.max(unpacked_length.unwrap_or(0));
     if length > MAX_BLOB_BYTES {
         let message = format!("blob of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    } else if !accepts_length(length) {
+        return Err(io::ErrorKind::OutOfMemory.into());
     }
     let mut payload = Vec::new();
     while (payload.len() as u64) < payload_length {

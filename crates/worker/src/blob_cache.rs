@@ -46,6 +46,10 @@ impl BlobCache {
         Ok(Self { directory: directory.to_owned(), id })
     }
 
+    pub fn read_blob_length(&self, hash: BlobHash) -> Option<u64> {
+        Some(fs::metadata(self.get_path(hash)).ok()?.len())
+    }
+
     pub fn load_blob(&self, hash: BlobHash) -> Option<Bytes> {
         find_shared_blob(&self.directory, hash).or_else(|| {
             let blob = fs::read(self.get_path(hash)).ok()?;

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
-use shunter_protocol::{BlobSource, PackedBlob, Request, ToCoordinator, receive_blob, send_blob};
+use shunter_protocol::{
+    BlobSource, PackedBlob, Request, ToCoordinator, receive_blob_if, send_blob,
+};
 use shunter_transport::{Acceptor, Connection, Endpoint, Role, run_blocking};
 use tokio::{
     sync::{Notify, OnceCell, SetOnce, mpsc, oneshot},
@@ -43,6 +45,9 @@ struct State {
     leader_address: String,
     /// The boot that has admitted this worker with its current job.
     leader_boot_id: u64,
+    /// A blob that is fetched only up to this length, and its length once it was refused.
+    length_limit: Option<(BlobHash, u64)>,
+    refused_length: Option<u64>,
 }
 
 /// Clones share their contents.
@@ -79,6 +84,32 @@ impl BlobStore {
         };
         let blob = self.state.lock().entries.entry(hash).or_insert_with(create_entry).blob.clone();
         async move { blob.wait().await.clone() }
+    }
+
+    /// A longer blob never arrives. The caller polls [`Self::take_refused_length`], and releases it.
+    pub fn set_length_limit(&self, hash: BlobHash, max_length: u64) {
+        let mut state = self.state.lock();
+        (state.length_limit, state.refused_length) = (Some((hash, max_length)), None);
+    }
+
+    pub fn take_refused_length(&self) -> Option<u64> {
+        self.state.lock().refused_length.take()
+    }
+
+    /// Returns whether the limit allows `length`, and records it otherwise.
+    fn check_length(&self, hash: BlobHash, length: u64) -> bool {
+        let mut state = self.state.lock();
+        let is_refused =
+            state.length_limit.is_some_and(|limit| limit.0 == hash && length > limit.1);
+        state.refused_length = state.refused_length.or(is_refused.then_some(length));
+        !is_refused
+    }
+
+    /// A later limit may be higher.
+    async fn wait_until_allowed(&self, hash: BlobHash, length: u64) {
+        while !self.check_length(hash, length) {
+            sleep(RETRY_DELAY).await;
+        }
     }
 
     /// Adds a blob that this worker has computed.
@@ -170,6 +201,11 @@ impl BlobStore {
         let (mut slow_sources, mut slow_downloads) = (Vec::new(), FuturesUnordered::new());
         let blob = loop {
             if let Some(cache) = self.cache.clone()
+                && let Some(length) = run_blocking(move || cache.read_blob_length(hash)).await
+            {
+                self.wait_until_allowed(hash, length).await;
+            }
+            if let Some(cache) = self.cache.clone()
                 && let Some(blob) = run_blocking(move || cache.load_blob(hash)).await
             {
                 return blob;
@@ -235,7 +271,17 @@ impl BlobStore {
             }
         };
         connection.writer.send(&Request::FetchBlob(hash)).await?;
-        let (packed, blob) = receive_blob(&mut connection.reader).await?;
+        let mut refused_length = None;
+        let accepts_length = |length| {
+            refused_length = Some(length).filter(|_| !self.check_length(hash, length));
+            refused_length.is_none()
+        };
+        let result = receive_blob_if(&mut connection.reader, accepts_length).await;
+        if let Some(length) = refused_length {
+            drop(connection);
+            self.wait_until_allowed(hash, length).await;
+        }
+        let (packed, blob) = result?;
         if packed.hash != hash {
             return Ok(None);
         }

@@ -20,8 +20,8 @@ pub struct WorkerConfig {
     pub memory_limit_bytes: Option<u64>,
     /// Whether the worker leaves a job that exceeds that limit all the same.
     pub is_memory_limit_enforced: bool,
-    /// Makes the allocator return its free pages, which would count against an enforced limit.
-    pub release_free_memory: fn(),
+    /// Is told periodically whether memory is low. The allocator then has to keep no free pages.
+    pub release_free_memory: fn(bool),
     /// The worker exits after this long without a running job, or with its search suspended.
     pub exit_when_idle: Option<Duration>,
     /// Has to differ between boots, because the worker's ids derive from it.
@@ -42,7 +42,7 @@ impl WorkerConfig {
             peer_advertise: None,
             memory_limit_bytes: None,
             is_memory_limit_enforced: false,
-            release_free_memory: || {},
+            release_free_memory: |_| {},
             exit_when_idle: None,
             seed,
             grace_period: Duration::from_secs(10),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shunter_ledger::{BlobHash, JobId};
 use shunter_policy::MemoryUsage;
 use shunter_protocol::{MemoryShortage, RunId};
-use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::{CGroupLimits, MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::Instant;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -17,12 +17,19 @@ const EXCESS_TIMEOUTS: [(f64, Duration); 2] =
 /// which doubles with each shortage of that job.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(30);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(960);
+/// The memory for loading and presolving a model, and for loading a presolved one, in multiples of the
+/// model's blob (`journal/presolve_exceeds_memory_limit.md`).
+const MODEL_FACTORS: [u64; 2] = [6, 3];
+/// The resident memory of a worker without a model.
+const IDLE_BYTES: u64 = 20 << 20;
 
 /// Enforces a memory limit. It has no clock and measures nothing.
 pub(crate) struct MemoryGuard {
     pub limit_bytes: u64,
     pub check_at: Instant,
     thread_count: usize,
+    /// The one of [`MODEL_FACTORS`] that applies to the current job.
+    model_factor: u64,
     /// For each of [`EXCESS_TIMEOUTS`].
     excess_since: [Option<Instant>; 2],
     /// With the time of the retry.
@@ -47,6 +54,7 @@ impl MemoryGuard {
             limit_bytes,
             check_at: now,
             thread_count,
+            model_factor: MODEL_FACTORS[0],
             excess_since,
             shortage,
             restriction,
@@ -76,6 +84,28 @@ impl MemoryGuard {
             .unwrap_or(JobRestriction { job_id, thread_count, retry_delay })
     }
 
+    pub fn schedule_check(&mut self, now: Instant) {
+        self.check_at = now + CHECK_INTERVAL;
+    }
+
+    /// Returns the length of the largest model blob that fits. Loading and presolve cannot be interrupted
+    /// before their peak, so a measurement would come too late.
+    pub fn plan_loading(&mut self, is_presolved: bool) -> u64 {
+        self.model_factor = MODEL_FACTORS[usize::from(is_presolved)];
+        self.limit_bytes.saturating_sub(IDLE_BYTES) / self.model_factor
+    }
+
+    pub fn refuse_model(&mut self, run_id: RunId, blob_length: u64, now: Instant) {
+        self.record_shortage(run_id, IDLE_BYTES + self.model_factor * blob_length, now);
+    }
+
+    fn record_shortage(&mut self, run_id: RunId, resident_bytes: u64, now: Instant) {
+        let restriction = self.restriction.insert(self.get_restriction(run_id.job_id));
+        let shortage = MemoryShortage { run_id, resident_bytes, limit_bytes: self.limit_bytes };
+        self.shortage = Some((shortage, now + restriction.retry_delay));
+        restriction.retry_delay = MAX_RETRY_DELAY.min(2 * restriction.retry_delay);
+    }
+
     /// `run` is the worker's run, and whether its search has started. Returns whether the worker has
     /// to discard it and register again: with half of its threads, with a shortage, or after one.
     pub fn handle_usage(
@@ -84,7 +114,6 @@ impl MemoryGuard {
         run: Option<(RunId, bool)>,
         now: Instant,
     ) -> bool {
-        self.check_at = now + CHECK_INTERVAL;
         let mut excess_since = std::mem::take(&mut self.excess_since);
         let Some((run_id, is_searching)) = run else {
             return self.shortage.take_if(|(_, retry_at)| now >= *retry_at).is_some();
@@ -104,24 +133,27 @@ impl MemoryGuard {
         if is_searching && restriction.thread_count > 1 {
             restriction.thread_count /= 2;
         } else {
-            let shortage = MemoryShortage { run_id, resident_bytes, limit_bytes };
-            self.shortage = Some((shortage, now + restriction.retry_delay));
-            restriction.retry_delay = MAX_RETRY_DELAY.min(2 * restriction.retry_delay);
+            self.record_shortage(run_id, resident_bytes, now);
         }
         true
     }
 }
 
-/// Lowers `limit_bytes` to what the machine has left, which it may share with other workers.
+/// Lowers `limit_bytes` to what the machine and the cgroup have left, which it may share with other workers.
 pub(crate) fn measure_memory(limit_bytes: Option<u64>) -> Option<MemoryUsage> {
     let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
     let details = ProcessRefreshKind::nothing().without_tasks().with_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, details);
-    let resident_bytes = system.process(pid)?.memory();
-    let limit_bytes =
-        limit_bytes.unwrap_or(u64::MAX).min(resident_bytes + system.available_memory());
-    Some(MemoryUsage { resident_bytes, limit_bytes })
+    let process = system.process(pid)?;
+    let free_bytes = get_free_bytes(system.available_memory(), process.cgroup_limits());
+    let limit_bytes = limit_bytes.unwrap_or(u64::MAX).min(process.memory() + free_bytes);
+    Some(MemoryUsage { resident_bytes: process.memory(), limit_bytes })
+}
+
+/// The `free_memory` of a cgroup would count its page cache as used, although the kernel reclaims that.
+fn get_free_bytes(machine_bytes: u64, cgroup: Option<CGroupLimits>) -> u64 {
+    machine_bytes.min(cgroup.map_or(u64::MAX, |x| x.total_memory.saturating_sub(x.rss)))
 }
 
 #[cfg(test)]
@@ -143,6 +175,13 @@ mod tests {
         }
         assert_eq!(guard.get_thread_count(JobId(2)), 4);
         changes
+    }
+
+    #[test]
+    fn processes_of_the_cgroup_count_as_used_and_its_page_cache_does_not() {
+        let cgroup = CGroupLimits { total_memory: 600, free_memory: 10, free_swap: 0, rss: 450 };
+        assert_eq!(get_free_bytes(1000, Some(cgroup.clone())), 150);
+        assert_eq!(get_free_bytes(100, Some(cgroup)), 100);
     }
 
     #[test]

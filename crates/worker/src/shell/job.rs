@@ -114,6 +114,12 @@ impl<B: SearchBackend> Shell<B> {
         }
         let JobDescription { model_blob, presolved_blob, .. } = description;
         self.blobs.retain_blobs(|hash| hash == model_blob || Some(hash) == presolved_blob);
+        if let Some(guard) =
+            self.memory_guard.as_mut().filter(|_| self.config.is_memory_limit_enforced)
+        {
+            let max_length = guard.plan_loading(presolved_blob.is_some());
+            self.blobs.set_length_limit(model_blob, max_length);
+        }
         // The model downloads while another worker presolves.
         drop(self.blobs.get_blob(model_blob));
         let (sender, events) = mpsc::unbounded_channel();
@@ -203,12 +209,20 @@ impl<B: SearchBackend> Shell<B> {
         let Some(guard) = self.memory_guard.as_mut().filter(|guard| now >= guard.check_at) else {
             return;
         };
-        let measure_bytes = || measure_memory(None).map_or(0, |usage| usage.resident_bytes);
-        if measure_bytes() > guard.limit_bytes / 2 {
-            (self.config.release_free_memory)();
+        guard.schedule_check(now);
+        let usage = measure_memory(Some(guard.limit_bytes));
+        (self.config.release_free_memory)(
+            usage.is_some_and(|x| x.resident_bytes > x.limit_bytes / 2),
+        );
+        if !self.config.is_memory_limit_enforced {
+            self.get_session().inspect(|session| session.adapt_to_memory());
+            return;
         }
+        let resident_bytes = measure_memory(None).map_or(0, |usage| usage.resident_bytes);
         let run = self.job.as_ref().map(|job| (job.description.run_id, job.session.is_some()));
-        if guard.handle_usage(measure_bytes(), run, now) {
+        let refusal = run.zip(self.blobs.take_refused_length());
+        refusal.inspect(|&((run_id, _), length)| guard.refuse_model(run_id, length, now));
+        if refusal.is_some() || guard.handle_usage(resident_bytes, run, now) {
             if let Some(job) = &self.job {
                 guard.restricted_job_hash = Some(job.description.job_hash);
             }

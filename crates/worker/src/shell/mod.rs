@@ -98,7 +98,8 @@ pub async fn run_worker(
     let blobs = BlobStore::new(endpoint.clone(), cache, message_sender);
     let _peer_server = acceptor
         .map(|acceptor| AbortOnDropHandle::new(tokio::spawn(blobs.clone().serve_peers(acceptor))));
-    let memory_guard = enforced_limit_bytes
+    let memory_guard = config
+        .memory_limit_bytes
         .map(|limit| MemoryGuard::new(limit, config.thread_count, Instant::now()));
     let shell = Shell {
         members: Members::new(config.coordinators.clone(), config.cluster_file.clone()),
