@@ -155,13 +155,24 @@ impl WorkingProblem<'_> {
         let (row, _) = self.iterate_column(column).next().expect("a total has a row");
         let equality = self.copy_constraint(row, column);
         self.work += equality.entries.len() as u64;
-        let (minimum, maximum) = self.columns[column].get_term_range(equality.coefficient);
+        // A bound that the terms imply would only leave a long row, which its tolerance keeps in the problem.
+        let constant = equality.upper / equality.coefficient;
+        let (mut minimum, mut maximum) = (constant, constant);
+        for &(other, value) in &equality.entries {
+            let range = self.columns[other as usize].get_term_range(-value / equality.coefficient);
+            (minimum, maximum) = (minimum + range.0, maximum + range.1);
+        }
+        let Column { lower, upper, .. } = self.columns[column];
+        let lower = if minimum >= lower { f64::NEG_INFINITY } else { lower };
+        let upper = if maximum <= upper { f64::INFINITY } else { upper };
+        let is_usable =
+            |bound: f64| bound.is_infinite() || is_accurate(bound * equality.coefficient);
         // The terms beside a penalized slack have costs of their own.
         let has_cost = |entry: &&(u32, f64)| self.columns[entry.0 as usize].cost != 0.0;
         if self.columns[column].length != 1
             || 2 * equality.entries.iter().filter(has_cost).count() > equality.entries.len()
             || !self.rows[row].is_equality()
-            || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
+            || !(is_usable(lower) && is_usable(upper))
             || !self.can_substitute(column, &equality, Some(row))
         {
             return;
@@ -176,6 +187,7 @@ impl WorkingProblem<'_> {
             self.is_column_dirty[other as usize] = true;
         }
         activities.invalidate_column(self, column);
+        (self.columns[column].lower, self.columns[column].upper) = (lower, upper);
         self.remove_slack_column(column);
     }
 
