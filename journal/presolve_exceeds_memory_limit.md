@@ -1,9 +1,17 @@
-# Loading and presolve exceed a stated `--memory-limit` (open)
+# Loading and presolve exceeded a stated `--memory-limit`
 
 **Found by** the developer of [the limit's enforcement](memory_limit_below_minimum_gives_no_error.md). A worker with a limit of 60 MiB peaked at
 264 MiB on a rail model of 200,000 variables.
 
 **Cause.** The worker measures its memory, and leaves the job only after an excess of 1 or 5 s. Nothing refuses an allocation;
-[the memory of a worker](worker-memory.md) says why. No further fix was tried.
+[the memory of a worker](worker-memory.md) says why. A stopped presolve still builds its result, which is its peak.
 
-**Test.** The test of this name, which is expected to fail. The mark is not strict, since the peak depends on timing.
+**Fix.** The worker compares the length of the model's blob with its limit before it reads the blob. It needs 20 MiB and 6 times that length, or 3 times if
+the job is presolved. Otherwise it reports a shortage at once. That worker now peaks at 17 MiB.
+
+**Limit.** The factor is an estimate. On 17 models with blobs of 4 to 72 MiB, and without free pages in the allocator, it was 2.8 to 5.1, and 8.1 for
+buildingenergy. Such a model, or a search on one thread, can still exceed the limit until the measurement ends it.
+
+**Tests.** The test of this name. `test_one_search_thread_exceeds_memory_limit` shows the rest, and is expected to fail.
+
+**Cost.** A job whose presolve would just fit into a stated limit is refused.

@@ -22,6 +22,11 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(960);
 const MODEL_FACTORS: [u64; 2] = [6, 3];
 /// The resident memory of a worker without a model.
 const IDLE_BYTES: u64 = 20 << 20;
+/// What the threads may allocate between two checks, within these fractions of the limit.
+const RESERVE_BYTES: f64 = 36e6;
+const RESERVE_FRACTIONS: (f64, f64) = (0.02, 0.2);
+/// The time for which the previous search may still hold memory.
+const RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// Enforces a memory limit. It has no clock and measures nothing.
 pub(crate) struct MemoryGuard {
@@ -32,6 +37,7 @@ pub(crate) struct MemoryGuard {
     model_factor: u64,
     /// For each of [`EXCESS_TIMEOUTS`].
     excess_since: [Option<Instant>; 2],
+    searching_since: Option<Instant>,
     /// With the time of the retry.
     shortage: Option<(MemoryShortage, Instant)>,
     restriction: Option<JobRestriction>,
@@ -56,6 +62,7 @@ impl MemoryGuard {
             thread_count,
             model_factor: MODEL_FACTORS[0],
             excess_since,
+            searching_since: None,
             shortage,
             restriction,
             restricted_job_hash: None,
@@ -104,6 +111,29 @@ impl MemoryGuard {
         let shortage = MemoryShortage { run_id, resident_bytes, limit_bytes: self.limit_bytes };
         self.shortage = Some((shortage, now + restriction.retry_delay));
         restriction.retry_delay = MAX_RETRY_DELAY.min(2 * restriction.retry_delay);
+    }
+
+    /// Returns whether the worker has to restart its search with half of its threads, before it reaches the
+    /// limit. Parking them would keep the state of the tasks that only several threads run.
+    pub fn protect_reserve(
+        &mut self,
+        resident_bytes: u64,
+        run: Option<(RunId, bool)>,
+        now: Instant,
+    ) -> bool {
+        let since = self.searching_since.take().unwrap_or(now);
+        let Some((RunId { job_id, .. }, true)) = run else { return false };
+        let (limit, (low, high)) = (self.limit_bytes as f64, RESERVE_FRACTIONS);
+        // A process that survives far above its limit is not about to be killed for it.
+        let is_at_limit =
+            (limit - resident_bytes as f64).abs() < RESERVE_BYTES.clamp(low * limit, high * limit);
+        if !is_at_limit || now < since + RELEASE_DELAY || self.get_thread_count(job_id) == 1 {
+            self.searching_since = Some(since);
+            return false;
+        }
+        self.restriction.insert(self.get_restriction(job_id)).thread_count /= 2;
+        self.excess_since = Default::default();
+        true
     }
 
     /// `run` is the worker's run, and whether its search has started. Returns whether the worker has
@@ -182,6 +212,19 @@ mod tests {
         let cgroup = CGroupLimits { total_memory: 600, free_memory: 10, free_swap: 0, rss: 450 };
         assert_eq!(get_free_bytes(1000, Some(cgroup.clone())), 150);
         assert_eq!(get_free_bytes(100, Some(cgroup)), 100);
+    }
+
+    #[test]
+    fn threads_are_halved_just_below_the_limit_down_to_one() {
+        let (start, run_id) = (Instant::now(), RunId { job_id: JobId(1), epoch: 1 });
+        let mut guard = MemoryGuard::new(1000 << 20, 4, start);
+        let restarts = (0..20).filter(|&seconds| {
+            let (mib, now) =
+                (if seconds < 5 { 950 } else { 980 }, start + Duration::from_secs(seconds));
+            guard.protect_reserve(mib << 20, Some((run_id, true)), now)
+        });
+        assert_eq!(Vec::from_iter(restarts), [5, 7]);
+        assert!(guard.get_thread_count(JobId(1)) == 1 && guard.get_shortage().is_none());
     }
 
     #[test]

@@ -204,7 +204,7 @@ impl<B: SearchBackend> Shell<B> {
         self.memory_guard.as_ref()?.get_shortage()
     }
 
-    /// Restarts or leaves a job that exceeds an enforced memory limit.
+    /// Restarts a job that reaches the memory limit, or leaves one that exceeds an enforced limit.
     pub(super) fn enforce_memory_limit(&mut self, now: Instant) {
         let Some(guard) = self.memory_guard.as_mut().filter(|guard| now >= guard.check_at) else {
             return;
@@ -214,15 +214,15 @@ impl<B: SearchBackend> Shell<B> {
         (self.config.release_free_memory)(
             usage.is_some_and(|x| x.resident_bytes > x.limit_bytes / 2),
         );
-        if !self.config.is_memory_limit_enforced {
-            self.get_session().inspect(|session| session.adapt_to_memory());
-            return;
-        }
         let resident_bytes = measure_memory(None).map_or(0, |usage| usage.resident_bytes);
         let run = self.job.as_ref().map(|job| (job.description.run_id, job.session.is_some()));
         let refusal = run.zip(self.blobs.take_refused_length());
         refusal.inspect(|&((run_id, _), length)| guard.refuse_model(run_id, length, now));
-        if refusal.is_some() || guard.handle_usage(resident_bytes, run, now) {
+        if refusal.is_some()
+            || guard.protect_reserve(resident_bytes, run, now)
+            || (self.config.is_memory_limit_enforced
+                && guard.handle_usage(resident_bytes, run, now))
+        {
             if let Some(job) = &self.job {
                 guard.restricted_job_hash = Some(job.description.job_hash);
             }
@@ -231,7 +231,7 @@ impl<B: SearchBackend> Shell<B> {
                 self.set_job(None);
             } else if let Some(job) = self.job.take() {
                 let thread_count = guard.get_thread_count(job.description.run_id.job_id);
-                tracing::warn!(thread_count, "above --memory-limit; continuing with fewer threads");
+                tracing::warn!(thread_count, "at the memory limit; continuing with fewer threads");
             }
             // The leader closes the connection, and the next registration carries the change.
             self.send_message(&ToCoordinator::Goodbye);

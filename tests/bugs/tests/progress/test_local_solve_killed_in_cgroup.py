@@ -1,21 +1,15 @@
 """J6, O11: 3 threads exceed the memory of a cgroup in which 1 thread fits, so the kernel kills them.
 
-A worker gets the limit as it would from its cgroup, and the test reads its peak memory. That peak
-varies with the threads' timing, so the mark is not strict. It does not cover a peak above
-`MAX_KNOWN_PEAK_MIB`. With --control, the worker has 1 thread.
+A worker gets the limit as it would from its cgroup, and the test reads its peak memory.
+With --control, the worker has 1 thread.
 """
-
-import pytest
 
 from support.base import describe_result, wait_until
 from support.command_cluster import Cluster, read_peak_memory_mib, require_success, run_shunter
 
 LIMIT_MIB = 185
-#: Without a limit, 3 threads reach 360 to 391 MiB.
-MAX_KNOWN_PEAK_MIB = 300
 
 
-@pytest.mark.xfail(reason="Parking a thread does not free all its memory", raises=AssertionError)
 def test_local_solve_killed_in_cgroup(directory, is_control):
     model_path = directory / "model.mps"
     require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", model_path))
@@ -24,8 +18,6 @@ def test_local_solve_killed_in_cgroup(directory, is_control):
         option = f"--default-memory-limit={LIMIT_MIB}MiB"
         worker = cluster.start_worker("worker", option, thread_count=1 if is_control else 3)
         cluster.submit_job(model_path)
-        wait_until(lambda: read_peak_memory_mib(worker) > MAX_KNOWN_PEAK_MIB, 45)
+        wait_until(lambda: read_peak_memory_mib(worker) > LIMIT_MIB, 45)
         peak_mib = read_peak_memory_mib(worker)
-    if peak_mib > MAX_KNOWN_PEAK_MIB:
-        pytest.fail(describe_result(f"at most {MAX_KNOWN_PEAK_MIB} MiB", f"{peak_mib} MiB"))
     assert peak_mib <= LIMIT_MIB, describe_result(f"at most {LIMIT_MIB} MiB", f"{peak_mib} MiB")
