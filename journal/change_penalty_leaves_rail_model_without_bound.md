@@ -5,7 +5,8 @@
 **Cause.** [Sum columns](k18_endless_search_on_integer_ray.md) are free, and the penalty gives unbounded columns a negative cost. So the objective limit
 implied no bounds, and first-order duals could not be certified.
 
-**Fix.** That of [the duration costs](duration_cost_leaves_large_model_without_bound.md), which have the same cause.
+**Fix.** That of [the duration costs](duration_cost_leaves_large_model_without_bound.md), which have the same cause. A covering model with
+three sum columns kept a bound of about 879,000, and now has 1,424,059 after 25 s.
 
 **Test.** The test of this name. It runs every step of the weekly example at 150,000 variables.
 

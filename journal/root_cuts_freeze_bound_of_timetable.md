@@ -13,6 +13,9 @@ the optimum of their bounded versions within 6 s each.
 **Failed attempt.** Removing those cuts after a loop whose bound was infinite left 10 of 36 runs undecided after 10 s. In the traced runs the bound was finite,
 but too low. With 3 threads, a tree can also start from the LP of an earlier round.
 
+**A regression of this fix.** The root LP of `test_resume_turns_refuted_proof_into_optimal` has no certificate, and had got one only through such a cut.
+A root without a certificate now takes the weaker bound of the first-order certification.
+
 **Test.** The test of this name.
 
 **Cost.** These models get fewer cuts: 0.1 to 5.3 s, against at most 0.5 s with bounds on the times. Each cut loop of a problem with an infinite bound

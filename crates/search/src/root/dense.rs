@@ -99,7 +99,14 @@ fn has_huge_penalty(problem: &Problem) -> bool {
             && largest_cost > 1e5 * cost
             && problem.column_upper[column] - problem.column_lower[column] > 1.0
     };
-    integer_cost > 0.0 && largest_cost > 1e4 * integer_cost
+    // One column that bounds several rows is the objective itself, and the other costs only break its ties.
+    let continuous_costs = Vec::from_iter(
+        (0..problem.column_count())
+            .filter(|&column| !problem.is_integer[column] && problem.objective[column] != 0.0),
+    );
+    let is_minimax =
+        matches!(continuous_costs[..], [column] if problem.get_column(column).len() > 2);
+    integer_cost > 0.0 && largest_cost > 1e4 * integer_cost && !is_minimax
         || (0..problem.column_count()).any(has_lost_cost)
 }
 
@@ -169,4 +176,24 @@ pub(super) fn start_dense_search(
     super::dense_guard::register_attempts(context.shared, input);
     super::core_search::register_core_search(context.shared, problem, input);
     create_dense_formulation(context.shared, problem, input, root)
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+
+    #[test]
+    fn minimax_objective_with_tie_breaking_costs_is_no_penalty() {
+        for (slack_count, expected) in [(1, false), (4, true)] {
+            let mut builder = ProblemBuilder::default();
+            (0..slack_count).for_each(|_| _ = builder.add_column(1.0, 0.0, f64::INFINITY, false));
+            let item = builder.add_column(1e-5, 0.0, 1.0, true);
+            for row in 0..4 {
+                builder.add_row(5.0, f64::INFINITY, [(row % slack_count, 1.0), (item, 3.0)]);
+            }
+            assert_eq!(has_huge_penalty(&builder.build()), expected);
+        }
+    }
 }
