@@ -35,7 +35,8 @@ mod window;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::SearchContext;
-use shunter_relax::{Basis, CertifiedBound, LpStatus};
+use shunter_first_order::Certification;
+use shunter_relax::{Basis, CertifiedBound, LpStatus, RoundedRows, Simplex};
 
 pub(crate) use self::{
     conflict::report_conflict,
@@ -289,7 +290,10 @@ fn solve_root_lp(
             }
             _ => {}
         }
-        let bound = relaxation.certify_bound(context);
+        let mut bound = relaxation.certify_bound(context);
+        if status == LpStatus::Optimal && bound == CertifiedBound::TRIVIAL {
+            bound = certify_weaker_bound(&mut relaxation.lp);
+        }
         if status == LpStatus::Infeasible {
             report_conflict(context);
         }
@@ -317,6 +321,16 @@ fn solve_root_lp(
             return Ok(status);
         }
     }
+}
+
+/// Returns a bound for an `lp` whose own duals prove none, by replacing those of its unbounded columns.
+fn certify_weaker_bound(lp: &mut Simplex) -> CertifiedBound {
+    let (duals, problem) = (lp.get_row_duals().to_vec(), lp.get_problem());
+    let mut certification = Certification::new(problem);
+    certification.covered = RoundedRows::new(problem).covered;
+    let bounds = (lp.get_column_lower(), lp.get_column_upper());
+    certification.certify_unbounded_columns(problem, bounds, (lp.get_column_values(), &duals));
+    certification.bound
 }
 
 /// Runs heuristics for about as long as the LP took, and for as long again after each improvement.
