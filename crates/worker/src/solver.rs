@@ -52,9 +52,9 @@ impl SearchBackend for SolverBackend {
             let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
             let prepared =
                 prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop);
-            Ok(match prepared.get_conflicting_rows() {
+            Ok(match prepared.find_conflicting_rows(&stop) {
                 Some(rows) => {
-                    PreparedJob::Infeasible { message: explain_conflict("presolve", model, rows) }
+                    PreparedJob::Infeasible { message: explain_conflict("presolve", model, &rows) }
                 }
                 None => PreparedJob::Presolved {
                     blob: prepared.encode().into(),

@@ -5,7 +5,7 @@
 //! certificate of its own.
 
 use std::{
-    sync::atomic::Ordering::Relaxed,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -16,7 +16,7 @@ use shunter_relax::{
     solve_exactly, widen_problem,
 };
 
-use crate::{SearchEvent, conflict_message::solve_for_ray, pool::ThreadContext};
+use crate::{Prepared, SearchEvent, conflict_message::solve_for_ray, pool::ThreadContext};
 
 /// The search returns its best set after this long, plus `DURATION_PER_NONZERO` on `THREAD_LIMIT` threads.
 const BASE_DURATION: Duration = Duration::from_secs(10);
@@ -67,6 +67,21 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     let root_bound = shared.lock_state().root_bound;
     if exceeds_largest_objective(problem, root_bound) {
         shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+    }
+}
+
+impl Prepared {
+    /// As [`Self::get_conflicting_rows`]. If presolve could remove no row of a large problem, returns
+    /// the conflict of the relaxation instead, or else no rows.
+    pub fn find_conflicting_rows(&self, stop: &AtomicBool) -> Option<Vec<usize>> {
+        let (rows, problem) = (self.get_conflicting_rows()?, self.get_problem());
+        if rows.len() < problem.row_count() || rows.len() <= FIRST_PASS_SIZE {
+            return Some(rows.to_vec());
+        }
+        let duration = BASE_DURATION + DURATION_PER_NONZERO.mul_f64(problem.nonzero_count() as f64);
+        let deadline = Instant::now() + duration;
+        let should_stop = || stop.load(Relaxed) || Instant::now() > deadline;
+        Some(find_conflict(problem, 1, &should_stop).unwrap_or_default())
     }
 }
 
@@ -154,7 +169,8 @@ impl ConflictSearch<'_> {
         let Problem { column_lower, column_upper, .. } = self.problem;
         let mut certifier = Certifier::new(self.problem);
         certifier.set_precision(Precision::Compensated);
-        let mut pass_size = FIRST_PASS_SIZE;
+        // A later pass can lose the certificate of an earlier one.
+        let (mut pass_size, mut certified_ray) = (FIRST_PASS_SIZE, None);
         loop {
             let status = solver.run(&self.create_run_options(pass_size as u64), |_| {});
             solver.certify();
@@ -167,14 +183,20 @@ impl ConflictSearch<'_> {
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
             if !is_certified && dual_objective <= 0.1 * primal_objective {
                 // The violation is heading for 0, or the conflict is too large for these passes.
-                return None;
+                return certified_ray;
+            }
+            if is_certified {
+                certified_ray = Some(ray.clone());
             }
             let is_last_pass = status != RunStatus::IterationLimit || pass_size >= LAST_PASS_SIZE;
-            let row_limit =
-                if is_last_pass && !is_certified { ray.len() } else { ray.len().min(pass_size) };
+            let row_limit = if is_last_pass && certified_ray.is_none() {
+                ray.len()
+            } else {
+                ray.len().min(pass_size)
+            };
             let sparse_ray = self.find_ray_in_prefix(&ray[..row_limit]);
             if sparse_ray.is_some() || is_last_pass {
-                return sparse_ray.or(is_certified.then_some(ray));
+                return sparse_ray.or(certified_ray);
             }
             pass_size *= 2;
         }

@@ -1,0 +1,10 @@
+# Shortages whose conflict had all rows
+
+Both were found by the promises tester, in generated rail models with smaller fleets. Each has a test of its name.
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| `certified_conflict_is_discarded` | At 400,000 variables, `infeasible` came after 78 s without a named row. 6533434 named the fleets | The first pass of the conflict search had a certified ray, and the second had none. Only the second counted | The search keeps its latest certified ray |
+| `presolve_conflict_lists_all_rows` | `detail` named the first 20 rows of the file, and the conflict had all 10,911, without a warning | Presolve could remove no row within its work limit, and that set counted as reduced | Above 1,000 rows, the conflict search of the relaxation then runs. If it finds nothing, no rows are named, and `--conflict` warns |
+
+**Cost.** In the second case, `infeasible` can come up to 10 s later, plus 10 s per million nonzeros.

@@ -1,0 +1,30 @@
+"""If presolve proves a fleet shortage, the conflict has all rows and `detail` names the first ones.
+
+--control keeps the generated fleet sizes, so that the LP relaxation proves the shortage.
+"""
+
+import re
+
+from support.base import require
+from support.solves import run_shunter, solve_model
+
+
+def test_presolve_conflict_lists_all_rows(directory, is_control):
+    model_path, fix_path = directory / "week.mps", directory / "no-leases.csv"
+    conflict_path = directory / "conflict.txt"
+    options = ["--variables", 20000, "--seed", 1, "--output", model_path]
+    run_shunter(directory, "generate", "rail", *options)
+    fleet_factor = 1 if is_control else 0.7
+    head, tail = model_path.read_text().split("\nRHS\n")
+    tail = re.sub(
+        r"(fleet_\w+\s+)(\S+)", lambda row: f"{row[1]}{int(float(row[2]) * fleet_factor)}", tail
+    )
+    model_path.write_text(f"{head}\nRHS\n{tail}")
+    fix_path.write_text("".join(f"lease_{name},0\n" for name in ("E42", "E64", "D22", "D33")))
+
+    job = solve_model(directory, model_path, "--fix", fix_path, "--conflict", conflict_path)
+
+    require(job["status"] == "infeasible", f"status is {job['status']}")
+    conflict_row_count = len(conflict_path.read_text().splitlines())
+    assert conflict_row_count < job["model"]["row_count"], job["detail"]
+    assert "fleet_" in job["detail"]
