@@ -7,8 +7,8 @@ request took effect. Both break P5.
 
 **Cause.** That refusal precedes the parse, so it had no content hash, and never reached the ledger's record of requests.
 
-**Fix.** It is committed under the request id, with a hash that matches any content. If an earlier attempt has a result, that result is returned, with a
-warning that the contents were not compared.
+**Fix.** It is committed under the request id, with a hash that matches any content. If a request with that id has taken effect, the reply is `outcome_unknown`.
+The first fix returned that request's result, which a tester showed to be a false success if the id was reused for another model or job.
 
 So the limit may now depend on the state. It omitted the open trees and the caches, which could exceed the quarter of the memory that was left for them.
 The trees now lower the limit by their excess, and a request above half of the limit empties the caches. No crash from either was reproduced.

@@ -391,7 +391,8 @@ def test_fixed_continuous_variables_serve_as_coefficients_and_sides():
     assert (model.spare.fixed, model.spare.value) == (True, 0.99999999)
 
 
-def test_kernel_model_has_starts_sets_and_relaxed_rows():
+@pytest.mark.parametrize("pattern", ["cover*", "cover"])
+def test_kernel_model_has_starts_sets_and_relaxed_rows(pattern):
     model = kernel.block()
     model.crews = kernel.variable_list(
         kernel.variable(domain_type=kernel.IntegerSet, lb=0, ub=2, value=0) for _ in range(2)
@@ -405,9 +406,20 @@ def test_kernel_model_has_starts_sets_and_relaxed_rows():
         variables=list(model.crews), coefficients=[1, 1], lb=0, ub=9
     )
     model.choice = kernel.sos1(model.crews)
-    solver = pyo.SolverFactory("shunter", threads=1, relax_rows="cover*=100")
+    solver = pyo.SolverFactory("shunter", threads=1, relax_rows=f"{pattern}=100")
     results = solver.solve(model, warmstart=True, load_solutions=False)
     model.load_solution(results.solution(0))
     assert [item.value for item in model.crews] == [2, 0]
     assert solver.result.job.fields["start"]["outcome"] == "accepted"
     assert [row["name"] for row in solver.result.job.plan["violated_rows"]] == ["cover[early]"]
+
+
+def test_fixed_variable_is_a_constant_of_its_rows():
+    model = pyo.ConcreteModel()
+    model.limit = pyo.Param(mutable=True)
+    model.share, model.flow = pyo.Var(bounds=(0, model.limit)), pyo.Var()
+    model.share.fix(0, skip_validation=True)
+    model.cost = pyo.Objective(expr=model.flow)
+    model.demand = pyo.Constraint(expr=model.flow + 1e20 * model.share >= 2.001)
+    pyo.SolverFactory("shunter", threads=1).solve(model)
+    assert model.flow.value == 2.001

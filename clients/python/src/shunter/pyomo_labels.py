@@ -165,10 +165,13 @@ def match_constraints(
     model: Any, constraints: Mapping[str, Any], patterns: Sequence[str]
 ) -> dict[str, int]:
     """Return the index of the last of `patterns` that matches each name in `constraints`."""
-    names_by_id = defaultdict(list)
+    names_by_id, kernel_containers = defaultdict(list), {}
     for name, constraint in constraints.items():
-        is_kernel = isinstance(constraint, IConstraint)
-        container = constraint.parent if is_kernel else constraint.parent_component()
+        if isinstance(constraint, IConstraint):
+            container = constraint.parent
+            kernel_containers[container.name] = container
+        else:
+            container = constraint.parent_component()
         for component_id in {id(constraint), id(container)}:
             names_by_id[component_id].append(name)
     pattern_indices: dict[str, int] = {}
@@ -179,6 +182,8 @@ def match_constraints(
             match = re.compile(fnmatch.translate(pattern.replace("[", "[[]"))).match
             # Pyomo quotes an index such as `08:15`.
             names = [name for name in constraints if match(name) or match(name.replace("'", ""))]
+        elif pattern in kernel_containers:
+            names = names_by_id[id(kernel_containers[pattern])]
         else:
             names = names_by_id[id(find_component(model, pattern))]
         if not names:

@@ -58,9 +58,7 @@ pub async fn submit_job(
     let memory = Reservation::new(&service);
     let submission = receive_submission(request, &memory).await;
     if let Err(refusal) = memory.check_limit() {
-        return Ok(Json(
-            service.refuse_unread_request(request_id.as_deref(), None, refusal).await?,
-        ));
+        service.refuse_unread_request(request_id.as_deref(), refusal).await?;
     }
     Ok(Json(service.submit_job(submission?, request_id.as_deref()).await?))
 }
@@ -95,7 +93,7 @@ pub async fn update_job(
     let memory = Reservation::new(&service);
     let (update, request_id) = (receive_update(request, &memory).await, request_id.as_deref());
     if let Err(refusal) = memory.check_limit() {
-        return Ok(Json(service.refuse_unread_request(request_id, Some(&job_id), refusal).await?));
+        service.refuse_unread_request(request_id, refusal).await?;
     }
     Ok(Json(service.update_job(&job_id, update?, request_id).await?))
 }
@@ -135,7 +133,7 @@ pub async fn resume_job(
     let memory = Reservation::new(&service);
     let (update, request_id) = (receive_update(request, &memory).await, request_id.as_deref());
     if let Err(refusal) = memory.check_limit() {
-        return Ok(Json(service.refuse_unread_request(request_id, Some(&job_id), refusal).await?));
+        service.refuse_unread_request(request_id, refusal).await?;
     }
     Ok(Json(service.resume_job(&job_id, update?, request_id).await?))
 }

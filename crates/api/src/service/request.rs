@@ -6,7 +6,7 @@ use shunter_ledger::{
 };
 use tokio::sync::MutexGuard;
 
-use super::{Service, describe_job, error::convert_error, parse_job_id};
+use super::{Service, describe_job, error::convert_error};
 use crate::http::deadline::acquire_before_deadline;
 
 pub const MAX_LABEL_BYTES: usize = 256;
@@ -79,26 +79,18 @@ impl Service {
     }
 
     /// Commits `refusal` for a request that this coordinator cannot read. Another one may have
-    /// committed an attempt with `request_id`, whose result is then returned instead.
+    /// committed a request with `request_id`, which may or may not be an attempt of this one.
     pub(crate) async fn refuse_unread_request(
         &self,
         request_id: Option<&str>,
-        job_id: Option<&str>,
         refusal: ApiError,
-    ) -> Result<JobStatus, ApiError> {
+    ) -> Result<(), ApiError> {
         let Some(key) = create_key(request_id, &[])? else { return Err(refusal) };
         let key = RequestKey { content_hash: RequestKey::UNREAD_CONTENT, ..key };
-        let (reply, _guard) = self.commit_request(Some(key), Err(refusal)).await?;
-        let id = match (reply, job_id) {
-            (Reply::Submitted(id), None) => id,
-            (Reply::Done, Some(job_id)) => parse_job_id(job_id)?,
-            _ => return Err(convert_error(LedgerError::RequestIdReused)),
-        };
-        let (_, mut job) = self.read_written_job(id).await.map_err(convert_error_after_commit)?;
-        let warning = "this is the result of the first request with this id; the coordinator \
-                       lacks the memory to compare their contents";
-        job.warnings.push(warning.to_owned());
-        Ok(job)
+        drop(self.commit_request(Some(key), Err(refusal)).await?);
+        let message = "a request with this id has taken effect, but this coordinator lacks the \
+                       memory to compare it with this request";
+        Err(ApiError::new(ErrorCode::OutcomeUnknown, message))
     }
 
     /// Commits `operation`, and returns the result of the first attempt with this `key`. No other

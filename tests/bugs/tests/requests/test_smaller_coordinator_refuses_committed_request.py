@@ -1,4 +1,4 @@
-"""P5: attempts with one request id get one outcome, whatever memory their leader has.
+"""P5: no request is both refused and committed, whatever memory the leaders have.
 
 --control sends both attempts to a coordinator with the same memory.
 """
@@ -41,4 +41,5 @@ def test_smaller_coordinator_refuses_committed_request(
             cluster.wait_until_healthy(timeout_seconds=300)
             replies.append(send_attempt(cluster, kind))
     require(replies[0][0] == (413 if is_first_limited else 200), f"the first reply is {replies[0]}")
-    assert replies[1][0] == replies[0][0], replies
+    expected_errors = ["too_large"] if is_first_limited else [None, "outcome_unknown"]
+    assert json.loads(replies[1][1]).get("error") in expected_errors, replies
