@@ -77,6 +77,10 @@ impl MemoryGuard {
             && self.shortage.take().is_some()
     }
 
+    pub fn clear_shortage(&mut self) {
+        self.shortage = None;
+    }
+
     pub fn get_shortage(&self) -> Option<MemoryShortage> {
         self.shortage.map(|(shortage, _)| shortage)
     }

@@ -259,6 +259,10 @@ impl<B: SearchBackend> Shell<B> {
             tracing::info!(reason, "discarding the state of the job");
             self.job = None;
         }
+        if self.history_id != link.leader_identity.history_id {
+            // The leader would remember the shortage for another job with the same run id.
+            self.memory_guard.iter_mut().for_each(MemoryGuard::clear_shortage);
+        }
         self.history_id = link.leader_identity.history_id;
         self.blobs.set_leader(link.leader_address.clone(), link.leader_identity.boot_id);
         self.last_leader = Some(link.leader_address.clone());

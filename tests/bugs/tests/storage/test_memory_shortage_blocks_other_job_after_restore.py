@@ -5,6 +5,9 @@ With --control, the worker is restarted with the restore.
 """
 
 import shutil
+import signal
+
+import pytest
 
 from support.base import SOURCE_DIRECTORY, describe_result, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
@@ -12,7 +15,8 @@ from support.command_cluster import Cluster, require_success, run_shunter
 WORKER_ARGUMENTS = ["worker", "--memory-limit", "80MiB"]
 
 
-def test_memory_shortage_blocks_other_job_after_restore(directory, is_control):
+@pytest.mark.parametrize("joins_after_submit", [False, True])
+def test_memory_shortage_blocks_other_job_after_restore(directory, is_control, joins_after_submit):
     large_path = directory / "large.mps"
     require_success(run_shunter("generate", "rail", "--variables", 300000, "--output", large_path))
     with Cluster(directory, replica_count=1) as cluster:
@@ -29,6 +33,8 @@ def test_memory_shortage_blocks_other_job_after_restore(directory, is_control):
         )
 
         cluster.stop_node(1)
+        if joins_after_submit:
+            cluster.send_signal("worker", signal.SIGSTOP)
         cluster.erase_disk(1)
         shutil.copytree(backup, data_directory)
         require_success(run_shunter("recover", "--data-dir", data_directory, "--restore"))
@@ -38,6 +44,7 @@ def test_memory_shortage_blocks_other_job_after_restore(directory, is_control):
             cluster.stop_node("worker")
             cluster.start_worker(*WORKER_ARGUMENTS)
         job_id = cluster.submit_job(SOURCE_DIRECTORY / "examples/crew.mps", "--time-limit", 15)
+        cluster.send_signal("worker", signal.SIGCONT)
         job = cluster.run_command("wait", job_id)
         actual = job.get("status"), job.get("objective")
         assert actual[0] == "optimal", describe_result("optimal", actual)
