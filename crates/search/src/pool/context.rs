@@ -297,7 +297,8 @@ impl SearchContext for ThreadContext<'_> {
 
     fn solve_leaf_exactly(&mut self, values: &[f64]) -> bool {
         let expanded = self.columns.as_ref().map(|columns| columns.expand_values(values));
-        crate::exact_leaf::solve_leaf(self, expanded.unwrap_or_else(|| values.to_vec()))
+        let values = expanded.unwrap_or_else(|| values.to_vec());
+        self.shared.close_inexact_leaf(&values) || crate::exact_leaf::solve_leaf(self, values)
     }
 
     fn record_statistics(&mut self, statistics: Statistics) {

@@ -3,6 +3,7 @@
 mod background;
 mod context;
 mod incumbent;
+mod inexact_leaf;
 mod objective_limit;
 mod pass;
 mod schedule;
