@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_propagate::{BoundChange, Domain};
+use shunter_propagate::{BoundChange, Conflict, Domain};
 
 /// Column 0 is continuous.
 const UPPER_BOUNDS: [u32; 10] = [3, 3, 2, 1, 1, 1, 1, 1, 1, 1];
@@ -107,4 +107,24 @@ fn learned_conflict_propagates_what_the_rows_do_not() {
     domain.backtrack_to_global_bounds();
     domain.fix_column(second, 1.0).unwrap();
     assert_eq!(domain.get_upper()[first], 0.0);
+}
+
+#[test]
+fn repeated_changes_of_a_bound_visit_its_conflicts_once() {
+    let mut builder = ProblemBuilder::default();
+    let [first, second] = [(); 2].map(|()| builder.add_column(0.0, 0.0, 5000.0, true));
+    let mut domain = Domain::new(&builder.build());
+    for value in (1..=1000).map(f64::from) {
+        let literals =
+            vec![BoundChange::lower(first, value), BoundChange::lower(second, 5000.0 - value)];
+        domain.add_conflict(&Conflict { literals, level_count: 2 });
+    }
+    domain.propagate().unwrap();
+    let earlier_count = domain.get_visited_entry_count();
+    for value in 1..=1000 {
+        domain.tighten_bound(BoundChange::lower(first, value.into())).unwrap();
+    }
+    domain.propagate().unwrap();
+    assert_eq!(domain.get_upper()[second], 3999.0);
+    assert!(domain.get_visited_entry_count() - earlier_count < 100_000);
 }

@@ -10,7 +10,7 @@ use shunter_ledger::{
     self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob, Operation,
     Reply,
 };
-use shunter_model::{Model, NamedSolution, ParsedModel};
+use shunter_model::{EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel};
 use shunter_reformulate::{
     ChangePenalty, JobModel, Options, reformulate_until_stopped, reformulate_version_0_model,
 };
@@ -347,6 +347,7 @@ fn prepare_job(
         (!options.relaxed_rows.is_empty()).then(|| started_at.elapsed().as_secs_f64());
     if !is_version_0 {
         model.linear.problem = model.linear.problem.normalize_integer_parts();
+        check_integer_magnitudes(&model.linear)?;
     }
     if let Some(stored) = options
         .earlier_model
@@ -431,6 +432,35 @@ fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
         return Err(ApiError::bad_input("replace needs start_job, the job to stop"));
     }
     Ok(())
+}
+
+/// Refuses an integer column that is not fixed, and that a bound or a singleton row keeps beyond 2^53.
+fn check_integer_magnitudes(model: &Model) -> Result<(), ApiError> {
+    let problem = &model.problem;
+    let get_bounds = |column: usize| (problem.column_lower[column], problem.column_upper[column]);
+    let implied_bounds = (0..problem.row_count()).filter_map(|row| {
+        let entries = problem.get_row(row);
+        let (column, value) = entries.iter().next().filter(|_| entries.len() == 1)?;
+        let (first, second) = (problem.row_lower[row] / value, problem.row_upper[row] / value);
+        Some((column, (first.min(second), first.max(second))))
+    });
+    let is_out_of_range = |&(column, (lower, upper)): &(usize, (f64, f64))| {
+        problem.is_integer[column]
+            && problem.column_lower[column] < problem.column_upper[column]
+            // Contradicting bounds make the model infeasible.
+            && lower <= problem.column_upper[column]
+            && upper >= problem.column_lower[column]
+            && lower.max(-upper) >= EXACT_INTEGER_LIMIT
+    };
+    let bounds = (0..problem.column_count()).map(|column| (column, get_bounds(column)));
+    match bounds.chain(implied_bounds).find(is_out_of_range) {
+        Some((column, _)) => Err(ApiError::bad_input(format!(
+            "integer variable {} needs a magnitude of at least 2^53 (9e15), where floating point does \
+             not represent every integer; rescale it or make it continuous",
+            model.column_names[column]
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Allows fixed continuous columns, such as the constants that PuLP and Pyomo write.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use dashu_base::Abs;
 use dashu_ratio::RBig;
-use shunter_model::Problem;
+use shunter_model::{Problem, compute_decimal_residual};
 
 use super::{ExactResult, charge_work, convert_to_rational, count_words};
 use crate::Basis;
@@ -73,7 +73,7 @@ impl<'a> Tableau<'a> {
         let result = (tableau.install_basis(basis))
             .and_then(|()| tableau.restore_feasibility())
             .and_then(|()| tableau.minimize_objective());
-        result.err().unwrap_or_else(|| ExactResult::Optimal(tableau.round_column_values()))
+        result.err().unwrap_or_else(|| ExactResult::Optimal(tableau.round_optimum(problem)))
     }
 
     fn new(
@@ -122,6 +122,40 @@ impl<'a> Tableau<'a> {
     fn round_column_values(&self) -> Vec<f64> {
         let columns = self.variables[..self.column_count()].iter();
         columns.map(|column| column.value.to_f64().value()).collect()
+    }
+
+    /// Rounds toward a lower objective if terms cancel so far that the nearest values are not optimal.
+    fn round_optimum(&self, problem: &Problem) -> Vec<f64> {
+        let mut values = self.round_column_values();
+        let compute_loss = |column: usize| {
+            let (value, exact) = (values[column], &self.variables[column].value);
+            // The objective of a solution takes a value with over 15 digits at its binary value.
+            let rounded = match compute_decimal_residual(value) {
+                Some(_) => convert_to_rational(value)?,
+                None => RBig::try_from(value).ok()?,
+            };
+            Some(problem.objective[column] * (rounded - exact).to_f64().value())
+        };
+        let is_movable = |&column: &usize| {
+            problem.objective[column] != 0.0
+                && problem.column_lower[column] < values[column]
+                && values[column] < problem.column_upper[column]
+        };
+        let columns = (0..values.len()).filter(is_movable);
+        let losses =
+            Vec::from_iter(columns.filter_map(|column| Some((column, compute_loss(column)?))));
+        let negligible_loss = (1e-10 * problem.compute_objective(&values).abs()).max(1e-7);
+        if losses.iter().map(|&(_, loss)| loss).sum::<f64>() > negligible_loss {
+            for (column, _) in losses.into_iter().filter(|&(_, loss)| loss > 0.0) {
+                let value = values[column];
+                values[column] = if problem.objective[column] > 0.0 {
+                    value.next_down()
+                } else {
+                    value.next_up()
+                };
+            }
+        }
+        values
     }
 
     /// Exchanges rows for the basic columns of `basis`, as far as those are independent.

@@ -1,5 +1,8 @@
 """A tiny coefficient on an unbounded integer column makes presolve panic on a NaN bound."""
 
+import pytest
+
+from support import solves
 from support.base import IS_CONTROL, describe_result
 from support.exact_models import Model, describe_status, solve_model
 
@@ -19,3 +22,23 @@ def test_k15_nan_panic_in_presolve(directory):
         "a result or a refusal, without a panic",
         f"{describe_status(status)}, {panic_count} panics, detail: {status.get('detail')}",
     )
+
+
+@pytest.mark.parametrize(
+    ("row", "bounds", "is_refused"),
+    [
+        ("1e-307 count >= 50", "count >= 0", True),
+        ("count + spare <= 0", "-inf <= count <= -2e16", True),
+        ("1e-307 count >= 50", "count <= 9", False),
+    ],
+)
+def test_integer_beyond_exact_range_is_refused_by_name(directory, row, bounds, is_refused):
+    model_path = directory / "model.lp"
+    model_path.write_text(
+        f"Minimize\n spare\nSubject To\n r: {row}\nBounds\n {bounds}\nGeneral\n count\nEnd\n"
+    )
+    result = solves.solve_model(directory, model_path)
+    if is_refused:
+        assert "integer variable count" in result.get("message", ""), result
+    else:
+        assert result["status"] == "infeasible"
