@@ -22,7 +22,7 @@ use crate::{
     learning::{ConflictLimits, Learner},
     pool::{Heuristic, ThreadContext},
     relaxation::Relaxation,
-    root::RootModel,
+    root::{RootModel, report_conflict_of_unsolved_root},
     sources::is_unraced,
 };
 
@@ -104,6 +104,7 @@ impl Heuristic for ConflictSearch {
         let work_limit = (500.0 * (1 + call_index) as f64).min(50_000.0)
             + 100.0 * self.root.relaxation.get_iteration_work();
         if search.run_restarts(context, work_limit).is_err() {
+            report_conflict_of_unsolved_root(context);
             context.shared.raise_root_bound(CertifiedBound::INFEASIBLE);
         }
         let work = search.relaxation.take_work();

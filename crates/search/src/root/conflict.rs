@@ -70,6 +70,24 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     }
 }
 
+/// As [`report_conflict`], before a proof that needs no LP closes a root that is still being solved.
+pub(crate) fn report_conflict_of_unsolved_root(context: &ThreadContext) {
+    let (shared, problem) = (context.shared, &context.shared.original);
+    let is_due = {
+        let state = shared.lock_state();
+        !state.has_final_formulation() && state.frontier.get_cutoff().value == f64::INFINITY
+    };
+    // This relaxation may well be feasible, so a small one gets no rational solve.
+    let is_finished = || shared.signals.is_finished.load(Relaxed);
+    if is_due
+        && shared.settings.sub_mip_depth == 0
+        && (problem.nonzero_count() > SMALL_NONZERO_COUNT
+            || solve_for_ray(problem, &is_finished).is_some())
+    {
+        report_conflict(context);
+    }
+}
+
 impl Prepared {
     /// As [`Self::get_conflicting_rows`]. If presolve could remove no row of a large problem, returns
     /// the conflict of the relaxation instead, or else no rows.

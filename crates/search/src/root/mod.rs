@@ -39,7 +39,7 @@ use shunter_first_order::Certification;
 use shunter_relax::{Basis, CertifiedBound, LpStatus, RoundedRows, Simplex};
 
 pub(crate) use self::{
-    conflict::report_conflict,
+    conflict::{report_conflict, report_conflict_of_unsolved_root},
     exchange::RootExchange,
     local::{Derivation, LocalRoot},
     model::{NodeSample, RootModel},
