@@ -15,6 +15,7 @@ const EARLY_GAP: f64 = 0.2;
 const SHRINK_RANGE: (f64, f64) = (1e-3, 0.3);
 /// Each bound lowers that share, and from this one to 0.
 const MIN_SHRINK_SHARE: f64 = 1e-8;
+const MIN_CORRECTED_GAP_SHARE: f64 = 0.25;
 
 #[derive(Clone, Debug)]
 pub struct Certification {
@@ -32,6 +33,8 @@ pub struct Certification {
     can_optimize_ray_rows: bool,
     /// True once its duals have failed with [`RayDuals::list_rounded_rows`].
     omits_rounded_rows: bool,
+    /// The calls of [`Self::improve_weak_bound`] since it last closed [`MIN_CORRECTED_GAP_SHARE`].
+    weak_correction_count: u32,
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
@@ -55,6 +58,7 @@ impl Certification {
             has_computed_ray_duals: false,
             can_optimize_ray_rows: true,
             omits_rounded_rows: false,
+            weak_correction_count: 0,
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
             covered: CoveredTolerances::default(),
@@ -102,6 +106,10 @@ impl Certification {
             && (self.shrink_share == SHRINK_RANGE.1 || self.certifier.get_ray_duals().is_some())
         {
             self.certify_unbounded_columns(problem, bounds, point);
+        } else if let Some(ray_duals) =
+            self.certifier.get_ray_duals().filter(|x| x.iterate_columns().next().is_some())
+        {
+            self.improve_weak_bound(problem, bounds, point, &ray_duals, bound);
         }
         self.shrink_share = match bound == CertifiedBound::TRIVIAL {
             true => (16.0 * self.shrink_share).clamp(SHRINK_RANGE.0, SHRINK_RANGE.1),
@@ -119,7 +127,9 @@ impl Certification {
         point: (&[f64], &[f64]),
     ) {
         let certify = |this: &mut Self, ray_duals: Option<Arc<RayDuals>>| {
-            ray_duals.is_some_and(|x| this.certify_corrected_duals(problem, bounds, point, &x))
+            ray_duals.is_some_and(|x| {
+                this.certify_corrected_duals(problem, bounds, point, &x) != CertifiedBound::TRIVIAL
+            })
         };
         if !certify(self, self.certifier.get_ray_duals())
             && !std::mem::replace(&mut self.has_computed_ray_duals, true)
@@ -129,23 +139,50 @@ impl Certification {
         }
     }
 
+    /// `bound` is that of `self.duals`. The correction becomes rarer while it closes little of their gap.
+    fn improve_weak_bound(
+        &mut self,
+        problem: &Problem,
+        bounds: (&[f64], &[f64]),
+        point: (&[f64], &[f64]),
+        ray_duals: &RayDuals,
+        bound: CertifiedBound,
+    ) {
+        self.weak_correction_count += 1;
+        if !self.weak_correction_count.is_power_of_two() {
+            return;
+        }
+        let repaired_duals = self.duals.clone();
+        let corrected = self.certify_corrected_duals(problem, bounds, point, ray_duals);
+        let gap = (problem.compute_objective(point.0) - bound.get_value()).abs();
+        if corrected.get_value() > bound.get_value() + MIN_CORRECTED_GAP_SHARE * gap {
+            self.weak_correction_count = 0;
+        } else if corrected < bound {
+            self.duals = repaired_duals;
+        }
+    }
+
     /// Solves for the duals of the rows with unbounded columns. Those of `ray_duals` are weaker, and replace
-    /// them if that fails. Returns whether there is a bound.
+    /// them if that fails.
     fn certify_corrected_duals(
         &mut self,
         problem: &Problem,
         bounds: (&[f64], &[f64]),
         (primal, duals): (&[f64], &[f64]),
         ray_duals: &RayDuals,
-    ) -> bool {
+    ) -> CertifiedBound {
         self.repair.is_strict = false;
         let mut best = (CertifiedBound::TRIVIAL, std::mem::take(&mut self.duals));
-        let has_distant_bound = self.repair.has_distant_bound(bounds, primal);
+        // A repair of these columns can diverge, and use up the work that the others need.
+        let (mut lower, mut upper) = (bounds.0.to_vec(), bounds.1.to_vec());
+        ray_duals.iterate_columns().for_each(|x| (lower[x], upper[x]) = (primal[x], primal[x]));
+        let repair_bounds = (&*lower, &*upper);
+        let has_distant_bound = self.repair.has_distant_bound(repair_bounds, primal);
         for distant_from in [None].into_iter().chain(has_distant_bound.then_some(Some(primal))) {
             let mut bound = CertifiedBound::TRIVIAL;
             self.duals = duals.to_vec();
             if self.can_optimize_ray_rows {
-                self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
+                self.repair.repair(problem, repair_bounds, distant_from, 1.0, &mut self.duals);
                 let objective = problem.compute_objective(primal);
                 let (no_rows, rounded_rows) =
                     (BTreeSet::new(), ray_duals.list_rounded_rows(problem));
@@ -170,7 +207,7 @@ impl Certification {
             }
             if bound == CertifiedBound::TRIVIAL || !self.can_optimize_ray_rows {
                 ray_duals.overwrite_duals(problem, &mut self.duals);
-                self.repair.repair(problem, bounds, distant_from, 1.0, &mut self.duals);
+                self.repair.repair(problem, repair_bounds, distant_from, 1.0, &mut self.duals);
                 ray_duals.overwrite_duals(problem, &mut self.duals);
                 bound = self.certifier.certify_corrected_duals(ray_duals, bounds, &self.duals);
             }
@@ -180,7 +217,7 @@ impl Certification {
             }
         }
         self.duals = best.1;
-        best.0 != CertifiedBound::TRIVIAL
+        best.0
     }
 
     fn certify_repaired_duals(
@@ -214,6 +251,7 @@ impl Certification {
         self.has_computed_ray_duals =
             old.has_computed_ray_duals && old.certifier.get_ray_duals().is_none();
         self.can_optimize_ray_rows = old.can_optimize_ray_rows;
+        self.weak_correction_count = old.weak_correction_count;
         self.covered = old.covered.clone();
         (self.loss_count, self.skip_count) = (old.loss_count, old.skip_count);
         (self.shrink_share, self.prefers_distant_repair) =

@@ -31,6 +31,8 @@ pub struct RayDuals {
     /// The columns that no objective limit bounds, with their finite sides and whether `duals` gives them a
     /// reduced cost of 0.
     columns: Vec<DoubtfulColumn>,
+    /// Columns whose implied bounds are so wide that approximate duals lose much on them.
+    wide_columns: Vec<usize>,
     /// The objective is at least `bound + cost * (x[column] - reference)` for each `(column, cost, reference)`.
     bound: f64,
     costs: Vec<(usize, f64, f64)>,
@@ -51,8 +53,13 @@ impl RayDuals {
         entries.filter(|entry| !is_short_decimal(entry.1)).map(|entry| entry.0).collect()
     }
 
+    /// Returns the columns whose rows get new duals.
+    pub fn iterate_columns(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().map(|x| x.column).chain(self.wide_columns.iter().copied())
+    }
+
     fn list_rows(&self, problem: &Problem) -> Vec<usize> {
-        let rows = self.columns.iter().flat_map(|x| problem.get_column(x.column).indices);
+        let rows = self.iterate_columns().flat_map(|column| problem.get_column(column).indices);
         Vec::from_iter(BTreeSet::from_iter(rows.map(|&row| row as usize)))
     }
 
@@ -83,7 +90,12 @@ impl Certifier {
     pub fn compute_ray_duals(&mut self) -> Option<Arc<RayDuals>> {
         let problem = &self.problem.clone();
         let bounds = ImpliedBounds::compute(problem, f64::INFINITY);
-        let duals = solve_ray_lp(problem, &bounds);
+        let (duals, mut wide_columns) = solve_ray_lp(problem, &bounds);
+        // Integer columns are mostly flows of vehicles, for which a repair of the duals is faster.
+        if 2 * wide_columns.iter().filter(|&&x| problem.is_integer[x]).count() > wide_columns.len()
+        {
+            wide_columns.clear();
+        }
         let columns = list_unbounded_columns(problem, &bounds, &duals);
         let enclosed = create_correction(problem, &bounds.lower, &bounds.upper, &duals, &columns)
             .correct_multipliers(&mut { WORK_LIMIT })?;
@@ -101,7 +113,7 @@ impl Certifier {
         };
         let costs = Vec::from_iter(columns.iter().filter_map(get_cost));
         let bound = CertifiedBound::from_value_and_error(bound, 2.0 * gain).get_value();
-        let mut result = RayDuals { duals, columns, bound, costs };
+        let mut result = RayDuals { duals, columns, wide_columns, bound, costs };
         // Each finite limit bounds the same columns.
         let implied = result.compute_implied_bounds(problem, 1e12 * (1.0 + bound.abs()));
         result.columns = list_unbounded_columns(problem, &implied, &result.duals);
@@ -232,9 +244,9 @@ fn list_unbounded_columns(
     (0..problem.column_count()).filter_map(inspect_column).collect()
 }
 
-/// Returns the duals of the LP of the unbounded columns that rows connect to one whose cost falls without
+/// Returns the duals and the columns of the LP of the unbounded columns that rows connect to one whose cost falls without
 /// limit. Bounded columns only widen the sides of those rows. The other rows get a dual of 0.
-fn solve_ray_lp(problem: &Problem, bounds: &ImpliedBounds) -> Vec<f64> {
+fn solve_ray_lp(problem: &Problem, bounds: &ImpliedBounds) -> (Vec<f64>, Vec<usize>) {
     let get_range = |column: usize, factor: f64| {
         let [first, second] = [bounds.lower[column], bounds.upper[column]].map(|x| factor * x);
         if factor == 0.0 { (0.0, 0.0) } else { (first.min(second), first.max(second)) }
@@ -282,7 +294,7 @@ fn solve_ray_lp(problem: &Problem, bounds: &ImpliedBounds) -> Vec<f64> {
     }
     // The dual simplex method is usually dual feasible long before it ends, and the caller checks that.
     solve_for_duals(&builder.build(), &rows, &mut duals);
-    duals
+    (duals, (0..copies.len()).filter(|&column| copies[column].is_some()).collect())
 }
 
 /// Stores the dual of each row of `subproblem` at its index in `rows`.
