@@ -16,6 +16,9 @@ pub enum ReplicaError {
     OutcomeUnknown,
     #[error("the cluster is already bootstrapped")]
     AlreadyBootstrapped,
+    /// The state of the cluster does not allow a membership change.
+    #[error("{0}")]
+    MembershipConflict(String),
     #[error("{0}")]
     Rejected(String),
     #[error("the replica has stopped: {0}")]

@@ -12,7 +12,7 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::{Report, is_majority};
-use crate::error::ReplicaError::{self, Rejected};
+use crate::error::ReplicaError::{self, MembershipConflict, Rejected};
 use crate::health::{PeerHealth, list_peers};
 use crate::history::{History, HistoryId};
 use crate::log_image::LogImage;
@@ -162,7 +162,7 @@ pub(crate) async fn add_member(
     for PeerHealth { member: existing, .. } in &peers {
         let has_overlap = existing.id == id || existing.address == member.address;
         if has_overlap && *existing != member {
-            return Err(Rejected(format!(
+            return Err(MembershipConflict(format!(
                 "replica {} is already a member at {}; remove it first",
                 existing.id, existing.address
             )));
@@ -173,7 +173,7 @@ pub(crate) async fn add_member(
         let (report, history) =
             (poll_member(node, &member, &Request::Poll).await?, node.get_history());
         if !report.can_adopt(&history) {
-            return Err(Rejected(format!(
+            return Err(MembershipConflict(format!(
                 "the data directory of replica {id} holds history {}, and the cluster has history \
                  {}; stop the replica, and start it with an empty directory",
                 report.history.get_id(),
@@ -277,7 +277,7 @@ pub(crate) async fn remove_member(
     // The last heartbeat says nothing about a replica that has exited since.
     let reachable = list_running_voters(node, &reachable).await;
     if !is_majority(&reachable, &voters) {
-        return Err(Rejected(format!(
+        return Err(MembershipConflict(format!(
             "removing replica {id} would leave no quorum: of the remaining voters {voters:?}, \
              only {reachable:?} are reachable"
         )));

@@ -32,6 +32,7 @@ fn convert_replica_error(error: ReplicaError) -> ApiError {
             let message = format!("{error}; a restarted cluster needs no second bootstrap");
             ApiError::new(ErrorCode::Conflict, message)
         }
+        ReplicaError::MembershipConflict(_) => ApiError::new(ErrorCode::Conflict, error),
         ReplicaError::Rejected(_) => ApiError::failed(error),
     }
 }

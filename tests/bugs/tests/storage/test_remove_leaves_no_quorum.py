@@ -20,3 +20,12 @@ def test_remove_leaves_no_quorum(directory, is_control):
             f"expected a refusal and a quorum, actual removal {removal.get('error')!r} "
             f"({removal.get('message', '')[:50]}) and status {status.get('error', 'ok')!r}"
         )
+
+
+def test_refused_membership_change_is_a_conflict(directory):
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        address = cluster.get_address(1)
+        for arguments in ["remove", "--id", 1], ["add", "--id", 2, "--address", address]:
+            result = cluster.run_command("replica", *arguments)
+            assert (result.get("error"), result["exit_code"]) == ("conflict", 2), result
