@@ -45,3 +45,10 @@ pub fn install_logger(
 pub fn close_logger() {
     WRITER_GUARD.lock().expect("no holder panics").take();
 }
+
+/// Writes `error` as a line of the JSON log, also if the logger is closed or `SHUNTER_LOG` excludes it.
+pub fn log_error_as_json(error: &ApiError) {
+    let builder = tracing_subscriber::fmt().log_internal_errors(false).with_writer(std::io::stderr);
+    let _guard = builder.json().flatten_event(true).finish().set_default();
+    tracing::error!("{error}");
+}

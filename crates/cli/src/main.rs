@@ -29,7 +29,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    arguments::{CLUSTER_VARIABLE, Cli, Command},
+    arguments::{CLUSTER_VARIABLE, Cli, Command, LogFormat},
     output::Output,
 };
 
@@ -51,16 +51,18 @@ fn main() -> ExitCode {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             let error = ApiError::bad_input(error.to_string().trim_start_matches("error: ").trim());
-            return Output { is_json: true, is_quiet: false }.report_error(&error);
+            return Output { is_json: true, is_quiet: false }.report_error(&error, LogFormat::Text);
         }
         Err(error) => error.exit(),
     };
     let output = Output { is_json: cli.json, is_quiet: cli.quiet };
-    run_process(cli, output).unwrap_or_else(|error| output.report_error(&error))
+    let is_node = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
+    let error_format = if is_node { cli.log_format } else { LogFormat::Text };
+    run_process(cli, is_node, output)
+        .unwrap_or_else(|error| output.report_error(&error, error_format))
 }
 
-fn run_process(cli: Cli, output: Output) -> CommandResult {
-    let is_node = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
+fn run_process(cli: Cli, is_node: bool, output: Output) -> CommandResult {
     let is_coordinator = matches!(cli.command, Command::Coordinator(_));
     logging::install_logger(
         cli.log_format,

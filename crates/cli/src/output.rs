@@ -8,6 +8,8 @@ use shunter_client::{
     format_duration, format_gap, format_objective,
 };
 
+use crate::{arguments::LogFormat, logging::log_error_as_json};
+
 /// `shunter status` shows this many machines without `--json`.
 const MAX_MACHINE_ROWS: usize = 20;
 const MAX_VIOLATED_ROWS: usize = 20;
@@ -58,9 +60,12 @@ impl Output {
         }
     }
 
-    pub fn report_error(self, error: &ApiError) -> ExitCode {
+    pub fn report_error(self, error: &ApiError, log_format: LogFormat) -> ExitCode {
         if !self.is_json || self.print_result(error, "").is_err() {
-            print_notice(&format!("error: {error}"));
+            match log_format {
+                LogFormat::Text => print_notice(&format!("error: {error}")),
+                LogFormat::Json => log_error_as_json(error),
+            }
         }
         ExitCode::from(match error.code {
             ErrorCode::Failed | ErrorCode::NoSolution | ErrorCode::OutcomeUnknown => 1,

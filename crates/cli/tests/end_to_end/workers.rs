@@ -67,3 +67,15 @@ fn local_solve_has_the_memory_limit_of_a_worker() {
     });
     assert_eq!(limits[0], limits[1]);
 }
+
+#[test]
+fn fatal_error_of_a_node_is_a_line_of_its_json_log() {
+    let sandbox = Sandbox::new();
+    for command in ["worker", "coordinator --id 1 --data-dir data"] {
+        let arguments = format!("{command} --cluster missing.toml --log-format json");
+        let outcome = run_in_shell(&sandbox, "export SHUNTER_LOG=shunter_root=debug", &arguments);
+        let line: Value = serde_json::from_str(&outcome.stderr).expect(&outcome.stderr);
+        assert_eq!((outcome.exit_code, &line["level"]), (Some(2), &"ERROR".into()));
+        assert_contains(line["message"].as_str().unwrap(), "missing.toml");
+    }
+}
