@@ -9,8 +9,10 @@ import json
 
 import pytest
 
+from auditcheck.conclusions import check_solution
 from auditcheck.export import AuditError, read_export
 from auditcheck.main import Options, check_export
+from auditcheck.model import read_model
 
 MPS = """NAME example
 ROWS
@@ -335,3 +337,32 @@ def test_term_outside_the_constant_excuses_no_claim(tmp_path, cost, upper, statu
     export = read_export(proof.write(tmp_path / "audit.jsonl"))
     with pytest.raises(AuditError, match=r"closed node .* objective -8"):
         check_export(export, Options(is_original_skipped=True))
+
+
+@pytest.mark.parametrize(
+    "side, valid_entry, invalid_entry",
+    [
+        # The values are 1 and 4 ulps above the side.
+        ("1e11", "c3 100000000000.00002", "c3 100000000000.00006"),
+        ("4e15", "c2 4000000000000000", "c2 4000000000000001"),
+    ],
+)
+def test_large_row_allows_only_the_rounding_error_of_continuous_terms(
+    tmp_path, side, valid_entry, invalid_entry
+):
+    proof = Proof("optimal")
+    proof.original_mps = (
+        MPS.replace("capacity 4", f"capacity {side}")
+        .replace("c2 obj -3", "c2")
+        .replace("UP bound c2 1", "PL bound c2")
+        .replace("FX bound c3 0", "PL bound c3")
+    )
+
+    def check_entry(entry):
+        proof.set_fields(objective=0, solution=f"=obj= 0\n{entry}\n")
+        export = read_export(proof.write(tmp_path / "audit.jsonl"))
+        check_solution(export, read_model(proof.original_mps))
+
+    check_entry(valid_entry)
+    with pytest.raises(AuditError, match="row capacity"):
+        check_entry(invalid_entry)

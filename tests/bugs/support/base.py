@@ -76,6 +76,13 @@ def mount_tmpfs(request, path, size_mib):
     request.addfinalizer(lambda: subprocess.run(["umount", path]))
 
 
+def limit_free_space(path, free_bytes):
+    usage = os.statvfs(path)
+    size_bytes = (usage.f_blocks - usage.f_bfree) * usage.f_frsize + free_bytes
+    options = ["--options-mode", "ignore", "-o", f"remount,size={size_bytes}"]
+    subprocess.run(["mount", *options, path], check=True)
+
+
 def rerun_with_unshare(request, flags):
     command = ["unshare", flags, sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
     result = subprocess.run(

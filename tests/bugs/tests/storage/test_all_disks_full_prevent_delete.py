@@ -3,12 +3,9 @@
 A supervisor restarts each replica that stops. With --control, the disks are large enough.
 """
 
-import os
-import subprocess
-
 import pytest
 
-from support.base import mount_tmpfs, rerun_in_mount_namespace, wait_until
+from support.base import limit_free_space, mount_tmpfs, rerun_in_mount_namespace, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
@@ -18,13 +15,6 @@ def submit_model(cluster, seed):
     options = ["--variables", 20000, "--seed", seed, "--output", path]
     require_success(run_shunter("generate", "rail", *options))
     return require_success(cluster.run_command("submit", path))
-
-
-def limit_free_space(path, free_bytes):
-    usage = os.statvfs(path)
-    size_bytes = (usage.f_blocks - usage.f_bfree) * usage.f_frsize + free_bytes
-    options = ["--options-mode", "ignore", "-o", f"remount,size={size_bytes}"]
-    subprocess.run(["mount", *options, path], check=True)
 
 
 def restart_exited_replicas(cluster):

@@ -1,9 +1,17 @@
 """R13, O14: a replica whose disk has no free block keeps the files of deleted jobs.
 
-A file size limit of 0 stands for that disk. With --control, the limit leaves space for the log.
+In the first test, a file size limit of 0 stands for that disk. The second has a tmpfs, and checks
+that the replica rejoins on it. With --control, there is space for the log.
 """
 
-from support.base import describe_result, require_programs, wait_until
+from support.base import (
+    describe_result,
+    limit_free_space,
+    mount_tmpfs,
+    require_programs,
+    rerun_in_mount_namespace,
+    wait_until,
+)
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
@@ -44,3 +52,44 @@ def test_full_disk_prevents_release_of_deleted_jobs(directory, is_control):
         cluster.wait_until_healthy()
         assert "unreadable" not in cluster.get_log_path(3).read_text()
         assert not list(cluster.get_data_directory(3).glob("released-*"))
+
+
+def test_replica_without_a_free_block_rejoins_on_the_same_disk(request, directory, is_control):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        mount_path, model_path = cluster.get_data_directory(3), directory / "knapsack.mps"
+        mount_tmpfs(request, mount_path, 16)
+        cluster.bootstrap_cluster()
+        for seed in 1, 2:
+            submit_model(cluster, seed)
+        require_success(
+            run_shunter("generate", "knapsack", "--preset", "hour", "--output", model_path)
+        )
+        job_id = cluster.submit_job(model_path)
+        cluster.start_worker()
+        wait_until(lambda: cluster.run_command("status", job_id).get("node_count"), 60, "a node")
+
+        # The checkpoints of the running job fill the rest of the disk.
+        limit_free_space(mount_path, 4096)
+        wait_until(cluster.list_exited_replicas, 90, "the storage failure of replica 3")
+        cluster.wait_until_healthy([1, 2])
+        cluster.stop_node("worker")
+        for job_id in "1", "2":
+            require_success(cluster.run_command("delete", job_id))
+        log_paths = [cluster.get_data_directory(index) / "log" for index in (1, 2)]
+        inodes = {path: path.stat().st_ino for path in log_paths}
+        wait_until(
+            lambda: all(path.stat().st_ino != inode for path, inode in inodes.items()),
+            60,
+            "a snapshot on replicas 1 and 2",
+        )
+
+        if is_control:
+            limit_free_space(mount_path, 1 << 20)
+        for _ in range(3):
+            process = cluster.start_coordinator(3)
+            if not wait_until(lambda: process.poll() is not None, 8):
+                break
+        last_line = cluster.get_log_path(3).read_text().splitlines()[-1]
+        assert cluster.get_healthy_status(), describe_result("a healthy replica 3", last_line)
