@@ -142,4 +142,4 @@ most dives with the objective still end 2 to 20 rows short, so its gap stays abo
 
 Run for the first time after all tuning, on 4 x 8 cores with two seeds: `held_out_a` had a schedule after 110 and 198 s,
 and `held_out_b` after 73 s and not in 300 s. The eight tuning formulations take 9 to 44 s. We expected a portfolio to carry over
-better than that. [repair-weights.md](repair-weights.md) has the causes.
+better than that.
