@@ -23,3 +23,7 @@ arithmetic takes two LPs in floating point: the least total violation, and then 
 **A feasible start above 20,000 nonzeros** [moves to a nearby point](inexact_start_stays_pending.md) instead of being optimized. That point is exactly feasible, so it is
 an incumbent like any exact start, and the search improves on it. If there is none, the start takes the path of a small model. The variant `InexactStart` of
 `tolerance_rule` checks the status and the optimum with starts that use the whole tolerance, on both sides of that size.
+
+**Still open** (`start_leaves_no_large_gain_from_spare_tolerance`). One of 100,000 seeds of `tolerance_rule` ends at -302.25 instead of -302.13 if it has a start.
+It passed at fb21da1, and fails at e69a190. The point has the violation of the widened LP, 6e-7. Its least violation loses 4e-4 of the objective, and
+`spare_tolerance.rs` keeps any gain above 1e-5, for the sake of nearly parallel rows. Which step submits the point was not traced, and no fix was tried.
