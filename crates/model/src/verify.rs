@@ -293,12 +293,18 @@ impl Problem {
         objective.add_product(self.objective_offset, 1.0, true);
         // The digits after the 15th are slow to find, and matter only if large terms cancel.
         if objective.inexact_magnitude > (4.0 * objective.sum.get_value().abs()).max(1e8) {
-            let terms = costs.map(|(column, cost)| (cost, values[column]));
+            let terms = costs.clone().map(|(column, cost)| (cost, values[column]));
             for (cost, value) in terms.chain([(self.objective_offset, 1.0)]) {
                 if (cost * value).abs() > 1e4 && has_over_15_digits(cost) {
                     objective.sum.error += compute_shortest_residual(cost).unwrap_or(0.0) * value;
                 }
             }
+        }
+        // Twice the working precision leaves this much of decimal terms that cancel exactly.
+        let value = objective.sum.get_value().abs();
+        let terms = costs.map(|(column, cost)| (cost * values[column]).abs());
+        if value > 0.0 && value < 1e-9 && value <= 1e-28 * terms.sum::<f64>() {
+            objective.sum = CompensatedSum::default();
         }
         objective
     }

@@ -15,6 +15,9 @@ use crate::{
     sub_mip::{SubMipEnd, SubMipSearch},
 };
 
+/// After a longer proof has lost its solution, solutions keep the tolerance that they use.
+const MAX_REPEATED_PROOF_WORK: f64 = 1e6;
+
 /// Runs `search`, which has the columns of `context`, and submits its solutions. Returns whether its
 /// region has no point left within the threshold.
 pub(crate) fn exhaust_region(context: &mut ThreadContext, search: &SubMipSearch) -> bool {
@@ -25,6 +28,12 @@ pub(crate) fn exhaust_region(context: &mut ThreadContext, search: &SubMipSearch)
         let is_kept = is_solution_kept(&searched_problem, values, submit_solution(values));
         flag.fetch_or(!is_kept, Relaxed);
     });
+    if end == SubMipEnd::Exhausted
+        && is_solution_lost.load(Relaxed)
+        && search.sub_mip.work_limit > MAX_REPEATED_PROOF_WORK
+    {
+        context.shared.leaf_budget.record_leaf(false);
+    }
     end == SubMipEnd::Exhausted
         && is_tolerance_below_step(context.shared)
         && !is_solution_lost.load(Relaxed)

@@ -9,6 +9,7 @@ use super::{PoolConfig, Shared, State};
 use crate::{
     atomic_float::AtomicFloat,
     objective_rounding::{has_continuous_cost, move_to_limit},
+    strict::StrictRule,
     undercut::iterate_rounded_numbers,
 };
 
@@ -32,7 +33,9 @@ impl LimitMargin {
             && !config.cutoff_rule.is_counting
             && has_continuous_cost(problem);
         is_needed.then(|| {
-            let has_rounded_numbers = iterate_rounded_numbers(problem).next().is_some();
+            let has_rounded_numbers = iterate_rounded_numbers(problem).next().is_some()
+                || StrictRule::from_problem(problem)
+                    .is_some_and(|rule| rule.tolerances.relative > 0.0);
             let factor = if has_rounded_numbers { ROUNDED_MARGIN_FACTOR } else { 1.0 };
             Self {
                 limit,
