@@ -38,6 +38,21 @@ fn bound_does_not_pass_the_objective_of_an_ill_conditioned_leaf() {
     assert_optimum(&read_problem("ill_conditioned_leaf.lp"), -138.936_37, 1e-4);
 }
 
+/// The best blend has 4 ingredients for 5 tight rows, which hold only within 2.6e-7.
+#[test]
+fn tree_keeps_an_optimum_that_needs_the_tolerance() {
+    let problem = read_problem("rounded_blend.lp");
+    for (thread_count, uses_special_engines) in [(1, true), (1, false), (2, true), (2, false)] {
+        for heuristic_share in [0.0, 0.06] {
+            let settings =
+                Settings { uses_special_engines, heuristic_share, ..Settings::default() };
+            let options = SolveOptions { thread_count, settings, ..SolveOptions::default() };
+            let objective = solve(&problem, &options).objective.unwrap();
+            assert!((objective - 46_574.431_9).abs() < 1e-3, "{objective} with {options:?}");
+        }
+    }
+}
+
 #[test]
 fn bounds_of_1e18_leave_no_unsolvable_leaf() {
     assert_optimum(&read_problem("huge_bounds.mps"), -800.783_038, 1e-5);

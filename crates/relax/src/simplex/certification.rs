@@ -80,7 +80,8 @@ impl Simplex {
     }
 
     /// Returns whether the tolerance of the rounded rows admits other integer values than the basic
-    /// solution has. That happens if two rows are parallel up to their rounding.
+    /// solution has. That happens if two rows are parallel up to their rounding. With widened tolerances, the duals
+    /// can be a multiple of an uncertified ray, so the change of a continuous column counts too.
     fn does_tolerance_move_integer_column(&mut self) -> bool {
         self.ensure_factorized();
         let (column_scales, row_scales) = self.scaled.scales.split_at(self.column_count());
@@ -93,9 +94,16 @@ impl Simplex {
         self.solver.solve_column(&mut change);
         change.iter().any(|(position, value)| {
             let column = self.basic_variables[position] as usize;
-            self.scaled.problem.is_integer.get(column) == Some(&true)
+            (self.scaled.problem.is_integer.get(column))
+                .is_some_and(|&is_integer| is_integer || !self.widened_tolerances.is_empty())
                 && (value * column_scales[column]).abs() > NEGLIGIBLE_CHANGE
         })
+    }
+
+    /// Returns what the tolerance of rounded rows adds to their combination with `multipliers`.
+    pub fn compute_row_tolerance(&self, multipliers: &[f64]) -> f64 {
+        let cover = self.rounded_rows.get_pruning_cover();
+        cover.compute_objective_gain(multipliers) - cover.bound_gain
     }
 
     /// Returns how far the points that use the tolerance can lie below the last bound: all of them, and

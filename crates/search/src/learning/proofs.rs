@@ -152,7 +152,9 @@ impl ProofPool {
             }
         }
         let ray_tolerance = if uses_threshold { 0.0 } else { relaxation.lp.get_farkas_tolerance() };
-        let limit = 4.0 * factor * magnitude - constant + FEASIBILITY_TOLERANCE + ray_tolerance;
+        // The proof also applies at nodes whose points all need the tolerance.
+        let tolerance = ray_tolerance + relaxation.lp.compute_row_tolerance(multipliers);
+        let limit = 4.0 * factor * magnitude - constant + FEASIBILITY_TOLERANCE + tolerance;
         limit.is_finite().then_some(Proof { terms, limit, uses_threshold, age: 0 })
     }
 
