@@ -215,6 +215,14 @@ fn is_literal_number(value: f64) -> bool {
     is_integer(value) || value.is_infinite() || has_at_most_digits(value, 11)
 }
 
+/// Returns the violation of `row` at `values` that its computed numbers explain.
+pub(crate) fn compute_data_noise(problem: &Problem, values: &[f64], row: usize) -> f64 {
+    let sides = [problem.row_lower[row], problem.row_upper[row]].map(|side| (side, 1.0));
+    let terms = problem.get_row(row).iter().map(|(column, value)| (value, values[column]));
+    let noisy = terms.chain(sides).filter(|term| !is_literal_number(term.0));
+    (RELATIVE_NOISE * noisy.map(|term| (term.0 * term.1).abs()).sum::<f64>()).min(MAX_VIOLATION)
+}
+
 pub(crate) fn has_at_most_digits(value: f64, digit_count: i32) -> bool {
     let place_count = digit_count - 1 - value.abs().log10().floor() as i32;
     let scale = 10f64.powi(place_count.abs());
@@ -265,13 +273,7 @@ impl ComponentSolver<'_> {
         let problem = &self.problem;
         let [objective, corrected_objective] =
             [given, corrected].map(|values| problem.compute_objective(values));
-        let get_noise = |row: usize| {
-            let sides = [problem.row_lower[row], problem.row_upper[row]].map(|side| (side, 1.0));
-            let terms = problem.get_row(row).iter().map(|(column, value)| (value, given[column]));
-            let noisy = terms.chain(sides).filter(|term| !is_literal_number(term.0));
-            (RELATIVE_NOISE * noisy.map(|term| (term.0 * term.1).abs()).sum::<f64>())
-                .min(MAX_VIOLATION)
-        };
+        let get_noise = |row| compute_data_noise(problem, given, row);
         if corrected_objective <= objective + self.negligible_gain {
             return None;
         }

@@ -19,6 +19,7 @@ mod learning;
 mod least_violation;
 mod nearest_point;
 mod nested_search;
+mod noise_charges;
 mod objective_rounding;
 mod polish;
 mod pool;

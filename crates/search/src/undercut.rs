@@ -11,6 +11,7 @@ use crate::{
     completion::{Refusal, minimize_violations, remove_violations},
     least_violation::{MAX_VIOLATION, Tolerances},
     nearest_point::find_nearest_point,
+    noise_charges::remove_noise_charges,
     polish::{
         add_objective_row, are_integer_columns_fixed, complete_solution, fix_integer_columns,
         is_accurate, refine_solution,
@@ -107,6 +108,9 @@ pub(crate) fn remove_tolerance_gain(
             shared.record_rule_decision(rule.is_some());
             let (corrected_objective, values) =
                 remove_spare_tolerance(shared, corrected_objective, &values)
+                    .unwrap_or((corrected_objective, values));
+            let (corrected_objective, values) =
+                remove_noise_charges(problem, corrected_objective, &values, stop)
                     .unwrap_or((corrected_objective, values));
             resolve_undercut(shared, corrected_objective, values)
         }
