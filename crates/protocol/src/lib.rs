@@ -30,7 +30,9 @@ pub use sharing::{
 };
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
-pub use to_worker::{BlobSource, Heaviness, JobDescription, LeafSet, Pacing, ToWorker};
+pub use to_worker::{
+    BlobSource, Heaviness, JobDescription, LeafSet, Pacing, SingleThreadRun, ToWorker,
+};
 pub use transfer::{PackedBlob, receive_blob, receive_blob_if, send_blob};
 
 /// One uninterrupted run of a job under one cutoff rule. A worker keeps no state across runs.

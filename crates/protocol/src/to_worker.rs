@@ -90,6 +90,14 @@ pub struct JobDescription {
     pub bound: f64,
     /// The job's seed, offset for each worker.
     pub seed: u64,
+    pub single_thread_run: Option<SingleThreadRun>,
+}
+
+/// A run that begins at the root on the cluster's only thread, and so has to be reproducible.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SingleThreadRun {
+    /// Whether [`ToWorker::RepairStart`] follows.
+    pub has_pending_start: bool,
 }
 
 /// Intervals and limits that the leader derives from the cluster size and its own load.

@@ -13,13 +13,17 @@ pub fn find_state_mismatch(
     history_id: u64,
     ledger: &Ledger,
 ) -> Option<String> {
-    let AssumedState { job: JobDescription { objective, bound, seed, .. }, .. } = *assumed;
+    let AssumedState {
+        job: JobDescription { objective, bound, seed, single_thread_run, .. }, ..
+    } = *assumed;
     if assumed.history_id != history_id {
         let previous_id = assumed.history_id;
         return Some(format!("the history is {history_id:016x}, and was {previous_id:016x}"));
     }
-    let is_same_run =
-        |job: &_| JobDescription { objective, bound, seed, ..describe_job(job) } == assumed.job;
+    let is_same_run = |job: &_| {
+        JobDescription { objective, bound, seed, single_thread_run, ..describe_job(job) }
+            == assumed.job
+    };
     let Some(job) = ledger.get_running_job().filter(|job| is_same_run(job)) else {
         return Some("its run is not the current one".to_owned());
     };

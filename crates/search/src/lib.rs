@@ -27,6 +27,7 @@ mod prepare;
 mod proof_roots;
 mod pseudocosts;
 mod relaxation;
+mod reproducibility;
 mod residual;
 mod restriction;
 mod root;

@@ -35,9 +35,26 @@ impl SearchPool {
         config: PoolConfig,
         on_event: impl Fn(SearchEvent) + Send + Sync + 'static,
     ) -> Self {
+        Self::start_synchronized(config, None, on_event)
+    }
+
+    /// As [`Self::start`]. With `has_pending_start`, this is the job's only thread, and its result does not depend
+    /// on the timing of calls. The caller then answers [`SearchEvent::GapReached`] with [`Self::confirm_checkpoint`].
+    pub fn start_synchronized(
+        config: PoolConfig,
+        has_pending_start: Option<bool>,
+        on_event: impl Fn(SearchEvent) + Send + Sync + 'static,
+    ) -> Self {
         assert!(config.thread_count > 0, "thread_count is 0");
         let shared = Shared::new(config, Box::new(on_event));
         shared.update_state(|state| state.sources = sources::create_sources(&shared, state));
+        if let Some(awaits_start) = has_pending_start
+            && shared.thread_count == 1
+            && !sources::is_unraced(shared.prepared.get_problem())
+        {
+            let synchronization = &mut shared.lock_state().synchronization;
+            (synchronization.is_requested, synchronization.awaits_start) = (true, awaits_start);
+        }
         let spawn_thread = |index| {
             let shared = shared.clone();
             std::thread::Builder::new()
@@ -134,9 +151,18 @@ impl SearchPool {
         });
     }
 
+    /// Reports the commit of the checkpoint that followed [`SearchEvent::GapReached`].
+    pub fn confirm_checkpoint(&self) {
+        self.shared.lock_state().synchronization.awaits_checkpoint = false;
+    }
+
     /// Makes the threads share open nodes until one is queued.
     pub fn request_surplus(&self) {
-        self.shared.update_state(|state| state.is_surplus_requested = true);
+        // A synchronized thread shares its nodes only at the end of a slice, until another worker takes one.
+        self.shared.update_state(|state| {
+            state.is_surplus_requested =
+                !state.synchronization.is_requested || state.frontier.get_transfer_count() > 0;
+        });
     }
 
     /// Parks or resumes all threads, with their state intact.

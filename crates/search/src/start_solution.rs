@@ -32,7 +32,7 @@ const MIN_SPARING_THREAD_COUNT: usize = 3;
 
 /// Computes nothing on the calling thread. [`SearchEvent::StartSolutionProcessed`] follows.
 pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f64>>) {
-    if sources::is_large(&shared.original) {
+    if sources::is_large(&shared.original) && !shared.lock_state().synchronization.awaits_start {
         // The re-solve of a complete start can take minutes, and a job could wait for the simplex root.
         return shared.spawn_background(move |shared| {
             if !try_accept_start(shared, &values)
@@ -48,7 +48,10 @@ pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f6
             repair_start(context, values);
         }
     };
-    shared.update_state(|state| state.jobs.push_front(Box::new(job)));
+    shared.update_state(|state| {
+        state.jobs.push_front(Box::new(job));
+        state.synchronization.awaits_start = false;
+    });
 }
 
 /// Reports the outcome and returns true, unless the start needs a repair.

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
-use shunter_protocol::{MemberStatus, Team};
+use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
 use shunter_task::{Job, JobEvent};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
@@ -24,7 +24,7 @@ pub enum SearchEvent {
     /// A thread found no node. It is sent at most once between two accesses to the frontier.
     RunningDry,
     RootBoundRaised,
-    /// The bounds of all held nodes have come within the job's gap.
+    /// The bounds of all held nodes have come within the job's gap, or will with the next solution.
     GapReached,
     UnboundedRay,
     /// Names the rows that make the problem infeasible. It precedes the closing of the root.
@@ -48,6 +48,7 @@ pub struct SearchSetup {
     pub thread_count: usize,
     pub memory_limit_bytes: Option<u64>,
     pub seed: u64,
+    pub single_thread_run: Option<SingleThreadRun>,
     pub events: EventSender,
 }
 
@@ -89,6 +90,9 @@ pub trait Search: Send + 'static {
 
     /// Makes the threads return their depth-first stacks to the frontier.
     fn request_flush(&self);
+
+    /// Reports the commit of the checkpoint that followed [`SearchEvent::GapReached`].
+    fn confirm_checkpoint(&self) {}
 
     /// Makes the threads share open nodes until one is queued.
     fn request_surplus(&self);

@@ -91,7 +91,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
     let (model, presolved) = (model.await, presolved.await);
     tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
-    let JobDescription { cutoff_rule, seed, bound, .. } = job;
+    let JobDescription { cutoff_rule, seed, bound, single_thread_run, .. } = job;
     let setup = SearchSetup {
         model,
         presolved,
@@ -99,6 +99,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
         thread_count,
         memory_limit_bytes,
         seed,
+        single_thread_run,
         events,
     };
     let search = backend.start_search(setup).await;

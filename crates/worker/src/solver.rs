@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use shunter_ledger::StartOutcome;
 use shunter_model::{Array, DecodeError, Problem, decode_solution};
-use shunter_protocol::{MemberStatus, Team};
+use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
 use shunter_search::{
     PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, explain_conflict,
     prepare_with_blocks,
@@ -87,7 +87,7 @@ impl SearchBackend for SolverBackend {
                 settings: Settings::default(),
                 max_open_node_count: usize::MAX,
             };
-            let pool = start_pool(config.clone(), model, setup.events);
+            let pool = start_pool(config.clone(), setup.single_thread_run, model, setup.events);
             Ok(SolverSearch {
                 pool,
                 config,
@@ -122,6 +122,10 @@ impl Search for SolverSearch {
 
     fn request_flush(&self) {
         self.pool.request_flush();
+    }
+
+    fn confirm_checkpoint(&self) {
+        self.pool.confirm_checkpoint();
     }
 
     fn request_surplus(&self) {
@@ -199,9 +203,16 @@ impl Search for SolverSearch {
     }
 }
 
-fn start_pool(config: PoolConfig, model: Array<u8>, events: EventSender) -> SearchPool {
+fn start_pool(
+    config: PoolConfig,
+    run: Option<SingleThreadRun>,
+    model: Array<u8>,
+    events: EventSender,
+) -> SearchPool {
     // A closed channel means that the session has ended, and the pool is about to stop.
-    SearchPool::start(config, move |event| _ = events.send(convert_event(event, &model)))
+    SearchPool::start_synchronized(config, run.map(|run| run.has_pending_start), move |event| {
+        _ = events.send(convert_event(event, &model))
+    })
 }
 
 fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> SearchEvent {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use shunter_ledger::{
     Action, BlobHash, Job, JobClock, Ledger, Outage, RefinementOutcome, StartOutcome,
 };
-use shunter_protocol::{JobDescription, RunId, ToWorker};
+use shunter_protocol::{JobDescription, RunId, SingleThreadRun, ToWorker};
 
 use crate::{
     ConnectionId, Departure, Output, SchedulerConfig, SchedulerMetrics, Time,
@@ -219,13 +219,16 @@ impl Scheduler {
     fn send_job(&mut self, connection: ConnectionId) {
         let description = self.job.as_ref().map(|ActiveJob { description, .. }| {
             let seed = description.seed.wrapping_add(u64::from(connection.0) << 32);
-            Box::new(JobDescription { seed, ..description.clone() })
+            let single_thread_run =
+                description.single_thread_run.filter(|_| self.workers.thread_count() == 1);
+            Box::new(JobDescription { seed, single_thread_run, ..description.clone() })
         });
         self.outbox.send_message(connection, ToWorker::SetJob(description));
     }
 
     fn advance_job(&mut self, job: &Job, time: Time) {
         let (Some(active), record) = (&mut self.job, &job.record) else { return };
+        active.description.single_thread_run = describe_single_thread_run(job);
         self.solutions.set_objective(record.get_objective());
         let silence_limit = SILENT_HEARTBEAT_COUNT * self.pacing.pacing.heartbeat_interval;
         let is_responsive = self.now <= self.workers.last_message_at + silence_limit;
@@ -276,7 +279,15 @@ impl Scheduler {
     }
 }
 
-pub(crate) fn describe_job(Job { record, .. }: &Job) -> JobDescription {
+/// Does not check the thread count.
+fn describe_single_thread_run(Job { record, tree, .. }: &Job) -> Option<SingleThreadRun> {
+    let has_pending_start =
+        record.starts.iter().any(|start| start.outcome == StartOutcome::Pending);
+    let is_at_root = tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id()));
+    is_at_root.then_some(SingleThreadRun { has_pending_start })
+}
+
+pub(crate) fn describe_job(job @ Job { record, .. }: &Job) -> JobDescription {
     let submission = [&record.submitted_unix_ms.to_le_bytes(), record.spec.request_id.as_bytes()];
     JobDescription {
         run_id: RunId { job_id: record.id, epoch: record.epoch },
@@ -287,5 +298,6 @@ pub(crate) fn describe_job(Job { record, .. }: &Job) -> JobDescription {
         objective: record.get_objective(),
         bound: record.bound,
         seed: record.spec.options.seed,
+        single_thread_run: describe_single_thread_run(job),
     }
 }

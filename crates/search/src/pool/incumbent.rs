@@ -53,6 +53,7 @@ impl Shared {
         if is_admitted && !self.is_within_limit(&values) {
             return Submission::BelowBound;
         }
+        self.wait_for_final_checkpoint(objective);
         let values: Arc<[f64]> = values.into();
         let is_accepted = self.update_state(|state| {
             // A gain within the optimality tolerance is not worth a commit.

@@ -27,8 +27,9 @@ use super::{
 use crate::{
     Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
     general::KernelSchedule, heuristics::NeighbourhoodSizes, learning::ConflictLog,
-    polish::Polisher, proof_roots::ProofRoots, pseudocosts::Pseudocosts, root::SimplexRootState,
-    spare_tolerance::LeafBudget, strict::StrictRule, undercut::iterate_rounded_numbers,
+    polish::Polisher, proof_roots::ProofRoots, pseudocosts::Pseudocosts,
+    reproducibility::Synchronization, root::SimplexRootState, spare_tolerance::LeafBudget,
+    strict::StrictRule, undercut::iterate_rounded_numbers,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -89,6 +90,7 @@ pub(crate) struct State {
     pub is_surplus_requested: bool,
     pub is_suspended: bool,
     pub is_stopped: bool,
+    pub synchronization: Synchronization,
     was_drained: bool,
     was_gap_reached: bool,
     was_root_solved: bool,
@@ -312,6 +314,7 @@ impl Shared {
             is_surplus_requested: false,
             is_suspended: false,
             is_stopped: false,
+            synchronization: Synchronization::default(),
             was_drained: true,
             was_gap_reached: false,
             was_root_solved: false,
@@ -382,6 +385,7 @@ impl Shared {
         let mut state = self.lock_state();
         let result = update(&mut state);
         self.publish_state(&mut state);
+        self.wait_if_result_is_final(&mut state);
         result
     }
 

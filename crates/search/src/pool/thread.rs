@@ -55,6 +55,7 @@ struct PoolThread<'a> {
 /// Runs thread `index` until the pool stops, and turns a panic into [`SearchEvent::Failed`].
 pub(crate) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
     stop_factorizations_with_pool(shared);
+    shared.wait_for_inputs();
     let run = || PoolThread::new(ThreadContext::new(shared, index, None), None).run_loop();
     if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
         report_panic(shared, &*payload);
@@ -85,6 +86,13 @@ pub(crate) fn run_thread(
     PoolThread::new(ThreadContext::new(shared, 0, Some(should_stop)), Some(work_limit)).run_loop()
 }
 
+impl ThreadContext<'_> {
+    /// Adds the work of a running job to the next checkpoint, which may be the last one.
+    pub fn flush_statistics(&mut self) {
+        self.shared.lock_state().statistics += std::mem::take(&mut self.statistics);
+    }
+}
+
 impl<'a> PoolThread<'a> {
     fn new(context: ThreadContext<'a>, work_limit: Option<f64>) -> Self {
         Self {
@@ -103,6 +111,7 @@ impl<'a> PoolThread<'a> {
         let mut state = shared.lock_state();
         while let Some(work) = self.acquire_work(&mut state) {
             shared.publish_state(&mut state);
+            shared.wait_if_result_is_final(&mut state);
             drop(state);
             self.context.columns = None;
             self.was_idle_heuristic = self.is_idle && matches!(work, Work::Heuristic(_));

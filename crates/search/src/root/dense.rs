@@ -138,6 +138,7 @@ fn attempt_proof(
     context.add_work(node_count as f64 * node_work);
     if bound == Some(CertifiedBound::INFEASIBLE) {
         context.record_statistics(Statistics { node_count, ..Statistics::default() });
+        context.flush_statistics();
     }
     bound.inspect(|&bound| context.shared.raise_root_bound(bound))
 }

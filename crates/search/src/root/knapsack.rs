@@ -36,8 +36,10 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
     let job = move |context: &mut ThreadContext| {
         context.columns = Some(columns);
         let shared = context.shared;
-        let mut context = KnapsackContext { parent: context, has_cardinality_column };
-        shared.raise_root_bound(match solve_knapsack(&knapsack, &mut context, state_limit) {
+        let mut knapsack_context = KnapsackContext { parent: context, has_cardinality_column };
+        let result = solve_knapsack(&knapsack, &mut knapsack_context, state_limit);
+        context.flush_statistics();
+        shared.raise_root_bound(match result {
             KnapsackResult::Closed => CertifiedBound::INFEASIBLE,
             KnapsackResult::Open(bound) => bound,
         });

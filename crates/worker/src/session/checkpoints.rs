@@ -259,8 +259,8 @@ impl<S: Search> Session<S> {
 
         self.statistics += self.search.take_statistics();
         let mut statistics = std::mem::take(&mut self.statistics);
-        if self.raced_leaf.is_some() {
-            // A racer's nodes count only if its tree wins.
+        if self.raced_leaf.is_some() && self.gap_sequence.is_none() {
+            // A racer's nodes count only if its tree wins or ends the job.
             self.statistics.node_count = std::mem::take(&mut statistics.node_count);
             if self.is_challenger {
                 statistics.thread_seconds.racing +=

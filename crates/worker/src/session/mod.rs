@@ -71,6 +71,8 @@ pub(crate) struct Session<S> {
     is_challenger: bool,
     leaves_to_split: Vec<(Leaf, Branch)>,
     next_sequence: u64,
+    /// That of the checkpoint after [`SearchEvent::GapReached`], until it is acknowledged.
+    gap_sequence: Option<u64>,
     unacknowledged: VecDeque<CheckpointReport>,
     /// Work that no checkpoint has reported yet.
     statistics: Statistics,
@@ -126,6 +128,7 @@ impl<S: Search> Session<S> {
             is_challenger: false,
             leaves_to_split: Vec::new(),
             next_sequence: 0,
+            gap_sequence: None,
             unacknowledged: VecDeque::new(),
             statistics,
             checkpoint_interval,
@@ -243,6 +246,9 @@ impl<S: Search> Session<S> {
             }
             ToWorker::Acknowledge { sequence } => {
                 self.unacknowledged.retain(|report| report.batch.sequence > sequence);
+                if self.gap_sequence.take_if(|awaited| *awaited <= sequence).is_some() {
+                    self.search.confirm_checkpoint();
+                }
             }
             ToWorker::SetObjective(objective) => self.set_incumbent(objective, None),
             ToWorker::Sharing(update) => self.handle_sharing_update(update, now),
@@ -295,7 +301,10 @@ impl<S: Search> Session<S> {
                 self.checkpoint_at = self.checkpoint_at.min(now + FLUSH_TIMEOUT);
                 self.inspect_at = self.inspect_at.min(self.checkpoint_at);
             }
-            SearchEvent::GapReached => (self.checkpoint_at, self.inspect_at) = (now, now),
+            SearchEvent::GapReached => {
+                (self.checkpoint_at, self.inspect_at) = (now, now);
+                self.gap_sequence = Some(self.next_sequence);
+            }
             SearchEvent::Task(JobEvent::SendMessage { kind, recipient, payload }) => {
                 self.queue_task_message(TaskMessage { kind, peer: recipient, payload });
             }
