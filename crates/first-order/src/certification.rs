@@ -16,6 +16,8 @@ const SHRINK_RANGE: (f64, f64) = (1e-3, 0.3);
 /// Each bound lowers that share, and from this one to 0.
 const MIN_SHRINK_SHARE: f64 = 1e-8;
 const MIN_CORRECTED_GAP_SHARE: f64 = 0.25;
+/// The repair has failed if a round of cuts ends with this many bounds whose gap is above 100%.
+const USELESS_BOUND_LIMIT: u32 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Certification {
@@ -35,6 +37,8 @@ pub struct Certification {
     omits_rounded_rows: bool,
     /// The calls of [`Self::improve_weak_bound`] since it last closed [`MIN_CORRECTED_GAP_SHARE`].
     weak_correction_count: u32,
+    /// `None` once any bound had a smaller gap.
+    useless_bound_count: Option<u32>,
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
@@ -59,6 +63,7 @@ impl Certification {
             can_optimize_ray_rows: true,
             omits_rounded_rows: false,
             weak_correction_count: 0,
+            useless_bound_count: Some(0),
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
             covered: CoveredTolerances::default(),
@@ -110,6 +115,13 @@ impl Certification {
             self.certifier.get_ray_duals().filter(|x| x.iterate_columns().next().is_some())
         {
             self.improve_weak_bound(problem, bounds, point, &ray_duals, bound);
+        }
+        if self.certifier.get_ray_duals().is_some() {
+            let objective = problem.compute_objective(point.0);
+            let magnitude = (objective - problem.objective_offset).abs();
+            let is_useless = objective - self.bound.get_value() > magnitude;
+            self.useless_bound_count =
+                self.useless_bound_count.filter(|_| is_useless).map(|x| x + 1);
         }
         self.shrink_share = match bound == CertifiedBound::TRIVIAL {
             true => (16.0 * self.shrink_share).clamp(SHRINK_RANGE.0, SHRINK_RANGE.1),
@@ -252,6 +264,10 @@ impl Certification {
             old.has_computed_ray_duals && old.certifier.get_ray_duals().is_none();
         self.can_optimize_ray_rows = old.can_optimize_ray_rows;
         self.weak_correction_count = old.weak_correction_count;
+        self.useless_bound_count = old.useless_bound_count;
+        if old.useless_bound_count >= Some(USELESS_BOUND_LIMIT) {
+            self.certifier.get_ray_duals().inspect(|x| x.include_wide_columns());
+        }
         self.covered = old.covered.clone();
         (self.loss_count, self.skip_count) = (old.loss_count, old.skip_count);
         (self.shrink_share, self.prefers_distant_repair) =

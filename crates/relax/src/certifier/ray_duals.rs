@@ -4,7 +4,13 @@
 //! implies no bound on any column. One exactly feasible dual vector restates the objective with costs that do
 //! imply bounds. The columns that are left lie on rays without a cost, and get reduced costs of exactly 0.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_propagate::{RowTolerance, is_short_decimal};
@@ -33,6 +39,7 @@ pub struct RayDuals {
     columns: Vec<DoubtfulColumn>,
     /// Columns whose implied bounds are so wide that approximate duals lose much on them.
     wide_columns: Vec<usize>,
+    includes_wide_columns: AtomicBool,
     /// The objective is at least `bound + cost * (x[column] - reference)` for each `(column, cost, reference)`.
     bound: f64,
     costs: Vec<(usize, f64, f64)>,
@@ -55,7 +62,13 @@ impl RayDuals {
 
     /// Returns the columns whose rows get new duals.
     pub fn iterate_columns(&self) -> impl Iterator<Item = usize> {
-        self.columns.iter().map(|x| x.column).chain(self.wide_columns.iter().copied())
+        let wide_columns = self.includes_wide_columns.load(Relaxed).then_some(&self.wide_columns);
+        self.columns.iter().map(|x| x.column).chain(wide_columns.into_iter().flatten().copied())
+    }
+
+    /// Adds all columns with wide implied bounds to [`Self::iterate_columns`].
+    pub fn include_wide_columns(&self) {
+        self.includes_wide_columns.store(true, Relaxed);
     }
 
     fn list_rows(&self, problem: &Problem) -> Vec<usize> {
@@ -90,12 +103,10 @@ impl Certifier {
     pub fn compute_ray_duals(&mut self) -> Option<Arc<RayDuals>> {
         let problem = &self.problem.clone();
         let bounds = ImpliedBounds::compute(problem, f64::INFINITY);
-        let (duals, mut wide_columns) = solve_ray_lp(problem, &bounds);
+        let (duals, wide_columns) = solve_ray_lp(problem, &bounds);
         // Integer columns are mostly flows of vehicles, for which a repair of the duals is faster.
-        if 2 * wide_columns.iter().filter(|&&x| problem.is_integer[x]).count() > wide_columns.len()
-        {
-            wide_columns.clear();
-        }
+        let integer_count = wide_columns.iter().filter(|&&x| problem.is_integer[x]).count();
+        let includes_wide_columns = AtomicBool::new(2 * integer_count <= wide_columns.len());
         let columns = list_unbounded_columns(problem, &bounds, &duals);
         let enclosed = create_correction(problem, &bounds.lower, &bounds.upper, &duals, &columns)
             .correct_multipliers(&mut { WORK_LIMIT })?;
@@ -113,7 +124,8 @@ impl Certifier {
         };
         let costs = Vec::from_iter(columns.iter().filter_map(get_cost));
         let bound = CertifiedBound::from_value_and_error(bound, 2.0 * gain).get_value();
-        let mut result = RayDuals { duals, columns, wide_columns, bound, costs };
+        let mut result =
+            RayDuals { duals, columns, wide_columns, includes_wide_columns, bound, costs };
         // Each finite limit bounds the same columns.
         let implied = result.compute_implied_bounds(problem, 1e12 * (1.0 + bound.abs()));
         result.columns = list_unbounded_columns(problem, &implied, &result.duals);

@@ -5,13 +5,16 @@ timetable with free event times and duration costs.
 """
 
 import random
+import re
 from collections import defaultdict
+
+import pytest
 
 from support.cpu_time import solve_within_cpu_limit
 from support.solves import run_shunter
 
 VARIABLE_COUNT, TRAIN_COUNT = 60_000, 300
-GAP = 0.09
+GAP, INTEGER_GAP = 0.09, 0.5
 CPU_SECONDS = 100
 
 
@@ -49,11 +52,16 @@ def add_timetable(text, is_bounded):
     )
 
 
-def test_free_event_times_weaken_large_bound(directory, is_control):
+@pytest.mark.parametrize("is_integer", [False, True])
+def test_free_event_times_weaken_large_bound(directory, is_control, is_integer):
     path = directory / "model.mps"
     run_shunter(directory, "generate", "rail", "--variables", VARIABLE_COUNT, "--output", path)
-    path.write_text(add_timetable(path.read_text(), is_control))
-    status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, path, "--threads", 2, "--gap", GAP)
+    text, gap = add_timetable(path.read_text(), is_control), GAP
+    if is_integer:
+        text, gap = re.sub(r" FR (BND time\S+)", r" LI \1 0", text), INTEGER_GAP
+        text = text.replace(" LI BND time_0_0 0\n", " UI BND time_0_0 50\n")
+    path.write_text(text)
+    status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, path, "--threads", 2, "--gap", gap)
     summary = {key: status[key] for key in ("status", "objective", "bound", "elapsed_seconds")}
     print(summary)
     assert status["status"] == "gap_limit", summary
