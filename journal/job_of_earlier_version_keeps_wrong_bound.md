@@ -16,9 +16,9 @@ tells a wrong bound from a right one. Until then, either every such job loses it
 - A stopped job reports its stored results.
 - A running job continues its tree, so its plan arrives as early as without the upgrade. It has a warning, and `--absolute-gap` ignores its bound.
 - Where the job would end with a proof, or a solution refutes its bound, the ledger discards all but the solution. The warning keeps the first result.
-- Clients keep seeing the first bound and count. They drop only on evidence against that job: a refuting solution, a second count that differs, or one of the next three.
-- The leader normalizes the stored model as a submit does, checks the solution as a start, and appends `UpgradeJob`. The job then has rule version 1.
-  If the model changes, the solution is refused or a bound was uncertified, the leader discards the stored search at once.
+- Clients keep seeing the first bound and count. They drop only on evidence against that job: a refuting solution, a second count that differs, or one of the two below.
+- The leader normalizes the stored model as a submit does, checks the solution, and appends `UpgradeJob`. The job then has rule version 1.
+  If the model is widened or a bound was uncertified, the leader discards the stored search at once.
 
 A job can now have two presolved models in turn, so root states and conflict messages name their run instead of their job.
 
@@ -40,4 +40,4 @@ assert the result of the stored tree, which the second search would otherwise hi
 stopped after 0.05 s, 20 ended as `optimal` within 4 s of their resumption, each with the optimum of a new job. The others reached that limit.
 
 **Cost.** A proof takes the rest of the stored search plus a whole new one. `--absolute-gap` waits for that one too.
-P2 gives way for a stored solution that this version refuses.
+A job whose solution is invalid [ends as `failed`](upgrade_discards_valid_rounded_solution.md).

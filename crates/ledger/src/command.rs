@@ -81,7 +81,7 @@ pub enum Action {
     MarkInheritedJobs,
     /// Returns such a job to its state before presolve. It keeps its solution, and withdraws its bound and count.
     DiscardInheritedSearch(JobId),
-    UpgradeJob(JobId, Box<JobUpgrade>),
+    UpgradeJob(JobId, JobUpgrade),
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -194,7 +194,7 @@ impl Command {
             }
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
-            Action::UpgradeJob(_, upgrade) => upgrade.list_blobs(),
+            Action::UpgradeJob(_, upgrade) => vec![upgrade.model],
             _ => Vec::new(),
         }
     }

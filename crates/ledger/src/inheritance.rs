@@ -5,9 +5,8 @@
 //! count of the stored search, until the second one passes them or there is evidence against them.
 
 use serde::{Deserialize, Serialize};
-use shunter_tree::is_bound_undercut;
 
-use crate::{BlobHash, CheckedStart, Job, JobRecord, JobStatus, RULE_VERSION, Reply, StartOutcome};
+use crate::{BlobHash, Job, JobRecord, JobStatus, Reply};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inheritance {
@@ -36,32 +35,8 @@ pub struct JobUpgrade {
     pub rule_version: u8,
     /// The stored model, normalized as by a submit.
     pub model: BlobHash,
-    /// The objective of the incumbent, and the result of checking it as a start for `model`.
-    pub incumbent: Option<(f64, CheckedStart)>,
-}
-
-impl JobUpgrade {
-    pub fn new(model: BlobHash, incumbent: Option<(f64, CheckedStart)>) -> Self {
-        Self { rule_version: RULE_VERSION, model, incumbent }
-    }
-
-    /// Returns whether the current rules accept the incumbent, if there is one, with its objective.
-    pub fn confirms_incumbent(&self) -> bool {
-        self.incumbent.as_ref().is_none_or(|(objective, CheckedStart { start, solution })| {
-            start.outcome == StartOutcome::Accepted
-                && solution
-                    .as_ref()
-                    .is_some_and(|new| !is_bound_undercut(new.objective, *objective))
-        })
-    }
-
-    pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
-        self.incumbent
-            .iter()
-            .flat_map(|(_, start)| start.list_blobs())
-            .chain([self.model])
-            .collect()
-    }
+    /// Whether `model` may have points that the stored model lacks.
+    pub is_widened: bool,
 }
 
 impl JobRecord {
@@ -157,32 +132,15 @@ impl Job {
         Reply::Done
     }
 
-    pub(crate) fn apply_upgrade(&mut self, upgrade: JobUpgrade, unix_ms: u64) -> Reply {
-        let checked_objective = upgrade.incumbent.as_ref().map(|(objective, _)| *objective);
-        if !self.record.needs_upgrade()
-            || self.record.presolved_blob.is_some()
-            || self.record.get_objective() != checked_objective
-        {
+    pub(crate) fn apply_upgrade(&mut self, upgrade: JobUpgrade) -> Reply {
+        if !self.record.needs_upgrade() || self.record.presolved_blob.is_some() {
             return Reply::Ignored;
         }
-        let is_confirmed = upgrade.confirms_incumbent();
-        if !is_confirmed || upgrade.model != self.record.spec.model {
+        if upgrade.is_widened {
             self.withdraw_inherited_results();
         }
         (self.record.rule_version, self.record.spec.model) = (upgrade.rule_version, upgrade.model);
         self.record.epoch += 1;
-        match upgrade.incumbent {
-            Some((objective, CheckedStart { solution: Some(solution), .. }))
-                if is_confirmed && self.admits_objective(objective) =>
-            {
-                self.commit_solution(solution, unix_ms);
-            }
-            Some((_, start)) => {
-                self.record.incumbent = None;
-                self.add_checked_start(start, unix_ms);
-            }
-            None => {}
-        }
         Reply::Done
     }
 }

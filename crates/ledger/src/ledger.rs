@@ -127,7 +127,7 @@ impl Ledger {
                 return Ok(self.get_running_job_mut(id)?.discard_inherited_search());
             }
             Action::UpgradeJob(id, upgrade) => {
-                return Ok(self.get_running_job_mut(id)?.apply_upgrade(*upgrade, unix_ms));
+                return Ok(self.get_running_job_mut(id)?.apply_upgrade(upgrade));
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.raise_leaf_bounds(bound),
             Action::Cancel(id) => self.cancel_job(id, unix_ms)?,

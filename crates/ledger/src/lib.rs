@@ -5,7 +5,7 @@
 //! Invariants:
 //! - A leaf is consumed once: a refinement applies only while its leaf is open.
 //! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
-//! - The incumbent never gets worse, and the bound never decreases, except on evidence against the
+//! - The incumbent never gets worse. The bound never decreases, except on evidence against the
 //!   search of an earlier version.
 //! - A root state is replaced only by a successor whose bound is no lower.
 //! - A request with a key takes effect at most once, and all its attempts get one result.

@@ -37,8 +37,9 @@ fn create_start(objective: f64) -> CheckedStart {
     CheckedStart { start, solution: Some(create_solution(objective)) }
 }
 
-fn create_upgrade(incumbent: Option<(f64, CheckedStart)>) -> Action {
-    Action::UpgradeJob(JOB, JobUpgrade::new(BlobHash::hash_bytes(b"model"), incumbent).into())
+fn create_upgrade() -> Action {
+    let model = BlobHash::hash_bytes(b"normalized");
+    Action::UpgradeJob(JOB, JobUpgrade { rule_version: RULE_VERSION, model, is_widened: false })
 }
 
 fn create_stored_job(options: JobOptions) -> Ledger {
@@ -87,7 +88,7 @@ fn each_kind_of_proof_is_repeated_after_the_mark_and_replayed_before_it() {
         assert_eq!(record.inheritance.unwrap().result.unwrap().status, expected_status);
         assert_eq!(apply_action(&mut ledger, create_presolve()), Reply::Ignored);
 
-        apply_action(&mut ledger, create_upgrade(objective.zip(objective.map(create_start))));
+        apply_action(&mut ledger, create_upgrade());
         assert_eq!(apply_action(&mut ledger, create_presolve()), Reply::Done);
         let record = get_record(&ledger);
         assert!((stored_bound..f64::INFINITY).contains(&record.get_reported_bound()));
@@ -136,31 +137,11 @@ fn start_that_refutes_the_stored_result_leaves_a_search_to_run() {
 }
 
 #[test]
-fn upgrade_replaces_only_a_refused_incumbent() {
-    let refused = CheckedStart::create_pending(BlobHash::hash_bytes(b"start"), String::new());
-    for (start, expected_objective) in [
-        (create_start(110.0 + 1e-12), Some(110.0)),
-        (create_start(105.0), Some(105.0)),
-        (create_start(120.0), Some(120.0)),
-        (refused, None),
-    ] {
-        let mut ledger = create_stored_job(JobOptions::default());
-        apply_action(&mut ledger, Action::CommitSolution(JOB, create_solution(110.0)));
-        apply_action(&mut ledger, Action::MarkInheritedJobs);
-        apply_action(&mut ledger, Action::DiscardInheritedSearch(JOB));
-        let outdated = create_upgrade(Some((115.0, start.clone())));
-        assert_eq!(apply_action(&mut ledger, outdated), Reply::Ignored);
-        apply_action(&mut ledger, create_upgrade(Some((110.0, start))));
-        assert_eq!(get_record(&ledger).get_objective(), expected_objective);
-    }
-}
-
-#[test]
 fn solution_of_the_second_search_withdraws_the_stored_bound() {
     let mut ledger = create_stored_job(JobOptions::default());
     apply_action(&mut ledger, Action::MarkInheritedJobs);
     close_root(&mut ledger, 0);
-    apply_action(&mut ledger, create_upgrade(None));
+    apply_action(&mut ledger, create_upgrade());
     apply_action(&mut ledger, create_presolve());
     apply_action(&mut ledger, Action::RaiseBound(JOB, 10.0));
     for (objective, expected_bound) in [(120.0, STORED_BOUND), (50.0, 10.0)] {

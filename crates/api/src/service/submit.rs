@@ -302,7 +302,10 @@ fn prepare_job(
     cancellation: &CancellationToken,
 ) -> Result<PreparedJob, ApiError> {
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
-    if !is_version_0 {
+    if is_version_0 {
+        // An upgrade rounds the other sides, but cannot recover those of a linearized constraint.
+        model.problem.clone().snap_integer_parts(&mut logic);
+    } else {
         model.problem.snap_integer_parts(&mut logic);
     }
     let (fixed_count, fix_warnings) = match &submission.fix {

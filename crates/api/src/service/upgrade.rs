@@ -4,19 +4,18 @@ use std::time::Duration;
 
 use shunter_client::ApiError;
 use shunter_coordinator::Phase;
-use shunter_ledger::{Action, JobId, JobRecord, JobSpec, JobUpgrade};
-use shunter_model::{Array, DecodeError, decode_row_blocks};
+use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, RULE_VERSION};
+use shunter_model::{Array, DecodeError, Problem, decode_row_blocks};
 use shunter_reformulate::JobModel;
+use shunter_search::{find_amplified_violations, find_strict_violations};
 use tokio::time::sleep;
 
-use super::{
-    Service,
-    error::convert_error,
-    start::{prepare_start, run_preparation},
-};
+use super::{Service, error::convert_error, start::run_preparation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const INVALID_SOLUTION_MESSAGE: &str = "the solution of an earlier version breaks the current \
+    tolerances or the cutoff; solve the model as a new job, with that solution as --start";
 
 impl Service {
     /// Calls [`Self::upgrade_running_job`] after each change, until the coordinator stops.
@@ -39,22 +38,24 @@ impl Service {
         let propose = async |action| self.coordinator.propose(action).await.map_err(convert_error);
         while let Some(record) = self.find_job_to_upgrade(*checked_id) {
             let id = record.id;
-            if record.presolved_blob.is_some() {
-                let upgrade = self.prepare_upgrade(&record).await?;
-                if upgrade.model != record.spec.model
-                    || !upgrade.confirms_incumbent()
-                    || record.statistics.uncertified_bound_count > 0
-                {
-                    propose(Action::DiscardInheritedSearch(id)).await?;
-                }
-                *checked_id = Some(id);
-            } else if self.is_scheduler_before_presolve(id) {
-                let _exclusive = self.coordinator.get_solution_lock(id).write_owned().await;
-                propose(Action::UpgradeJob(id, self.prepare_upgrade(&record).await?.into()))
-                    .await?;
-            } else {
+            let has_search = record.presolved_blob.is_some();
+            if !has_search && !self.is_scheduler_before_presolve(id) {
                 // The scheduler can still propose results of the discarded search.
                 sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            match self.prepare_upgrade(&record).await? {
+                None => _ = propose(Action::Fail(id, INVALID_SOLUTION_MESSAGE.into())).await?,
+                Some(upgrade) if has_search => {
+                    if upgrade.is_widened || record.statistics.uncertified_bound_count > 0 {
+                        propose(Action::DiscardInheritedSearch(id)).await?;
+                    }
+                    *checked_id = Some(id);
+                }
+                Some(upgrade) => {
+                    let _exclusive = self.coordinator.get_solution_lock(id).write_owned().await;
+                    propose(Action::UpgradeJob(id, upgrade)).await?;
+                }
             }
         }
         Ok(())
@@ -74,29 +75,53 @@ impl Service {
         summary.job.as_ref().is_some_and(|job| job.job_id == id && job.phase == Phase::Presolve)
     }
 
-    async fn prepare_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+    /// Returns `None` if the current rules refuse the job's solution.
+    async fn prepare_upgrade(&self, record: &JobRecord) -> Result<Option<JobUpgrade>, ApiError> {
         let stored_blob = Array::from_owner(self.get_blob(record.spec.model).await?);
-        let values = self.load_values(record).await?;
+        let (values, limit) =
+            (self.load_values(record).await?, record.spec.options.objective_limit);
         let normalize_model = move |_: &_| {
             let mut model = JobModel::decode_blob(stored_blob.clone())?;
             let (problem, mut blob) = (model.linear.problem.normalize_integer_parts(), None);
+            if values.is_some_and(|values| !is_solution_valid(&problem, values, limit)) {
+                return Ok(None);
+            }
+            let is_widened = has_wider_limits(&problem, &model.linear.problem);
             if problem != model.linear.problem {
                 model.linear.problem = problem;
                 blob = Some(model.encode_blob_with_blocks(&decode_row_blocks(stored_blob)?));
             }
-            let start = values.map(|values| prepare_start(&model, &model.name_solution(&values)));
-            Ok::<_, DecodeError>((blob, start))
+            Ok::<_, DecodeError>(Some((blob, is_widened)))
         };
-        let (blob, start) = run_preparation(normalize_model).await.map_err(ApiError::failed)?;
+        let result = run_preparation(normalize_model).await.map_err(ApiError::failed)?;
+        let Some((blob, is_widened)) = result else { return Ok(None) };
         let model = match blob {
             Some(blob) => self.put_blob(blob.into()).await?,
             None => record.spec.model,
         };
-        let spec = JobSpec { model, ..record.spec.clone() };
-        let start = match start {
-            Some(start) => Some(self.check_start(&spec, start, Duration::MAX).await?),
-            None => None,
-        };
-        Ok(JobUpgrade::new(model, record.get_objective().zip(start)))
+        Ok(Some(JobUpgrade { rule_version: RULE_VERSION, model, is_widened }))
     }
+}
+
+/// Applies the rules of `shunter check`, and the job's cutoff.
+fn is_solution_valid(
+    problem: &Problem,
+    mut values: Vec<f64>,
+    objective_limit: Option<f64>,
+) -> bool {
+    problem.verify_solution(&mut values).is_ok()
+        && objective_limit.is_none_or(|limit| problem.is_objective_within(&values, limit))
+        && find_strict_violations(problem, &values).is_empty()
+        && find_amplified_violations(problem, &values, 1).is_empty()
+}
+
+fn has_wider_limits(problem: &Problem, stored: &Problem) -> bool {
+    [
+        (&problem.row_lower, &stored.row_lower),
+        (&stored.row_upper, &problem.row_upper),
+        (&problem.column_lower, &stored.column_lower),
+        (&stored.column_upper, &problem.column_upper),
+    ]
+    .iter()
+    .any(|(first, second)| first.iter().zip(second.iter()).any(|(first, second)| first < second))
 }
