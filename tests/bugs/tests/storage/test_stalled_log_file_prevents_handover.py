@@ -43,6 +43,7 @@ def test_stalled_log_file_prevents_handover(directory, is_control):
             replicas = cluster.run_command("status").get("replicas", [])
             states = [(item["id"], item["role"], item["is_healthy"]) for item in replicas]
             readiness = cluster.fetch_path(leader_id, "/readyz")[0]
+            liveness = cluster.fetch_path(leader_id, "/healthz")[0]
         finally:
             tracer.kill()
             tracer.wait()
@@ -50,3 +51,5 @@ def test_stalled_log_file_prevents_handover(directory, is_control):
         assert actual == "optimal", describe_result(
             "optimal", f"{actual}, with replicas {states} and /readyz {readiness} on {leader_id}"
         )
+        # On two cores, a blocking logger stops all threads of the leader, which also causes an election.
+        assert liveness == 200, describe_result("/healthz 200 on the stalled replica", liveness)
