@@ -233,7 +233,6 @@ async fn submit_or_resume(
     };
     // The ledger compares a submission with the job that has the same request id.
     submission.options.request_id = previous.options.request_id;
-    let started_at = std::time::Instant::now();
     let job = service.submit_job(submission.clone(), None).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
@@ -248,11 +247,10 @@ async fn submit_or_resume(
     let has_search_left = job.is_resumable || !job.status.is_finished();
     let is_gap_too_large = job.status == JobState::GapLimit && job.gap > Some(options.gap);
     let reason = if has_search_left || !(is_gap_too_large || job.status == JobState::Failed) {
-        // The comparison has prepared the model again. The ledger refuses a limit that has expired.
-        let get_remainder = |limit: f64| (limit - started_at.elapsed().as_secs_f64()).max(1e-3);
         let update = JobUpdate {
             gap: Some(options.gap),
-            time_limit: options.time_limit.map(|limit| job.elapsed_seconds + get_remainder(limit)),
+            // The ledger refuses a limit that has expired.
+            time_limit: options.time_limit.map(|limit| job.elapsed_seconds + limit.max(1e-3)),
             deadline: options.deadline,
             remove_time_limit: options.time_limit.is_none(),
             remove_deadline: options.deadline.is_none(),

@@ -20,8 +20,8 @@ def test_time_limit_omits_preparation(directory):
     arguments = ["solve", directory / "model.lp", *options]
     first, resumed = (run_shunter(directory, *arguments, timeout_seconds=900) for _ in range(2))
     assert first["status"] == resumed["status"] == "time_limit"
-    # The resumed run reuses the penalty, and deducts the rest of its preparation.
-    assert resumed["options"]["time_limit"] < first["elapsed_seconds"] + LIMIT_SECONDS - 1e-4
+    # The resumed run reuses the penalty, so its search gets the whole limit.
+    assert resumed["options"]["time_limit"] == first["elapsed_seconds"] + LIMIT_SECONDS
 
 
 def test_job_without_workers_has_the_time_of_its_preparation(directory):
