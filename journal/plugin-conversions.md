@@ -19,4 +19,7 @@ Of 300 random models that were solved again with their optimum fixed, 55 had a w
 **Failed attempt.** The first fix kept a fixed continuous variable in its rows, as a column with equal bounds. The numbers tester found that the solver then
 moved it by 1e-7, which a coefficient of 1e9 turned into a violation of 100 (`pyomo_solution_moves_fixed_variable`, a regression with a test of that name).
 
+The second fix counted exact terms towards the rounding error, so it removed a margin beside an epoch time, and its recursion failed on a deep expression.
+The limits tester found both (`pyomo_rounded_side_removes_margin`). Multiples of 1/8 now count as exact, and the walk uses a stack.
+
 **Cost.** One more pass over the text of the model. Not measured.

@@ -17,6 +17,7 @@ INTEGRALITY_TOLERANCE = 1e-5
 SIDE_TOLERANCE = 9e-7
 RELATIVE_ERROR = 1e-15
 MAX_ROUNDING_ERROR = 0.01
+EXACT_STEP = 0.125
 
 
 def has_finite_value(variable: Any) -> bool:
@@ -52,13 +53,19 @@ def round_side(constraint: Any, side: float) -> float:
     variables = [item for part in parts for item in identify_variables(part)]
     if {item.fixed for item in variables if item.is_continuous()} != {True}:
         return side
-    tolerance = max(SIDE_TOLERANCE, RELATIVE_ERROR * sum(map(compute_fixed_magnitude, parts)))
+    tolerance = max(SIDE_TOLERANCE, RELATIVE_ERROR * compute_inexact_magnitude(parts))
     return round(side) if distance < tolerance else side
 
 
-def compute_fixed_magnitude(expression: Any) -> float:
-    if isinstance(expression, SumExpression | NegationExpression) or not is_fixed(expression):
-        return sum(map(compute_fixed_magnitude, getattr(expression, "args", ())))
-    if hasattr(expression, "expr"):
-        return compute_fixed_magnitude(expression.expr)
-    return abs(float(value(expression)))
+def compute_inexact_magnitude(expressions: list[Any]) -> float:
+    """Sum the magnitudes of the fixed terms, except for exact ones such as an epoch time."""
+    stack, magnitude = list(expressions), 0.0
+    while stack:
+        term = stack.pop()
+        if isinstance(term, SumExpression | NegationExpression) or not is_fixed(term):
+            stack.extend(getattr(term, "args", ()))
+        elif hasattr(term, "expr"):
+            stack.append(term.expr)
+        elif (number := float(value(term))) % EXACT_STEP:
+            magnitude += abs(number)
+    return magnitude

@@ -10,7 +10,7 @@ use shunter_reformulate::JobModel;
 use shunter_search::{find_amplified_violations, find_strict_violations};
 use tokio::time::sleep;
 
-use super::{Service, error::convert_error, start::run_preparation};
+use super::{Service, error::convert_error, start::run_preparation, status::JobMetadata};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -43,6 +43,12 @@ impl Service {
                 // The scheduler can still propose results of the discarded search.
                 sleep(POLL_INTERVAL).await;
                 continue;
+            }
+            // The stored objective may charge violations and changes that the solution lacks.
+            if has_penalties(&record)?
+                && let Some(values) = self.load_values(&record).await?
+            {
+                self.coordinator.commit_solution(id, values).await.map_err(convert_error)?;
             }
             match self.prepare_upgrade(&record).await? {
                 None => _ = propose(Action::Fail(id, INVALID_SOLUTION_MESSAGE.into())).await?,
@@ -101,6 +107,11 @@ impl Service {
         };
         Ok(Some(JobUpgrade { rule_version: RULE_VERSION, model, is_widened }))
     }
+}
+
+fn has_penalties(record: &JobRecord) -> Result<bool, ApiError> {
+    let options = JobMetadata::decode(record)?.options;
+    Ok(!options.relax_rows.is_empty() || options.change_penalty.is_some())
 }
 
 /// Applies the rules of `shunter check`, and the job's cutoff.

@@ -38,3 +38,14 @@ def test_invalid_solution_stays_but_is_not_certified(directory):
 
 def test_job_with_misread_indicator_side_is_refused(directory):
     assert "read the file differently" in str(resume_fixture(directory, "indicator_side")[1])
+
+
+def test_resumed_job_charges_only_the_violations_of_its_plan(directory):
+    """That commit wrote this fixture with `--threads 3 --time-limit 0.05`."""
+    model_path = directory / "week.mps"
+    run_shunter("generate", "rail", "--variables", 1500, "--seed", 7, "--output", model_path)
+    shutil.copytree(DATA_DIRECTORY / "excess_charges", directory / "job")
+    options = ["--relax-rows", "power_*", "--time-limit", 0, "--data-dir", directory / "job"]
+    job = require_success(run_shunter("solve", model_path, "--threads", 1, *options))
+    # The stored objective is 18,950,086,607.
+    assert job["objective"] <= 18_710_086_607
