@@ -37,6 +37,15 @@ after one that decides nothing, or after a sub-MIP proof of over 1 s that needed
 
 After these changes, 1,000 new models had no miss in four round trips each.
 
+## A loose cutoff changed the optimum
+
+**Found by** the limits tester, as a regression of the widened search. A schedule that misses its deadline by 1e-5 over 16 rows had the optimum 175, and 0 with `--cutoff 100000`.
+The search submitted a point that needs over 5e-7, which a job without a cutoff excludes. Such a point now counts only within 0.1% of the cutoff, where the
+cutoff can be its rounded objective (`test_loose_cutoff_changes_optimum`).
+
+**Still open.** A job without a cutoff can find such a point by chance. A cutoff 1% above it then excludes it, in 8 of 1,200 models (`test_loose_cutoff_excludes_inexact_optimum`).
+One blend also ended as `cutoff` at its reported objective. Only rays that cover the whole tolerance would remove both differences.
+
 ## Limits and cost
 
 The widened search is a heuristic, for up to 5,000 nonzeros and an estimated 0.5 s. Beyond that, a cutoff has only the cover of a proof of infeasibility.

@@ -12,10 +12,12 @@ use shunter_engine::SearchContext;
 use shunter_model::{Problem, is_short_decimal};
 use shunter_relax::widen_problem;
 use shunter_task::{SubMip, TaskContext};
+use shunter_tree::get_optimality_tolerance;
 
 use crate::{
-    completion::has_at_most_digits,
+    completion::{has_at_most_digits, minimize_violations},
     least_violation::MAX_VIOLATION,
+    polish::is_accurate,
     pool::{Shared, ThreadContext},
     sub_mip::SubMipSearch,
     undercut::iterate_numbers,
@@ -23,6 +25,8 @@ use crate::{
 
 /// The root of a larger widened problem would exceed the work limit.
 const MAX_WIDENED_NONZERO_COUNT: usize = 5_000;
+/// A limit that is further above an objective is no rounding of that objective.
+const MAX_RELATIVE_LIMIT_DISTANCE: f64 = 1e-3;
 /// In estimated microseconds.
 const WIDENED_WORK_LIMIT: f64 = 5e5;
 
@@ -45,13 +49,11 @@ pub(super) fn submit_fixed_solution(shared: &Shared) {
 /// Searches the problem whose sides and bounds include the tolerance for one solution within the objective limit.
 pub(super) fn search_widened_problem(context: &mut ThreadContext) {
     let shared = context.shared.clone();
-    let needs_solution = {
+    let limit = {
         let state = shared.lock_state();
-        state.cutoff_rule.objective_limit.is_some() && state.incumbent_objective.is_none()
+        state.cutoff_rule.objective_limit.filter(|_| state.incumbent_objective.is_none())
     };
-    if !needs_solution || !may_need_tolerance(&shared.original) {
-        return;
-    }
+    let Some(limit) = limit.filter(|_| may_need_tolerance(&shared.original)) else { return };
     let widened = widen_problem(&shared.original, MAX_VIOLATION);
     let is_solved = Arc::new(AtomicBool::new(false));
     let solved_flag = is_solved.clone();
@@ -64,9 +66,24 @@ pub(super) fn search_widened_problem(context: &mut ThreadContext) {
     let search =
         SubMipSearch { refuses_inexact_points: true, is_general_proof: true, ..sub_mip.into() };
     search.solve(context, move |values| {
-        shared.submit_widened_solution(values);
-        solved_flag.store(shared.lock_state().incumbent_objective.is_some(), Relaxed);
+        // Later solutions of the search are further below the limit.
+        let is_distant = is_inexact_and_distant(&shared, values, limit);
+        if !is_distant {
+            shared.submit_widened_solution(values);
+        }
+        solved_flag
+            .fetch_or(is_distant || shared.lock_state().incumbent_objective.is_some(), Relaxed);
     });
+}
+
+/// Returns whether the integer columns of `values` need the tolerance and are far below `limit`. A job without
+/// a limit may exclude those, and a loose limit must not change its optimum.
+fn is_inexact_and_distant(shared: &Shared, values: &[f64], limit: f64) -> bool {
+    let (problem, stop) = (&shared.original, &shared.signals.is_finished);
+    let distance = MAX_RELATIVE_LIMIT_DISTANCE * limit.abs() + get_optimality_tolerance(limit);
+    minimize_violations(problem, values, shared.get_applied_rule(), stop).is_some_and(
+        |(objective, completed)| objective < limit - distance && !is_accurate(problem, &completed),
+    )
 }
 
 fn may_need_tolerance(problem: &Problem) -> bool {

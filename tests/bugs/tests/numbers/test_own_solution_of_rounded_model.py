@@ -101,6 +101,39 @@ General x48 x49 x50 x51
 End
 """
 
+# The rounded demands do not add up to the supply.
+NETWORK_MODEL = """\
+Minimize
+ obj: + 1.08333333 x0 + 2.45 x1 + 2.77777778 x2 + 2.25 x3 + 2.85714286 x4 + 1.14285714 x5 +
+ 1.86666667 x6 + x7 + 1.33333333 x8 + 1.33333333 x9 + 1.22222222 x10 + 1.71428571 x11 + 1.14285714
+ x12 + 1.41666667 x13 + 1.66666667 x14 + x15 + 1.33333333 x16 + 1.23333333 x17 + 1.11111111 x18 +
+ 1.41666667 x19 + 2.16666667 x20 + 5966.66667 x21 + 6125.0 x22 + 7961.66667 x23 + 7242.85714 x24 +
+ 6466.66667 x25 + 2857.14286 x26 + 7546.66667 x27
+Subject To
+ d0: - x0 - x3 + x4 = -1887.22222
+ d1: + x0 - x1 + x2 - x6 = 415.0
+ d2: + x1 - x2 - x5 = 816.666667
+ d3: + x3 - x4 + x5 + x6 = 655.555556
+ d4: - x7 - x10 + x11 = 155.555556
+ d5: + x7 - x8 + x9 - x13 = -1349.20635
+ d6: + x8 - x9 - x12 = 822.222222
+ d7: + x10 - x11 + x12 + x13 = 371.428571
+ d8: - x14 - x17 + x18 = 142.857143
+ d9: + x14 - x15 + x16 - x20 = 151.666667
+ d10: + x15 - x16 - x19 = -1127.85714
+ d11: + x17 - x18 + x19 + x20 = 833.333333
+ c12: + x0 + x7 + x14 - 3333.33333 x21 <= 0.0
+ c13: + x1 + x8 + x15 - 3333.33333 x22 <= 0.0
+ c14: + x2 + x9 + x16 - 3333.33333 x23 <= 0.0
+ c15: + x3 + x10 + x17 - 3333.33333 x24 <= 0.0
+ c16: + x4 + x11 + x18 - 3333.33333 x25 <= 0.0
+ c17: + x5 + x12 + x19 - 3333.33333 x26 <= 0.0
+ c18: + x6 + x13 + x20 - 3333.33333 x27 <= 0.0
+Bounds
+General x21 x22 x23 x24 x25 x26 x27
+End
+"""
+
 # The rows of each product are parallel up to their rounding.
 BLEND_MODEL = """\
 Minimize
@@ -149,6 +182,17 @@ def test_cutoff_at_optimum_with_rounded_capacities(directory):
 def test_own_start_of_nearly_parallel_rows_loses_objective(directory):
     model_path, solution_path = directory / "model.lp", directory / "plan.sol"
     model_path.write_text(BLEND_MODEL)
-    expected = solve_model(directory, model_path, "--solution", solution_path)["objective"]
-    job = solve_model(directory, model_path, "--start", solution_path)
-    assert job["objective"] <= expected * (1 + 1e-9)
+    # Only some runs find the solution that uses more than its least violation.
+    for _ in range(40):
+        expected = solve_model(directory, model_path, "--solution", solution_path)["objective"]
+        job = solve_model(directory, model_path, "--start", solution_path)
+        assert job["objective"] <= expected * (1 + 1e-9)
+
+
+@pytest.mark.xfail(reason="The solution needs more tolerance than a proof covers", strict=False)
+def test_loose_cutoff_excludes_inexact_optimum(directory):
+    model_path = directory / "model.lp"
+    model_path.write_text(NETWORK_MODEL)
+    expected = solve_model(directory, model_path)["objective"]
+    job = solve_model(directory, model_path, "--cutoff", 1.01 * expected)
+    assert job["objective"] == pytest.approx(expected, rel=1e-9)
