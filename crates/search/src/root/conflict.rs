@@ -89,17 +89,18 @@ pub(crate) fn report_conflict_of_unsolved_root(context: &ThreadContext) {
 }
 
 impl Prepared {
-    /// As [`Self::get_conflicting_rows`]. If presolve could remove no row of a large problem, returns
-    /// the conflict of the relaxation instead, or else no rows.
+    /// As [`Self::get_conflicting_rows`]. A large set is not ranked, so the conflict of the relaxation
+    /// replaces it if there is one. A large set of all rows becomes empty.
     pub fn find_conflicting_rows(&self, stop: &AtomicBool) -> Option<Vec<usize>> {
         let (rows, problem) = (self.get_conflicting_rows()?, self.get_problem());
-        if rows.len() < problem.row_count() || rows.len() <= FIRST_PASS_SIZE {
+        if rows.len() <= FIRST_PASS_SIZE {
             return Some(rows.to_vec());
         }
         let duration = BASE_DURATION + DURATION_PER_NONZERO.mul_f64(problem.nonzero_count() as f64);
         let deadline = Instant::now() + duration;
         let should_stop = || stop.load(Relaxed) || Instant::now() > deadline;
-        Some(find_conflict(problem, 1, &should_stop).unwrap_or_default())
+        let subset = (rows.len() < problem.row_count()).then(|| rows.to_vec());
+        Some(find_conflict(problem, 1, &should_stop).or(subset).unwrap_or_default())
     }
 }
 
