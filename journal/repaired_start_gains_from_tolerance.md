@@ -24,6 +24,11 @@ arithmetic takes two LPs in floating point: the least total violation, and then 
 an incumbent like any exact start, and the search improves on it. If there is none, the start takes the path of a small model. The variant `InexactStart` of
 `tolerance_rule` checks the status and the optimum with starts that use the whole tolerance, on both sides of that size.
 
-**Still open** (`start_leaves_no_large_gain_from_spare_tolerance`). One of 100,000 seeds of `tolerance_rule` ends at -302.25 instead of -302.13 if it has a start.
-It passed at fb21da1, and fails at e69a190. The point has the violation of the widened LP, 6e-7. Its least violation loses 4e-4 of the objective, and
-`spare_tolerance.rs` keeps any gain above 1e-5, for the sake of nearly parallel rows. Which step submits the point was not traced, and no fix was tried.
+**A sub-MIP's point** (`start_leaves_no_large_gain_from_spare_tolerance`). The developer found that one of 100,000 seeds of `tolerance_rule` ended at -302.25 instead of -302.12
+if it had a start. The sub-MIP of `dense_guard.rs` submitted the point of its widened LP, and `spare_tolerance.rs` kept that gain in three ways:
+
+| Cause | Fix |
+|---|---|
+| Any gain above 1e-5 of the objective was kept, for the sake of nearly parallel rows | That now needs a continuous coefficient with over 5 digits |
+| On four threads, idle ones repeated the proof until its work *limit* passed 1 s, after which gains are kept. The test failed in 6 of 25 runs | A proof that *used* under 2 ms of estimated work does not count. The test then passed in 30 of 30 runs |
+| A pool that finished during the completion accepted the point as it was | It keeps its incumbent. This was the first guess for the four threads, and did not stop their failures |

@@ -55,7 +55,7 @@ pub(crate) fn remove_violations(
             stop,
         };
         let given = select_values(&values, &component.columns);
-        if !solver.may_have_nearly_parallel_rows() && solver.is_accurate(&given) {
+        if !may_have_nearly_parallel_rows(&solver.problem) && solver.is_accurate(&given) {
             continue;
         }
         solver.is_small = reserve_exact_work(&solver.problem, &mut exact_work);
@@ -133,6 +133,14 @@ fn reserve_exact_work(component: &Problem, exact_work: &mut usize) -> bool {
 
 fn count_continuous_columns(problem: &Problem) -> usize {
     problem.is_integer.iter().filter(|&&is_integer| !is_integer).count()
+}
+
+/// Such rows turn even rounding error into a gain. Their coefficients need over 5 digits to differ.
+pub(crate) fn may_have_nearly_parallel_rows(problem: &Problem) -> bool {
+    let columns = (0..problem.column_count()).filter(|&column| !problem.is_integer[column]);
+    let mut coefficients = columns.flat_map(|column| problem.get_column(column).values);
+    count_continuous_columns(problem).min(problem.row_count()) > 1
+        && coefficients.any(|&value| !has_at_most_digits(value, 5))
 }
 
 pub(crate) struct Component {
@@ -299,15 +307,6 @@ impl ComponentSolver<'_> {
         };
         (problem.verify_solution(&mut values).ok()? < corrected_objective - self.negligible_gain)
             .then_some(values)
-    }
-
-    /// Such rows turn even rounding error into a gain. Their coefficients need over 5 digits to differ.
-    fn may_have_nearly_parallel_rows(&self) -> bool {
-        let problem = &self.problem;
-        let columns = (0..problem.column_count()).filter(|&column| !problem.is_integer[column]);
-        let mut coefficients = columns.flat_map(|column| problem.get_column(column).values);
-        count_continuous_columns(problem).min(problem.row_count()) > 1
-            && coefficients.any(|&value| !has_at_most_digits(value, 5))
     }
 
     fn is_rule_met(&self, values: &[f64]) -> bool {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use shunter_model::Problem;
 
 use crate::{
-    completion::minimize_violations,
+    completion::{may_have_nearly_parallel_rows, minimize_violations},
     polish::{MAX_QUICK_LP_NONZERO_COUNT, is_accurate},
     pool::Shared,
 };
@@ -18,23 +18,30 @@ const MAX_EXACT_LEAF_COUNT: usize = 200;
 const MAX_RELATIVE_LOSS: f64 = 1e-5;
 
 /// The rational leaf solves after which solutions keep the tolerance that they use.
-pub(crate) struct LeafBudget(AtomicUsize);
+pub(crate) struct LeafBudget {
+    remaining_count: AtomicUsize,
+    is_loss_limited: bool,
+}
 
 impl LeafBudget {
     pub fn from_problem(problem: &Problem) -> Self {
         let is_small = problem.nonzero_count() <= MAX_QUICK_LP_NONZERO_COUNT;
-        Self(if is_small { MAX_EXACT_LEAF_COUNT } else { 0 }.into())
+        Self {
+            remaining_count: if is_small { MAX_EXACT_LEAF_COUNT } else { 0 }.into(),
+            is_loss_limited: is_small && may_have_nearly_parallel_rows(problem),
+        }
     }
 
     pub fn record_leaf(&self, is_closed: bool) {
         let update_count = |count: usize| Some(if is_closed { count.saturating_sub(1) } else { 0 });
-        _ = self.0.fetch_update(Relaxed, Relaxed, update_count);
+        _ = self.remaining_count.fetch_update(Relaxed, Relaxed, update_count);
     }
 
     /// Returns whether a solution with `objective` is replaced by its completion with `least_objective`.
     pub fn requires_least_violation(&self, objective: f64, least_objective: f64) -> bool {
-        self.0.load(Relaxed) > 0
-            && least_objective <= objective + MAX_RELATIVE_LOSS * objective.abs().max(1.0)
+        let max_loss = MAX_RELATIVE_LOSS * objective.abs().max(1.0);
+        self.remaining_count.load(Relaxed) > 0
+            && (!self.is_loss_limited || least_objective <= objective + max_loss)
     }
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct SubMipOutcome {
     /// Holds for every feasible point of the neighbourhood.
     pub bound: CertifiedBound,
     pub tree: Option<SubMipTree>,
+    /// In estimated microseconds, without presolve.
+    pub work: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +100,7 @@ impl<'a> SubMipSearch<'a> {
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
         let Some(prepared) = self.prepare_problem(&context.shared.signals.is_finished) else {
             let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
-            return SubMipOutcome { end, bound, tree: None };
+            return SubMipOutcome { end, bound, tree: None, work: 0.0 };
         };
         let lattice = prepared.get_lattice();
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
@@ -183,7 +185,7 @@ impl<'a> SubMipSearch<'a> {
             pseudocosts: shared.pseudocosts.encode().unwrap_or_default().into(),
         });
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
-        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree }
+        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree, work }
     }
 
     /// Returns `None` if presolve proves infeasibility.

@@ -198,9 +198,8 @@ fn better_point_that_needs_the_tolerance_is_found() {
     check_seeds([25_337, 58_288, 88_454, 93_185].repeat(20));
 }
 
-/// Open bug: with a start, the optimum violates a row by 6e-7, and gains 0.12.
+/// With a start, a sub-MIP finds a point that violates a row by 6e-7, and gains 0.12.
 #[test]
-#[should_panic(expected = "gains from the tolerance")]
 fn start_leaves_no_large_gain_from_spare_tolerance() {
     check_seeds([84_323; 10]);
 }
