@@ -19,4 +19,4 @@ The four losses were then traced at 6810fdc, with profiles and logs on a loaded 
 | dano3_3 | [A bug, now fixed](re-solve-withholds-solution.md): solutions waited for two LPs |
 | rocII-5-11 | It did not repeat: both runs had a solution, and so did three later ones |
 | cryptanalysiskb128n5obj16 | It did not repeat: every run had the bound 0, as with ab15947 |
-| neos-873061 | The first solution takes 6 to 12 s with ab15947 too, so 15 s is marginal. Presolve now keeps 175,204 columns instead of 171,996. The first-order bound of that model stays at 95.1 for 50 s, where ab15947 reaches 109.0. The cover of the tolerance costs only 0.5 of that; why the duals certify no more was not found |
+| neos-873061 | The first solution takes 6 to 12 s with ab15947 too, so 15 s is marginal. Presolve now keeps 175,204 columns instead of 171,996. The first-order bound of that model stayed at 95.1 for 50 s, where ab15947 reaches 109.0, because [its duals drifted](dual_drift_stalls_first_order_bound.md) |

@@ -29,6 +29,10 @@ const REGIONS_PER_THREAD: f64 = 2.0;
 const MAX_REGION_COUNT: usize = 180;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
+/// Duals are reset only if the covered tolerance costs their bound this share of the objective.
+const MIN_DRIFT_LOSS_SHARE: f64 = 1e-3;
+/// As a share of that loss: the largest duality gap, and the smallest distance to the best bound.
+const DRIFT_MARGIN_SHARE: f64 = 0.25;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
@@ -221,6 +225,7 @@ impl FirstOrderRoot {
                 late_cuts.extend(unpacked.map(|entry| entry.0));
             }
         }
+        let has_dual_drift = self.has_dual_drift();
         let CutLp { model, solver, pool, .. } = &mut self.lp;
         let solution = ApproximateSolution {
             problem: model,
@@ -231,6 +236,52 @@ impl FirstOrderRoot {
         cuts.extend(pooled_cuts.into_iter().map(|cut| (cut, None)));
         self.lp.update_idle_weight();
         self.lp.replace_cuts(0, cuts);
+        if has_dual_drift {
+            tracing::debug!("resetting the first-order duals");
+            self.lp.reset_duals();
+        }
         self.schedule.start_round();
+    }
+
+    /// Duals can drift along a ray of the dual LP. That keeps their objective, so no iteration undoes it, but
+    /// the bound pays the tolerance of each row times its dual. Returns whether that loss keeps the bound of a
+    /// nearly solved LP far below an earlier one.
+    fn has_dual_drift(&self) -> bool {
+        let progress = self.lp.solver.get_progress();
+        let loss = self.lp.covered.compute_objective_gain(self.lp.solver.get_row_duals());
+        let magnitude = (progress.primal_objective - self.lp.model.objective_offset).abs();
+        let margin = DRIFT_MARGIN_SHARE * loss;
+        loss > MIN_DRIFT_LOSS_SHARE * magnitude
+            && (progress.primal_objective - progress.dual_objective).abs() < margin
+            && progress.dual_objective - loss < self.bound.get_value() - margin
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+
+    /// The rows add up to `0 >= 0`, so a common shift of their duals keeps the dual objective.
+    #[test]
+    fn bound_rises_after_duals_have_drifted_along_a_ray() {
+        const DEMAND: f64 = 0.33333333;
+        let mut builder = ProblemBuilder::default();
+        let flows = [3.0, 5.0].map(|cost| builder.add_column(cost, 0.0, 1.0, false));
+        for sign in [1.0, -1.0] {
+            builder.add_row(sign * DEMAND, f64::INFINITY, flows.map(|flow| (flow, sign)));
+        }
+        let problem = builder.build();
+        let separator = Separator::new(&problem, &Default::default(), &[], &[]).into_owned();
+        let mut root = FirstOrderRoot::new(&problem);
+        root.bound = CertifiedBound::from_value_and_error(0.95, 0.0);
+        root.lp.solver.set_iterate(&[DEMAND, 0.0], &[1e5 + 3.0, 1e5]);
+        for _ in 0..3 {
+            root.run_iterations(1, &|| false, &mut |_| {});
+            root.start_round(&separator, &[]);
+        }
+        let bound = root.get_bound().get_value();
+        assert!((0.999..=3.0 * DEMAND).contains(&bound), "bound={bound}");
     }
 }
