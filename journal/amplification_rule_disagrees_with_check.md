@@ -38,11 +38,9 @@ Of 280 random facility models with rounded capacities, 34 ended above 6533434 be
 | `rounded_capacity_fails_facility_job` | With 2,000 shares, the leaf that needs the tolerance had a bound 470 below its solution, and its rational solve gave no result in 7 s. The job ended as `failed` | `pool/inexact_leaf.rs` proves by certified rays that the leaf has no exact point, and completes it in floating point. The job takes 0.4 s |
 | `rounded_capacity_violates_every_demand` | The point of the widened LP now met the rule, so it kept violations of 6e-7 where 1.4e-8 suffices | `spare_tolerance.rs` gives it its least violation |
 | `check_of_rounded_solution_solves_large_lp` | `check` solved the LP of an inexact point | The nearby point, as above |
-| `check_refuses_solution_of_fixed_job` | See the limits below | None. Undoing the rule in `check` would leave that job's plan as wrong, and let `check` accept it. Applying the rule to every job with fixings would make a job's own solution infeasible if no solution meets the rule |
+| `check_refuses_solution_of_fixed_job` | The job decided the rule on the model with its fixings | [It now decides without them](fixed_job_returns_point_that_check_refuses.md) |
 
 **Limits.** One relative tolerance serves the whole model, so an unrelated big-M can remove it. `solve` and `check` then both take the capacity as exact.
-`check` judges the model without fixings. If `--fix` leaves only points that break the rule, the job returns one, and `check` refuses it
-(`test_fixed_job_returns_point_that_check_refuses`). That job should be `infeasible`, but its workers have only the fixed model, and cannot decide the rule for the other.
 
 **Cost.** For a point that breaks the rule, `check` takes as long as the search for a first solution.
 

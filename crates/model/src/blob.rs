@@ -196,14 +196,40 @@ impl Problem {
     }
 }
 
+/// `(column, lower, upper)` for each column that a job fixes: its bounds in the user's model.
+pub type UnfixedBounds = Vec<(usize, f64, f64)>;
+
+/// Appends `bounds`, unless it is empty, to a `model_blob` that was encoded with `row_blocks`.
+pub fn add_unfixed_bounds(
+    model_blob: Vec<u8>,
+    row_blocks: &[Option<u32>],
+    bounds: &UnfixedBounds,
+) -> Vec<u8> {
+    let mut writer = BlobWriter { bytes: model_blob };
+    if row_blocks.is_empty() && !bounds.is_empty() {
+        writer.write_value(row_blocks);
+    }
+    writer.write_optional_list(bounds);
+    writer.into_bytes()
+}
+
 /// Returns the blocks that a model blob stores, or an empty list.
 pub fn decode_row_blocks(bytes: Array<u8>) -> Result<RowBlocks, DecodeError> {
+    Ok(decode_optional_lists(bytes)?.0)
+}
+
+/// Returns the bounds of [`add_unfixed_bounds`], or an empty list.
+pub fn decode_unfixed_bounds(bytes: Array<u8>) -> Result<UnfixedBounds, DecodeError> {
+    Ok(decode_optional_lists(bytes)?.1)
+}
+
+fn decode_optional_lists(bytes: Array<u8>) -> Result<(RowBlocks, UnfixedBounds), DecodeError> {
     if bytes.starts_with(&PROBLEM_TAG) {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let mut reader = open_model(bytes)?;
     let (_problem, _names) = (reader.read_problem()?, reader.read_array::<u8>()?);
-    reader.read_optional_list()
+    Ok((reader.read_optional_list()?, reader.read_optional_list()?))
 }
 
 impl Model {

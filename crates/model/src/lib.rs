@@ -24,7 +24,8 @@ mod write;
 
 pub use array::Array;
 pub use blob::{
-    BlobReader, BlobWriter, DecodeError, add_attachment, decode_attachment, decode_row_blocks,
+    BlobReader, BlobWriter, DecodeError, UnfixedBounds, add_attachment, add_unfixed_bounds,
+    decode_attachment, decode_row_blocks, decode_unfixed_bounds,
 };
 pub use conflict::{describe_conflict, split_conflict};
 pub use digits::{Digits, compute_decimal_residual, is_short_decimal};

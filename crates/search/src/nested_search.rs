@@ -48,10 +48,43 @@ pub(crate) fn decide_rule(
         let solution = (incumbent.objective, incumbent.values.to_vec());
         match remove_violations(&shared.original, Some(rule), solution, stop) {
             Err(Refusal::Interrupted) => {}
-            result => shared.record_rule_decision(result.is_ok()),
+            Err(Refusal::BreaksRule) => decide_rule_without_fixings(shared, should_stop),
+            Ok(_) => shared.record_rule_decision(true),
         }
     } else if !should_end() {
-        shared.record_rule_decision(false);
+        decide_rule_without_fixings(shared, should_stop);
+    }
+}
+
+/// Decides a strict rule that no solution of the job meets. As in `check`, it still applies if a solution of
+/// the model without the job's fixings does. It stays undecided only if the pool finishes or `should_stop` holds.
+pub(crate) fn decide_rule_without_fixings(shared: &Shared, should_stop: &dyn Fn() -> bool) {
+    let (problem, unfixed_bounds) = (&shared.original, &shared.prepared.unfixed_bounds);
+    if unfixed_bounds.is_empty() {
+        return shared.record_rule_decision(false);
+    }
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for &(column, unfixed_lower, unfixed_upper) in unfixed_bounds {
+        (lower[column], upper[column]) = (unfixed_lower, unfixed_upper);
+    }
+    let unfixed =
+        Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() };
+    let is_solved = Arc::new(AtomicBool::new(false));
+    let solved_flag = is_solved.clone();
+    let on_solution = move |_: &[f64]| solved_flag.store(true, Relaxed);
+    let nested =
+        create_feasibility_pool(shared, &unfixed.normalize_integer_parts(), 0, on_solution);
+    let is_stopped = Cell::new(false);
+    let should_end = || {
+        let is_decided =
+            shared.strict_rule.as_ref().is_none_or(|rule| rule.get_decision().is_some());
+        is_stopped
+            .set(is_stopped.get() || shared.signals.is_finished.load(Relaxed) || should_stop());
+        is_stopped.get() || is_decided
+    };
+    run_thread(&nested, f64::INFINITY, &|| is_solved.load(Relaxed) || should_end());
+    if !should_end() {
+        shared.record_rule_decision(is_solved.load(Relaxed));
     }
 }
 
@@ -64,6 +97,22 @@ pub(crate) fn search_any_solution(
     work_limit: f64,
     should_stop: &dyn Fn() -> bool,
 ) -> bool {
+    let parent = shared.clone();
+    let nested = create_feasibility_pool(shared, problem, seed, move |values| {
+        parent.record_rule_decision(true);
+        parent.submit_original_solution(values.to_vec());
+    });
+    run_thread(&nested, work_limit, should_stop);
+    is_tree_closed(&nested) && nested.lock_state().incumbent_objective.is_none()
+}
+
+/// Returns a pool for `problem` without its objective.
+fn create_feasibility_pool(
+    shared: &Shared,
+    problem: &Problem,
+    seed: u64,
+    on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
+) -> Arc<Shared> {
     let objective = vec![0.0; problem.column_count()].into();
     let original = Problem { objective, objective_offset: 0.0, ..problem.clone() };
     // Magnified rows would lose their relative tolerance too.
@@ -71,15 +120,8 @@ pub(crate) fn search_any_solution(
     let magnified = rule.map(|_| magnify_exact_rows(&original));
     let (options, stop) = (PrepareOptions::default(), &shared.signals.is_finished);
     let prepared = prepare(magnified.as_ref().unwrap_or(&original), &options, stop);
-    let parent = shared.clone();
-    let on_solution = move |values: &[f64]| {
-        parent.record_rule_decision(true);
-        parent.submit_original_solution(values.to_vec());
-    };
     let config = PoolConfig { seed, ..create_config(original, prepared) };
-    let nested = create_pool(shared, config, on_solution);
-    run_thread(&nested, work_limit, should_stop);
-    is_tree_closed(&nested) && nested.lock_state().incumbent_objective.is_none()
+    create_pool(shared, config, on_solution)
 }
 
 fn is_tree_closed(nested: &Shared) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use shunter_model::{Array, DecodeError, Problem};
+use shunter_model::{Array, DecodeError, Problem, UnfixedBounds, decode_unfixed_bounds};
 use shunter_presolve::{
     Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved, presolve_with_blocks,
 };
@@ -23,6 +23,8 @@ pub struct Prepared {
     outcome: Outcome,
     /// Empty for a problem that is not the model of a job.
     pub(crate) penalties: Penalties,
+    /// Empty unless the job has fixings, and its model amplifies the tolerance.
+    pub(crate) unfixed_bounds: UnfixedBounds,
 }
 
 /// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
@@ -83,12 +85,13 @@ impl From<Presolved> for Prepared {
 
 impl Prepared {
     fn from_outcome(outcome: Outcome) -> Self {
-        Self { outcome, penalties: Penalties::default() }
+        Self { outcome, penalties: Penalties::default(), unfixed_bounds: Vec::new() }
     }
 
-    /// Adds the penalty columns that `model_blob`, the blob of the original problem, describes.
+    /// Adds the penalty columns and the unfixed bounds of `model_blob`, the blob of the original problem.
     pub fn with_penalties(self, model_blob: Array<u8>) -> Result<Self, DecodeError> {
-        Ok(Self { penalties: Penalties::decode_blob(model_blob)?, ..self })
+        let unfixed_bounds = decode_unfixed_bounds(model_blob.clone())?;
+        Ok(Self { penalties: Penalties::decode_blob(model_blob)?, unfixed_bounds, ..self })
     }
 
     /// Returns the presolved problem, or the original one if presolve proved it infeasible.

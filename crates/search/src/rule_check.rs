@@ -16,6 +16,11 @@ pub fn find_strict_violations(problem: &Problem, values: &[f64]) -> Vec<Violatio
     rule.map_or_else(Vec::new, |rule| list_rule_violations(problem, &rule, values))
 }
 
+/// Returns whether `problem` has a strict rule that applies only if some solution meets it.
+pub fn amplifies_tolerance(problem: &Problem) -> bool {
+    StrictRule::from_problem(problem).is_some_and(|rule| !rule.has_strict_inequality)
+}
+
 /// As [`find_strict_violations`], for a `problem` whose coefficients amplify the tolerance. If `values`
 /// breaks the rule, `thread_count` threads search for a solution that meets it.
 pub fn find_amplified_violations(

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use shunter_model::Problem;
 
 use crate::{
-    completion::{may_have_nearly_parallel_rows, minimize_violations},
+    completion::{Refusal, may_have_nearly_parallel_rows, minimize_violations},
     polish::{MAX_QUICK_LP_NONZERO_COUNT, is_accurate},
     pool::Shared,
 };
@@ -50,17 +50,24 @@ pub(crate) fn remove_spare_tolerance(
     shared: &Shared,
     objective: f64,
     values: &[f64],
-) -> Option<(f64, Vec<f64>)> {
+) -> Result<Option<(f64, Vec<f64>)>, Refusal> {
     let is_required =
         |least_objective| shared.leaf_budget.requires_least_violation(objective, least_objective);
     if !is_required(objective) || is_accurate(&shared.original, values) {
-        return None;
+        return Ok(None);
     }
-    minimize_violations(
+    let completion = minimize_violations(
         &shared.original,
         values,
         shared.get_applied_rule(),
         &shared.signals.is_finished,
-    )
-    .filter(|&(least_objective, _)| is_required(least_objective))
+    );
+    // An unchecked gain must not replace the incumbent of a finished pool.
+    if shared.signals.is_finished.load(Relaxed)
+        && completion.is_none()
+        && shared.lock_state().incumbent_objective.is_some()
+    {
+        return Err(Refusal::Interrupted);
+    }
+    Ok(completion.filter(|&(least_objective, _)| is_required(least_objective)))
 }

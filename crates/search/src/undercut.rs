@@ -11,6 +11,7 @@ use crate::{
     completion::{Refusal, minimize_violations, remove_violations},
     least_violation::{MAX_VIOLATION, Tolerances},
     nearest_point::find_nearest_point,
+    nested_search::decide_rule_without_fixings,
     noise_charges::remove_noise_charges,
     polish::{
         add_objective_row, are_integer_columns_fixed, complete_solution, fix_integer_columns,
@@ -96,7 +97,7 @@ pub(crate) fn remove_tolerance_gain(
         && rule.is_some_and(|rule| rule.get_decision().is_none())
         && are_integer_columns_fixed(problem)
     {
-        shared.record_rule_decision(false);
+        decide_rule_without_fixings(shared, &|| stop.load(Relaxed));
         rule = shared.get_strict_rule();
         result = remove_violations(problem, rule, solution, stop);
     }
@@ -108,6 +109,7 @@ pub(crate) fn remove_tolerance_gain(
             shared.record_rule_decision(rule.is_some());
             let (corrected_objective, values) =
                 remove_spare_tolerance(shared, corrected_objective, &values)
+                    .ok()?
                     .unwrap_or((corrected_objective, values));
             let (corrected_objective, values) =
                 remove_noise_charges(problem, corrected_objective, &values, stop)

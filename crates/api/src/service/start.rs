@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use shunter_client::{ApiError, StartMatch, Upload};
 use shunter_model::{
-    FEASIBILITY_TOLERANCE, MatchedSolution, Model, NamedSolution, Problem, encode_solution,
+    FEASIBILITY_TOLERANCE, MatchedSolution, Model, NamedSolution, Problem, UnfixedBounds,
+    encode_solution,
 };
 use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
@@ -139,6 +140,18 @@ pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<Stri
     }
     (problem.column_lower, problem.column_upper) = (lower.into(), upper.into());
     Ok((matched.listed_values.len(), warn_about_names("fix", &matched)))
+}
+
+/// Returns the column bounds of `unfixed` that differ from those of `fixed`.
+pub fn list_changed_bounds(unfixed: Problem, fixed: &Problem) -> UnfixedBounds {
+    let get_bounds = |problem: &Problem, column: usize| {
+        (column, problem.column_lower[column], problem.column_upper[column])
+    };
+    let columns = 0..fixed.column_count();
+    columns
+        .map(|column| get_bounds(&unfixed, column))
+        .filter(|&entry| entry != get_bounds(fixed, entry.0))
+        .collect()
 }
 
 /// Returns whether `matched` is a complete solution that is infeasible once it is moved into its bounds.

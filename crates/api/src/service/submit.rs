@@ -10,7 +10,7 @@ use shunter_ledger::{
     self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob, Operation,
     Reply,
 };
-use shunter_model::{EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel};
+use shunter_model::{EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_unfixed_bounds};
 use shunter_reformulate::{
     ChangePenalty, JobModel, Options, reformulate_until_stopped, reformulate_version_0_model,
 };
@@ -27,7 +27,10 @@ use super::{
         validate_request_id,
     },
     solution::START_CHECK_TIMEOUT,
-    start::{PreparedStart, apply_fixings, parse_upload, prepare_start, run_preparation},
+    start::{
+        PreparedStart, apply_fixings, list_changed_bounds, parse_upload, prepare_start,
+        run_preparation,
+    },
     status::{JobMetadata, get_sense},
 };
 
@@ -308,10 +311,12 @@ fn prepare_job(
     } else {
         model.problem.snap_integer_parts(&mut logic);
     }
+    let unfixed_problem = model.problem.clone();
     let (fixed_count, fix_warnings) = match &submission.fix {
         Some(fix) => apply_fixings(&mut model, fix)?,
         None => (0, Vec::new()),
     };
+    let mut unfixed_bounds = list_changed_bounds(unfixed_problem, &model.problem);
     warnings.extend(fix_warnings);
     if submission.options.count {
         check_countable(&model)?;
@@ -372,9 +377,17 @@ fn prepare_job(
         start_index: starts.len().saturating_sub(1),
         warnings,
     };
+    // Workers need these bounds only to decide the rule for amplified violations.
+    if is_version_0
+        || fixed_count > 0 && !shunter_search::amplifies_tolerance(&model.linear.problem)
+    {
+        unfixed_bounds.clear();
+    }
+    let row_blocks = row_blocks.unwrap_or_default();
+    let model_blob = model.encode_blob_with_blocks(&row_blocks);
     Ok(PreparedJob {
         penalty_seconds,
-        model_blob: model.encode_blob_with_blocks(&row_blocks.unwrap_or_default()).into(),
+        model_blob: add_unfixed_bounds(model_blob, &row_blocks, &unfixed_bounds).into(),
         metadata,
         starts,
     })
