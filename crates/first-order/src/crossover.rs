@@ -21,6 +21,8 @@ pub fn create_crossover_source(
     start: Option<(&[f64], &[f64])>,
 ) -> Box<dyn ApproximateSolver> {
     let mut solver = FirstOrderSolver::new(problem);
+    // The simplex solver uses only the point, and does not count the work of a certification.
+    solver.disable_periodic_certification();
     if let Some((column_values, row_duals)) = start {
         solver.set_iterate(column_values, row_duals);
     }
@@ -40,9 +42,13 @@ impl ApproximateSolver for CrossoverSource {
             should_stop,
             ..RunOptions::default()
         };
-        let is_accurate = self.solver.run(&options, |_| {}) == RunStatus::Converged;
+        let status = self.solver.run(&options, |_| {});
+        let is_accurate = status == RunStatus::Converged;
         if is_accurate {
             self.tolerance *= TOLERANCE_FACTOR;
+        } else if status == RunStatus::IterationLimit {
+            // After a proof of infeasibility, later calls run no iterations.
+            self.solver.certify_infeasibility();
         }
         (self.solver.get_progress().iteration_count - first_iteration, is_accurate)
     }

@@ -448,20 +448,26 @@ impl FirstOrderSolver {
 
     /// Certifies the current duals, and returns the best bound so far.
     pub fn certify(&mut self) -> CertifiedBound {
-        let has_diverging_duals = self.has_diverging_duals();
-        let Self { problem, certification, current, anchor, .. } = self;
+        let Self { problem, certification, current, .. } = self;
         if std::mem::replace(&mut self.is_certified, true) {
             return certification.bound;
         }
         let bounds = (self.lower.as_slice(), self.upper.as_slice());
         certification.certify_duals(problem, bounds, (&current.primal, &current.duals));
+        self.certify_infeasibility();
+        self.certification.bound
+    }
+
+    /// Certifies the direction of the duals as a Farkas ray, if they diverge.
+    pub(crate) fn certify_infeasibility(&mut self) {
+        let has_diverging_duals = self.has_diverging_duals();
+        let Self { problem, certification, current, anchor, .. } = self;
         if has_diverging_duals && !certification.is_infeasible() {
             fill_values(&self.executor, &mut certification.farkas_ray, |row| {
                 project(current.duals[row] - anchor.duals[row], get_dual_range(problem, row))
             });
-            certification.certify_ray(problem, bounds);
+            certification.certify_ray(problem, (&self.lower, &self.upper));
         }
-        certification.bound
     }
 }
 

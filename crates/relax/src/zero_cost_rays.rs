@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
 use shunter_propagate::is_short_decimal;
 
-use crate::{Certifier, ImpliedBounds, Limits, LpStatus, Simplex};
+use crate::{ImpliedBounds, Limits, LpStatus, RayDuals, Simplex};
 
 const LP_CYCLE_LIMIT: u64 = 2_000_000_000;
 /// Each finite limit above the optimum bounds the same columns.
@@ -26,10 +26,8 @@ impl RayColumns {
             return Self::default();
         }
         let mut bounds = ImpliedBounds::compute(problem, OBJECTIVE_LIMIT);
-        if !are_finite(&bounds.lower, &bounds.upper)
-            && let Some(duals) = Certifier::new(problem).compute_ray_duals()
-        {
-            bounds = duals.compute_implied_bounds(problem, OBJECTIVE_LIMIT);
+        if !are_finite(&bounds.lower, &bounds.upper) {
+            bounds = RayDuals::estimate_implied_bounds(problem, OBJECTIVE_LIMIT);
         }
         match are_finite(&bounds.lower, &bounds.upper) {
             true => Self::default(),

@@ -31,7 +31,7 @@ const LP_CYCLE_LIMIT: u64 = 10_000_000_000;
 const ZERO_COST_SHARE: f64 = 1e-6;
 
 /// A dual vector that is feasible for all unbounded columns of a problem, and what it proves.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct RayDuals {
     duals: Vec<f64>,
     /// The columns that no objective limit bounds, with their finite sides and whether `duals` gives them a
@@ -76,7 +76,17 @@ impl RayDuals {
         Vec::from_iter(BTreeSet::from_iter(rows.map(|&row| row as usize)))
     }
 
-    pub(crate) fn compute_implied_bounds(&self, problem: &Problem, limit: f64) -> ImpliedBounds {
+    /// Estimates which columns an objective `limit` bounds, without rational arithmetic. The values of the
+    /// finite bounds are not certified.
+    pub(crate) fn estimate_implied_bounds(problem: &Problem, limit: f64) -> ImpliedBounds {
+        let bounds = ImpliedBounds::compute(problem, f64::INFINITY);
+        let (duals, _) = solve_ray_lp(problem, &bounds);
+        let mut costs = list_reduced_costs(problem, &bounds, &duals);
+        costs.retain(|&(.., reference)| reference.is_finite());
+        Self { costs, ..Self::default() }.compute_implied_bounds(problem, limit)
+    }
+
+    pub(super) fn compute_implied_bounds(&self, problem: &Problem, limit: f64) -> ImpliedBounds {
         let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
         for &(column, cost, reference) in &self.costs {
             // The factor 2 covers the rounding errors of `cost` and of the quotient.
@@ -117,12 +127,7 @@ impl Certifier {
         let duals = enclosed.multipliers;
         let tolerances = RowTolerance::compute_all(problem);
         let gain: f64 = duals.iter().zip(tolerances.iter()).map(|(y, x)| y.abs() * x.value).sum();
-        let get_cost = |&DoubtfulColumn { column, .. }: &DoubtfulColumn| {
-            let cost = compute_reduced_cost(problem, column, &duals);
-            let reference = if cost > 0.0 { bounds.lower[column] } else { bounds.upper[column] };
-            (cost != 0.0).then_some((column, cost, reference))
-        };
-        let costs = Vec::from_iter(columns.iter().filter_map(get_cost));
+        let costs = list_reduced_costs(problem, &bounds, &duals);
         let bound = CertifiedBound::from_value_and_error(bound, 2.0 * gain).get_value();
         let mut result =
             RayDuals { duals, columns, wide_columns, includes_wide_columns, bound, costs };
@@ -239,6 +244,21 @@ fn compute_reduced_cost(problem: &Problem, column: usize, duals: &[f64]) -> f64 
         magnitude += (value * duals[row]).abs();
     }
     if cost.abs() > ZERO_COST_SHARE * magnitude { cost } else { 0.0 }
+}
+
+/// Returns `(column, cost, reference)` for the unbounded columns with a nonzero reduced cost. `reference` is
+/// the bound that minimizes it.
+fn list_reduced_costs(
+    problem: &Problem,
+    bounds: &ImpliedBounds,
+    duals: &[f64],
+) -> Vec<(usize, f64, f64)> {
+    let get_cost = |&DoubtfulColumn { column, .. }: &DoubtfulColumn| {
+        let cost = compute_reduced_cost(problem, column, duals);
+        let reference = if cost > 0.0 { bounds.lower[column] } else { bounds.upper[column] };
+        (cost != 0.0).then_some((column, cost, reference))
+    };
+    list_unbounded_columns(problem, bounds, duals).iter().filter_map(get_cost).collect()
 }
 
 fn list_unbounded_columns(
