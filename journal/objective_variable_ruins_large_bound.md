@@ -13,6 +13,7 @@ The limits on the objective's rounding error still apply. Smaller models keep th
 **First version.** It needed implied bounds on the total. With a budget, the bound was still negative after 25 s. The default lower bound of 0 was not
 implied either, where the least cost is 0 and the row carries a tolerance.
 
-**Limit.** The row stays if the total is an integer, or shares a further row with other columns. Those forms were not run.
+**Limit.** The row stays if the total is an integer, or shares a further row with other columns: see
+[the variants](total_cost_variants_ruin_large_bound.md).
 
 **Test.** The test of this name, in six forms. **Cost.** None measured.

@@ -19,10 +19,12 @@ const OBJECTIVE_ERROR_LIMIT: f64 = 1e-8;
 /// From this size on, the bound may depend on a first-order method, which stalls on a row of all costs.
 const FIRST_ORDER_NONZERO_COUNT: u64 = 50_000;
 const MIN_COST_ROW_LENGTH: usize = 1000;
+/// The largest integer term of a substitution, and the largest constant or bound of a total cost.
+const TERM_LIMIT: f64 = 1e12;
 
 /// Returns whether adding `term` to a coefficient, a side or the offset loses no needed accuracy.
 fn is_accurate(term: f64) -> bool {
-    term.abs() <= if is_integer(term) { 1e12 } else { 1e7 }
+    term.abs() <= if is_integer(term) { TERM_LIMIT } else { 1e7 }
 }
 
 /// Returns `value - term`, or 0 with a larger error if only rounding error would remain.
@@ -119,13 +121,15 @@ impl WorkingProblem<'_> {
         }
         let constant = equality.upper / pivot;
         let is_total = self.is_cost_total(column);
+        // `has_small_rounding_error` accounts for the fraction of a total's constant.
+        let is_usable = |term: f64| is_accurate(term) || is_total && term.abs() <= TERM_LIMIT;
         self.allows_substitution()
             && (is_integral || !state.is_integral())
             && (is_total || largest_ratio * PIVOT_THRESHOLD <= 1.0)
-            && is_accurate(state.cost * constant)
+            && is_usable(state.cost * constant)
             && self.iterate_column(column).all(|(_, value)| {
                 (is_integral || value.abs() * PIVOT_THRESHOLD <= pivot.abs())
-                    && is_accurate(value * constant)
+                    && is_usable(value * constant)
                     && is_accurate(value * largest_ratio)
             })
             && (is_total || !state.is_sensitive)
@@ -166,7 +170,7 @@ impl WorkingProblem<'_> {
         let lower = if minimum >= lower { f64::NEG_INFINITY } else { lower };
         let upper = if maximum <= upper { f64::INFINITY } else { upper };
         let is_usable =
-            |bound: f64| bound.is_infinite() || is_accurate(bound * equality.coefficient);
+            |bound: f64| bound.is_infinite() || (bound * equality.coefficient).abs() <= TERM_LIMIT;
         // The terms beside a penalized slack have costs of their own.
         let has_cost = |entry: &&(u32, f64)| self.columns[entry.0 as usize].cost != 0.0;
         if self.columns[column].length != 1
