@@ -32,13 +32,14 @@ as 1822.12999999.
 **Still open** (`a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound`). A solution that needs the feasibility tolerance is accepted up to one
 optimality tolerance below the bound, and the reported bound then falls to it. Both bounds are valid for exactly feasible points, and the status and the optimum are right.
 But P3 says that the bound never decreases, so it does break that promise. The developer found this in the code. Of 3,662 random small models, 7 ended with
-the bound at an objective with rounding error, such as 679.9999999999991. No run showed a fall.
+the bound at an objective with rounding error, such as 679.9999999999991. A build that logged such commits had none in 2,493 ordinary random models.
+It had 13 in 1,335 models like `min 49 x` with `49 x = z` and an integer `z`, each by one ulp, as from 16 to 15.999999999999998.
 
 Given such a solution, one of three promises has to yield, or every earlier bound has to allow for it:
 
 | Option | Result |
 |---|---|
-| Refuse the solution | The model no longer decides alone, and a tie on rounded data stays open for ever |
+| Refuse the solution | Built and undone, with a rational solve of each point below the bound. That point rounds to the same objective, so all 13 jobs ran to their time limit, 11 of them without any solution |
 | Keep the bound | It passes the objective |
 | Record the bound as the solution's objective | Built and undone: the status then disagrees with `check` |
 | Lower every reported bound by the optimality tolerance | Not built. Every job would show -1e-6 for 0, and a bound two tolerances from an optimal objective |
