@@ -88,9 +88,16 @@ impl WorkingProblem<'_> {
         });
         let lower = -negated_lower;
         let violation = lower.max(state.lower) - upper.min(state.upper);
+        // The outward rounding of such a bound can admit further integers, which only the row excludes.
+        let is_inexact = |bound: f64, own_bound: f64| {
+            state.is_integral()
+                && (1e14..1e16).contains(&bound.abs())
+                && bound - 1e-14 * bound.abs() < own_bound
+        };
+        let has_inexact_bound = is_inexact(upper, state.upper) || is_inexact(-lower, -state.lower);
         if state.is_integral() && violation > 0.0 {
             return Err(self.create_conflict(row.unwrap_or(usize::MAX)));
-        } else if violation <= 0.0 {
+        } else if violation <= 0.0 && !has_inexact_bound {
             self.substitute_column(column, equality, row);
             self.reasons.extend(row.map(|row| (other as u32, row as u32)));
             self.tighten_bounds(other, lower, upper);

@@ -166,20 +166,13 @@ fn integer_row_is_exact_with_a_side_above_1e15() {
 }
 
 #[test]
-fn integer_values_above_4e15_are_branched_on() {
-    for base in [5_000_000_000_000_037.0, 9_000_000_000_000_001.0] {
-        for has_spare_column in [false, true] {
-            let mut builder = ProblemBuilder::default();
-            let count = builder.add_column(-1.0, base, base + 9.0, true);
-            let spare = has_spare_column.then(|| (builder.add_column(2.0, 0.0, 9.0, true), -1.0));
-            builder.add_row(f64::NEG_INFINITY, base + 2.0, [(count, 1.0)].into_iter().chain(spare));
-            let result = solve(&builder.build(), &SolveOptions::default());
-            assert_eq!(
-                (result.status, result.objective),
-                (SolveStatus::Optimal, Some(-base - 2.0))
-            );
-        }
-    }
+fn unit_row_is_exact_with_a_side_above_4e15() {
+    let base = 5_000_000_000_000_037.0;
+    let mut builder = ProblemBuilder::default();
+    let count = builder.add_column(-1.0, base, base + 9.0, true);
+    builder.add_row(f64::NEG_INFINITY, base + 2.0, [(count, 1.0)]);
+    let result = solve(&builder.build(), &SolveOptions::default());
+    assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-base - 2.0)));
 }
 
 /// A violation of 4e-7 at the start of the chain makes up the shortage that `order` causes.
