@@ -15,7 +15,7 @@ use crate::{
     noise_charges::remove_noise_charges,
     polish::{
         add_objective_row, are_integer_columns_fixed, complete_solution, fix_integer_columns,
-        is_accurate, refine_solution,
+        get_negligible_gain, is_accurate, refine_solution,
     },
     pool::Shared,
     spare_tolerance::remove_spare_tolerance,
@@ -63,7 +63,9 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
             solution.into_iter().chain(least).min_by(|first, second| first.0.total_cmp(&second.0));
     }
     match solution {
-        Some((objective, values)) if is_bound_undercut(objective, given_objective) => {
+        Some((objective, values))
+            if objective - given_objective > get_negligible_gain(objective) =>
+        {
             StartAccuracy::GainsFromTolerance { gain: objective - given_objective, values }
         }
         Some(_) => StartAccuracy::Accurate,

@@ -54,3 +54,17 @@ fn gain_through_a_chain_of_rows_is_removed() {
     let (gain, values) = repair_start(&builder.build(), start);
     assert!((gain - 0.9).abs() < 0.01 && values[chain[3]] == 0.0, "{gain}");
 }
+
+#[test]
+fn gain_above_a_tenth_of_the_optimality_tolerance_is_removed() {
+    let mut builder = ProblemBuilder::default();
+    let amount = builder.add_column(1e6, 0.0, f64::INFINITY, false);
+    let switch = builder.add_column(2e6, 0.0, 1.0, true);
+    builder.add_row(1.0, f64::INFINITY, [(amount, 1.0), (switch, 1.0)]);
+    let problem = builder.build();
+    for violation in [2e-9, 9e-10, 2e-10] {
+        assert_eq!(repair_start(&problem, vec![1.0 - violation, 0.0]).1, [1.0, 0.0]);
+    }
+    let accuracy = check_start_accuracy(&problem, &[1.0 - 1e-12, 0.0], &false.into());
+    assert_eq!(accuracy, StartAccuracy::Accurate);
+}
