@@ -50,7 +50,7 @@ One blend also ended as `cutoff` at its reported objective. Only rays that cover
 
 The widened search is a heuristic, for up to 5,000 nonzeros and an estimated 0.5 s. Beyond that, a cutoff has only the cover of a proof of infeasibility.
 Nearly parallel rows can make the least violation lose over 1e-5 of the objective. The solution is then kept as it was found, and as a start it is repaired.
-In 1 of 1,200 further models, the job with that start ended 9e-7 of the objective higher. That is still open
+In 1 of 1,200 further models, the job with that start ended 9e-7 of the objective higher, and 1.4% higher with `--time-limit 0`. That is still open
 (`test_own_start_of_nearly_parallel_rows_loses_objective`).
 
 Moving an incumbent took at most 7 ms in 30 s of `buildingenergy` and of `dano3_3`. Four facility models with 602 columns took 0.29 to 0.43 s instead of

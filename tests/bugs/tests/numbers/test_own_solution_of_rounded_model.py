@@ -182,10 +182,10 @@ def test_cutoff_at_optimum_with_rounded_capacities(directory):
 def test_own_start_of_nearly_parallel_rows_loses_objective(directory):
     model_path, solution_path = directory / "model.lp", directory / "plan.sol"
     model_path.write_text(BLEND_MODEL)
-    # Only some runs find the solution that uses more than its least violation.
-    for _ in range(40):
+    # Without a search, the repaired start is the result. Only some searches end worse.
+    for options in [["--time-limit", 0], *[[]] * 40]:
         expected = solve_model(directory, model_path, "--solution", solution_path)["objective"]
-        job = solve_model(directory, model_path, "--start", solution_path)
+        job = solve_model(directory, model_path, "--start", solution_path, *options)
         assert job["objective"] <= expected * (1 + 1e-9)
 
 
