@@ -7,6 +7,9 @@ No run of the 116 models gave a wrong answer or ended as `failed`. The figures a
 |---|---|---|---|
 | ab15947: certified bounds, decimal arithmetic | 21 (20) | 106 (107) | 0.289 (0.275) |
 | 863e4b8: also the rule for amplified violations, and exact completion | 19 (21) | 103 (107) | 0.299 (0.279) |
+| 52ea162: also the relative tolerance, and solutions that wait for no LP | 20 (22) | 107 (106) | 0.281 (0.276) |
+
+At 52ea162, core2536-691 is solved in no run, against all three, and hypothyroid-k1 in none, against two. dano3_3 is solved in two, against none.
 
 At 863e4b8, dano3_3, rocII-5-11 and neos-873061 have no solution in any run, and cryptanalysiskb128n5obj16 has no bound. The gap is over twice as large for
 blp-ar98, n2seq36q, neos-4387871-tavua, ns1208400, uccase7 and unitcal_7. blp-ir98 takes 8.1 s instead of 3.8 s. Of these, only blp-ar98, ns1208400 and uccase7
