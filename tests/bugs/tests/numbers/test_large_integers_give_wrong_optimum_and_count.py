@@ -23,6 +23,7 @@ def solve_cancelling_model(directory, is_control):
 def test_wrong_optimum(directory, is_control):
     status, expected = solve_cancelling_model(directory, is_control)
     assert status["status"] == "failed" or status["objective"] == expected
+    assert status["bound"] is None or status["bound"] <= expected
 
 
 @pytest.mark.xfail(reason="A range above 2^52 is not bisected", strict=False)
