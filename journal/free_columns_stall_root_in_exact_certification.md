@@ -12,7 +12,10 @@ processor time. Netlib's `pilot4` took 30 times as long as before.
 `RayColumns` uses the floating-point duals. The first change alone left 7 to 14 s. With both, the test's models take 1.7 to 5.9 s (6810fdc: 1.5 to 2.4 s), and
 `pilot4` takes as long as with 6810fdc.
 
-**Test.** The test of this name.
+The same changes fix `dual_correction_slows_small_timetable`, which the weekly tester found: a timetable with 4,800 unbounded event times took 24 s
+instead of 4 s, and now takes 3.3 s.
+
+**Test.** The tests of these two names.
 
 **Cost.** The crossover notices infeasibility at the end of a slice, and no longer within it (not measured).
 

@@ -7,7 +7,7 @@ processor time. An upper bound of that amount tripled the time. An integer total
 
 **Fix.** For a total cost, the limit is 1e12, as for whole numbers. The computed rounding error still has to be below 1e-8 in the objective, and a row records its own.
 
-**Test.** The test of this name. **Cost.** None measured.
+**Test.** The test of this name. Only its `constant` case fails without the fix. **Cost.** None measured.
 
 **Still open:** a total that is an integer, or shares a further row with other columns (`test_retained_total_cost_ruins_large_bound`). Its bounds are valid.
 Two attempts were undone:

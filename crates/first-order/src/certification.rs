@@ -31,8 +31,8 @@ pub struct Certification {
     skip_count: u32,
     /// Whether [`Certifier::compute_ray_duals`] has run for these rows, or has failed for earlier ones.
     has_computed_ray_duals: bool,
-    /// False once [`Certifier::optimize_ray_rows`] has reached its work limit.
-    can_optimize_ray_rows: bool,
+    /// False once [`Certifier::optimize_ray_rows`] has reached its work limit, or is disabled.
+    pub(crate) can_optimize_ray_rows: bool,
     /// True once its duals have failed with [`RayDuals::list_rounded_rows`].
     omits_rounded_rows: bool,
     /// The calls of [`Self::improve_weak_bound`] since it last closed [`MIN_CORRECTED_GAP_SHARE`].

@@ -145,6 +145,12 @@ impl FirstOrderSolver {
         self.certification.covered = covered;
     }
 
+    /// Keeps a certification from solving an LP over the rows of the unbounded columns, which polls no
+    /// `should_stop`. The bounds may be weaker.
+    pub fn disable_ray_row_optimization(&mut self) {
+        self.certification.can_optimize_ray_rows = false;
+    }
+
     /// For a caller that needs only the iterates. [`Self::certify`] still works.
     pub fn disable_periodic_certification(&mut self) {
         self.has_periodic_certification = false;

@@ -185,6 +185,7 @@ impl ConflictSearch<'_> {
     /// certified. The simplex method therefore tries the rows with the highest multipliers.
     fn find_elastic_ray(&self) -> Option<Ray> {
         let mut solver = FirstOrderSolver::new(&build_elastic_problem(self.problem));
+        solver.disable_ray_row_optimization();
         let Problem { column_lower, column_upper, .. } = self.problem;
         let mut certifier = Certifier::new(self.problem);
         certifier.set_precision(Precision::Compensated);
