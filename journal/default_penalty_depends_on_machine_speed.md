@@ -13,7 +13,7 @@ of `--time-limit`.
 exact certifications. A trial now counts both. Its limit also interrupts a slice, which had taken up to 1.7 s of a `--time-limit` of 1 s.
 
 A trial also ends after 20 times its limit in processor time, and at least 10 s, in case the estimate omits another loop. Load does not affect that,
-and none of 46 MIPLIB models reached it.
+and none of 46 MIPLIB models reached it. It is too late for a short time limit, so a job with one also has a [timeout](penalty_trials_overrun_time_limit.md).
 
 **Tests.** `trials_end_with_their_share_of_the_time_limit` and `unfinished_trial_spends_the_same_work_in_each_run`.
 `test_penalty_trials_leave_avoidable_violation` no longer skips under load. 300 random fixed-charge models have the same status and violation as before.

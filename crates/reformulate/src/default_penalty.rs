@@ -4,6 +4,8 @@
 //! above `width / step` makes every optimum a plan of least violation. A linear program needs only a
 //! penalty above a dual value (`journal/k9_default_penalty_avoidable_violation.md`).
 
+use std::time::Instant;
+
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
@@ -30,6 +32,10 @@ const TRIAL_LP_CYCLE_LIMIT: u64 = 1_000_000_000;
 /// All trials together get a tenth of the job's time limit, within this range of estimated microseconds.
 const MIN_TRIAL_WORK: f64 = 5e4;
 const MAX_TRIAL_WORK: f64 = 1e7;
+/// With a time limit, the trials also end after this fraction of it in wall-clock time, in case their work
+/// is underestimated. The timeout is at least `MIN_TRIAL_TIMEOUT_SECONDS`.
+const TRIAL_TIMEOUT_FRACTION: f64 = 0.4;
+const MIN_TRIAL_TIMEOUT_SECONDS: f64 = 0.2;
 /// Converts the time limit to work. A clock would make the penalty depend on the machine.
 const CYCLES_PER_SECOND: f64 = 3e9;
 /// A higher estimate can stall the search, so the trials start here at the latest.
@@ -136,6 +142,10 @@ impl Draft {
             // Below the penalty of the LP, a trial can be unbounded.
             let first_penalty = penalty.min(MAX_FIRST_TRIAL_PENALTY.max(10.0 * lp_penalty));
             let remaining_work = (1e5 * limit_seconds).clamp(MIN_TRIAL_WORK, MAX_TRIAL_WORK);
+            let timeout_seconds =
+                (TRIAL_TIMEOUT_FRACTION * limit_seconds).max(MIN_TRIAL_TIMEOUT_SECONDS);
+            let start = Instant::now();
+            let should_stop = &|| should_stop() || start.elapsed().as_secs_f64() > timeout_seconds;
             let mut trials = PenaltyTrials {
                 problem: &problem,
                 columns,

@@ -45,7 +45,7 @@ pub struct Options {
     pub is_counting: bool,
     /// Without it, the default penalty of a model with integer columns is never confirmed by a solve.
     pub solve_mip: Option<MipSolver>,
-    /// The job's time limit, which limits the estimated work for the default penalty.
+    /// The job's time limit, which limits the estimated work and the trials of the default penalty.
     pub time_limit: Option<Duration>,
     /// The model of an earlier submit with the same `relaxed_rows`, whose default penalty is reused.
     pub earlier_model: Option<Arc<JobModel>>,

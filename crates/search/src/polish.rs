@@ -4,7 +4,10 @@
 //! that misses the feasibility tolerance would be lost, and one that uses it can undercut the exact
 //! optimum (`journal/differential-testing.md`).
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{
+    cell::Cell,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
 
 use shunter_model::{Problem, SparseVector, Violation, ViolationKind};
 use shunter_presolve::{Mode, Options, presolve};
@@ -23,6 +26,18 @@ pub(crate) const RELATIVE_NOISE: f64 = 1e-11;
 pub(crate) const MAX_QUICK_LP_NONZERO_COUNT: usize = 20_000;
 /// A skipped repair can leave a leaf unsolvable, so only a long series of failures is throttled.
 const UNTHROTTLED_REQUEST_COUNT: u64 = 64;
+/// The estimated microseconds of [`complete_solution`] for each column and nonzero.
+const COMPLETION_ENTRY_WORK: f64 = 0.5;
+
+thread_local! {
+    static COMPLETION_WORK: Cell<f64> = const { Cell::new(0.0) };
+}
+
+/// Returns the estimated microseconds of all calls of [`complete_solution`] on the calling thread, which
+/// the work of its `ThreadContext` omits.
+pub(crate) fn get_thread_completion_work() -> f64 {
+    COMPLETION_WORK.get()
+}
 
 #[derive(Default)]
 pub(crate) struct Polisher {
@@ -165,6 +180,8 @@ pub(crate) fn complete_solution(
     values: &[f64],
     stop: &AtomicBool,
 ) -> Option<(f64, Vec<f64>)> {
+    let entry_count = problem.column_count() + problem.nonzero_count();
+    COMPLETION_WORK.set(COMPLETION_WORK.get() + COMPLETION_ENTRY_WORK * entry_count as f64);
     let fixed = fix_integer_columns(problem, values);
     let verify = |mut values: Vec<f64>| Some((problem.verify_solution(&mut values).ok()?, values));
     // The coefficients of the fixed columns distort the scaling of the LP, so presolve removes them.

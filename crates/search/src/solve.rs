@@ -15,6 +15,7 @@ use shunter_tree::{CutoffRule, Frontier, Leaf, LeafId, Statistics, SubtreeNode};
 
 use crate::{
     PoolConfig, PrepareOptions, SearchEvent, SearchPool, Settings,
+    polish::get_thread_completion_work,
     pool::{Shared, THREAD_STACK_BYTES, run_thread},
     prepare,
     root::process_root,
@@ -214,6 +215,7 @@ pub fn solve_small_problem(
 /// Returns the work spent. The calling thread must be a new one.
 fn run_limited_search(shared: &Arc<Shared>, work_limit: f64) -> f64 {
     let get_proof_work = || PROOF_UNIT_WORK * Simplex::get_thread_proof_work() as f64;
+    let get_extra_work = || get_proof_work() + get_thread_completion_work();
     let cpu_limit_seconds = (MAX_SLOWDOWN * 1e-6 * work_limit).max(MIN_CPU_LIMIT_SECONDS);
     let (poll_count, is_stalled) = (Cell::new(0_u64), Cell::new(false));
     let should_stop = || {
@@ -221,12 +223,13 @@ fn run_limited_search(shared: &Arc<Shared>, work_limit: f64) -> f64 {
             is_stalled
                 .set(clock_gettime(ClockId::ThreadCPUTime).tv_sec as f64 >= cpu_limit_seconds);
         }
-        get_proof_work() > work_limit || is_stalled.get()
+        get_extra_work() > work_limit || is_stalled.get()
     };
-    let work = run_thread(shared, work_limit, &should_stop) + get_proof_work();
+    let work = run_thread(shared, work_limit, &should_stop) + get_extra_work();
     tracing::debug!(
         work,
         proof_work = get_proof_work(),
+        completion_work = get_thread_completion_work(),
         is_stalled = is_stalled.get(),
         "trial ended"
     );

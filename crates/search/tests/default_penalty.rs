@@ -1,7 +1,7 @@
 //! With the default penalty, the optimum has the least violation, and the least cost for it.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -217,16 +217,65 @@ fn relax_fixed_charge(options: Options) -> JobModel {
 
 #[test]
 fn trials_end_with_their_share_of_the_time_limit() {
-    static WORK_AND_STOP: OnceLock<(f64, bool)> = OnceLock::new();
-    // A slow machine gets the same work.
+    static WORK_AND_STOP: Mutex<Option<(f64, bool)>> = Mutex::new(None);
+    // A slow machine gets the same work, until 40% of the time limit has passed.
     let solve_mip: MipSolver = |_, remaining_work, should_stop| {
-        std::thread::sleep(Duration::from_millis(300));
-        WORK_AND_STOP.set((*remaining_work, should_stop())).unwrap();
+        std::thread::sleep(Duration::from_millis(450));
+        *WORK_AND_STOP.lock().unwrap() = Some((*remaining_work, should_stop()));
         None
     };
-    let time_limit = Some(Duration::from_secs(1));
-    relax_fixed_charge(Options { solve_mip: Some(solve_mip), time_limit, ..Options::default() });
-    assert_eq!(WORK_AND_STOP.get(), Some(&(1e5, false)));
+    for (seconds, expected) in
+        [(Some(1), (1e5, true)), (Some(3600), (2e6, false)), (None, (2e6, false))]
+    {
+        let (solve_mip, time_limit) = (Some(solve_mip), seconds.map(Duration::from_secs));
+        relax_fixed_charge(Options { solve_mip, time_limit, ..Options::default() });
+        assert_eq!(WORK_AND_STOP.lock().unwrap().take(), Some(expected));
+    }
+}
+
+/// This big-M schedule needs few nodes, but seconds for the repairs of its inexact solutions.
+#[test]
+fn repairs_count_toward_the_work_limit_of_trials() {
+    // The release time, duration, due time and cost of lateness of each job.
+    let jobs = [
+        [370, 540, 350, 11_000],
+        [330, 700, 400, 15_000],
+        [220, 200, 1700, 18_000],
+        [250, 780, -20, 47_000],
+        [480, 770, -150, 11_000],
+        [85, 250, 1450, 21_000],
+    ];
+    let [mut costs, mut rows, mut bounds, mut binaries]: [String; 4] = Default::default();
+    (0..jobs.len()).for_each(|j| costs += &format!(" + 0 start{j}"));
+    for (j, [release, duration, due, cost]) in jobs.into_iter().enumerate() {
+        costs += &format!(" + {cost} late{j}");
+        rows += &format!(" demand{j}: start{j} - late{j} <= {due}\n");
+        bounds += &format!(" start{j} >= {release}\n late{j} <= 100\n");
+        for (i, [_, other_duration, ..]) in jobs[..j].iter().enumerate() {
+            let (order, side) = (format!("order{j}_{i}"), duration - 1_000_000);
+            costs += &format!(" + 0 {order}");
+            rows += &format!(" start{j} - start{i} + 1000000 {order} >= {other_duration}\n");
+            rows += &format!(" start{i} - start{j} - 1000000 {order} >= {side}\n");
+            binaries += &format!(" {order}");
+        }
+    }
+    let text = format!("min\n{costs}\nst\n{rows}bounds\n{bounds}binaries\n{binaries}\nend\n");
+    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
+    static REMAINING_WORK: Mutex<f64> = Mutex::new(f64::INFINITY);
+    let solve_mip: MipSolver = |problem, remaining_work, _| {
+        let values = solve_small_problem(problem, remaining_work, &|| false);
+        *REMAINING_WORK.lock().unwrap() = *remaining_work;
+        values
+    };
+    let options = Options {
+        relaxed_rows: vec!["demand*".parse().unwrap()],
+        solve_mip: Some(solve_mip),
+        time_limit: Some(Duration::from_secs(2)),
+        ..Options::default()
+    };
+    reformulate_model(model, &logic, &options).unwrap();
+    let remaining_work = *REMAINING_WORK.lock().unwrap();
+    assert!((-1e5..=0.0).contains(&remaining_work), "{remaining_work}");
 }
 
 #[test]
