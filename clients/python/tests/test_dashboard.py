@@ -385,3 +385,33 @@ def test_selected_job_scrolls_into_view_with_a_legible_axis(page, cluster, tmp_p
     progress = page.locator("figure").first
     expect(progress).to_contain_text("First solution: 2000000 at")
     assert max(map(float, progress.locator(".axis-spacer div").all_text_contents())) <= 20
+
+
+def test_open_page_refuses_the_next_owner_of_its_job_id(page, small_model, tmp_path):
+    directory, backup = tmp_path / "cluster", tmp_path / "backup"
+    with Cluster(directory, worker_count=1) as cluster:
+        solve_job(cluster, small_model, name="saved")
+    shutil.copytree(directory, backup)
+    with Cluster(directory, worker_count=1) as cluster:
+        solve_job(cluster, small_model, name="lost")
+        open_dashboard(page, cluster)
+        expect(page.locator("#job-name")).to_have_text("lost")
+        # The page must not see the interval in which no job has the id.
+        page.context.set_offline(True)
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    with Cluster(directory, worker_count=1) as cluster:
+        other_job = solve_job(cluster, small_model, name="other", fix={"freight": 0})
+        assert other_job.job_id == "2"
+        page.context.set_offline(False)
+        refusal = page.locator("#banner", has_text="job 2 is not the job")
+        expect(refusal.or_(page.locator("#job-name", has_text="other"))).to_be_visible()
+        assert page.inner_text("#job-name") == "lost"
+        page.click("text=Download solution")
+        expect(page.locator("#download-status")).to_contain_text("failed: job 2 is not the job")
+
+        for job_id, name in [("1", "saved"), ("2", "other")]:
+            page.click(f"#job-row-{job_id} a")
+            expect(page.locator("#job-name")).to_have_text(name)
+        text = download_file(page, "solution", tmp_path / "best.sol").read_text()
+        assert text.startswith(f"=obj= {other_job.objective:g}\n")

@@ -25,6 +25,8 @@ const downloadControllers = new Map();
 let isScrollPending = false;
 // Why each replica that answers has no quorum, by host.
 const quorumMessages = new Map();
+// The `Shunter-Job-Identity` of each job that was shown or selected, by id. A restore issues ids again.
+const jobIdentities = new Map();
 
 // Makes the children of `target` equal to those of `source`, and keeps the nodes that both have,
 // with their focus, selection and scroll position. An id identifies a node among its siblings.
@@ -75,6 +77,8 @@ function showError(error) {
     showMessage("banner", "Paused: the cluster has no quorum. The solve resumes when a majority of the " +
       "coordinators is connected and past the recovery barrier; `shunter status` shows what each " +
       `waits for.${note}${causes.join("")}`);
+  } else if (error.error === "unknown_job") {
+    showMessage("banner", `${error.message}.${note} Reload the page to show the current jobs.`);
   } else if (error.error) {
     showMessage("banner", error.message);
   } else {
@@ -91,8 +95,9 @@ function getDownloadSignal(origin) {
 }
 
 // Tries each replica until one answers with a quorum. Without `signal`, it is a download.
-async function requestResource(path, signal) {
+async function requestResource(path, jobIdentity, signal) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  if (jobIdentity) headers["Shunter-Job-Identity"] = jobIdentity;
   const origins = listReplicaLinks().map((link) => link.origin);
   let failure;
   for (const origin of new Set([activeOrigin, location.origin, ...origins])) {
@@ -133,11 +138,13 @@ async function refreshContent() {
   if (fragment.get("job")) query.set("job_id", fragment.get("job"));
   try {
     const template = document.createElement("template");
-    template.innerHTML = await (await requestResource(`/v1/dashboard?${query}`, signal)).text();
+    const jobIdentity = jobIdentities.get(fragment.get("job"));
+    template.innerHTML = await (await requestResource(`/v1/dashboard?${query}`, jobIdentity, signal)).text();
     signal.throwIfAborted();
     patchChildren(getElement("content"), template.content);
     // The page keeps its job, so that the buttons never change to another job under the pointer.
-    const shownJobId = document.querySelector("[data-job]")?.dataset.job;
+    const { job: shownJobId, identity } = document.querySelector("[data-job]")?.dataset ?? {};
+    if (shownJobId && !jobIdentities.has(shownJobId)) jobIdentities.set(shownJobId, identity);
     if (shownJobId && !fragment.get("job")) history.replaceState(null, "", extendFragment("job", shownJobId));
     if (isScrollPending) scrollTo(0, 0);
     isScrollPending = false;
@@ -153,12 +160,12 @@ async function refreshContent() {
   }
 }
 
-async function downloadFile({ path, file }) {
+async function downloadFile({ path, file }, jobIdentity) {
   showMessage("download-status", `Downloading ${file}…`);
   const deadline = performance.now() + DOWNLOAD_RETRY_MS;
   for (;;) {
     try {
-      const url = URL.createObjectURL(await requestResource(path));
+      const url = URL.createObjectURL(await requestResource(path, jobIdentity));
       Object.assign(document.createElement("a"), { href: url, download: file }).click();
       URL.revokeObjectURL(url);
       return showMessage("download-status");
@@ -200,7 +207,8 @@ getElement("login").addEventListener("submit", (event) => {
 });
 document.body.addEventListener("click", (event) => {
   const { target } = event;
-  if (target.dataset.path) downloadFile(target.dataset);
+  if (target.dataset.path) downloadFile(target.dataset, target.closest("[data-job]").dataset.identity);
+  if (target.matches("a[data-identity]")) jobIdentities.set(target.textContent, target.dataset.identity);
   if (target.matches("a[href^='#job=']")) isScrollPending = true;
   if (target.dataset.page) location.hash = extendFragment("page", target.dataset.page);
   if (target.matches("a.replica") && target.origin === location.origin) {

@@ -23,7 +23,9 @@ use axum::{
 };
 pub use memory::find_memory_limit;
 pub use server::ApiServer;
-use shunter_client::{ApiError, ErrorCode, HttpTransport, MAX_JSON_BYTES, MAX_UPLOAD_BYTES};
+use shunter_client::{
+    ApiError, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES, MAX_UPLOAD_BYTES,
+};
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::{
     OpenApi,
@@ -99,12 +101,10 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .layer(map_request(middleware::limit_body_stall))
         // For the dashboard of another replica. No browser adds the token by itself, so another
         // site gets no data.
-        .layer(
-            CorsLayer::new()
-                .allow_origin(Any)
-                .allow_methods([Method::GET])
-                .allow_headers([header::AUTHORIZATION]),
-        )
+        .layer(CorsLayer::new().allow_origin(Any).allow_methods([Method::GET]).allow_headers([
+            header::AUTHORIZATION,
+            header::HeaderName::from_static(JOB_IDENTITY_HEADER),
+        ]))
         .layer(map_response(middleware::add_security_headers))
         .with_state(service)
 }

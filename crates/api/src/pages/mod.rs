@@ -6,7 +6,7 @@ use askama::Template;
 use jiff::Timestamp;
 use shunter_client::{
     ApiError, ClusterStatus, ErrorCode, JobHistory, JobStatus, ProgressPoint, format_count,
-    format_duration, format_gap, format_objective,
+    format_duration, format_gap, format_job_identity, format_objective,
 };
 
 use self::chart::Chart;
