@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use dashu_base::Abs;
 use dashu_ratio::RBig;
-use shunter_model::{Problem, compute_decimal_residual};
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem, compute_decimal_residual};
 
 use super::{ExactResult, charge_work, convert_to_rational, count_words};
 use crate::Basis;
@@ -127,8 +127,8 @@ impl<'a> Tableau<'a> {
     /// Rounds toward a lower objective if terms cancel so far that the nearest values are not optimal.
     fn round_optimum(&self, problem: &Problem) -> Vec<f64> {
         let mut values = self.round_column_values();
-        let compute_loss = |column: usize| {
-            let (value, exact) = (values[column], &self.variables[column].value);
+        let compute_loss = |column: usize, value: f64| {
+            let exact = &self.variables[column].value;
             // The objective of a solution takes a value with over 15 digits at its binary value.
             let rounded = match compute_decimal_residual(value) {
                 Some(_) => convert_to_rational(value)?,
@@ -141,18 +141,35 @@ impl<'a> Tableau<'a> {
                 && problem.column_lower[column] < values[column]
                 && values[column] < problem.column_upper[column]
         };
-        let columns = (0..values.len()).filter(is_movable);
-        let losses =
-            Vec::from_iter(columns.filter_map(|column| Some((column, compute_loss(column)?))));
+        let (mut total_loss, mut moves) = (0.0, Vec::new());
+        for column in (0..values.len()).filter(is_movable) {
+            let value = values[column];
+            let moved =
+                if problem.objective[column] > 0.0 { value.next_down() } else { value.next_up() };
+            if let Some((loss, moved_loss)) =
+                compute_loss(column, value).zip(compute_loss(column, moved))
+            {
+                total_loss += loss;
+                moves.extend((loss > 0.0).then_some((loss - moved_loss, column, moved)));
+            }
+        }
+        // An objective far below the exact one would be below the certified bound, so small gains come first.
+        moves.sort_by(|first, second| first.0.total_cmp(&second.0));
         let negligible_loss = (1e-10 * problem.compute_objective(&values).abs()).max(1e-7);
-        if losses.iter().map(|&(_, loss)| loss).sum::<f64>() > negligible_loss {
-            for (column, _) in losses.into_iter().filter(|&(_, loss)| loss > 0.0) {
-                let value = values[column];
-                values[column] = if problem.objective[column] > 0.0 {
-                    value.next_down()
-                } else {
-                    value.next_up()
-                };
+        for (gain, column, moved) in moves {
+            if total_loss <= negligible_loss {
+                break;
+            }
+            let nearest = std::mem::replace(&mut values[column], moved);
+            // A value with 15 digits counts as that decimal number, which can be half an ulp further.
+            let is_violated = |(row, _): (usize, f64)| {
+                let (lower, upper) = problem.compute_activity_range(row, &values, 1.0);
+                lower.max(-upper) > FEASIBILITY_TOLERANCE
+            };
+            if problem.get_column(column).iter().any(is_violated) {
+                values[column] = nearest;
+            } else {
+                total_loss -= gain;
             }
         }
         values
