@@ -59,7 +59,7 @@ impl Shared {
     pub fn wait_for_final_checkpoint(&self, objective: f64) {
         let mut state = self.lock_state();
         if is_synchronized_thread(&state)
-            && state.cutoff_rule.admits_objective(objective)
+            && state.accepts_objective(objective)
             && is_final_objective(&state, objective)
         {
             state.synchronization.awaits_checkpoint = true;

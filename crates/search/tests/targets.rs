@@ -14,10 +14,9 @@ fn get_data_path(file_name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(file_name)
 }
 
-/// Returns the events up to the end of the tree, or until the gap is reached.
-fn list_events(problem: &Problem, gap: f64, start: Option<Vec<Option<f64>>>) -> Vec<SearchEvent> {
+fn create_config(problem: &Problem, gap: f64) -> PoolConfig {
     let prepared = Arc::new(prepare(problem, &PrepareOptions::default(), &AtomicBool::new(false)));
-    let config = PoolConfig {
+    PoolConfig {
         original: problem.clone(),
         cutoff_rule: CutoffRule { gap, lattice: prepared.get_lattice(), ..CutoffRule::default() },
         prepared,
@@ -26,7 +25,12 @@ fn list_events(problem: &Problem, gap: f64, start: Option<Vec<Option<f64>>>) -> 
         settings: Settings::default(),
         max_open_node_count: usize::MAX,
         job: None,
-    };
+    }
+}
+
+/// Returns the events up to the end of the tree, or until the gap is reached.
+fn list_events(problem: &Problem, gap: f64, start: Option<Vec<Option<f64>>>) -> Vec<SearchEvent> {
+    let config = create_config(problem, gap);
     let (sender, events) = mpsc::channel();
     let pool = SearchPool::start(config, move |event| _ = sender.send(event));
     start.into_iter().for_each(|values| pool.repair_start_solution(values));
@@ -66,4 +70,24 @@ fn a_gap_target_finds_the_same_solutions_until_it_is_reached() {
     assert!(expected.starts_with(&actual), "{actual:?} is no prefix of {expected:?}");
     let has_small_step = actual.windows(2).any(|pair| pair[0] - pair[1] < gap * pair[0]);
     assert!(has_small_step, "every improvement exceeds the gap: {actual:?}");
+}
+
+/// The heuristics find the optimum again about 50 times, with a gain below the optimality tolerance.
+#[test]
+fn a_discarded_solution_requests_no_checkpoint() {
+    let model = read_model(get_data_path("repeated_optimum.lp"), None).unwrap();
+    let (config, (sender, events)) = (create_config(&model.problem, 0.0), mpsc::channel());
+    let pool =
+        SearchPool::start_synchronized(config, Some(false), move |event| _ = sender.send(event));
+    let root = Leaf { id: LeafId::derive_root(&[]), path: Vec::new(), bound: f64::NEG_INFINITY };
+    pool.with_frontier(|frontier| frontier.add_leaf(root, None));
+    let mut request_count = 0;
+    for event in events.iter().take_while(|event| !matches!(event, SearchEvent::Drained)) {
+        if matches!(event, SearchEvent::GapReached) {
+            request_count += 1;
+            pool.confirm_checkpoint();
+        }
+    }
+    // The last solution, the final state and the pause in that state can each request one.
+    assert!(request_count <= 3, "request_count is {request_count}");
 }

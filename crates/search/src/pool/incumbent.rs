@@ -6,11 +6,21 @@ use shunter_engine::Submission;
 use shunter_task::Solution;
 use shunter_tree::CutoffRule;
 
-use super::{SearchEvent, Shared};
+use super::{SearchEvent, Shared, State};
 use crate::{
     completion::minimize_violations, objective_rounding::remove_noise_gain,
     undercut::remove_tolerance_gain,
 };
+
+impl State {
+    /// Returns whether a solution with `objective` becomes the incumbent.
+    pub fn accepts_objective(&self, objective: f64) -> bool {
+        // A gain within the optimality tolerance is not worth a commit.
+        self.incumbent_objective
+            .is_none_or(|best| !self.cutoff_rule.proves_optimal(best, objective))
+            && self.cutoff_rule.admits_objective(objective)
+    }
+}
 
 impl Shared {
     /// Returns the best known solution, projected on the presolved columns.
@@ -56,11 +66,7 @@ impl Shared {
         self.wait_for_final_checkpoint(objective);
         let values: Arc<[f64]> = values.into();
         let is_accepted = self.update_state(|state| {
-            // A gain within the optimality tolerance is not worth a commit.
-            let is_better = state
-                .incumbent_objective
-                .is_none_or(|best| !state.cutoff_rule.proves_optimal(best, objective));
-            let is_accepted = is_better && state.cutoff_rule.admits_objective(objective);
+            let is_accepted = state.accepts_objective(objective);
             if is_accepted {
                 self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
                 state.incumbent_objective = Some(objective);
