@@ -107,7 +107,7 @@ fn check_result(
     let own = assignments.iter().find(has_same_integers).ok_or(format!("refused {values:?}"))?;
     let tolerance = 1.01 * get_optimality_tolerance(objective);
     let lowest = match &own.exact {
-        Some(exact) => exact.objective,
+        Some(_) => model.complete_with_data_noise(values).ok_or("no completion")?.objective,
         // Where such rows conflict, each point between them needs the tolerance.
         None if model.has_nearly_parallel_rows() => own.loose.objective,
         None => own.loose.objective.max(own.least.objective - MAX_TOLERANCE_GAIN),
@@ -185,6 +185,12 @@ fn tiny_strict_conflict_is_refused() {
 fn rows_parallel_within_their_rounding_give_no_gain() {
     check_seeds([30_595]);
     check_seeds([12_550; 20]);
+}
+
+/// The coefficients 2999.999999997 and 3000 differ by less than the noise of a computed number.
+#[test]
+fn rows_dependent_up_to_data_noise_stay_dependent() {
+    check_seeds([209_542]);
 }
 
 /// The pool finishes during the solve for the least violation.

@@ -33,6 +33,11 @@ fn is_short(value: Fixed) -> bool {
     value % (10 * TOLERANCE) == 0
 }
 
+/// Returns whether `value` is a fraction with 12 or more significant digits.
+fn is_computed(value: Fixed) -> bool {
+    value % ONE != 0 && value.abs().to_string().trim_end_matches('0').len() >= 12
+}
+
 fn is_margin(value: Fixed) -> bool {
     [TOLERANCE, 999 * TOLERANCE].contains(&(value.abs() % (1000 * TOLERANCE)))
 }
@@ -212,6 +217,26 @@ impl FixedModel {
         values.truncate(point.len());
         let cost: f64 = problem.objective.iter().zip(&values).map(|(cost, x)| cost * x).sum();
         Some(Completion { objective: convert_to_float(fixed_cost) + cost, values })
+    }
+
+    /// Returns the best completion of the integer columns of `values`, if each row may be violated by 1e-11
+    /// of the terms that its computed numbers have at `values`.
+    pub fn complete_with_data_noise(&self, values: &[f64]) -> Option<Completion> {
+        let mut widened = self.clone();
+        for row in widened.rows.iter_mut().filter(|row| !self.is_integer_row(row)) {
+            let terms = row.entries.iter().map(|&(column, number)| (number, values[column]));
+            for (side, sign) in row.sides.iter_mut().zip([-1, 1]) {
+                let Some(side) = side else { continue };
+                let computed =
+                    terms.clone().chain([(*side, 1.0)]).filter(|term| is_computed(term.0));
+                let magnitude: f64 = computed.map(|term| (term.0 as f64 * term.1).abs()).sum();
+                *side += sign * (1e-11 * magnitude) as Fixed;
+            }
+        }
+        let columns = self.columns.iter().zip(values);
+        let point =
+            columns.map(|(column, &value)| if column.is_integer { value as Fixed } else { 0 });
+        widened.complete_point(&Vec::from_iter(point), (0, false), &[], 0.0)
     }
 
     pub fn enumerate_assignments(&self, is_strict: bool) -> Vec<Assignment> {
