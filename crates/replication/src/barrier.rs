@@ -50,6 +50,9 @@ pub(crate) struct Report {
     pub restarted_logs: BTreeMap<ReplicaId, (History, Option<LogId>)>,
     /// The boots that this boot fenced before it began `history`.
     pub fenced_boot_ids: BTreeSet<u64>,
+    /// The history and the last entry of each log that answered this boot's restore when it began
+    /// `history`. The operator has given up the entries through these.
+    pub discarded_logs: Vec<(History, LogId)>,
     /// The voter sets of the newest membership: two during a change.
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     /// Everyone who may campaign or lead, according to this log.

@@ -2,20 +2,23 @@
 //!
 //! Only a history without a descendant on another disk qualifies. It must include every other log,
 //! or be held by a majority of the voters of each log that it does not include, and of its own:
-//! at most a minority of the disks is old. Otherwise the cluster pauses.
+//! at most a minority of the disks is old. Otherwise the cluster pauses. A log that a running restore
+//! has discarded counts as included, unless it has grown since.
 
 use std::collections::BTreeSet;
 
 use shunter_transport::ReplicaId;
 
 use crate::barrier::{Obstacle, PollRound, Report, is_majority};
-use crate::history::HistoryId;
+use crate::history::{History, HistoryId};
+use crate::types::LogId;
 
 /// The replicas that hold a log of one history.
 struct Group<'a> {
     ids: Vec<ReplicaId>,
     newest_id: ReplicaId,
     newest: &'a Report,
+    discarded_logs: Vec<&'a (History, LogId)>,
 }
 
 impl Group<'_> {
@@ -24,7 +27,11 @@ impl Group<'_> {
     }
 
     fn includes_group(&self, other: &Self) -> bool {
-        self.newest.history.includes_log(&other.newest.history, other.newest.last_log_id)
+        let Report { history, last_log_id, .. } = other.newest;
+        let is_discarded = (self.discarded_logs.iter())
+            .any(|(discarded, end)| discarded == history && *last_log_id <= Some(*end));
+        self.newest.history.includes_log(history, *last_log_id)
+            || is_discarded && self.newest.history.is_descendant_of(history)
     }
 
     fn takes_precedence_over(&self, other: &Self, groups: &[Self]) -> bool {
@@ -79,11 +86,17 @@ fn group_by_history(own_id: ReplicaId, round: &PollRound) -> Vec<Group<'_>> {
         match groups.iter_mut().find(|group| group.newest.history == report.history) {
             Some(group) => {
                 group.ids.push(id);
+                group.discarded_logs.extend(&report.discarded_logs);
                 if get_rank(id, report) >= get_rank(group.newest_id, group.newest) {
                     (group.newest_id, group.newest) = (id, report);
                 }
             }
-            None => groups.push(Group { ids: vec![id], newest_id: id, newest: report }),
+            None => groups.push(Group {
+                ids: vec![id],
+                newest_id: id,
+                newest: report,
+                discarded_logs: report.discarded_logs.iter().collect(),
+            }),
         }
     }
     groups
@@ -98,4 +111,43 @@ fn list_related_ids(own_id: ReplicaId, round: &PollRound) -> BTreeSet<ReplicaId>
         pending.extend(named_ids.filter(|id| ids.insert(**id)));
     }
     ids
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_transport::Member;
+
+    use super::*;
+    use crate::types::create_log_id;
+
+    fn create_report(history: &History, last_log_id: LogId) -> Report {
+        Report {
+            history: history.clone(),
+            last_log_id: Some(last_log_id),
+            voter_sets: vec![[1, 2, 3].into()],
+            members: [1, 2, 3].map(|id| (id, Member { id, address: String::new() })).into(),
+            ..Report::default()
+        }
+    }
+
+    #[test]
+    fn restore_replaces_a_discarded_log_only_until_its_history_continues() {
+        let (backup_end, discarded_end) = (create_log_id(1, 1, 5), create_log_id(2, 2, 9));
+        let parent = History::new(HistoryId(1));
+        let child = parent.create_child(HistoryId(2), Some(backup_end));
+        let sibling = parent.create_child(HistoryId(3), Some(discarded_end));
+        let select_source = |history: &History, last_log_id| {
+            let discarded_logs = [&parent, &sibling].map(|h| (h.clone(), discarded_end)).into();
+            let round = PollRound::from([
+                (1, Report { discarded_logs, ..create_report(&child, backup_end) }),
+                (2, create_report(history, last_log_id)),
+                (3, Report::default()),
+            ]);
+            select_newest_log(2, &round).ok().map(|(source, _)| source)
+        };
+        assert_eq!(select_source(&parent, discarded_end), Some(1));
+        assert_eq!(select_source(&parent, create_log_id(2, 2, 10)), None);
+        assert_eq!(select_source(&parent, create_log_id(3, 3, 7)), None);
+        assert_eq!(select_source(&sibling, discarded_end), None);
+    }
 }

@@ -4,9 +4,9 @@
 //! Frame: payload length (8), CRC-32 of the payload (4), CRC-32 of those 12 bytes (4), payload.
 //! Integers are little-endian. The header keeps this layout in every version.
 //!
-//! One sync cannot tell a torn last frame from a corrupt one. So a single voter, which no peer can
-//! repair, also appends a frame with its last log id to a second file before it acknowledges.
-//! Any other replica records its last committed entry there at a shutdown.
+//! The file alone cannot tell a torn last frame from a corrupt or a missing one. So a replica also
+//! appends a frame with its last log id to a second file before it acknowledges. A single voter,
+//! which no peer can repair, syncs that frame too.
 
 use std::io;
 
@@ -47,7 +47,7 @@ pub(crate) struct DecodedLog {
     pub is_damaged: bool,
     /// The file has format 2 or 3, whose snapshots record no former members.
     pub lacks_former_members: bool,
-    /// A crash or an interrupted copy has left a partial frame, or no [`LOG_END_FILE_NAME`].
+    /// A crash or an interrupted copy has left a partial frame, or no intact [`LOG_END_FILE_NAME`].
     pub may_be_truncated: bool,
 }
 
@@ -100,11 +100,11 @@ pub(crate) fn encode_log(identity: Identity, image: &LogImage) -> Vec<u8> {
     [encode_header(STORAGE_FORMAT_VERSION, identity), encode_frame(image)].concat()
 }
 
-/// Returns the last intact log id in `file`. The log was synced at least up to it.
-pub(crate) fn decode_log_end(mut file: &[u8]) -> io::Result<Option<LogId>> {
+/// Returns the log id in the last intact frame of `file`, if any. The log was synced at least up to it.
+pub(crate) fn decode_log_end(mut file: &[u8]) -> io::Result<Option<Option<LogId>>> {
     let mut log_id = None;
     while let Some((payload, rest)) = split_frame(file) {
-        (log_id, file) = (decode_message(payload)?, rest);
+        (log_id, file) = (Some(decode_message(payload)?), rest);
     }
     Ok(log_id)
 }

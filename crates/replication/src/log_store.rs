@@ -16,7 +16,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::admission::Admissions;
 use crate::disk::{AppendMode, Disk, replace_file};
-use crate::log_format::{Identity, LOG_END_FILE_NAME, LOG_FILE_NAME, encode_frame, encode_log};
+use crate::log_format::{
+    Identity, LOG_END_FILE_NAME, LOG_FILE_NAME, decode_log_end, encode_frame, encode_log,
+};
 use crate::log_image::{LogImage, Record};
 use crate::types::{Entry, LogId, Snapshot, Types, Vote, estimate_entry_bytes};
 
@@ -28,8 +30,6 @@ const MAX_BATCH_BYTES: usize = 2 << 20;
 struct PendingWrite {
     records: Vec<Record>,
     is_rewrite: bool,
-    /// A committed entry to record in [`LOG_END_FILE_NAME`], after `records`.
-    committed_end: Option<LogId>,
     on_durable: Vec<Box<dyn FnOnce() + Send>>,
 }
 
@@ -146,18 +146,6 @@ impl LogStore {
         receiver.await.map_err(|_| io::Error::other("the log writer has stopped"))
     }
 
-    /// Records that the log file holds all committed entries. A single voter does so at each write.
-    pub async fn save_log_end(&self) -> io::Result<()> {
-        {
-            let mut memory = self.memory.lock();
-            if memory.has_single_voter {
-                return Ok(());
-            }
-            memory.pending.committed_end = memory.image.get_committed_log_id();
-        }
-        self.flush_log().await
-    }
-
     fn request_write(&self, on_durable: impl FnOnce() + Send + 'static) {
         let mut memory = self.memory.lock();
         if !memory.is_closed {
@@ -168,33 +156,37 @@ impl LogStore {
 
     /// Writes one batch at a time, until a disk error.
     pub async fn write_batches(&self, disk: &dyn Disk, identity: Identity) -> io::Result<()> {
+        let mut saved_end = match disk.read_file(LOG_END_FILE_NAME).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            file => decode_log_end(&file?)?.flatten(),
+        };
         loop {
             self.write_request.notified().await;
-            let (pending, image, end_log_id) = {
+            let (pending, image, end, has_single_voter) = {
                 let mut memory = self.memory.lock();
                 let pending = std::mem::take(&mut memory.pending);
                 let image = pending.is_rewrite.then(|| memory.image.copy_compacted());
-                (pending, image, memory.image.get_last_log_id().filter(|_| memory.has_single_voter))
+                (pending, image, memory.image.get_last_log_id(), memory.has_single_voter)
             };
+            let replace_end = || replace_file(disk, LOG_END_FILE_NAME, encode_frame(&end).into());
+            // After a crash, a log that ends before the recorded entry would count as damaged.
+            if end < saved_end {
+                replace_end().await?;
+            }
             if let Some(image) = image {
                 let file = run_blocking(move || encode_log(identity, &image)).await;
                 replace_file(disk, LOG_FILE_NAME, file.into()).await?;
-                replace_file(disk, LOG_END_FILE_NAME, encode_frame(&end_log_id).into()).await?;
+                replace_end().await?;
             } else if !pending.records.is_empty() {
                 let mode = AppendMode { is_new: false, is_synced: !is_enabled(Defect::SkipFsync) };
                 let frame = encode_frame(&pending.records);
                 disk.append_to_file(LOG_FILE_NAME, frame.into(), mode).await?;
-                let has_entry =
-                    pending.records.iter().any(|record| matches!(record, Record::Append(_)));
-                if has_entry && end_log_id.is_some() {
-                    let frame = encode_frame(&end_log_id);
-                    disk.append_to_file(LOG_END_FILE_NAME, frame.into(), mode).await?;
+                if end > saved_end {
+                    let mode = AppendMode { is_synced: mode.is_synced && has_single_voter, ..mode };
+                    disk.append_to_file(LOG_END_FILE_NAME, encode_frame(&end).into(), mode).await?;
                 }
             }
-            if pending.committed_end.is_some() {
-                let frame = encode_frame(&pending.committed_end.max(end_log_id));
-                replace_file(disk, LOG_END_FILE_NAME, frame.into()).await?;
-            }
+            saved_end = end;
             pending.on_durable.into_iter().for_each(|callback| callback());
         }
     }

@@ -35,7 +35,7 @@ use crate::round_trips::RoundTrips;
 use crate::rpc_timeout::ResponseTime;
 use crate::state_machine::{ErasedState, Storage};
 use crate::transfer_failures::TransferFailures;
-use crate::types::{Metrics, Raft};
+use crate::types::{LogId, Metrics, Raft};
 
 /// The operator's override of the recovery barrier, valid for one boot.
 pub(crate) const FORCE_FILE_NAME: &str = "force-recovery";
@@ -98,6 +98,8 @@ pub(crate) struct Node {
     pub is_restore_refused: AtomicBool,
     /// The boots that may join the history that this boot's override began.
     pub fenced_boot_ids: Mutex<BTreeSet<u64>>,
+    /// [`Report::discarded_logs`], from the poll round of the restore's latest plan.
+    pub discarded_logs: Mutex<Vec<(History, LogId)>>,
     pub is_restart_required: AtomicBool,
     pub stop_signal: StopSignal,
     pub tasks: TaskTracker,
@@ -116,8 +118,9 @@ pub(crate) async fn load_directory(
         let file = disk.read_file(LOG_FILE_NAME).await?;
         log = run_blocking(move || decode_log(&file)).await?;
     }
-    if file_names.iter().any(|name| name == LOG_END_FILE_NAME) {
-        let end_log_id = decode_log_end(&disk.read_file(LOG_END_FILE_NAME).await?)?;
+    if file_names.iter().any(|name| name == LOG_END_FILE_NAME)
+        && let Some(end_log_id) = decode_log_end(&disk.read_file(LOG_END_FILE_NAME).await?)?
+    {
         log.is_damaged |= log.image.get_last_log_id() < end_log_id;
         log.may_be_truncated &= end_log_id.is_none();
     } else {
@@ -244,6 +247,7 @@ impl Node {
             is_restoring,
             is_restore_refused: Default::default(),
             fenced_boot_ids: Default::default(),
+            discarded_logs: Default::default(),
             is_restart_required: Default::default(),
             stop_signal,
             tasks: TaskTracker::new(),
@@ -372,6 +376,10 @@ impl Node {
             is_fenced: false,
             restarted_logs: BTreeMap::new(),
             fenced_boot_ids: fenced_boot_ids.clone(),
+            discarded_logs: match fenced_boot_ids.is_empty() {
+                true => Vec::new(),
+                false => self.discarded_logs.lock().clone(),
+            },
             voter_sets: (image.list_memberships().first())
                 .map_or(Vec::new(), |newest| newest.get_joint_config().clone()),
             members: image.list_members(),

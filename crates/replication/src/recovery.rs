@@ -157,6 +157,10 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
             };
         }
         let conflict = node.is_restoring.then(|| find_restore_conflict(node.id, &round)).flatten();
+        if node.is_restoring {
+            let logs = round.values().filter_map(|r| Some((r.history.clone(), r.last_log_id?)));
+            *node.discarded_logs.lock() = logs.collect();
+        }
         if node.is_restoring
             && let Some(running_id) = hide_other_logs(node.id, &mut round)
         {

@@ -34,7 +34,7 @@ const MAX_QUEUED_PROPOSALS: usize = 1 << 18;
 const MAX_QUEUED_WORKERS: usize = 1 << 15;
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A stalled disk delays a shutdown by at most this.
-const LOG_END_TIMEOUT: Duration = Duration::from_secs(2);
+const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ReplicaOptions {
     pub id: ReplicaId,
@@ -311,11 +311,11 @@ impl<M: StateMachine> Replica<M> {
         explain_refusal(&self.node)
     }
 
-    /// Stops the replica. Everything acknowledged is durable already, so this only records the end
-    /// of the log, from which a restore detects a truncated copy.
+    /// Stops the replica. Everything acknowledged is durable already, so this only records the
+    /// commit point.
     pub async fn shutdown(&self) {
         if self.node.raft.initialized() {
-            timeout(LOG_END_TIMEOUT, self.node.storage.log.save_log_end()).await.ok();
+            timeout(FINAL_FLUSH_TIMEOUT, self.node.storage.log.flush_log()).await.ok();
         }
         self.node.stop_signal.stop("shutdown was requested".to_owned());
         self.node.tasks.close();

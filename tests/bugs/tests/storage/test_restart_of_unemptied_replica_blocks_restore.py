@@ -5,8 +5,6 @@ A limit on the file size stops that replica at its first blob. With --control, i
 
 import shutil
 
-import pytest
-
 from support.base import describe_result, require_programs, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
@@ -66,7 +64,6 @@ def check_restore(directory, is_control, is_emptied_later):
         )
 
 
-@pytest.mark.xfail(reason="Only the fenced boot discards a more recent log", raises=AssertionError)
 def test_restart_of_unemptied_replica_blocks_restore(directory, is_control):
     check_restore(directory, is_control, is_emptied_later=False)
 

@@ -3,11 +3,12 @@
 With --control, the backup is intact.
 """
 
+import shutil
 import signal
 
 import pytest
 
-from support.base import describe_result, wait_until
+from support.base import SOURCE_DIRECTORY, describe_result, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 40, 16
@@ -34,6 +35,8 @@ def damage_backup(backup, kind):
         (backup / "log").write_bytes(log[: offset + (5 if kind == "partial_frame" else 0)])
     if kind == "interrupted_copy":
         (backup / "log-end").unlink()
+    elif kind == "empty_log_end":
+        (backup / "log-end").write_bytes(b"")
 
 
 def store_jobs(cluster, signal_number):
@@ -69,6 +72,8 @@ def assert_jobs_are_intact(cluster, expected):
         ("partial_frame", signal.SIGKILL),
         ("interrupted_copy", signal.SIGKILL),
         ("missing_frames", signal.SIGTERM),
+        ("missing_frames", signal.SIGKILL),
+        ("empty_log_end", signal.SIGTERM),
     ],
 )
 def test_restore_of_damaged_backup_erases_intact_disks(directory, is_control, kind, signal_number):
@@ -101,3 +106,36 @@ def test_backup_that_is_damaged_after_the_command_is_not_restored(directory):
         cluster.force_recovery(1)
         cluster.start_coordinator(1)
         assert_jobs_are_intact(cluster, expected)
+
+
+def test_backup_with_both_snapshot_copies_damaged_is_not_restored(directory):
+    with Cluster(directory) as cluster:
+        cluster.bootstrap_cluster()
+        cluster.start_worker()
+        cluster.solve_named_job("last week", 101)
+        cluster.solve_named_job("this week", 102)
+        backup = cluster.get_data_directory(1)
+        inode = (backup / "log").stat().st_ino
+        require_success(cluster.run_command("delete", "1"))
+        wait_until(lambda: (backup / "log").stat().st_ino != inode, 60, "a snapshot")
+        cluster.stop_node(1)
+        snapshot = (backup / "snapshot-copy").read_bytes()
+        copies = [path for path in backup.iterdir() if path.read_bytes() == snapshot]
+        assert len(copies) == 2
+        for path in copies:
+            path.write_bytes(snapshot[:-1])
+        result = run_shunter("recover", "--data-dir", backup, "--restore")
+        assert result["exit_code"] != 0 and "damaged" in result["message"], result
+
+
+@pytest.mark.xfail(reason="Format 3 records no end of the log", strict=True, raises=AssertionError)
+def test_format_3_backup_cut_between_frames_is_restored(directory):
+    backup = directory / "backup"
+    shutil.copytree(SOURCE_DIRECTORY / "crates/cli/tests/data/cluster-format-3/replica-1", backup)
+    job = require_success(run_shunter("recover", "--data-dir", backup))["jobs"][-1]
+    log = (backup / "log").read_bytes()
+    (backup / "log").write_bytes(
+        log[: find_frame_offset(log, job["options"]["request_id"].encode())]
+    )
+    result = run_shunter("recover", "--data-dir", backup, "--restore")
+    assert result["exit_code"] != 0, describe_result("a refusal", result["jobs"])
