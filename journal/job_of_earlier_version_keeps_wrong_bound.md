@@ -32,8 +32,15 @@ A job can now have two presolved models in turn, so root states and conflict mes
 **First attempt.** It withheld the bound of every continued job, and restarted its count from 0. That broke monotonicity for all the right jobs, and programs that read `bound`.
 Its warning on stopped jobs also changed their stored status.
 
-**Still open.** A wrong stored bound or final status stays until there is evidence against it (`test_stored_bound_stays_until_refuted`). A misread model stays too,
-since a cluster does not store the file.
+**Finished jobs.** A repeated local `solve` printed the stored `optimal` of 256.5 for a model with the optimum 151.5. It now repeats the proof in a temporary directory,
+from the stored solution. A refuting solution goes to the stored job as a start, which resumes it. If the stored model excludes that solution, the count differs or the
+stored solution is invalid, a new job replaces it. Reopening the stored job instead would have discarded a right proof and its audit log whenever the second search is interrupted.
+Of 652 small jobs that 6533434 had finished, many on models with its known faults, 30 were corrected to the result of a new solve. The others kept their id, status and objective.
+Each repetition of such a command takes the time of that search, within its `--time-limit`.
+
+**Still open.** `status`, `wait` and `recover` report a wrong stored bound or final status until there is evidence against it (`test_stored_bound_stays_until_refuted`), and so
+does a `solve` that stops before its second search finds any. No fix is possible for a reader: it cannot search, and withholding every stored result would lose the right ones.
+A misread model stays too, since a cluster does not store the file.
 
 **Tests.** `test_job_of_earlier_version_keeps_wrong_bound.py` and `crates/ledger/tests/inheritance.rs`. The two resumed fixtures of `stored_job.rs` also
 assert the result of the stored tree, which the second search would otherwise hide, and that bound and counts never fall. Of 29 MIPLIB jobs that the earlier versions

@@ -294,8 +294,12 @@ def test_start_matches_after_a_label_collision_changes(shared_cluster, tmp_path,
         return solve_week(second_costs, cluster=shared_cluster.file, change_penalty=100, **start)[0]
 
     assert replan({"ICE 1": 10, "ICE-1": 30, "RE 7": 20}, {"ICE 1": 10, "RE 7": 9}) == "ICE 1"
-    with pytest.raises(shunter.ShunterError, match=r"ambiguous label duty\(ICE_1\)"):
-        replan({"ICE-1": 10, "RE 7": 20}, {"ICE 1": 10, "ICE-1": 30, "RE 7": 9})
+    weeks = {"ICE-1": 10, "RE 7": 20}, {"ICE 1": 10, "ICE-1": 30, "RE 7": 9}
+    if option == "start_job":
+        assert replan(*weeks) == "ICE-1"
+    else:
+        with pytest.raises(shunter.ShunterError, match=r"ambiguous label duty\(ICE_1\)"):
+            replan(*weeks)
 
 
 @pytest.mark.parametrize(("hours", "expected_count"), [(0, 7), (2.5, 4), (3.5, 1), (4.5, 0)])
@@ -361,15 +365,20 @@ def test_zeros_of_returned_values_are_part_of_the_reference():
     assert solve_week({"ICE 1": 10, "RE 7": 7}, **options)[0] == "ICE 1"
 
 
-def test_label_without_its_name_draws_a_warning(shared_cluster, recwarn):
+def test_label_without_its_name_draws_a_warning(shared_cluster, recwarn, tmp_path):
     location = {"cluster": shared_cluster.file}
     _, result = solve_week({"ICE 1": 10, "RE7": 20}, **location)
     for start in result.values, {"duty(RE7)": 1}:
         solve_week({"ICE-1": 10, "RE7": 9}, start=start, **location)
+    solve_week({"ICE 1": 10, "RE7": 9}, start_job=result.job.job_id, **location)
     assert not [warning for warning in recwarn if warning.category is UserWarning]
-    for start in {"start": dict(result.values)}, {"start_job": result.job.job_id}:
+    path = tmp_path / "without_keys.lp"
+    path.write_text("max\n duty(ICE_1)\nst\n duty(ICE_1) <= 1\nbinary\n duty(ICE_1)\nend\n")
+    job_id = shunter.solve(path, **location).job.job_id
+    for start in {"start": dict(result.values)}, {"start_job": job_id}:
         with pytest.warns(UserWarning, match=r"duty\(ICE_1\) is taken as duty\[ICE-1\]"):
-            solve_week({"ICE-1": 10, "RE7": 9}, **start, **location)
+            duty, _ = solve_week({"ICE-1": 10, "RE7": 9}, change_penalty=100, **start, **location)
+        assert duty == "ICE-1"
 
 
 def test_fixed_continuous_variables_serve_as_coefficients_and_sides():

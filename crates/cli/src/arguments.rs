@@ -291,7 +291,7 @@ pub struct JobArguments {
     pub request_id: Option<String>,
 }
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct ResultArguments {
     /// Cancel the job when its objective and bound differ by at most this value
     #[arg(long, value_name = "A", value_parser = parse_absolute_gap)]

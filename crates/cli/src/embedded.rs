@@ -2,8 +2,11 @@
 //!
 //! They are the same code as in a cluster, joined by an in-memory network, so no port is open.
 
+mod inherited_proof;
+
 use std::{
     fs::Permissions,
+    num::NonZeroUsize,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,9 +21,10 @@ use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_bl
 use shunter_worker::{SolverBackend, run_worker};
 use tokio_util::sync::CancellationToken;
 
+use self::inherited_proof::check_inherited_proof;
 use crate::{
     CommandResult,
-    arguments::SolveArguments,
+    arguments::{ResultArguments, SolveArguments},
     client_commands::{build_options, read_optional_files},
     file_commands::parse_model_file,
     node::{create_worker_config, open_data_directory},
@@ -53,8 +57,15 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let create_stop_error = || ApiError::failed("interrupted before the solve started");
     let (model, (coordinator, service)) =
         stop.run_until_cancelled(startup).await.ok_or_else(create_stop_error)??;
-    let submission =
-        Submission { model, options: build_options(&arguments.job), start, fix, decomposition };
+    let submission = Submission {
+        model,
+        options: build_options(&arguments.job),
+        start,
+        fix,
+        decomposition,
+        variable_keys: None,
+    };
+    let repetition = (!directory.is_temporary).then(|| submission.clone());
     let stop_timeout = async {
         stop.cancelled().await;
         tokio::time::sleep(SUBMIT_STOP_TIMEOUT).await;
@@ -66,10 +77,15 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         service.spawn_job_upgrades();
         Ok(job)
     };
-    let job = tokio::select! {
+    let mut job = tokio::select! {
         job = run_until_replica_fails(&coordinator, submit) => job?,
         () = stop_timeout => return Err(create_stop_error()),
     };
+    if let Some(submission) = repetition {
+        let solve = (&service, &*directory.path);
+        let check = check_inherited_proof(solve, job, submission, &arguments, stop.clone(), output);
+        job = run_until_replica_fails(&coordinator, check).await?;
+    }
     print_warnings(&job.warnings);
     if job.options.audit && directory.is_temporary {
         print_notice(
@@ -93,7 +109,8 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         error.message = format!("{}. {resume_hint}", error.message);
         error
     };
-    let run = run_job(&service, &job.job_id, network, &arguments, stop, output);
+    let run =
+        run_job(&service, &job.job_id, network, arguments.threads, &arguments.result, stop, output);
     let result = tokio::select! {
         result = announce_directory, if directory.is_temporary => result,
         result = run_until_replica_fails(&coordinator, run) => result,
@@ -283,11 +300,12 @@ async fn run_job(
     service: &Service,
     job_id: &str,
     network: Arc<MemoryNetwork>,
-    arguments: &SolveArguments,
+    threads: Option<NonZeroUsize>,
+    result: &ResultArguments,
     stop: CancellationToken,
     output: Output,
 ) -> Result<JobStatus, ApiError> {
-    let config = create_worker_config(vec![ADDRESS.to_owned()], arguments.threads);
+    let config = create_worker_config(vec![ADDRESS.to_owned()], threads);
     let thread_count = config.thread_count;
     let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Worker);
     let work_until_stopped = async {
@@ -297,7 +315,7 @@ async fn run_job(
         service.cancel_job(job_id, None).await?;
         std::future::pending().await
     };
-    let mut watcher = JobWatcher::new(job_id, &arguments.result, output);
+    let mut watcher = JobWatcher::new(job_id, result, output);
     tokio::select! {
         // The worker is part of this process, also when it has just stopped.
         result = watcher.wait_for_end(service) => Ok(JobStatus { worker_count: 1, thread_count, ..result? }),

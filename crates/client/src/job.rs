@@ -127,6 +127,9 @@ pub struct ModelSummary {
     pub nonzero_count: usize,
     /// Variables that the `fix` file fixed.
     pub fixed_count: usize,
+    /// Present and true if the job was submitted with `variable_keys`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_variable_keys: bool,
 }
 
 /// What became of a starting solution.

@@ -199,17 +199,25 @@ impl Problem {
 /// `(column, lower, upper)` for each column that a job fixes: its bounds in the user's model.
 pub type UnfixedBounds = Vec<(usize, f64, f64)>;
 
-/// Appends `bounds`, unless it is empty, to a `model_blob` that was encoded with `row_blocks`.
-pub fn add_unfixed_bounds(
+/// `(column, key)` for each column that has a key. Equal keys identify a variable across models.
+pub type VariableKeys = Vec<(usize, u64)>;
+
+/// Appends `bounds` and `keys` to a `model_blob` that was encoded with `row_blocks`. Empty lists at
+/// the end are omitted.
+pub fn add_optional_lists(
     model_blob: Vec<u8>,
     row_blocks: &[Option<u32>],
     bounds: &UnfixedBounds,
+    keys: &VariableKeys,
 ) -> Vec<u8> {
     let mut writer = BlobWriter { bytes: model_blob };
-    if row_blocks.is_empty() && !bounds.is_empty() {
-        writer.write_value(row_blocks);
+    if !bounds.is_empty() || !keys.is_empty() {
+        if row_blocks.is_empty() {
+            writer.write_value(row_blocks);
+        }
+        writer.write_value(bounds);
     }
-    writer.write_optional_list(bounds);
+    writer.write_optional_list(keys);
     writer.into_bytes()
 }
 
@@ -218,18 +226,25 @@ pub fn decode_row_blocks(bytes: Array<u8>) -> Result<RowBlocks, DecodeError> {
     Ok(decode_optional_lists(bytes)?.0)
 }
 
-/// Returns the bounds of [`add_unfixed_bounds`], or an empty list.
+/// Returns the bounds of [`add_optional_lists`], or an empty list.
 pub fn decode_unfixed_bounds(bytes: Array<u8>) -> Result<UnfixedBounds, DecodeError> {
     Ok(decode_optional_lists(bytes)?.1)
 }
 
-fn decode_optional_lists(bytes: Array<u8>) -> Result<(RowBlocks, UnfixedBounds), DecodeError> {
+/// Returns the keys of [`add_optional_lists`], or an empty list.
+pub fn decode_variable_keys(bytes: Array<u8>) -> Result<VariableKeys, DecodeError> {
+    Ok(decode_optional_lists(bytes)?.2)
+}
+
+fn decode_optional_lists(
+    bytes: Array<u8>,
+) -> Result<(RowBlocks, UnfixedBounds, VariableKeys), DecodeError> {
     if bytes.starts_with(&PROBLEM_TAG) {
         return Ok(Default::default());
     }
     let mut reader = open_model(bytes)?;
     let (_problem, _names) = (reader.read_problem()?, reader.read_array::<u8>()?);
-    Ok((reader.read_optional_list()?, reader.read_optional_list()?))
+    Ok((reader.read_optional_list()?, reader.read_optional_list()?, reader.read_optional_list()?))
 }
 
 impl Model {

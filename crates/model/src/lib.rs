@@ -24,8 +24,9 @@ mod write;
 
 pub use array::Array;
 pub use blob::{
-    BlobReader, BlobWriter, DecodeError, UnfixedBounds, add_attachment, add_unfixed_bounds,
-    decode_attachment, decode_row_blocks, decode_unfixed_bounds,
+    BlobReader, BlobWriter, DecodeError, UnfixedBounds, VariableKeys, add_attachment,
+    add_optional_lists, decode_attachment, decode_row_blocks, decode_unfixed_bounds,
+    decode_variable_keys,
 };
 pub use conflict::{describe_conflict, split_conflict};
 pub use digits::{Digits, compute_decimal_residual, is_short_decimal};

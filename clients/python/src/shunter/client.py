@@ -66,9 +66,10 @@ class Client:
                 assignment = fields.pop(key)
                 file_name = key if isinstance(assignment, Mapping) else Path(assignment).name
                 parts[key] = (file_name, encode_assignment(assignment))
-        if "decomposition" in fields:
-            path = fields.pop("decomposition")
-            parts["decomposition"] = (Path(path).name, read_file(path))
+        for key in ("decomposition", "variable_keys"):
+            if key in fields:
+                path = fields.pop(key)
+                parts[key] = (Path(path).name, read_file(path))
         if "deadline" in fields:
             fields["deadline"] = format_deadline(fields["deadline"])
         if isinstance(fields.get("relax_rows"), str):

@@ -108,6 +108,9 @@ class Shunter:
             if model_file.relaxations and (source := solve_options.get("decomposition")):
                 solve_options["decomposition"] = path.with_suffix(".dec")
                 model_file.translate_decomposition(source, solve_options["decomposition"])
+            if model_file.key_lines:
+                solve_options["variable_keys"] = keys_path = path.with_suffix(".keys")
+                keys_path.write_text("".join(model_file.key_lines), encoding="utf-8")
             variables = model_file.variables
             is_solution_fixed = isinstance(solve_options.get("fix"), LabelledValues)
             for option in ("start", "fix"):

@@ -56,10 +56,13 @@ class LabelledValues(SolutionValues):
         return rename_variables(self, translate_label)
 
 
+def hash_name(name: str) -> str:
+    return hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()[:16]
+
+
 def append_hash(label: str, name: str) -> str:
     stem = label.removesuffix(")")
-    digest = hashlib.sha256(name.encode(errors="surrogatepass")).hexdigest()[:16]
-    return f"{stem}_{digest}{label[len(stem) :]}"
+    return f"{stem}_{hash_name(name)}{label[len(stem) :]}"
 
 
 def create_label(name: str) -> str:
@@ -129,8 +132,10 @@ def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
             references[option] = find_labels(read_file(assignment))
     if options.get("start_job") is not None and options.get("cluster") is not None:
         try:
-            values = Client(options["cluster"]).get_solution(options["start_job"]).values
-            references["start_job"] = set(values or ())
+            result = Client(options["cluster"]).get_solution(options["start_job"])
+            # The coordinator matches a job that has keys without its labels.
+            if not result.job.fields["model"].get("has_variable_keys"):
+                references["start_job"] = set(result.values or ())
         except ShunterError as error:
             # The submit reports these, unless its `request_id` names an earlier job.
             if error.code not in ("no_solution", "unknown_job"):

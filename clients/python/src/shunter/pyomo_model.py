@@ -21,6 +21,7 @@ from .pyomo_labels import (
     append_hash,
     assign_labels,
     decompress_content,
+    hash_name,
     match_constraints,
     read_reference_labels,
     split_relaxation,
@@ -57,8 +58,16 @@ class ModelFile:
         text = self._declare_omitted_variables(model, ROW.sub(self._round_row_side, text))
 
         labels = [f"x{index + 1}" for index in range(len(self._components))]
+        # The lines of the option `variable_keys`.
+        self.key_lines: list[str] = []
         if has_symbolic_labels or list_relaxations(options):
-            labels = self._create_symbolic_labels(read_reference_labels(options))
+            names = [str(component.name) for component in self._components]
+            labels = self._create_symbolic_labels(names, read_reference_labels(options))
+            self.key_lines = [
+                f"{label} {hash_name(name)}\n"
+                for label, name, item in zip(labels, names, self._components, strict=True)
+                if options.get("cluster") is not None and get_ctype(item) is Var
+            ]
         self.relaxations = self._mark_relaxed_rows(model, labels, list_relaxations(options))
 
         def insert_labels(text: str) -> str:
@@ -131,8 +140,9 @@ class ModelFile:
         sections = [objective, *terms, "\ns.t.\n", rows, *integer_section, "\nbounds"]
         return "".join([*sections, *bound_lines, bounds])
 
-    def _create_symbolic_labels(self, references: Mapping[str, set[str]]) -> list[str]:
-        names = [str(component.name) for component in self._components]
+    def _create_symbolic_labels(
+        self, names: list[str], references: Mapping[str, set[str]]
+    ) -> list[str]:
         types = [get_ctype(component) for component in self._components]
         for (name, ctype), count in Counter(zip(names, types, strict=True)).items():
             # Starts and fixings could not tell such variables apart.

@@ -44,7 +44,8 @@ use crate::Submission;
 
 /// Bounds the memory that uploads occupy. Further submits wait.
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
-const FIELD_NAMES: [&str; 5] = ["model", "options", "start", "fix", "decomposition"];
+const FIELD_NAMES: [&str; 6] =
+    ["model", "options", "start", "fix", "decomposition", "variable_keys"];
 
 /// The chunks of a model that wait for the parser, whose speed then limits the sender's.
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
@@ -91,6 +92,10 @@ pub struct SubmitForm {
     /// A `.dec` file that assigns the constraints to blocks.
     #[schema(format = Binary)]
     decomposition: Option<String>,
+    /// Lines `NAME KEY`, with distinct hexadecimal keys of 64 bits. If the job `start_job` has keys
+    /// too, its variables are matched by them.
+    #[schema(format = Binary)]
+    variable_keys: Option<String>,
 }
 
 /// Receives and parses the files of a submit.
@@ -125,7 +130,8 @@ pub async fn receive_submission(
     let (uploads, parsed) =
         tokio::join!(receive_fields(multipart, options_sender, model_sender, memory), parse);
     let (mut uploads, (options, model)) = (uploads?, parsed?);
-    for upload in ["start", "fix"].into_iter().filter_map(|name| uploads.get(name)) {
+    for upload in ["start", "fix", "variable_keys"].into_iter().filter_map(|name| uploads.get(name))
+    {
         memory.add_solution_file(upload.content.clone()).await?;
     }
     Ok(Submission {
@@ -134,6 +140,7 @@ pub async fn receive_submission(
         start: uploads.remove("start"),
         fix: uploads.remove("fix"),
         decomposition: uploads.remove("decomposition"),
+        variable_keys: uploads.remove("variable_keys"),
     })
 }
 

@@ -18,6 +18,7 @@ mod status;
 mod streaming;
 mod submit;
 mod upgrade;
+mod variable_keys;
 
 use std::{sync::Arc, time::Duration};
 

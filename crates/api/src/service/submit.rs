@@ -10,7 +10,10 @@ use shunter_ledger::{
     self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob, Operation,
     Reply,
 };
-use shunter_model::{EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_unfixed_bounds};
+use shunter_model::{
+    Array, EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists,
+    decode_variable_keys,
+};
 use shunter_reformulate::{
     ChangePenalty, JobModel, Options, reformulate_until_stopped, reformulate_version_0_model,
 };
@@ -32,6 +35,7 @@ use super::{
         run_preparation,
     },
     status::{JobMetadata, get_sense},
+    variable_keys::{KeyedSolution, parse_variable_keys},
 };
 
 /// The longest row name, and a penalty.
@@ -45,6 +49,7 @@ pub struct Submission {
     pub start: Option<Upload>,
     pub fix: Option<Upload>,
     pub decomposition: Option<Upload>,
+    pub variable_keys: Option<Upload>,
 }
 
 /// A submission after matching and encoding.
@@ -194,6 +199,11 @@ impl Service {
         if !needs_start_job && submission_hash.is_some() {
             submission.options.change_penalty = None;
         }
+        if let Some(job) = &earlier_job
+            && !JobMetadata::decode(job)?.model.has_variable_keys
+        {
+            submission.variable_keys = None;
+        }
         let version_0_model = earlier_job.as_ref().and_then(JobRecord::get_version_0_model);
         let is_version_0 = version_0_model.is_some();
         let earlier_model = match &earlier_job {
@@ -278,10 +288,23 @@ impl Service {
         &self,
         id: JobId,
         submission: &mut Submission,
-    ) -> Result<Option<(f64, NamedSolution)>, ApiError> {
+    ) -> Result<Option<(f64, KeyedSolution)>, ApiError> {
         match self.load_solution(id).await {
             Ok((record, model, values)) => {
-                let solution = run_blocking(move || model.name_solution(&values)).await;
+                let mut keys = Vec::new();
+                if submission.variable_keys.is_some() {
+                    let blob = Array::from_owner(self.get_blob(record.spec.model).await?);
+                    let decoded = run_blocking(move || decode_variable_keys(blob)).await;
+                    keys = decoded.map_err(ApiError::failed)?;
+                }
+                let name_solution = move || {
+                    KeyedSolution::new(
+                        model.name_solution(&values),
+                        &model.linear.column_names,
+                        &keys,
+                    )
+                };
+                let solution = run_blocking(name_solution).await;
                 Ok(record.get_objective().map(|objective| (objective, solution)))
             }
             Err(error) if error.code == ErrorCode::NoSolution => {
@@ -299,7 +322,7 @@ impl Service {
 /// With `earlier_model`, the blob is for a comparison with that stored model. `is_version_0` refers to its rules.
 fn prepare_job(
     submission: Submission,
-    job_solution: Option<NamedSolution>,
+    job_solution: Option<KeyedSolution>,
     earlier_model: Option<Arc<JobModel>>,
     is_version_0: bool,
     cancellation: &CancellationToken,
@@ -323,6 +346,9 @@ fn prepare_job(
     }
     let file_solution =
         submission.start.as_ref().map(|start| parse_upload(start, &model)).transpose()?;
+    let keys = parse_variable_keys(get_content(&submission.variable_keys), &model.column_names)?;
+    let job_solution =
+        job_solution.map(|solution| solution.rename_variables(&model.column_names, &keys));
     let reference = file_solution.as_ref().or(job_solution.as_ref());
     let options =
         build_reformulation_options(&submission.options, &model, reference, earlier_model)?;
@@ -337,6 +363,7 @@ fn prepare_job(
         integer_count: model.problem.is_integer.iter().filter(|&&is_integer| is_integer).count(),
         nonzero_count: model.problem.nonzero_count(),
         fixed_count,
+        has_variable_keys: !keys.is_empty(),
     };
     let parse_blocks = |upload: Upload| {
         shunter_model::parse_decomposition(&*upload.content, &upload.file_name, &model)
@@ -387,7 +414,7 @@ fn prepare_job(
     let model_blob = model.encode_blob_with_blocks(&row_blocks);
     Ok(PreparedJob {
         penalty_seconds,
-        model_blob: add_unfixed_bounds(model_blob, &row_blocks, &unfixed_bounds).into(),
+        model_blob: add_optional_lists(model_blob, &row_blocks, &unfixed_bounds, &keys).into(),
         metadata,
         starts,
     })

@@ -2,15 +2,22 @@
 
 use std::time::Duration;
 
-use shunter_client::ApiError;
+use shunter_client::{ApiError, JobState, JobStatus};
 use shunter_coordinator::Phase;
 use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, RULE_VERSION};
 use shunter_model::{Array, DecodeError, Problem, decode_row_blocks};
 use shunter_reformulate::JobModel;
 use shunter_search::{find_amplified_violations, find_strict_violations};
+use shunter_tree::is_bound_undercut;
 use tokio::time::sleep;
 
-use super::{Service, error::convert_error, start::run_preparation, status::JobMetadata};
+use super::{
+    Service,
+    error::convert_error,
+    parse_job_id,
+    start::run_preparation,
+    status::{JobMetadata, convert_state, get_sense},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -65,6 +72,42 @@ impl Service {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether an earlier version has ended the job with a proof that no resumption repeats.
+    pub async fn has_inherited_proof(&self, job_id: &str) -> Result<bool, ApiError> {
+        use JobState::{Counted, Cutoff, GapLimit, Infeasible, Optimal};
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        Ok(record.rule_version == 0
+            && !record.is_resumable()
+            && matches!(
+                convert_state(record.status),
+                Optimal | GapLimit | Infeasible | Cutoff | Counted
+            ))
+    }
+
+    /// Returns whether the current rules refuse the solution of a job of an earlier version.
+    pub async fn has_invalid_solution(&self, job_id: &str) -> Result<bool, ApiError> {
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        Ok(self.prepare_upgrade(&record).await?.is_none())
+    }
+
+    /// Returns whether `result`, from another search of the same model, refutes the job's bound or count.
+    pub async fn is_proof_refuted(
+        &self,
+        job_id: &str,
+        result: &JobStatus,
+    ) -> Result<bool, ApiError> {
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        if let Some(count) = result.solution_count {
+            let is_final = result.status == JobState::Counted;
+            return Ok(count > record.solution_count || is_final && count < record.solution_count);
+        }
+        let objective =
+            result.objective.map(|value| get_sense(&result.model).convert_objective(value));
+        Ok(objective.is_some_and(|objective| {
+            record.incumbent.is_none() || is_bound_undercut(record.bound, objective)
+        }))
     }
 
     fn find_job_to_upgrade(&self, checked_id: Option<JobId>) -> Option<JobRecord> {

@@ -30,7 +30,14 @@ fn repeated_replanning_submit_finds_its_stored_job() {
         ..JobOptions::default()
     };
     let model = parse_model(sandbox.read_file("week.lp").as_bytes(), "week.lp", None).unwrap();
-    let submission = Submission { model, options, start: None, fix: None, decomposition: None };
+    let submission = Submission {
+        model,
+        options,
+        start: None,
+        fix: None,
+        decomposition: None,
+        variable_keys: None,
+    };
     let result = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let coordinator = Coordinator::start(CoordinatorConfig::new(replica)).await.unwrap();
         let service = Service::new(coordinator, config.replicas);

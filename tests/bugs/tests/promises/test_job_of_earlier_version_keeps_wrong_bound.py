@@ -55,7 +55,23 @@ def repeat_finished_solve(directory, *options):
     raises=AssertionError,
 )
 def test_stored_bound_stays_until_refuted(directory):
-    assert repeat_finished_solve(directory)["bound"] <= 151.5
+    shutil.copytree(DATA_DIRECTORY / "finished_job", directory / "job")
+    assert read_stored_job(directory)["bound"] <= 151.5
+
+
+def read_stored_job(directory):
+    return require_success(run_shunter("recover", "--data-dir", directory / "job"))["jobs"][-1]
+
+
+def test_repeated_solve_corrects_a_stored_optimum(directory):
+    for job in repeat_finished_solve(directory), read_stored_job(directory):
+        assert (job["job_id"], job["status"]) == ("1", "optimal")
+        assert job["bound"] <= 151.5 == pytest.approx(job["objective"])
+
+
+def test_unfinished_check_keeps_the_stored_job(directory):
+    job = repeat_finished_solve(directory, "--deadline", "2001-01-01T00:00:00Z")
+    assert (job["status"], job["objective"], job["is_bound_inherited"]) == ("optimal", 256.5, True)
 
 
 def test_start_that_refutes_a_stored_optimum_leads_to_the_true_one(directory):
@@ -67,3 +83,13 @@ def test_start_that_refutes_a_stored_optimum_leads_to_the_true_one(directory):
         "optimal",
         pytest.approx(151.5),
     )
+
+
+@pytest.mark.parametrize("name", ["wrong_count", "right_count"])
+def test_repeated_solve_changes_only_a_wrong_count(directory, name):
+    shutil.copytree(DATA_DIRECTORY / name, directory / "job")
+    stored = read_stored_job(directory)
+    options = ["--count", "--threads", 1, "--data-dir", directory / "job"]
+    job = require_success(run_shunter("solve", DATA_DIRECTORY / f"{name}.lp", *options))
+    assert (job["status"], job["solution_count"]) == ("counted", 7)
+    assert (read_stored_job(directory) == stored) == (name == "right_count")

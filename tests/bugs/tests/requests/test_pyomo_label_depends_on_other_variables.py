@@ -19,11 +19,6 @@ def solve_week(costs, options):
     return next(key for key in costs if model.duty[key].value == 1), solver.result.job
 
 
-@pytest.mark.xfail(
-    reason="A start is refused if an added variable makes one of its labels ambiguous",
-    strict=True,
-    raises=shunter.ShunterError,
-)
 def test_added_variable_keeps_reference_of_change_penalty(directory, is_control):
     added_index = "ICE 2" if is_control else "ICE-1"
     with run_cluster(directory) as cluster_file:
@@ -34,3 +29,28 @@ def test_added_variable_keeps_reference_of_change_penalty(directory, is_control)
         duty, job = solve_week({"ICE 1": 10, "RE 7": 9, added_index: 30}, options)
     expected, actual = ("ICE 1", 10, 0), (duty, job.objective, job.plan["change_count"])
     assert actual == expected, describe_result(expected, actual)
+
+
+def check_replaced_variable(directory, is_control, create_start):
+    new_index = "ICE 2" if is_control else "ICE-1"
+    with run_cluster(directory) as cluster_file:
+        options = {"cluster": cluster_file}
+        _, job = solve_week({"ICE 1": 10, "RE 7": 20}, options)
+        options |= {**create_start(cluster_file, job.job_id), "change_penalty": 100}
+        duty, _ = solve_week({new_index: 10, "RE 7": 9}, options)
+    assert duty == "RE 7", describe_result("RE 7", duty)
+
+
+def test_replaced_variable_takes_no_value_from_start_job(directory, is_control):
+    check_replaced_variable(directory, is_control, lambda _, job_id: {"start_job": job_id})
+
+
+@pytest.mark.xfail(reason="A solution file has only labels", strict=True, raises=AssertionError)
+def test_replaced_variable_takes_value_from_file(directory, is_control):
+    def download_start(cluster_file, job_id):
+        values = shunter.Client(cluster_file).get_solution(job_id).values
+        path = directory / "start.sol"
+        path.write_text("=obj= 0\n" + "".join(f"{name} {x}\n" for name, x in values.items()))
+        return {"start": path}
+
+    check_replaced_variable(directory, is_control, download_start)
