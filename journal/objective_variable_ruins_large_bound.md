@@ -14,6 +14,6 @@ The limits on the objective's rounding error still apply. Smaller models keep th
 implied either, where the least cost is 0 and the row carries a tolerance.
 
 **Limit.** The row stays if the total is an integer, or shares a further row with other columns: see
-[the variants](total_cost_variants_ruin_large_bound.md).
+[that fix](retained_total_cost_ruins_large_bound.md).
 
 **Test.** The test of this name, in six forms. **Cost.** None measured.

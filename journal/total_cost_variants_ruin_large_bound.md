@@ -9,12 +9,4 @@ processor time. An upper bound of that amount tripled the time. An integer total
 
 **Test.** The test of this name. Only its `constant` case fails without the fix. **Cost.** None measured.
 
-**Still open:** a total that is an integer, or shares a further row with other columns (`test_retained_total_cost_ruins_large_bound`). Its bounds are valid.
-Two attempts were undone:
-
-- Moving the cost to the terms, while the total and its row stay. The integer form reached a gap of 50% after 80 s of processor time in one run, and had
-  no solution after 40 s on 2 threads in another. The surcharge form had a bound of -1e11.
-- Giving the total a first-order step size that matches the sum of its row. Alone it changed nothing. With the first attempt, the integer form had a
-  bound of 2,482,309 after 20 s but no solution after 40 s, and the surcharge form had -3e17.
-
-Not tried: substituting a continuous total into its second row.
+A total that is an integer, or shares a further row with other columns, has [its own fix](retained_total_cost_ruins_large_bound.md).

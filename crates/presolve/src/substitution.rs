@@ -18,7 +18,7 @@ const FILL_LIMIT: usize = 4;
 const OBJECTIVE_ERROR_LIMIT: f64 = 1e-8;
 /// From this size on, the bound may depend on a first-order method, which stalls on a row of all costs.
 const FIRST_ORDER_NONZERO_COUNT: u64 = 50_000;
-const MIN_COST_ROW_LENGTH: usize = 1000;
+pub const MIN_COST_ROW_LENGTH: usize = 1000;
 /// The largest integer term of a substitution, and the largest constant or bound of a total cost.
 const TERM_LIMIT: f64 = 1e12;
 

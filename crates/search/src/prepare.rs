@@ -1,15 +1,19 @@
 //! The job's single presolve, and its encoding as a blob.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
 use shunter_model::{Array, DecodeError, Problem, UnfixedBounds, decode_unfixed_bounds};
 use shunter_presolve::{
-    Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved, presolve_with_blocks,
+    CostRelaxation, Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved,
+    presolve_with_blocks,
 };
 use shunter_reformulate::Penalties;
 use shunter_tree::ObjectiveLattice;
 
-use crate::strict::{StrictRule, magnify_exact_rows};
+use crate::{
+    sources::relax_cost_totals,
+    strict::{StrictRule, magnify_exact_rows},
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrepareOptions {
@@ -25,6 +29,7 @@ pub struct Prepared {
     pub(crate) penalties: Penalties,
     /// Empty unless the job has fixings, and its model amplifies the tolerance.
     pub(crate) unfixed_bounds: UnfixedBounds,
+    cost_relaxation: OnceLock<Option<CostRelaxation>>,
 }
 
 /// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
@@ -85,7 +90,12 @@ impl From<Presolved> for Prepared {
 
 impl Prepared {
     fn from_outcome(outcome: Outcome) -> Self {
-        Self { outcome, penalties: Penalties::default(), unfixed_bounds: Vec::new() }
+        Self {
+            outcome,
+            penalties: Penalties::default(),
+            unfixed_bounds: Vec::new(),
+            cost_relaxation: OnceLock::new(),
+        }
     }
 
     /// Adds the penalty columns and the unfixed bounds of `model_blob`, the blob of the original problem.
@@ -100,6 +110,11 @@ impl Prepared {
             Outcome::Reduced(presolved) => &presolved.problem,
             Outcome::Infeasible { original, .. } => original,
         }
+    }
+
+    /// Returns the relaxation that the task sources use, if a large problem has retained cost totals.
+    pub(crate) fn get_cost_relaxation(&self) -> Option<&CostRelaxation> {
+        self.cost_relaxation.get_or_init(|| relax_cost_totals(self.get_problem())).as_ref()
     }
 
     /// Returns the continuous columns that some optimal solution has integral values in.

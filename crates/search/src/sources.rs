@@ -6,7 +6,8 @@ use std::{
 };
 
 use shunter_model::Problem;
-use shunter_presolve::Presolved;
+use shunter_presolve::{CostRelaxation, Presolved};
+use shunter_relax::{CertifiedBound, Certifier, RoundedRows};
 use shunter_root::{RelaxSource, SeparateSource};
 use shunter_task::{ByKind, Job, TaskKind, TaskSource};
 
@@ -28,19 +29,34 @@ fn create_source(
     shared: &Arc<Shared>,
     separation: &OnceLock<Arc<SeparateSource>>,
 ) -> Option<Arc<dyn TaskSource>> {
+    let relaxation = shared.prepared.get_cost_relaxation();
+    let problem = relaxation.map_or(&presolved.problem, |relaxation| &relaxation.problem);
+    let get_relaxed_presolved = || match relaxation {
+        Some(_) => Arc::new(Presolved { problem: problem.clone(), ..Presolved::clone(presolved) }),
+        None => presolved.clone(),
+    };
     let get_separation = || {
         let witness = shared.get_witness().map(crate::Witness::get_values);
         separation
-            .get_or_init(|| SeparateSource::new(job.clone(), presolved.clone(), witness).into())
+            .get_or_init(|| {
+                SeparateSource::new(job.clone(), get_relaxed_presolved(), witness).into()
+            })
             .clone()
     };
     match kind {
         TaskKind::Tree => None,
 
-        TaskKind::Relax => Some(Arc::new(RelaxSource::new(get_separation()))),
+        TaskKind::Relax => {
+            // The relaxation omits the lower bound of a total.
+            if relaxation.is_some() {
+                shared.raise_root_bound(certify_column_bounds(&presolved.problem));
+            }
+            Some(Arc::new(RelaxSource::new(get_separation())))
+        }
 
         TaskKind::Separate => Some(get_separation()),
 
+        // The audit export states the block bound for the presolved problem.
         TaskKind::Decompose => Some(Arc::new(
             shunter_decompose::DecomposeSource::new(
                 job.clone(),
@@ -50,19 +66,33 @@ fn create_source(
             .with_presolved(presolved.clone()),
         )),
 
-        TaskKind::Construct => Some(Arc::new(shunter_construct::ConstructionSource::new(
-            &presolved.problem,
-            job.clone(),
-        ))),
+        TaskKind::Construct => {
+            Some(Arc::new(shunter_construct::ConstructionSource::new(problem, job.clone())))
+        }
 
         TaskKind::Improve => {
-            Some(Arc::new(shunter_improve::ImproveSource::new(&presolved.problem, job.clone())))
+            Some(Arc::new(shunter_improve::ImproveSource::new(problem, job.clone())))
         }
     }
 }
 
+/// Returns the bound on the objective of `problem` that follows from its column bounds alone.
+fn certify_column_bounds(problem: &Problem) -> CertifiedBound {
+    let duals = vec![0.0; problem.row_count()];
+    let gain = RoundedRows::new(problem).covered.compute_objective_gain(&duals);
+    Certifier::new(problem)
+        .certify_duals(&problem.column_lower, &problem.column_upper, &duals)
+        .cover_tolerance(gain, f64::INFINITY)
+}
+
 pub(crate) fn is_large(problem: &Problem) -> bool {
     problem.row_count() >= LARGE_ROW_COUNT && problem.nonzero_count() >= LARGE_NONZERO_COUNT
+}
+
+/// Returns `None` for a small `problem`, whose cost totals are no obstacle to the simplex method.
+pub(crate) fn relax_cost_totals(problem: &Problem) -> Option<CostRelaxation> {
+    let relaxation = is_large(problem).then(|| CostRelaxation::from_problem(problem)).flatten();
+    relaxation.inspect(|_| tracing::debug!("relaxed the cost totals"))
 }
 
 pub(crate) fn is_unraced(problem: &Problem) -> bool {

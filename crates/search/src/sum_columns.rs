@@ -6,6 +6,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
 use shunter_presolve::{CliqueTable, Presolved, find_integral_scale, is_integer};
 
+use crate::sources::relax_cost_totals;
+
 /// A branch on a shorter sum is hardly stronger than one on its columns.
 const MIN_TERM_COUNT: usize = 3;
 /// A model with more such rows is a network, whose LP the further rows would only slow down.
@@ -43,10 +45,17 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
 pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
     let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
     let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
-    let (rows, mut sums): (Vec<_>, Vec<_>) = (0..problem.row_count()).filter_map(find_sum).unzip();
+    // The objective bounds a cost total, and a sum would hide its terms from the relaxation.
+    let relaxation = relax_cost_totals(problem);
+    let is_total = |(column, _): (usize, f64)| {
+        relaxation.as_ref().is_some_and(|relaxation| relaxation.is_total(column))
+    };
+    let rows = (0..problem.row_count()).filter(|&row| !problem.get_row(row).iter().any(is_total));
+    let (rows, mut sums): (Vec<_>, Vec<_>) = rows.filter_map(find_sum).unzip();
     for terms in implied::find_implied_sums(problem) {
         let negated = Terms::from_iter(terms.iter().map(|&(column, value)| (column, -value)));
         if sums.len() < MAX_UNBOUNDED_SUM_COUNT
+            && !terms.iter().copied().any(is_total)
             && sums.iter().all(|sum| sum.terms != terms && sum.terms != negated)
         {
             sums.push(Sum { terms, replacement: None });

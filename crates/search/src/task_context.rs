@@ -1,6 +1,6 @@
 //! A pool thread as the context of a task.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -28,7 +28,11 @@ impl TaskContext for ThreadContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        self.create_solution_sink()(values)
+        let (prepared, mut values) = (&self.shared.prepared, Cow::from(values));
+        if let Some(relaxation) = prepared.get_cost_relaxation() {
+            relaxation.complete_totals(prepared.get_problem(), values.to_mut());
+        }
+        self.create_solution_sink()(&values)
     }
 
     fn raise_bound(&self, bound: CertifiedBound) {

@@ -15,19 +15,21 @@ CPU_SECONDS = 80
 def add_total_cost(text, variant, is_control):
     amount = 12_500_000 if is_control else 12_500_000.5
     column, bound, side = " total goal 1 obj -1\n", " FR BND total\n", ""
-    rows = ""
+    rows, excess = "", ""
     if variant == "constant":
         side = f" RHS obj {-amount}\n"
     elif variant == "bound":
         bound = f" UP BND total {amount}\n"
-    elif variant == "surcharge" and not is_control:
+    elif "surcharge" in variant and not is_control:
         rows, side = " L budget\n", " RHS budget 4e6\n"
-        column += " total budget 1\n excess goal 0.1 budget -1\n"
-    elif not is_control:
+        column += " total budget 1\n"
+        excess = " excess goal 0.1 budget -1\n"
+    if "integer" in variant and not is_control:
         column = f" M 'MARKER' 'INTORG'\n{column} M 'MARKER' 'INTEND'\n"
+    sense = "L" if "ceiling" in variant else "E"
     return (
-        text.replace(" N  obj\n", " N  goal\n E  obj\n" + rows, 1)
-        .replace("\nCOLUMNS\n", "\nCOLUMNS\n" + column)
+        text.replace(" N  obj\n", f" N  goal\n {sense}  obj\n" + rows, 1)
+        .replace("\nCOLUMNS\n", "\nCOLUMNS\n" + column + excess)
         .replace("\nRHS\n", "\nRHS\n" + side)
         .replace("\nBOUNDS\n", "\nBOUNDS\n" + bound)
     )
@@ -52,7 +54,8 @@ def test_total_cost_variants_ruin_large_bound(directory, is_control, variant):
     assert_gap_is_reached(directory, is_control, variant)
 
 
-@pytest.mark.xfail(reason="Presolve keeps the row of all costs", raises=AssertionError)
-@pytest.mark.parametrize("variant", ["integer", "surcharge"])
+@pytest.mark.parametrize(
+    "variant", ["integer", "surcharge", "integer_surcharge", "integer_ceiling"]
+)
 def test_retained_total_cost_ruins_large_bound(directory, is_control, variant):
     assert_gap_is_reached(directory, is_control, variant)
