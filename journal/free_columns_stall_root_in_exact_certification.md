@@ -15,7 +15,7 @@ processor time. Netlib's `pilot4` took 30 times as long as before.
 The same changes fix `dual_correction_slows_small_timetable`, which the weekly tester found: a timetable with 4,800 unbounded event times took 24 s
 instead of 4 s, and now takes 3.3 s.
 
-**Test.** The tests of these two names.
+**Test.** The tests of these two names. The second one requires that no correction runs, and `test_needed_correction_is_counted` that one would be seen.
 
 **Cost.** The crossover notices infeasibility at the end of a slice, and no longer within it (not measured).
 

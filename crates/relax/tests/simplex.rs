@@ -379,3 +379,20 @@ fn a_crossover_from_any_point_keeps_the_result() {
         );
     }
 }
+
+/// With new costs, each column moves to its other bound in one primal iteration, which has no pivot.
+#[test]
+fn total_cycle_limit_ends_primal_bound_flips() {
+    const COLUMN_COUNT: usize = 5000;
+    let mut builder = ProblemBuilder::default();
+    let entries =
+        Vec::from_iter((0..COLUMN_COUNT).map(|_| (builder.add_column(1.0, 0.0, 1.0, false), 1.0)));
+    builder.add_row(f64::NEG_INFINITY, 2.0 * COLUMN_COUNT as f64, entries);
+    let mut simplex = Simplex::new(&builder.build());
+    assert_eq!(simplex.solve(&Limits::default()), LpStatus::Optimal);
+    simplex.set_objective(&[-1.0; COLUMN_COUNT], 0.0);
+    let cycle_limit = simplex.get_cycle_count() + 1000 * COLUMN_COUNT as u64;
+    let status = simplex.solve_until_total_cycle(cycle_limit, &Limits::default());
+    assert_eq!(status, LpStatus::IterationLimit);
+    assert!((1..=1000).contains(&simplex.get_iteration_count()));
+}

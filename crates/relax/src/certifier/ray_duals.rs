@@ -15,7 +15,7 @@ use std::{
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_propagate::{RowTolerance, is_short_decimal};
 
-use super::Certifier;
+use super::{Certifier, EnclosedMultipliers};
 use crate::{
     CertifiedBound, ImpliedBounds, Limits, LpStatus, Simplex,
     exact::{Correction, DoubtfulColumn, NOISE_SHARE, WORK_LIMIT},
@@ -118,8 +118,7 @@ impl Certifier {
         let integer_count = wide_columns.iter().filter(|&&x| problem.is_integer[x]).count();
         let includes_wide_columns = AtomicBool::new(2 * integer_count <= wide_columns.len());
         let columns = list_unbounded_columns(problem, &bounds, &duals);
-        let enclosed = create_correction(problem, &bounds.lower, &bounds.upper, &duals, &columns)
-            .correct_multipliers(&mut { WORK_LIMIT })?;
+        let enclosed = correct_duals(problem, &bounds.lower, &bounds.upper, &duals, &columns)?;
         // `bound` must not depend on an objective limit.
         enclosed.lower.iter().chain(&enclosed.upper).all(|x| x.is_finite()).then_some(())?;
         let bound = self.certify_enclosure(&enclosed, false).get_value();
@@ -207,8 +206,7 @@ impl Certifier {
         if bound != CertifiedBound::TRIVIAL {
             return bound;
         }
-        create_correction(&self.problem, lower, upper, duals, &ray_duals.columns)
-            .correct_multipliers(&mut { WORK_LIMIT })
+        correct_duals(&self.problem, lower, upper, duals, &ray_duals.columns)
             .map_or(bound, |enclosed| self.certify_enclosure(&enclosed, false))
     }
 }
@@ -218,14 +216,14 @@ fn has_unbounded_cost(problem: &Problem, bounds: &ImpliedBounds, column: usize) 
     [bounds.lower[column], bounds.upper[column]].iter().any(|x| cost * x == f64::NEG_INFINITY)
 }
 
-fn create_correction<'a>(
-    problem: &'a Problem,
-    lower: &'a [f64],
-    upper: &'a [f64],
-    multipliers: &'a [f64],
+fn correct_duals(
+    problem: &Problem,
+    lower: &[f64],
+    upper: &[f64],
+    multipliers: &[f64],
     columns: &[DoubtfulColumn],
-) -> Correction<'a> {
-    Correction {
+) -> Option<EnclosedMultipliers> {
+    let correction = Correction {
         problem,
         lower,
         upper,
@@ -233,7 +231,11 @@ fn create_correction<'a>(
         multipliers,
         is_adjustable: multipliers.iter().map(|&multiplier| multiplier != 0.0).collect(),
         doubtful_columns: columns.to_vec(),
-    }
+    };
+    let mut remaining_work = WORK_LIMIT;
+    let enclosed = correction.correct_multipliers(&mut remaining_work);
+    tracing::debug!(rational_work = WORK_LIMIT - remaining_work, "ray correction");
+    enclosed
 }
 
 /// Returns 0 for a reduced cost below [`ZERO_COST_SHARE`].
@@ -336,7 +338,9 @@ fn solve_for_duals(subproblem: &Problem, rows: &[usize], duals: &mut [f64]) -> L
     }
     let mut lp = Simplex::new(subproblem);
     let limits = Limits { should_stop: Some(&is_factorization_stopped), ..Limits::default() };
-    let status = lp.solve_until_cycle(LP_CYCLE_LIMIT, &limits);
+    let status = lp.solve_until_total_cycle(LP_CYCLE_LIMIT, &limits);
+    let (iteration_count, cycle_count) = (lp.get_iteration_count(), lp.get_cycle_count());
+    tracing::debug!(?status, row_count = rows.len(), iteration_count, cycle_count, "ray LP");
     let values = lp.get_row_duals();
     let noise = NOISE_SHARE * values.iter().fold(0.0, |largest, value| value.abs().max(largest));
     for (&row, &value) in rows.iter().zip(values) {

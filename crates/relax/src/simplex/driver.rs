@@ -43,6 +43,8 @@ pub(super) struct Budget<'a> {
     check_count: Cell<u32>,
     /// The [`Simplex::cycle_count`] that ends the solve as the iteration limit does.
     pub cycle_limit: u64,
+    /// What each primal iteration adds to [`Simplex::cycle_count`] for each nonbasic slot.
+    pub primal_slot_cycles: u64,
     /// Whether the next run of the dual simplex starts far from the optimum.
     pub is_cold: Cell<bool>,
 }
@@ -105,6 +107,7 @@ impl Simplex {
             remaining_recovery_count: Cell::new(RECOVERY_LIMIT + self.basic_variables.len() / 4),
             check_count: Cell::new(0),
             cycle_limit: u64::MAX,
+            primal_slot_cycles: 0,
             is_cold: Cell::new(
                 self.iteration_count == 0 && !limits.is_estimate && self.is_logical_basis(),
             ),

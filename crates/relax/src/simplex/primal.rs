@@ -38,6 +38,7 @@ impl Simplex {
             if let Some(status) = budget.check(self) {
                 return status;
             }
+            self.cycle_count += budget.primal_slot_cycles * weights.len() as u64;
             if let Some(status) = self.perform_primal_iteration(slot, &mut weights) {
                 return status;
             }

@@ -33,6 +33,8 @@ const COLD_SLICE_ITERATION_COUNT: u64 = 400;
 const MIN_EXPECTED_ITERATION_COUNT: u64 = 4000;
 /// A solve with at most this iteration limit, as in strong branching, does not race.
 const SHORT_ITERATION_LIMIT: u64 = 1000;
+/// The pricing and the weight update of one slot in a primal iteration.
+const PRIMAL_SLOT_CYCLES: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Race {
@@ -64,6 +66,14 @@ impl Simplex {
     pub fn solve_until_cycle(&mut self, cycle_limit: u64, limits: &Limits) -> LpStatus {
         let mut budget = self.create_budget(limits);
         budget.cycle_limit = cycle_limit;
+        self.solve_within(&budget)
+    }
+
+    /// As [`Self::solve_until_cycle`], and also counts the pass over all columns in each primal iteration.
+    /// That pass is nearly all the work of an LP with few rows.
+    pub fn solve_until_total_cycle(&mut self, cycle_limit: u64, limits: &Limits) -> LpStatus {
+        let mut budget = self.create_budget(limits);
+        (budget.cycle_limit, budget.primal_slot_cycles) = (cycle_limit, PRIMAL_SLOT_CYCLES);
         self.solve_within(&budget)
     }
 

@@ -7,14 +7,13 @@ import random
 
 import highspy
 
-from support.cpu_time import solve_within_cpu_limit
 from support.solves import run_shunter
+from support.work_counts import solve_with_correction_work
 
 TRAIN_COUNT, SEED = 1200, 3
-CPU_SECONDS = 12
 
 
-def add_timetable(path, time_upper):
+def add_timetable(path, time_upper, train_count=TRAIN_COUNT):
     generator, model = random.Random(SEED), highspy.Highs()
     model.silent()
     model.readModel(str(path))
@@ -30,7 +29,7 @@ def add_timetable(path, time_upper):
         model.passRowName(model.getNumRow() - 1, f"timetable_{model.getNumRow()}")
 
     times, infinity = [], highspy.kHighsInf
-    for train in range(TRAIN_COUNT):
+    for train in range(train_count):
         weight = generator.randint(1, 200) / 10
         costs = enumerate([-weight, 0, 0, weight])
         events = [add_column(f"time_{train}_{event}", cost, time_upper) for event, cost in costs]
@@ -55,7 +54,18 @@ def test_dual_correction_slows_small_timetable(directory, is_control):
     run_shunter(directory, "generate", "rail", *options)
     add_timetable(path, 1e5 if is_control else highspy.kHighsInf)
     options = ["--threads", 1, "--gap", 0.03]
-    job, cpu_seconds = solve_within_cpu_limit(directory, CPU_SECONDS, path, *options)
-    summary = [cpu_seconds, *(job[key] for key in ("status", "objective", "bound"))]
-    print(summary)
-    assert job["status"] == "gap_limit", summary
+    status, work = solve_with_correction_work(
+        directory, lambda work: work.total() > 0, path, *options
+    )
+    assert status == "gap_limit", work
+
+
+def test_needed_correction_is_counted(directory):
+    """A timetable with over 20,000 rows has a first-order root, whose bound needs the correction."""
+    path = directory / "model.mps"
+    run_shunter(directory, "generate", "rail", "--variables", 2000, "--output", path)
+    add_timetable(path, highspy.kHighsInf, train_count=2500)
+    _, work = solve_with_correction_work(
+        directory, lambda work: all(work.values()), path, "--threads", 2, "--time-limit", 600
+    )
+    assert work["cycle_count"] > 0 and work["rational_work"] > 0, work

@@ -5,10 +5,11 @@
 
 import re
 
-from support.cpu_time import solve_within_cpu_limit
 from support.solves import run_shunter
+from support.work_counts import solve_with_correction_work
 
-CPU_SECONDS = 110
+#: One LP over the rows of the elastic columns takes over 1e8 cycles.
+MAX_CYCLE_COUNT = 10**8
 
 
 def test_dual_correction_stalls_conflict_search(directory, is_control):
@@ -24,7 +25,8 @@ def test_dual_correction_stalls_conflict_search(directory, is_control):
     fix_path.write_text("".join(f"lease_{name},0\n" for name in ("E42", "E64", "D22", "D33")))
 
     options = ["--threads", 2, "--fix", fix_path]
-    job, cpu_seconds = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, *options)
+    status, work = solve_with_correction_work(
+        directory, lambda work: work["cycle_count"] > MAX_CYCLE_COUNT, model_path, *options
+    )
 
-    print(f"status is {job['status']} after {cpu_seconds} s of CPU time")
-    assert job["status"] == "infeasible"
+    assert status == "infeasible", work
