@@ -15,7 +15,7 @@ const LP_CYCLE_LIMIT: u64 = 2_000_000_000;
 const OBJECTIVE_LIMIT: f64 = 1e30;
 const MIN_RAY_ENTRY: f64 = 1e-7;
 
-/// Found in floating point, and only used to discard cuts.
+/// Found in floating point, so no proof may depend on them.
 #[derive(Debug, Default)]
 pub struct RayColumns(BTreeSet<usize>);
 
@@ -33,6 +33,10 @@ impl RayColumns {
             true => Self::default(),
             false => Self(find_ray_support(problem, &bounds)),
         }
+    }
+
+    pub fn iterate_columns(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().copied()
     }
 
     /// Returns whether `cut` has no rounded coefficient on these columns.

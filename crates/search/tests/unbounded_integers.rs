@@ -141,19 +141,12 @@ fn create_chained_sums(seed: u64, upper: f64) -> Problem {
     builder.build()
 }
 
-/// About 1% of these models stay undecided, and 30% without the columns for their sums.
+/// 30% of these models need the columns for their sums, and 1% a search without the objective.
 #[test]
 fn sums_that_several_rows_imply_are_decided_as_with_bounds() {
-    let options = SolveOptions { time_limit: Some(Duration::from_secs(3)), ..Default::default() };
-    let mut undecided_count = 0;
-    for seed in 0..200 {
+    for seed in 0..1000 {
         let expected = solve_problem(&create_chained_sums(seed, 60.0), false, None);
-        let actual = solve(&create_chained_sums(seed, INFINITY), &options);
-        if actual.status == SolveStatus::TimeLimit {
-            undecided_count += 1;
-            assert!(undecided_count <= 10, "{undecided_count} of {seed} models are undecided");
-            continue;
-        }
+        let actual = solve_problem(&create_chained_sums(seed, INFINITY), false, None);
         let difference = expected.objective.unwrap_or(0.0) - actual.objective.unwrap_or(0.0);
         assert!(actual.status == expected.status && difference.abs() < 1e-5, "{seed}: {actual:?}");
     }

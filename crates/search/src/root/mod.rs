@@ -16,6 +16,7 @@ mod diophantine;
 mod early_conflict;
 mod exchange;
 mod inexact_solutions;
+mod integer_rays;
 mod knapsack;
 mod large;
 mod local;
@@ -109,6 +110,11 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
     } else {
         unbounded::report_early_ray(context, problem);
         match build_formulation(context, input) {
+            Ok(_) | Err(RootEnd::Abandoned)
+                if integer_rays::prove_infeasibility(context, problem) =>
+            {
+                Err(RootEnd::Closed)
+            }
             // A sub-MIP ends by itself, and its root may be kept for a later attempt.
             Err(RootEnd::Abandoned)
                 if shared.settings.sub_mip_depth == 0

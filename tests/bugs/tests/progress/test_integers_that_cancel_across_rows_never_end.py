@@ -5,6 +5,7 @@
 
 import pytest
 
+from support.cpu_time import solve_within_cpu_limit
 from support.solves import solve_model
 
 # The rows imply 20 <= 60 (departure - arrival) <= 40, which no integers satisfy.
@@ -40,24 +41,43 @@ CHAINS = {
 }
 
 
+def solve_chains(directory, is_control, copy_count=1, binary_count=0, cpu_seconds=300):
+    """Returns the status of `copy_count` copies of `CHAINS`, beside a cover with `binary_count` columns."""
+    rows, bounds, integers = [], [], []
+    for copy in range(copy_count):
+        integers += [f"x{copy}_{index}" for index in range(4)]
+        for chain, links in CHAINS.items():
+            name = f"{chain}{copy}_"
+            bounds += [f" {name}{index} free" for index in range(3)]
+            for index, (factor, lower, upper) in enumerate(links):
+                terms = f"{factor} x{copy}_{index}" + f" + {name}{index - 1}" * (index > 0)
+                terms += f" - {name}{index}" * (index < 3)
+                rows += [
+                    f" min_{name}{index}: {terms} >= {lower}",
+                    f" max_{name}{index}: {terms} <= {upper}",
+                ]
+    bounds += [f" {name} <= 100" for name in integers if is_control]
+    for index in range(binary_count):
+        terms = " + ".join(f"duty{(index + step) % binary_count}" for step in (0, 1, 3, 7))
+        rows.append(f" cover{index}: {terms} >= 1")
+        bounds.append(f" duty{index} <= 1")
+        integers.append(f"duty{index}")
+    lines = ["Minimize", " cost: " + " + ".join(integers), "Subject To", *rows, "Bounds", *bounds]
+    (directory / "model.lp").write_text("\n".join([*lines, "General", *integers, "End\n"]))
+    job, _ = solve_within_cpu_limit(directory, cpu_seconds, directory / "model.lp", "--threads", 1)
+    return job["status"]
+
+
+@pytest.mark.parametrize("binary_count", [0, 1500])
+def test_contradicting_sums_of_unbounded_integers_never_end(directory, is_control, binary_count):
+    assert solve_chains(directory, is_control, binary_count=binary_count) == "infeasible"
+
+
 @pytest.mark.xfail(
-    reason="The search follows a ray whose cost raises the bound",
+    reason="The unbounded columns have too many rows for a search without the objective",
     strict=True,
     raises=AssertionError,
 )
-def test_contradicting_sums_of_unbounded_integers_never_end(directory, is_control):
-    rows, bounds = [], [f" x{index} <= 100" for index in range(4 if is_control else 0)]
-    for name, links in CHAINS.items():
-        bounds += [f" {name}{index} free" for index in range(3)]
-        for index, (factor, lower, upper) in enumerate(links):
-            terms = f"{factor} x{index}" + f" + {name}{index - 1}" * (index > 0)
-            terms += f" - {name}{index}" * (index < 3)
-            rows += [
-                f" min_{name}{index}: {terms} >= {lower}",
-                f" max_{name}{index}: {terms} <= {upper}",
-            ]
-    lines = ["Minimize", " cost: x0 + x1 + x2 + x3", "Subject To", *rows, "Bounds", *bounds]
-    (directory / "model.lp").write_text("\n".join([*lines, "General", " x0 x1 x2 x3", "End\n"]))
-    assert (
-        solve_model(directory, directory / "model.lp", "--time-limit", 5)["status"] == "infeasible"
-    )
+def test_many_contradicting_sums_never_end(directory, is_control):
+    copy_count = 1 if is_control else 300
+    assert solve_chains(directory, is_control, copy_count, cpu_seconds=20) == "infeasible"
