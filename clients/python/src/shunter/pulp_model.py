@@ -12,10 +12,11 @@ from urllib.parse import quote
 
 import pulp
 
-from .plugins import INVISIBLE_CHARACTERS
+from .plugins import INVISIBLE_CHARACTERS, round_computed_side
 
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
 ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
+INTEGER_CATEGORIES = (pulp.LpInteger, pulp.LpBinary)
 # PuLP keeps these in names. Of them, MPS allows only a non-ASCII space inside a name.
 INNER_SPACE = r"(?<=.)[^\S\x00-\x7f]."
 RESERVED_TEXT = re.compile(f"(?!{INNER_SPACE})[{INVISIBLE_CHARACTERS}]|^'(?=MARKER')")
@@ -61,6 +62,18 @@ def list_sets(problem: pulp.LpProblem) -> list[SpecialOrderedSet]:
     ]
 
 
+def get_side(row: pulp.LpConstraint) -> float:
+    side = -float(row.constant)
+    if not math.isfinite(side) or (rounded_side := round_computed_side(side)) == side:
+        return side
+    is_integral = all(
+        variable.cat in INTEGER_CATEGORIES and coefficient % 1 == 0
+        for variable, coefficient in row.items()
+        if coefficient
+    )
+    return rounded_side if is_integral else side
+
+
 def write_model(problem: pulp.LpProblem, model_file: Path, is_mip: bool) -> list[pulp.LpVariable]:
     """Write `problem`, or its relaxation unless `is_mip`, and return its variables."""
     problem.checkDuplicateVars()
@@ -96,13 +109,14 @@ def format_model(
             columns[variable.name].append(f" {labels[variable.name]} {name} {float(coefficient)!r}")
     for variable in variables:
         lines = columns[variable.name] or [f" {labels[variable.name]} {objective_name} 0"]
-        if is_mip and variable.cat in (pulp.LpInteger, pulp.LpBinary):
+        if is_mip and variable.cat in INTEGER_CATEGORIES:
             lines = [" MARK 'MARKER' 'INTORG'", *lines, " MARK 'MARKER' 'INTEND'"]
         yield from lines
     yield "RHS"
-    yield from (
-        f" RHS {name} {-float(row.constant)!r}" for name, row in rows.items() if row.constant
-    )
+    for name, row in rows.items():
+        if row.constant:
+            side = get_side(row) if is_mip and name in constraints else -float(row.constant)
+            yield f" RHS {name} {side!r}"
     yield "BOUNDS"
     for variable in variables:
         lower, upper = variable.lowBound, variable.upBound

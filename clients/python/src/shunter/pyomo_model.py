@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+from pyomo.core import Any as AnyDomain
 from pyomo.core import Constraint, SOSConstraint, Var
 from pyomo.core.kernel.constraint import IConstraint
 from pyomo.core.kernel.sos import ISOS
@@ -16,7 +17,7 @@ from pyomo.repn.plugins.lp_writer import LPWriter
 
 from .errors import ShunterError
 from .plugins import list_relaxations
-from .pyomo_fixings import get_fixed_value, has_finite_value, round_fixed_integers, round_side
+from .pyomo_fixings import get_fixed_value, has_finite_value, round_fixed_integers
 from .pyomo_labels import (
     append_hash,
     assign_labels,
@@ -26,12 +27,14 @@ from .pyomo_labels import (
     read_reference_labels,
     split_relaxation,
 )
+from .pyomo_sides import correct_side
 from .types import StrPath, read_file
 
 # Pyomo's writer gets the placeholder `@INDEX@` for each label, since a label depends on which
 # other components are written.
 PLACEHOLDER = re.compile(r"@(\d+)@")
-ROW = re.compile(r"(?m)^(\S+):\n(?:[+-].*\n)+[<>]?= (\S+)$")
+ROW = re.compile(r"(?m)^(\S+):\n((?:[+-].*\n)+)([<>]?=) (\S+)$")
+FRACTIONAL_COEFFICIENT = re.compile(r"(?m)^[+-](?:[\d.]+e-|\d+\.\d*[1-9] )")
 RELAXATION_MARKER = re.compile(r"\.relaxed\d+(?=_$)")
 HEADER = "\\* Source Pyomo model name=model *\\\n"
 KERNEL_CTYPES = {IVariable: Var, IConstraint: Constraint}
@@ -40,6 +43,18 @@ KERNEL_CTYPES = {IVariable: Var, IConstraint: Constraint}
 def get_ctype(component: Any) -> Any:
     """Return `Var` and `Constraint` also for the components of `pyomo.kernel`."""
     return KERNEL_CTYPES.get(component.ctype, component.ctype)
+
+
+def check_domain(variable: Any) -> None:
+    """Refuse a domain with gaps, of which Pyomo's writer keeps only the bounds."""
+    if variable.fixed or variable.is_continuous() or variable.is_integer():
+        return
+    if variable.domain is not AnyDomain:
+        raise ShunterError(
+            "bad_input",
+            f"the domain of {variable.name} is not supported, because it is neither an interval "
+            "nor a range of consecutive integers; model it with integer variables",
+        )
 
 
 class ModelFile:
@@ -81,6 +96,8 @@ class ModelFile:
         symbol_map.byObject = {id(item): label for label, item in symbol_map.bySymbol.items()}
         symbols = symbol_map.bySymbol | symbol_map.aliases
         self.variables = {label: item for label, item in symbols.items() if get_ctype(item) is Var}
+        for variable in self.variables.values():
+            check_domain(variable)
         self.row_names = {
             label: str(item.name)
             for label, item in symbols.items()
@@ -104,11 +121,14 @@ class ModelFile:
         return f"@{len(self._components) - 1}@"
 
     def _round_row_side(self, row: re.Match[str]) -> str:
-        side = float(row[2])
-        if not math.isfinite(side):
+        symbol, terms, relation, side_text = row.groups()
+        side = float(side_text)
+        if not math.isfinite(side) or side.is_integer():
             return row[0]
-        rounded = round_side(self.symbol_map.getObject(row[1]), side)
-        return row[0] if rounded == side else row[0].removesuffix(row[2]) + str(rounded)
+        constraint = self.symbol_map.getObject(symbol)
+        bound = constraint.lower if relation == ">=" else constraint.upper
+        rounded = correct_side(constraint, bound, side, not FRACTIONAL_COEFFICIENT.search(terms))
+        return row[0] if rounded == side else row[0].removesuffix(side_text) + str(rounded)
 
     def _declare_omitted_variables(self, model: Any, text: str) -> str:
         """Add the columns that Pyomo omits: fixed variables, and set members in no row."""

@@ -1,0 +1,22 @@
+# Large constants and fixed integers cut off the optimum in PuLP and Pyomo
+
+Covers `plugins_large_decimal_constant_cuts_off_optimum` and `pyomo_fixed_integers_cut_off_optimum`.
+
+**Found by** the clients tester.
+
+**How it showed.** `250000 z + 36025103.82 + 36061936.17 <= 73087039.99` gave `optimal` 3 instead of 4. Binary variables with such costs
+did the same after `Var.fix`, and so did fixed decimals beside an epoch time, which was a regression.
+
+**Cause.** The libraries sum constants and fixed terms in binary. The error is some ulps of the constants, but a row of integers allows only
+1e-9 or 2 ulps of the side. The Pyomo plugin corrected only rows with a fixed continuous variable.
+
+**Fix.** Pyomo keeps the expression, so the plugin sums it again in decimal. A fixed integer with a fractional term now gives its row the tolerance too.
+PuLP keeps only the sum. There, and for sums that Python has made before Pyomo sees them, a computed side within 9e-7 of an integer is rounded.
+Only rows with integer coefficients are rounded, since the others have a tolerance.
+
+**Limit.** A sum that Python or PuLP has made of decimals from about 4e9 on can be off by over 9e-7. The terms are gone by then,
+and the result cannot be told from a margin, so that side is the model's.
+
+**Tests.** `test_plugins_large_decimal_constant_cuts_off_optimum.py`, `test_pyomo_fixed_integers_cut_off_optimum.py`.
+
+**Cost.** Pyomo rows whose side has over 13 digits are walked once more.
