@@ -31,6 +31,8 @@ struct LpParser<'a, 'b> {
     columns: Vec<ColumnState>,
     /// The current expression, with one term per column.
     terms: Vec<(usize, DecimalSum)>,
+    /// Whether a later line of the current expression starts with a minus sign, as a row can.
+    has_negative_continuation: bool,
     /// The first line of each keyword that would have been a column, had that column been known.
     indented_keywords: HashMap<Box<[u8]>, u64>,
     /// The first line of each text, such as `e1` in `3e1`, that was read as the exponent of a
@@ -88,6 +90,7 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
         draft,
         columns: Vec::new(),
         terms: Vec::new(),
+        has_negative_continuation: false,
         indented_keywords: HashMap::default(),
         exponent_names: HashMap::default(),
     };
@@ -205,6 +208,7 @@ impl LpParser<'_, '_> {
     /// first number that ends its line is the whole sum.
     fn parse_expression(&mut self, may_be_limit: bool) -> ParseResult<DecimalSum> {
         self.terms.clear();
+        self.has_negative_continuation = false;
         let mut constant = DecimalSum::default();
         let mut has_term = matches!(self.lexer.token, Token::Sign(_) | Token::Number(_))
             || self.is_at_column()
@@ -239,6 +243,8 @@ impl LpParser<'_, '_> {
                 bail!("\"*\" follows a column; write the coefficient before the column");
             }
             has_term = matches!(self.lexer.token, Token::Sign(_));
+            self.has_negative_continuation |=
+                self.lexer.starts_line && self.lexer.token == Token::Sign(-1.0);
         }
         Ok(constant)
     }
@@ -284,7 +290,7 @@ impl LpParser<'_, '_> {
     }
 
     /// Parses `[LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
-    fn parse_statement(&mut self) -> ParseResult<Statement> {
+    fn parse_statement(&mut self, has_label: bool) -> ParseResult<Statement> {
         let mut interval = Interval::default();
         let mut constant = self.parse_expression(false)?;
         let left = constant.to_f64();
@@ -298,6 +304,12 @@ impl LpParser<'_, '_> {
         if self.terms.is_empty() {
             let left_constant = std::mem::replace(&mut constant, self.parse_expression(true)?);
             if matches!(self.lexer.token, Token::Relation(_)) {
+                if self.has_negative_continuation && !has_label && !self.lexer.has_writer_comment {
+                    bail!(
+                        "the line that starts with \"-\" is either a new row or a part of the range \
+                         row above it; give each row a label"
+                    );
+                }
                 interval.add_bound(reverse_relation(relation), left)?;
                 interval.add_bound(self.parse_relation()?, self.parse_limit()?)?;
             } else if self.terms.is_empty() {
@@ -336,7 +348,7 @@ impl LpParser<'_, '_> {
             self.lexer.advance_token()?;
         }
         let row = self.draft.row_lower.len();
-        let mut statement = self.parse_statement()?;
+        let mut statement = self.parse_statement(label.is_some())?;
         if self.lexer.token == Token::Implies {
             let condition = match (&self.terms[..], statement) {
                 ([(column, coefficient)], Statement::Row { interval, constant })
@@ -351,7 +363,7 @@ impl LpParser<'_, '_> {
             };
             self.draft.logic.add_indicator(row, condition, line_number)?;
             self.lexer.advance_token()?;
-            statement = self.parse_statement()?;
+            statement = self.parse_statement(label.is_some())?;
             if matches!(statement, Statement::Set { .. }) {
                 bail!("expected a linear constraint after \"->\"");
             }
