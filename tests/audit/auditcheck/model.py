@@ -19,6 +19,12 @@ FEASIBILITY_TOLERANCE = 1e-6
 ROUNDING_COUNT = 64
 #: Presolve makes no substitution that adds a larger term to the objective constant.
 MAX_SUBSTITUTED_TERM = 1e12
+#: HiGHS drops the coefficients up to this magnitude, under any option.
+MAX_DROPPED_COEFFICIENT = 1e-12
+HIGHS_TOLERANCE = 1e-8
+
+#: A column, a row and their coefficient.
+Entry = tuple[int, int, float]
 
 
 @dataclass(frozen=True)
@@ -51,15 +57,35 @@ def exceeds_digit_count(value: float, digit_count: int) -> bool:
     return value % 1 != 0 and float(f"{value:.{digit_count}g}") != value
 
 
-def read_model(mps_text: str) -> "Model":
+def create_highs() -> highspy.Highs:
     highs = highspy.Highs()
     highs.silent()
+    highs.setOptionValue("small_matrix_value", MAX_DROPPED_COEFFICIENT)
+    highs.setOptionValue("large_matrix_value", math.inf)
+    return highs
+
+
+def list_dropped_entries(mps_text: str, lp: highspy.HighsLp) -> list[Entry]:
+    columns = {name: index for index, name in enumerate(lp.col_names_)}
+    rows = {name: index for index, name in enumerate(lp.row_names_)}
+    section = re.split(r"\n(?! )", mps_text.partition("\nCOLUMNS\n")[2])[0]
+    lines = re.findall(r"(?m)^ +([^ \n]+) +([^ \n]+) +(-?(?:0\.0{11}\d+|[\d.]+e-\d+))$", section)
+    return [
+        (columns[column], rows[row], float(value))
+        for column, row, value in lines
+        if row in rows and abs(float(value)) <= MAX_DROPPED_COEFFICIENT
+    ]
+
+
+def read_model(mps_text: str) -> "Model":
+    highs = create_highs()
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "model.mps")
         path.write_text(mps_text, encoding="utf-8")
         is_read = highs.readModel(str(path)) != highspy.HighsStatus.kError
     require(is_read, "HiGHS cannot read a model of the export")
-    return Model(highs.getLp())
+    lp = highs.getLp()
+    return Model(lp, list_dropped_entries(mps_text, lp))
 
 
 def read_presolved_model(mps_text: str) -> "Model":
@@ -72,8 +98,8 @@ def read_presolved_model(mps_text: str) -> "Model":
 class Model:
     """Minimizes `costs * x + offset`. `sign` is -1 if the file maximizes the negative."""
 
-    def __init__(self, lp: highspy.HighsLp) -> None:
-        self._lp = lp
+    def __init__(self, lp: highspy.HighsLp, dropped_entries: list[Entry]) -> None:
+        self._lp, self._dropped_entries = lp, dropped_entries
         self.sign = -1 if lp.sense_ == highspy.ObjSense.kMaximize else 1
         self.costs = [self.sign * float(cost) for cost in lp.col_cost_]
         self.offset: float = self.sign * lp.offset_
@@ -89,6 +115,8 @@ class Model:
             [(rows[entry], values[entry]) for entry in range(starts[index], starts[index + 1])]
             for index in range(len(self.names))
         ]
+        for column, row, coefficient in dropped_entries:
+            self.columns[column].append((row, coefficient))
 
     def list_rows(self) -> list[Row]:
         sides = zip(self.row_box.lower, self.row_box.upper, strict=True)
@@ -102,8 +130,7 @@ class Model:
         """Returns the model of `rows`, over the columns that occur in them or in `costs`."""
         columns = sorted(set(costs).union(*(row.entries for row in rows)))
         indices = {column: index for index, column in enumerate(columns)}
-        highs = highspy.Highs()
-        highs.silent()
+        highs = create_highs()
         for index, column in enumerate(columns):
             highs.addCol(costs.get(column, 0.0), box.lower[column], box.upper[column], 0, [], [])
             highs.passColName(index, self.names[column])
@@ -114,7 +141,13 @@ class Model:
             highs.addRow(row.lower, row.upper, len(row_indices), row_indices, list(values))
             highs.passRowName(index, f"r{index}")
         highs.ensureColwise()
-        return Model(highs.getLp())
+        dropped_entries = [
+            (indices[column], index, coefficient)
+            for index, row in enumerate(rows)
+            for column, coefficient in row.entries.items()
+            if 0 < abs(coefficient) <= MAX_DROPPED_COEFFICIENT
+        ]
+        return Model(highs.getLp(), dropped_entries)
 
     def compute_objective(self, values: Sequence[float]) -> float:
         """Returns the objective of the decimal data, in which large costs cancel exactly."""
@@ -209,15 +242,14 @@ class Model:
         if not self.names:
             is_feasible = self.find_violation([], FEASIBILITY_TOLERANCE) is None
             return SolveResult(self.offset, []) if is_feasible else SolveResult(math.inf, None)
-        highs = highspy.Highs()
-        highs.silent()
+        highs = create_highs()
         options = {
             "threads": 1,
             "time_limit": time_limit_seconds,
             "mip_rel_gap": 0.0,
             "mip_abs_gap": 0.0,
-            "mip_feasibility_tolerance": 1e-8,
-            "primal_feasibility_tolerance": 1e-8,
+            "mip_feasibility_tolerance": HIGHS_TOLERANCE,
+            "primal_feasibility_tolerance": HIGHS_TOLERANCE,
         }
         if any(self.is_integer):
             options["objective_bound"] = cutoff
@@ -231,6 +263,12 @@ class Model:
         if info.primal_solution_status == highspy.SolutionStatus.kSolutionStatusFeasible:
             pairs = zip(highs.getSolution().col_value, self.is_integer, strict=True)
             values = [float(round(value)) if is_integer else value for value, is_integer in pairs]
+        dropped_activity = sum(
+            abs(coefficient) * max(-box.lower[column], box.upper[column])
+            for column, _, coefficient in self._dropped_entries
+        )
+        if dropped_activity > HIGHS_TOLERANCE:
+            return SolveResult(-math.inf, values)
         if status == highspy.HighsModelStatus.kOptimal:
             return SolveResult(min(cutoff, info.objective_function_value), values)
         if status in (
