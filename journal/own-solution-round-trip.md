@@ -49,9 +49,7 @@ One blend also ended as `cutoff` at its reported objective. Only rays that cover
 ## Limits and cost
 
 The widened search is a heuristic, for up to 5,000 nonzeros and an estimated 0.5 s. Beyond that, a cutoff has only the cover of a proof of infeasibility.
-Nearly parallel rows can make the least violation lose over 1e-5 of the objective. The solution is then kept as it was found, and as a start it is repaired.
-In 1 of 1,200 further models, the job with that start ended 9e-7 of the objective higher, and 1.4% higher with `--time-limit 0`. That is still open
-(`test_own_start_of_nearly_parallel_rows_loses_objective`).
+Nearly parallel rows can make the least violation lose over 1e-5 of the objective. Those get [a penalized completion](rounded_blend_takes_minutes.md).
 
 Moving an incumbent took at most 7 ms in 30 s of `buildingenergy` and of `dano3_3`. Four facility models with 602 columns took 0.29 to 0.43 s instead of
 0.19 to 0.30 s, and their objectives rose by up to 5e-7 of their value (single runs on a loaded machine). One blend takes 4.6 s instead of 0.4 s, because a sub-MIP

@@ -1,22 +1,46 @@
-# A rounded blend takes minutes, and its optimum varies (open)
+# A rounded blend took minutes, and its optimum varied
 
-**Found by** a developer's random blends.
+**Found by** a developer's random blends. The rows of each product are dependent up to their rounding.
 
-**How it showed.** A blend has 63 variables, and the rows of each product are dependent up to their rounding to 8 decimal places. Single runs on a loaded machine:
+| Test | How it showed |
+|---|---|
+| `test_rounded_blend_takes_minutes` | A blend with 63 variables was `optimal` at 145,362 after 94 s on 2 threads, and at 144,972 with a gap of 1% after 200 s on one. 6533434 gave 164,013 and 151,952 |
+| `test_fixed_integers_change_optimum_of_rounded_blend` | With the integer values of 144,972 fixed, it was `optimal` at 155,801 |
+| `test_own_start_of_nearly_parallel_rows_loses_objective` | A job's own solution was repaired as a start, and lost 1.4% |
 
-| Build | 1 thread | 2 threads |
+**Cause.** Integer values without an exactly feasible point had two objectives. A leaf and a start got their least violation. A submitted point was kept as it was
+found if the least violation lost over 1e-5 against it. Bounds include the tolerance, so every leaf between the two objectives needed a rational solve.
+
+**Fix.**
+
+- `dependent_rows.rs` compares the least violation with a *penalized* completion, instead of with the submitted point. Its LP starts from a fixed point.
+  Submissions, leaves and starts all use it. The penalty grows with the largest cost and coefficient, so that neither makes a violation pay.
+- If the least violation is 0 and no number has over 11 digits, that exact point counts at any loss.
+- A node of such a model that its LP leaves undecided is bounded by the widened LP, before it is bisected.
+- The dual simplex cycled for up to 10,000 iterations on nearly infeasible nodes. It now gets 4 for each row and column, and the widened LP follows.
+
+The blend is `optimal` at 144,972.26 on 1, 2 and 4 threads, in 11 s, 4.8 s and 2.6 s (a build with assertions, on a loaded machine).
+Without the iteration limit it took 9.5 s on 2 threads.
+
+| Of 600 random blends, on one thread | Before | After |
 |---|---|---|
-| 6533434 | `optimal` 164,013 in 6.7 s | `optimal` 151,952 in 0.3 s |
-| Without the tolerance in dual proofs and uncertified rays | `optimal` 145,506 in 19 s | `optimal` 145,506 in 16 s |
-| With it | 144,972 and a gap of 1% after 200 s | `optimal` 145,362 in 94 s |
+| Another result with the job's integer values fixed | 15 | 2 |
+| Another result with its solution as the start | 3 | 2 |
+| Not solved in 4 s | 7 | 6 |
 
-`check` accepts the solutions of the last row, and both violate a row by 1e-6. The integer values of the better one need a violation of 4.8e-7.
-With those values fixed, the job ends as `optimal` at 155,801, which is 7% higher.
+**Failed attempts.**
 
-**Cause.** In a profile of 5 s, 73% of the time is below `branch_without_lp`, and 61% is in the rational solves of `decide_leaf`. Floating point leaves these nodes undecided,
-so they are closed one leaf at a time. The optimum varies because a solution keeps its gain from the tolerance if its least violation loses over 1e-5 of the objective,
-while an exact leaf is closed at its least violation (from the code, not traced).
+| Attempt | Result |
+|---|---|
+| Dual proofs and rays that do not cover the tolerance | 145,506 in 16 s: it prunes more of these solutions |
+| The rational least violation first, then the penalized completion | A leaf with 108 continuous columns did not end in 4 s |
+| Floating point for every inexact leaf | Its point could break the strict rule, and two tests of `amplified_tolerance.rs` ended as `failed`. It now serves only where the penalized completion wins |
 
-**Tried.** Undoing the cover of the tolerance gives the second row. It is faster, but prunes more of these solutions, so the cover stays.
+**Cost.** Seven of the 600 optima rose by up to 3e-7 of their value, since the penalty omits the ordinary gain from the tolerance, and one by 2%, since it had kept a gain over a point without violations.
+Of 900 models of 15 families, only two blends changed, by under 1e-7. No status or optimum changed among 27 small public models with such coefficients.
 
-**Tests.** `test_rounded_blend_takes_minutes` and `test_fixed_integers_change_optimum_of_rounded_blend`, both expected to fail.
+**Still open.** A ray covers a violation of 5e-7, so integer values that need more are found only by chance, and can be `infeasible` as fixings. That explains the two of the 600
+whose results differ by over 1e-6 (`test_blend_optimum_omits_large_violation`). [Wider rays were tried](own-solution-round-trip.md).
+After 200 rational leaf solves, a solution keeps the ordinary gain, which was 5e-7 of the objective in one blend.
+One of eight further runs of the large blend on 2 threads ended at 144,982.55, which is 7e-5 higher. Pruning omits the gain from the tolerance
+if that moves no integer variable by 0.01 (from the code, not traced).

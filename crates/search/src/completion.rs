@@ -15,6 +15,7 @@ use crate::{
     },
     residual::{Correction, correct_solution},
     strict::{MAX_UNRESOLVED_VIOLATION, StrictRule},
+    undercut::iterate_numbers,
 };
 
 /// With more continuous columns, the rational solve of a component would mostly reach its work limit.
@@ -121,7 +122,7 @@ pub(crate) fn find_inexact_components(problem: &Problem, values: &[f64]) -> Vec<
 }
 
 /// Returns whether `component` is solved in rational arithmetic, and then adds that work to `exact_work`.
-fn reserve_exact_work(component: &Problem, exact_work: &mut usize) -> bool {
+pub(crate) fn reserve_exact_work(component: &Problem, exact_work: &mut usize) -> bool {
     let column_count = count_continuous_columns(component);
     let is_small = column_count <= MAX_EXACT_COLUMN_COUNT && *exact_work < EXACT_WORK_LIMIT;
     if is_small {
@@ -189,7 +190,7 @@ fn select_values(values: &[f64], indices: &[usize]) -> Vec<f64> {
 
 impl Component {
     /// The integer columns are fixed at `values`, and have no cost.
-    fn extract_problem(&self, problem: &Problem, values: &[f64]) -> Problem {
+    pub fn extract_problem(&self, problem: &Problem, values: &[f64]) -> Problem {
         let mut builder = ProblemBuilder::default();
         for &column in &self.columns {
             let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
@@ -207,7 +208,7 @@ impl Component {
         builder.build()
     }
 
-    fn select_tolerances(&self, tolerances: &Tolerances) -> Tolerances {
+    pub fn select_tolerances(&self, tolerances: &Tolerances) -> Tolerances {
         Tolerances {
             rows: select_values(&tolerances.rows, &self.rows),
             lower: select_values(&tolerances.lower, &self.columns),
@@ -221,6 +222,10 @@ impl Component {
 /// computed numbers with 12 or more, so their last digit says nothing about the intended points.
 fn is_literal_number(value: f64) -> bool {
     is_integer(value) || value.is_infinite() || has_at_most_digits(value, 11)
+}
+
+pub(crate) fn has_literal_numbers(problem: &Problem) -> bool {
+    iterate_numbers(problem).all(is_literal_number)
 }
 
 /// Returns the violation of `row` at `values` that its computed numbers explain.
@@ -249,11 +254,9 @@ struct ComponentSolver<'a> {
 
 impl ComponentSolver<'_> {
     fn complete_values(&self, values: Vec<f64>) -> Result<Vec<f64>, Refusal> {
-        let Problem { rows, row_lower, row_upper, column_lower, column_upper, .. } = &self.problem;
-        let numbers = [&rows.values, row_lower, row_upper, column_lower, column_upper];
         let needs_exact_solve = self.is_small
             && count_continuous_columns(&self.problem) <= MAX_DIRECT_EXACT_COLUMN_COUNT
-            && numbers.iter().all(|numbers| numbers.iter().copied().all(is_literal_number));
+            && has_literal_numbers(&self.problem);
         let correction = match needs_exact_solve.then(|| self.solve_exactly()) {
             Some(Correction::Undecided) if self.stop.load(Relaxed) => {
                 return Err(Refusal::Interrupted);

@@ -11,6 +11,7 @@ use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
     SearchEvent,
+    dependent_rows::find_penalized_completion,
     least_violation::Tolerances,
     nested_search::{decide_rule, exhaust_unreduced_model},
     polish::{are_integer_columns_fixed, fix_integer_columns},
@@ -58,7 +59,8 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     {
         return LeafOutcome::Open;
     }
-    let should_stop = || shared.signals.is_finished.load(Relaxed);
+    let stop = &shared.signals.is_finished;
+    let should_stop = || stop.load(Relaxed);
     // Postsolve can derive integer columns from continuous ones, so it needs their optimal values.
     let leaf = fix_integer_columns(shared.prepared.get_problem(), &presolved_values);
     let leaf_result = solve_exactly(&leaf, &should_stop);
@@ -85,7 +87,12 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     let is_exactly_infeasible = result == ExactResult::Infeasible;
     let tolerances = Tolerances::from_problem(&problem);
     let rule = shared.strict_rule.as_ref().filter(|_| decision != Some(false));
-    if let Some(rule) = rule.filter(|_| is_exactly_infeasible) {
+    if is_exactly_infeasible
+        && shared.leaf_budget.may_have_dependent_rows
+        && let Some(completed) = find_penalized_completion(&shared.original, &values, rule, stop)
+    {
+        result = ExactResult::Optimal(completed);
+    } else if let Some(rule) = rule.filter(|_| is_exactly_infeasible) {
         result = rule.tolerances.solve_strictly(&problem, &values, &should_stop);
         if result == ExactResult::Infeasible
             && (rule.has_strict_inequality || !tolerances.is_infeasible(&problem, &should_stop))

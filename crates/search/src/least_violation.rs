@@ -209,7 +209,8 @@ impl Tolerances {
         solve_exactly(&self.widen_problem(problem), should_stop) == ExactResult::Infeasible
     }
 
-    fn solve_with_penalty(
+    /// Returns the best point if a unit of violation costs `relative_penalty` times the largest cost.
+    pub fn solve_with_penalty(
         &self,
         problem: &Problem,
         relative_penalty: f64,
@@ -230,8 +231,19 @@ impl Tolerances {
         values: &[f64],
         stop: &AtomicBool,
     ) -> Correction {
+        self.correct_with_penalty(problem, values, MODERATE_PENALTY, stop)
+    }
+
+    /// As [`Self::solve_with_penalty`], in floating point and for the integer columns of `values`.
+    pub fn correct_with_penalty(
+        &self,
+        problem: &Problem,
+        values: &[f64],
+        relative_penalty: f64,
+        stop: &AtomicBool,
+    ) -> Correction {
         let (elastic, mut values) =
-            (self.penalize_violations(problem, MODERATE_PENALTY), values.to_vec());
+            (self.penalize_violations(problem, relative_penalty), values.to_vec());
         values.resize(elastic.column_count(), 0.0);
         let mut correction = correct_solution(&elastic, &values, stop);
         if let Correction::Solved(values) = &mut correction {

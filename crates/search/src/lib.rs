@@ -11,6 +11,7 @@ mod atomic_float;
 mod completion;
 mod conflict_message;
 mod count;
+mod dependent_rows;
 mod exact_leaf;
 mod formulation;
 mod general;

@@ -8,19 +8,18 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use shunter_model::Problem;
 
 use crate::{
-    completion::{Refusal, may_have_nearly_parallel_rows, minimize_violations},
+    completion::{Refusal, has_literal_numbers, minimize_violations},
+    dependent_rows::{is_loss_acceptable, may_have_dependent_rows, select_completion},
     polish::{MAX_QUICK_LP_NONZERO_COUNT, is_accurate},
     pool::Shared,
 };
 
 const MAX_EXACT_LEAF_COUNT: usize = 200;
-/// The least violation of nearly parallel rows can be far from the intended point, and lose more objective.
-const MAX_RELATIVE_LOSS: f64 = 1e-5;
 
 /// The rational leaf solves after which solutions keep the tolerance that they use.
 pub(crate) struct LeafBudget {
     remaining_count: AtomicUsize,
-    is_loss_limited: bool,
+    pub may_have_dependent_rows: bool,
 }
 
 impl LeafBudget {
@@ -28,7 +27,7 @@ impl LeafBudget {
         let is_small = problem.nonzero_count() <= MAX_QUICK_LP_NONZERO_COUNT;
         Self {
             remaining_count: if is_small { MAX_EXACT_LEAF_COUNT } else { 0 }.into(),
-            is_loss_limited: is_small && may_have_nearly_parallel_rows(problem),
+            may_have_dependent_rows: may_have_dependent_rows(problem),
         }
     }
 
@@ -39,9 +38,8 @@ impl LeafBudget {
 
     /// Returns whether a solution with `objective` is replaced by its completion with `least_objective`.
     pub fn requires_least_violation(&self, objective: f64, least_objective: f64) -> bool {
-        let max_loss = MAX_RELATIVE_LOSS * objective.abs().max(1.0);
         self.remaining_count.load(Relaxed) > 0
-            && (!self.is_loss_limited || least_objective <= objective + max_loss)
+            && (!self.may_have_dependent_rows || is_loss_acceptable(objective, least_objective))
     }
 }
 
@@ -53,21 +51,28 @@ pub(crate) fn remove_spare_tolerance(
 ) -> Result<Option<(f64, Vec<f64>)>, Refusal> {
     let is_required =
         |least_objective| shared.leaf_budget.requires_least_violation(objective, least_objective);
-    if !is_required(objective) || is_accurate(&shared.original, values) {
+    let (problem, stop) = (&shared.original, &shared.signals.is_finished);
+    let has_budget = is_required(objective);
+    if !(has_budget || shared.leaf_budget.may_have_dependent_rows) || is_accurate(problem, values) {
         return Ok(None);
     }
-    let completion = minimize_violations(
-        &shared.original,
-        values,
-        shared.get_applied_rule(),
-        &shared.signals.is_finished,
-    );
+    let rule = shared.get_applied_rule();
+    let least = minimize_violations(problem, values, rule, stop);
+    let selected =
+        least.as_ref().and_then(|least| select_completion(problem, &least.1, rule, stop));
+    let completion = match selected {
+        Some(selected) => Some(selected).filter(|selected| has_budget || selected.0 < objective),
+        None => least.filter(|(least_objective, least)| {
+            let is_exact = || has_literal_numbers(problem) && is_accurate(problem, least);
+            is_required(*least_objective) || has_budget && is_exact()
+        }),
+    };
     // An unchecked gain must not replace the incumbent of a finished pool.
-    if shared.signals.is_finished.load(Relaxed)
+    if stop.load(Relaxed)
         && completion.is_none()
         && shared.lock_state().incumbent_objective.is_some()
     {
         return Err(Refusal::Interrupted);
     }
-    Ok(completion.filter(|&(least_objective, _)| is_required(least_objective)))
+    Ok(completion)
 }

@@ -8,7 +8,8 @@ use shunter_relax::{ExactResult, solve_exactly};
 use shunter_tree::is_bound_undercut;
 
 use crate::{
-    completion::{Refusal, minimize_violations, remove_violations},
+    completion::{Refusal, remove_violations},
+    dependent_rows::complete_inexact_solution,
     least_violation::{MAX_VIOLATION, Tolerances},
     nearest_point::find_nearest_point,
     nested_search::decide_rule_without_fixings,
@@ -58,7 +59,8 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
     let mut solution = solution.and_then(apply_rule);
     if solution.as_ref().is_none_or(|(_, values)| !is_accurate(problem, values)) {
         let values = solution.as_ref().map_or(values, |(_, corrected)| corrected);
-        let least = minimize_violations(problem, values, rule.as_ref(), stop).and_then(apply_rule);
+        let least =
+            complete_inexact_solution(problem, values, rule.as_ref(), stop).and_then(apply_rule);
         solution =
             solution.into_iter().chain(least).min_by(|first, second| first.0.total_cmp(&second.0));
     }

@@ -24,6 +24,10 @@ const SLOW_ITERATION_WORK: f64 = 20.0;
 /// A shallower dive is not suspected of following a ray.
 const MIN_RAY_DEPTH: usize = 10;
 
+/// The simplex method can cycle on rows that are dependent up to their rounding. After this many iterations
+/// for each row and column, a node of such a model solves its widened LP instead.
+const MAX_ITERATIONS_PER_VARIABLE: u64 = 4;
+
 impl GeneralEngine {
     /// An error means that the node holds no point of interest.
     pub(super) fn process_node(
@@ -90,7 +94,14 @@ impl GeneralEngine {
         origin: Option<(BranchingPoint, Side)>,
     ) -> Result<LpStatus, Infeasible> {
         let iteration_count = self.relaxation.lp.get_iteration_count();
-        let status = self.relaxation.solve_lp(context);
+        let mut limits =
+            Limits { objective_limit: context.get_threshold().next_up(), ..Limits::default() };
+        if self.shared.leaf_budget.may_have_dependent_rows {
+            let problem = self.relaxation.lp.get_problem();
+            let variable_count = (problem.row_count() + problem.column_count()) as u64;
+            limits.iteration_limit = MAX_ITERATIONS_PER_VARIABLE * variable_count;
+        }
+        let status = self.relaxation.solve_with_limits(context, limits);
         let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count;
         self.brancher.record_node_lp(iteration_count);
         self.plunge.record_iterations(iteration_count);
@@ -212,6 +223,11 @@ impl GeneralEngine {
         if let Some(result) = self.branch_on_exact_solution(context, status)? {
             return Ok(result);
         }
+        if self.shared.leaf_budget.may_have_dependent_rows
+            && let Some(result) = self.branch_on_widened_solution(context)?
+        {
+            return Ok(result);
+        }
         let (problem, domain) = (&self.relaxation.problem, &self.relaxation.domain);
         let (lower, upper) = (domain.get_lower(), domain.get_upper());
         let values = self.relaxation.lp.get_column_values();
@@ -269,6 +285,9 @@ impl GeneralEngine {
             widened.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
             if fractionals.is_empty() {
                 context.submit_solution(widened.lp.get_column_values());
+                if self.entry.bound.get_value() > context.get_threshold() {
+                    return Err(Infeasible);
+                }
             }
         }
         let get_distance =

@@ -178,7 +178,6 @@ def test_cutoff_at_optimum_with_rounded_capacities(directory):
     assert job["objective"] == pytest.approx(expected, rel=1e-9)
 
 
-@pytest.mark.xfail(reason="The start uses more than its least violation", strict=False)
 def test_own_start_of_nearly_parallel_rows_loses_objective(directory):
     model_path, solution_path = directory / "model.lp", directory / "plan.sol"
     model_path.write_text(BLEND_MODEL)

@@ -1,23 +1,23 @@
-"""A blend with 63 variables, whose rows are dependent up to their rounding to 8 decimal places."""
+"""Blends whose rows are dependent up to their rounding."""
 
 from pathlib import Path
 
 import pytest
 
-from support.solves import solve_model
+from support.solves import check_witness, solve_model, write_solution
 
 MODEL_PATH = Path(__file__).parent / "data" / "rounded_blend_takes_minutes" / "model.lp"
 # The best known values of x54 to x62.
 INTEGER_VALUES = [9, 1, 1, 7, 4, 1, 1, 4, 1]
 
 
-@pytest.mark.xfail(reason="Many leaves need rational arithmetic", strict=False)
 def test_rounded_blend_takes_minutes(directory):
-    job = solve_model(directory, MODEL_PATH, "--time-limit", 10, thread_count=2)
+    job = solve_model(directory, MODEL_PATH, "--time-limit", 45, thread_count=2)
     assert job["status"] == "optimal"
+    # This is the objective of INTEGER_VALUES. Pruning omits small gains from the tolerance.
+    assert job["objective"] == pytest.approx(144_972.26, rel=2e-3)
 
 
-@pytest.mark.xfail(reason="Solutions keep different gains from the tolerance", strict=False)
 def test_fixed_integers_change_optimum_of_rounded_blend(directory):
     def solve_with_width(width):
         bounds = "".join(
@@ -29,3 +29,23 @@ def test_fixed_integers_change_optimum_of_rounded_blend(directory):
         return solve_model(directory, model_path, "--time-limit", 30)["objective"]
 
     assert solve_with_width(0) == pytest.approx(solve_with_width(1), rel=1e-5)
+
+
+@pytest.mark.parametrize("file_name", ["six_places.lp", "eight_places.lp"])
+def test_own_integer_values_reproduce_the_optimum(directory, file_name):
+    model_path, solution_path = MODEL_PATH.with_name(file_name), directory / "plan.sol"
+    expected = solve_model(directory, model_path, "--solution", solution_path)["objective"]
+    values = dict(line.split() for line in solution_path.read_text().splitlines())
+    integer_names = model_path.read_text().split("General")[1].split()[:-1]
+    write_solution(solution_path, {name: values.get(name, 0) for name in integer_names})
+    job = solve_model(directory, model_path, "--fix", solution_path)
+    assert job["objective"] == pytest.approx(expected, rel=1e-9)
+
+
+@pytest.mark.xfail(reason="The witness needs more tolerance than a proof covers", strict=False)
+def test_blend_optimum_omits_large_violation(directory):
+    model_path = MODEL_PATH.with_name("large_violation.lp")
+    witness = {"x0": 0.4299157883963845, "x2": 5.21818938019984, "x3": 0.9720182718632835}
+    witness |= {"x4": 7.879877549540492, "x6": 1, "x8": 1, "x9": 1, "x10": 1}
+    expected = check_witness(directory, model_path, witness)
+    assert solve_model(directory, model_path)["objective"] <= expected * (1 + 1e-5)
