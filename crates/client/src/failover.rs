@@ -314,6 +314,7 @@ impl LeaderRouter {
             base_urls.iter().map(|url| (url.clone(), "no response".to_owned())).collect();
         let mut probes: FuturesUnordered<_> =
             base_urls.into_iter().map(|url| probe_after(url, Duration::ZERO)).collect();
+        let mut refusal_count = 0;
         let mut reload_at = Some(Instant::now() + RELOAD_DELAY);
         while Instant::now() < deadline
             && let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await
@@ -323,6 +324,15 @@ impl LeaderRouter {
                 Err(error) if error.is_transient() => error,
                 // One address may have passed to another cluster. All of them is a wrong setup.
                 Err(error) if error.code == ErrorCode::BadInput && !probes.is_empty() => {
+                    causes.insert(url, error.message);
+                    continue;
+                }
+                // One replica may have an outdated token. If a majority refuses, the client has.
+                Err(error)
+                    if error.code == ErrorCode::Unauthorized
+                        && 2 * (refusal_count + 1) <= causes.len() =>
+                {
+                    refusal_count += 1;
                     causes.insert(url, error.message);
                     continue;
                 }
@@ -343,6 +353,10 @@ impl LeaderRouter {
         }
         let causes: String =
             causes.iter().map(|(url, cause)| format!("\n  {url}: {cause}")).collect();
+        if refusal_count > 0 && self.member_urls.lock().is_empty() {
+            let message = format!("no leader has accepted the token{causes}");
+            return Err(ApiError::new(ErrorCode::Unauthorized, message));
+        }
         let message = format!(
             "no quorum: no coordinator with a majority answered within {} s; start or reconnect \
              the missing coordinators (a new cluster needs `shunter bootstrap` once){causes}",

@@ -15,9 +15,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::config::{PRIVATE_MODE, PUBLIC_MODE, write_file};
@@ -72,12 +73,25 @@ impl Credentials {
     /// Issues a certificate for `hosts` and the loopback names, and returns a server configuration
     /// with it. Issuing at startup lets a replica join under a host name that `init` did not know.
     pub fn create_api_server_config(&self, hosts: &[&str]) -> Result<ServerConfig, ConfigError> {
-        let key_pem = self.read_file(AUTHORITY_KEY_FILE)?;
+        let (key_pem, roots) = (self.read_file(AUTHORITY_KEY_FILE)?, self.load_roots()?);
         self.attribute_error(AUTHORITY_KEY_FILE, || {
             let issuer = Issuer::new(describe_authority(), KeyPair::from_pem(&key_pem)?);
             let names = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
             let pem = issue_identity(&issuer, &names, &[ExtendedKeyUsagePurpose::ServerAuth])?;
             let (chain, key) = parse_identity(&pem)?;
+            let (certificate, provider) =
+                (ParsedCertificate::try_from(&chain[0])?, get_crypto_provider());
+            let algorithms = provider.signature_verification_algorithms.all;
+            verify_server_cert_signed_by_trust_anchor(
+                &certificate,
+                &roots,
+                &[],
+                UnixTime::now(),
+                algorithms,
+            )
+            .map_err(|error| {
+                format!("this key does not belong to {AUTHORITY_CERTIFICATE_FILE}: {error}")
+            })?;
             Ok(ServerConfig::builder_with_provider(get_crypto_provider())
                 .with_protocol_versions(PROTOCOL_VERSIONS)?
                 .with_no_client_auth()

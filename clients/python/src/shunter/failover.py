@@ -198,6 +198,7 @@ class LeaderRouter:
         completed: queue.SimpleQueue[tuple[str, Future[ReplicaConnection]]] = queue.SimpleQueue()
         causes: dict[str, str] = {}
         foreign_addresses: set[str] = set()
+        refusal_count = 0
 
         def start_probe(address: str, delay_seconds: float) -> None:
             def probe_after_delay() -> ReplicaConnection:
@@ -229,10 +230,18 @@ class LeaderRouter:
             except ShunterError as error:
                 # One address may have passed to another cluster. All of them is a wrong setup.
                 foreign_addresses.add(address)
-                if error.code != "bad_input" or foreign_addresses == causes.keys():
+                # One replica may have an outdated token. If a majority refuses, the client has.
+                refusal_count += error.code == "unauthorized"
+                if (
+                    error.code not in ("bad_input", "unauthorized")
+                    or foreign_addresses == causes.keys()
+                    or 2 * refusal_count > len(causes)
+                ):
                     raise
                 causes[address] = error.message
         details = "".join(f"\n  {address}: {cause}" for address, cause in sorted(causes.items()))
+        if refusal_count and not self._member_addresses:
+            raise ShunterError("unauthorized", f"no leader has accepted the token{details}")
         raise NoQuorumError(
             "no_quorum",
             f"no quorum: no coordinator with a majority answered within {QUORUM_TIMEOUT_SECONDS:g}"
