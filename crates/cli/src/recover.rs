@@ -25,6 +25,8 @@ const STALENESS_WARNING: &str = "this is one replica's disk, read without a quor
                                  its jobs and solutions are possibly not the latest";
 const DAMAGE_WARNING: &str = "part of the data directory is damaged; the state may end early, \
                               and a job may lack its model or its solution";
+const TRUNCATION_WARNING: &str = "the data directory is damaged or incomplete, as after an interrupted \
+    copy or a power loss; the state may end early, and --restore refuses it as a backup";
 const RESTORE_WARNING: &str = "at its next start this replica restores the cluster to the state of \
     this directory. Everything later is lost for good, on the other replicas too. To withdraw the \
     restore before that start, delete the file `force-recovery` in the data directory";
@@ -62,6 +64,7 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
         read_offline_state(disk.clone(), LedgerMachine::default()).await.map_err(describe)?;
     let mut warnings = vec![STALENESS_WARNING.to_owned()];
     warnings.extend(offline.is_damaged.then(|| DAMAGE_WARNING.to_owned()));
+    warnings.extend(offline.may_be_truncated.then(|| TRUNCATION_WARNING.to_owned()));
     let jobs = offline.state.0.iter_jobs().map(|job| describe_job(&job.record));
     let jobs = jobs.collect::<Result<Vec<_>, _>>()?;
     let (job, text) = match &arguments.solution {

@@ -17,6 +17,7 @@ use futures::{
 use rustc_hash::FxHashMap;
 use shunter_ledger::{Action, Ledger, Reply};
 use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker};
+use shunter_replication::ReplicaError;
 use shunter_scheduler::{ConnectionId, Departure, EncodedVector, Output, Scheduler, Time};
 use tokio::{
     sync::mpsc,
@@ -97,7 +98,7 @@ struct Term<'a> {
 }
 
 impl<'a> Term<'a> {
-    /// Returns only with the error of a proposal.
+    /// Returns only with the error of a proposal, or to disconnect the workers from full disks.
     async fn run_scheduler(coordinator: &'a Coordinator) -> Result<(), CoordinatorError> {
         let (event_sender, mut events) = mpsc::channel(MAX_QUEUED_EVENTS);
         let (offer_sender, mut offers) = mpsc::channel(MAX_QUEUED_EVENTS);
@@ -110,6 +111,12 @@ impl<'a> Term<'a> {
         };
         coordinator.shared.term.send_replace(Some(handle));
         loop {
+            // The next scheduler has no workers, since the replica accepts none.
+            if !term.connections.is_empty() && coordinator.get_replica().is_out_of_space() {
+                return Err(
+                    ReplicaError::Rejected("no majority of the disks has space".into()).into()
+                );
+            }
             applied_index.mark_unchanged();
             term.run_step()?;
             let wake_at = term.started_at + term.scheduler.poll_timeout();

@@ -82,6 +82,8 @@ pub enum Action {
     /// Returns such a job to its state before presolve. It keeps its solution, and withdraws its bound and count.
     DiscardInheritedSearch(JobId),
     UpgradeJob(JobId, JobUpgrade),
+    /// Changes no job. It copies a blob that an override had found on no replica to all of them.
+    ReplicateBlob(BlobHash),
 }
 
 /// New limits for a job, and a starting solution to add. `None` keeps the present value.
@@ -195,6 +197,7 @@ impl Command {
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
             Action::UpgradeJob(_, upgrade) => vec![upgrade.model],
+            Action::ReplicateBlob(hash) => vec![*hash],
             _ => Vec::new(),
         }
     }

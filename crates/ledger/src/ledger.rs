@@ -126,6 +126,7 @@ impl Ledger {
             Action::DiscardInheritedSearch(id) => {
                 return Ok(self.get_running_job_mut(id)?.discard_inherited_search());
             }
+            Action::ReplicateBlob(_) => {}
             Action::UpgradeJob(id, upgrade) => {
                 return Ok(self.get_running_job_mut(id)?.apply_upgrade(upgrade));
             }

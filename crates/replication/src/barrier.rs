@@ -44,6 +44,7 @@ pub(crate) struct Report {
     /// It leads, and recently heard from a quorum.
     pub is_leader: bool,
     pub is_disk_stalled: bool,
+    pub is_disk_full: bool,
     /// This report answers a fence: the replica does not run Raft, and has discarded every plan.
     pub is_fenced: bool,
     /// The history and the last log id of each replica that this boot's override told to restart.

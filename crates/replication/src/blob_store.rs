@@ -24,7 +24,7 @@ pub type BlobId = [u8; 32];
 
 const BLOB_PREFIX: &str = "blob-";
 /// A second copy of the snapshot's state, without which no job on this disk can be read.
-const SNAPSHOT_COPY_FILE_NAME: &str = "snapshot-copy";
+pub(crate) const SNAPSHOT_COPY_FILE_NAME: &str = "snapshot-copy";
 /// Hashing this much takes less time than a handoff to another thread.
 const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
 /// A large blob is synced in parts. One large fsync would stall the log's on the same device.

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use shunter_transport::run_blocking;
 
+use crate::disk_reserve;
+
 /// A replica's files with this prefix are incomplete, and a boot removes them.
 pub(crate) const TEMPORARY_PREFIX: &str = "incomplete-";
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -44,6 +46,16 @@ pub trait Disk: Send + Sync + 'static {
     fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>>;
 
     fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>>;
+
+    /// Sets aside the space that a start needs, as far as that is possible, or releases it.
+    fn update_reserve(&self, _is_released: bool) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    /// Returns whether a replica may need that reserve to start or to store a snapshot.
+    fn is_full(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
 }
 
 /// Replaces the file `name` atomically and durably.
@@ -214,6 +226,21 @@ impl Disk for FileDisk {
 
     fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>> {
         self.run_operation(name, |path, _| fs::remove_file(path))
+    }
+
+    fn update_reserve(&self, is_released: bool) -> BoxFuture<'_, ()> {
+        let update =
+            self.run_operation("", move |path, _| disk_reserve::update_reserve(path, is_released));
+        Box::pin(async {
+            if let Err(error) = update.await {
+                tracing::debug!(%error, "cannot update the reserve");
+            }
+        })
+    }
+
+    fn is_full(&self) -> BoxFuture<'_, bool> {
+        let check = self.run_operation("", |path, _| disk_reserve::is_full(path));
+        Box::pin(async { check.await.unwrap_or(false) })
     }
 }
 

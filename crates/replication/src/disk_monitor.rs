@@ -92,4 +92,12 @@ impl Disk for MonitoredDisk {
     fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>> {
         self.track_operation(self.disk.remove_file(name))
     }
+
+    fn update_reserve(&self, is_released: bool) -> BoxFuture<'_, ()> {
+        self.track_operation(self.disk.update_reserve(is_released))
+    }
+
+    fn is_full(&self) -> BoxFuture<'_, bool> {
+        self.track_operation(self.disk.is_full())
+    }
 }

@@ -26,6 +26,7 @@ pub(crate) struct Hello {
     /// `None` if the sender's log is empty. It does not change while the sender runs Raft.
     pub sender_history: Option<History>,
     pub receiver_id: ReplicaId,
+    pub is_sender_disk_full: bool,
 }
 
 /// The request of a recovering replica to be admitted.

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::address_check::watch_own_address;
 use crate::elections::{ELECTION_DELAY_MS, run_elections};
+use crate::full_disks::watch_disk_space;
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
 use crate::leader_health::{release_followers, watch_impairments};
@@ -109,6 +110,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = watch_own_address(node, &raft) => Ok(()),
         () = release_followers(node, &raft) => Ok(()),
         () = run_elections(node, &raft) => Ok(()),
+        () = watch_disk_space(node, &raft), if !node.is_standalone => Ok(()),
     }
 }
 

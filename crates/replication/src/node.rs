@@ -56,6 +56,9 @@ pub(crate) struct Node {
     pub seed: u64,
     pub endpoint: Endpoint,
     pub disk: Arc<MonitoredDisk>,
+    pub is_standalone: bool,
+    /// The replicas, this one included, that started on a full disk and have reported no space since.
+    pub full_disk_ids: Mutex<BTreeSet<ReplicaId>>,
     pub storage: Storage,
     pub blob_retention: Duration,
     /// The members in `cluster.toml`.
@@ -122,7 +125,8 @@ pub(crate) async fn load_directory(
         && let Some(end_log_id) = decode_log_end(&disk.read_file(LOG_END_FILE_NAME).await?)?
     {
         log.is_damaged |= log.image.get_last_log_id() < end_log_id;
-        log.may_be_truncated &= end_log_id.is_none();
+        // A torn write follows the recorded entry directly.
+        log.may_be_truncated &= end_log_id.is_none() || end_log_id < log.image.get_last_log_id();
     } else {
         // Formats 2 and 3 have no such file.
         log.may_be_truncated |= !log.lacks_former_members;
@@ -216,11 +220,18 @@ impl Node {
             saved_admissions = decode_admissions(&disk.read_file(ADMISSIONS_FILE_NAME).await?)?;
             storage.log.merge_admissions(&saved_admissions);
         }
+        let mut full_disk_ids = BTreeSet::new();
+        if !options.is_standalone && disk.is_full().await {
+            tracing::warn!("the disk is full; `shunter delete` frees the space of a job");
+            full_disk_ids.insert(options.id);
+        }
         Ok(Self {
             id: options.id,
             seed: options.seed,
             endpoint: options.endpoint.clone(),
             disk,
+            is_standalone: options.is_standalone,
+            full_disk_ids: full_disk_ids.into(),
             storage,
             blob_retention: options.blob_retention,
             configured_members,
@@ -273,6 +284,7 @@ impl Node {
         }
         let current = self.storage.log.get_admissions();
         if saved.get_admission(history_id, id) != current.get_admission(history_id, id) {
+            self.release_reserve_if_full().await;
             let write =
                 replace_file(&*self.disk, ADMISSIONS_FILE_NAME, encode_frame(&current).into());
             self.stop_signal.stop_on_error(write.await)?;
@@ -373,6 +385,7 @@ impl Node {
             has_passed_barrier,
             is_leader,
             is_disk_stalled: *self.disk.is_stalled.borrow(),
+            is_disk_full: self.is_disk_full(),
             is_fenced: false,
             restarted_logs: BTreeMap::new(),
             fenced_boot_ids: fenced_boot_ids.clone(),

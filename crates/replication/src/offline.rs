@@ -21,6 +21,8 @@ pub struct OfflineState<M> {
     pub state: M,
     /// Part of the directory is unreadable, so `state` may end early or refer to missing blobs.
     pub is_damaged: bool,
+    /// The directory may be an interrupted copy, so a restore refuses it.
+    pub may_be_truncated: bool,
     /// The next boot overrides the recovery barrier.
     pub is_forced: bool,
     /// That override is a restore.
@@ -60,6 +62,7 @@ pub async fn read_offline_state<M: StateMachine>(
     Ok(OfflineState {
         state,
         is_damaged: log.is_damaged,
+        may_be_truncated: log.may_be_truncated,
         is_forced,
         is_restoring,
         history_id,

@@ -98,6 +98,7 @@ impl PeerClient {
         self.record_round_trip(start.elapsed() / CONNECT_ROUND_TRIP_COUNT);
         connection.enqueue_message(&Hello {
             sender_id: self.node.id,
+            is_sender_disk_full: self.node.is_disk_full(),
             sender_boot_id: self.node.seed,
             sender_address: self.node.find_own_address(),
             sender_history: self.node.storage.log.with_image(LogImage::get_history),

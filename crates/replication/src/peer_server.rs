@@ -43,8 +43,10 @@ pub(crate) async fn dispatch_connections(
         match connection.peer_role {
             Role::Worker => {
                 node.has_accepted_connection.store(true, Ordering::Relaxed);
-                // A full queue closes the connection, and the worker retries.
-                drop(workers.try_send(connection));
+                // Full disks or a full queue close the connection, and the worker retries.
+                if !node.is_out_of_space() {
+                    drop(workers.try_send(connection));
+                }
             }
             Role::Coordinator => {
                 let session = PeerSession {
@@ -83,6 +85,7 @@ impl PeerSession {
         }
         if hello.sender_id != self.node.id {
             self.node.has_accepted_connection.store(true, Ordering::Relaxed);
+            self.node.record_disk_state(hello.sender_id, hello.is_sender_disk_full);
         }
         let contact = hello.sender_address.clone().map(|address| (hello.sender_id, address));
         self.node.add_contacts(contact);

@@ -239,6 +239,11 @@ impl<M: StateMachine> Replica<M> {
         self.node.round_trips.get_maximum()
     }
 
+    /// Returns whether no majority of the disks has space. The replica then accepts no workers.
+    pub fn is_out_of_space(&self) -> bool {
+        self.node.is_out_of_space()
+    }
+
     pub fn get_health(&self) -> Health {
         derive_health(&self.node)
     }

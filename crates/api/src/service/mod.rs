@@ -34,6 +34,8 @@ pub use submit::Submission;
 
 use self::error::convert_error;
 
+const FULL_DISKS_MESSAGE: &str = "the disks of the coordinators are full; free space on them, or remove jobs with `shunter delete`";
+
 /// The user-facing operations of one coordinator. Clones are cheap.
 #[derive(Clone)]
 pub struct Service {
@@ -223,14 +225,25 @@ impl Service {
             _ => {}
         }
         if job.status == JobState::Running && job.worker_count == 0 {
-            let reason = "no workers are connected; start one with `shunter worker`";
+            let reason = match self.coordinator.get_replica().is_out_of_space() {
+                true => FULL_DISKS_MESSAGE,
+                false => "no workers are connected; start one with `shunter worker`",
+            };
             job.waiting_reason = Some(reason.to_owned());
         }
         Ok(job)
     }
 
     async fn put_blob(&self, content: Bytes) -> Result<BlobHash, ApiError> {
+        if self.coordinator.get_replica().is_out_of_space() {
+            return Err(ApiError::failed(FULL_DISKS_MESSAGE));
+        }
         self.coordinator.put_blob(content).await.map_err(convert_error)
+    }
+
+    /// A blob of a job is missing only if an override has found it on no replica.
+    fn contains_blob(&self, hash: BlobHash) -> bool {
+        self.coordinator.get_replica().contains_blob(&hash.0)
     }
 
     async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, ApiError> {

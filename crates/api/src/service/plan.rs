@@ -50,7 +50,11 @@ impl Service {
         };
         let key = (record.id, objective.to_bits());
         job.plan = self.cached_plans.lock().get(&key).cloned();
+        let solution_blobs = record.incumbent.iter().flat_map(|solution| solution.list_blobs());
+        let is_readable =
+            solution_blobs.chain([record.spec.model]).all(|hash| self.contains_blob(hash));
         if job.plan.is_none()
+            && is_readable
             && let Some(values) = self.load_values(record).await?
         {
             let model = self.load_model(record).await?;

@@ -7,8 +7,8 @@ use shunter_client::{
     ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
 };
 use shunter_ledger::{
-    self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob, Operation,
-    Reply,
+    self as ledger, Action, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob,
+    Operation, Reply,
 };
 use shunter_model::{
     Array, EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists,
@@ -212,7 +212,11 @@ impl Service {
                     || !options.relax_rows.is_empty()
                         && JobMetadata::decode(job)?.options.relax_rows == options.relax_rows =>
             {
-                Some(self.load_model_blob(version_0_model.unwrap_or(job.spec.model)).await?)
+                let hash = version_0_model.unwrap_or(job.spec.model);
+                match self.contains_blob(hash) {
+                    true => Some(self.load_model_blob(hash).await?),
+                    false => None,
+                }
             }
             _ => None,
         };
@@ -262,7 +266,14 @@ impl Service {
         submission_hash: Option<BlobHash>,
     ) -> Result<Operation, ApiError> {
         let PreparedJob { model_blob, metadata, mut starts, .. } = prepared;
-        let model = run_blocking(move || BlobHash::hash_bytes(&model_blob)).await;
+        let (model, model_blob) =
+            run_blocking(|| (BlobHash::hash_bytes(&model_blob), model_blob)).await;
+        if model == record.spec.model && !self.contains_blob(model) {
+            let action = Action::ReplicateBlob(self.put_blob(model_blob).await?);
+            self.coordinator.propose(action).await.map_err(convert_error)?;
+        } else {
+            drop(model_blob);
+        }
         let (spec, job) = (build_spec(model, &metadata)?, record.id);
         let (options, earlier_options) = (&metadata.options, JobMetadata::decode(&record)?.options);
         if options.start_job.is_some() && options.start_job != earlier_options.start_job

@@ -3,6 +3,8 @@
 A supervisor restarts each replica that stops. With --control, the disks are large enough.
 """
 
+import contextlib
+
 import pytest
 
 from support.base import limit_free_space, mount_tmpfs, rerun_in_mount_namespace, wait_until
@@ -63,6 +65,68 @@ def test_delete_frees_all_disks_that_lack_space_for_a_blob(request, directory, i
     check_delete_frees_disks(request, directory, is_control, 1 << 20)
 
 
-@pytest.mark.xfail(reason="No majority can store the `delete`", raises=AssertionError)
 def test_all_disks_full_prevent_delete(request, directory, is_control):
     check_delete_frees_disks(request, directory, is_control, 0)
+
+
+@pytest.mark.parametrize("full_ids", [(1, 2, 3), (2, 3)], ids=["all", "followers"])
+def test_running_job_leaves_the_reserve_to_delete(request, directory, full_ids):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        paths = [cluster.get_data_directory(index) for index in full_ids]
+        for path in paths:
+            mount_tmpfs(request, path, 200)
+        cluster.bootstrap_cluster()
+        for seed in 1, 2:
+            require_success(cluster.run_command("cancel", submit_model(cluster, seed)["job_id"]))
+        model_path = directory / "knapsack.mps"
+        options = ["--preset", "hour", "--output", model_path]
+        require_success(run_shunter("generate", "knapsack", *options))
+        job_id = cluster.submit_job(model_path)
+        cluster.start_worker()
+
+        def get_field(name):
+            restart_exited_replicas(cluster)
+            return cluster.run_command("status", job_id).get(name)
+
+        wait_until(lambda: get_field("node_count"), 60, "a node")
+        for path in paths:
+            # A remount without free space would fail if the replica writes meanwhile.
+            with contextlib.suppress(OSError), open(path / "filler", "wb", buffering=0) as file:
+                limit_free_space(path, 1 << 20)
+                while file.write(bytes(4096)):
+                    pass
+        wait_until(lambda: "full" in (get_field("waiting_reason") or ""), 120, "full disks")
+        assert "are full" in cluster.run_command("submit", model_path)["message"]
+        node_count = get_field("node_count")
+        for deleted_id in "1", "2":
+            require_success(cluster.run_command("delete", deleted_id))
+        wait_until(lambda: (get_field("node_count") or 0) > node_count, 120, "further nodes")
+        cluster.wait_until_healthy()
+
+
+@pytest.mark.xfail(reason="The barrier copies the leader's last blob", raises=AssertionError)
+def test_model_that_fits_only_the_leader_prevents_delete(request, directory, is_control):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        for index in cluster.replica_ids:
+            mount_tmpfs(request, cluster.get_data_directory(index), 200)
+        leader_id = cluster.bootstrap_cluster()["leader_id"]
+        name = f"blob-{submit_model(cluster, 1)['model']['hash']}"
+        require_success(cluster.run_command("cancel", "1"))
+        paths = [cluster.get_data_directory(i) for i in cluster.replica_ids if i != leader_id]
+        wait_until(lambda: all((path / name).exists() for path in paths), 30, "the first model")
+        for path in paths:
+            limit_free_space(path, (100 if is_control else 1) << 20)
+        model_path = directory / "model.mps"
+        options = ["--variables", 20000, "--seed", 2, "--output", model_path]
+        require_success(run_shunter("generate", "rail", *options))
+        cluster.run_command("submit", model_path)
+
+        def delete_job():
+            restart_exited_replicas(cluster)
+            return "error" not in cluster.run_command("delete", "1")
+
+        assert wait_until(delete_job, 15), "cannot delete job 1"

@@ -1,0 +1,14 @@
+# A repeated submit did not return a lost model
+
+**Found by** the operator tester.
+
+**How it showed.** After an override with a corrupt model blob, the job advised to submit the model again. With the same request id, and in every local solve, its solution
+stayed unreadable. If it had penalties, its status and the dashboard failed too.
+
+**Cause.** A repeated submit only compared the model's hash. The status needed the model for its `plan`.
+
+**Fix.** A repeated submit stores a missing model, and `ReplicateBlob` copies it to the other replicas. The status omits `plan` while its blobs are missing.
+
+**Tests.** `test_repeated_submit_leaves_model_lost.py`.
+
+**Limit.** The default penalty is then chosen again. If a time limit makes it differ, the submit is refused as another model.
