@@ -218,9 +218,12 @@ impl Scheduler {
 
     fn send_job(&mut self, connection: ConnectionId) {
         let description = self.job.as_ref().map(|ActiveJob { description, .. }| {
-            let seed = description.seed.wrapping_add(u64::from(connection.0) << 32);
             let single_thread_run =
                 description.single_thread_run.filter(|_| self.workers.thread_count() == 1);
+            // A reproducible run must not depend on the number of earlier connections.
+            let offset =
+                if single_thread_run.is_some() { 0 } else { u64::from(connection.0) << 32 };
+            let seed = description.seed.wrapping_add(offset);
             Box::new(JobDescription { seed, single_thread_run, ..description.clone() })
         });
         self.outbox.send_message(connection, ToWorker::SetJob(description));
