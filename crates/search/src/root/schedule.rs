@@ -176,3 +176,32 @@ fn replace_window_root(
         }
     });
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_policy::Assignment;
+    use shunter_task::Solution;
+
+    use super::*;
+    use crate::root::testing::{create_pool, generate_rail, solve_first_order_root};
+
+    #[test]
+    fn window_tree_starts_only_with_a_finite_bound() {
+        let job = Arc::new(Job::new(1, true, |_| {}));
+        let shared = create_pool(&generate_rail(1), 0, |_| Default::default(), Some(job.clone()));
+        shared.update_state(|state| state.sources = sources::create_sources(&shared, state));
+        let relaxation = solve_first_order_root(shared.prepared.get_problem());
+        // The first epoch begins at this age.
+        std::thread::sleep(Duration::from_millis(2));
+        job.set_incumbent(Solution { objective: 1e9, values: relaxation.values.clone().into() });
+        let job_age_seconds = WINDOW_TREE_DELAY.as_secs_f32();
+        job.set_assignment(Assignment { has_tree: false, job_age_seconds, ..job.get_assignment() });
+        let schedule = RootSchedule::default();
+        for (bound, expected_job_count) in [(f64::NEG_INFINITY, 0), (relaxation.bound, 1)] {
+            let relaxation = solve_first_order_root(&relaxation.problem);
+            job.set_relaxation(RootRelaxation { bound, ..relaxation }.into());
+            schedule.update_window_tree(&shared, &job);
+            assert_eq!(shared.lock_state().jobs.len(), expected_job_count, "bound={bound}");
+        }
+    }
+}
