@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 
-use shunter_model::Problem;
+use shunter_model::{Problem, is_integer};
 use shunter_propagate::RowTolerance;
 use shunter_tree::ObjectiveLattice;
 
@@ -64,4 +64,12 @@ pub fn find_objective_lattice(
     // An inexact shift must be far more accurate than the slack with which bounds are rounded.
     (shift.get_error() <= 1e-7 * step.min(1.0))
         .then(|| ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() })
+}
+
+/// Returns the lattice of all integers, if the objective is an integer at each integer point.
+pub(crate) fn find_integer_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
+    let mut costs = problem.objective.iter().zip(&*problem.is_integer);
+    (is_integer(problem.objective_offset)
+        && costs.all(|(&cost, &is_integral)| cost == 0.0 || is_integral && is_integer(cost)))
+    .then_some(ObjectiveLattice { step: 1.0, offset: 0.0 })
 }

@@ -186,10 +186,5 @@ fn reduce_problem(
         }
     })?;
     let has_cardinality_column = options.add_cardinality_column && working.is_knapsack();
-    Ok(working.into_presolved(
-        problem.column_count(),
-        implications,
-        has_cardinality_column,
-        row_blocks,
-    ))
+    Ok(working.into_presolved(problem, implications, has_cardinality_column, row_blocks))
 }

@@ -4,8 +4,9 @@ use shunter_model::{Problem, ProblemBuilder};
 
 use crate::{
     CliqueTable, Implication, Literal, Postsolve, Presolved,
+    activity::EXACT_LIMIT,
     cliques::extract_cliques,
-    lattice::find_objective_lattice,
+    lattice::{find_integer_lattice, find_objective_lattice},
     number::Number,
     postsolve::Step,
     working::{Kind, Row, WorkingProblem},
@@ -14,7 +15,7 @@ use crate::{
 impl WorkingProblem<'_> {
     pub fn into_presolved(
         self,
-        original_column_count: usize,
+        original: &Problem,
         implications: Vec<Implication>,
         has_cardinality_column: bool,
         row_blocks: &[Option<u32>],
@@ -37,23 +38,32 @@ impl WorkingProblem<'_> {
             reduced_blocks.extend(rows.map(|row| row_blocks[self.original_rows[row] as usize]));
             reduced_blocks.resize(problem.row_count(), None);
         }
+        let is_integral = |column: usize| problem.is_integer[column] || is_implied_integer[column];
+        let lattice = find_objective_lattice(&problem, is_integral).filter(|lattice| {
+            !self.has_rounded_fixing
+                && self.offset_representation_error <= lattice.get_slack(0.0)
+                && self.objective_offset.compute_total().error <= 1e-7 * lattice.step.min(1.0)
+        });
+        // Without a lattice, the relative optimality tolerance would span many steps of a large objective.
+        let is_offset_inexact = lattice.map_or_else(
+            || {
+                self.objective_offset.compute_total().error + self.offset_representation_error
+                    > 1e-7
+            },
+            |lattice| lattice.offset.abs() > EXACT_LIMIT,
+        );
+        let lattice =
+            is_offset_inexact.then(|| find_integer_lattice(original)).flatten().or(lattice);
         Presolved {
             row_blocks: reduced_blocks,
-            lattice: find_objective_lattice(&problem, |column| {
-                problem.is_integer[column] || is_implied_integer[column]
-            })
-            .filter(|lattice| {
-                !self.has_rounded_fixing
-                    && self.offset_representation_error <= lattice.get_slack(0.0)
-                    && self.objective_offset.compute_total().error <= 1e-7 * lattice.step.min(1.0)
-            }),
+            lattice,
             cliques: CliqueTable::new(problem.column_count(), &cliques),
             implications,
             is_implied_integer,
             cardinality_column: has_cardinality_column.then_some(columns.len()),
             problem,
             postsolve: Postsolve {
-                original_column_count,
+                original_column_count: original.column_count(),
                 initial_values: self.initial_values,
                 original_columns: self.original_columns,
                 working_columns: columns.into_iter().map(|column| column as u32).collect(),

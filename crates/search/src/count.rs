@@ -97,7 +97,7 @@ impl CountEngine {
 
     fn split_column(&mut self, column: usize) -> NodeResult {
         let (lower, upper) = (self.domain.get_lower()[column], self.domain.get_upper()[column]);
-        let Some(branch) = bisect_exact_range(column, lower, upper) else {
+        let Some(branch) = bisect_range(column, lower, upper) else {
             return NodeResult::abandon_node(CertifiedBound::TRIVIAL);
         };
         self.frames.push(Frame { trail_length: self.domain.get_trail_length(), ..self.current });
@@ -174,14 +174,9 @@ impl NodeEngine for CountEngine {
     }
 }
 
-/// As [`bisect_exact_range`], for an optimizing search. Above 2^52, its objective terms are no longer exact.
-pub(crate) fn bisect_range(column: usize, lower: f64, upper: f64) -> Option<Branch> {
-    bisect_exact_range(column, lower, upper).filter(|branch| branch.value.abs() < 1 << 52)
-}
-
 /// Returns a branch that leaves both children of an integer column non-empty, and one of them
 /// finite. Returns `None` if the branching value would not be exact.
-fn bisect_exact_range(column: usize, lower: f64, upper: f64) -> Option<Branch> {
+pub(crate) fn bisect_range(column: usize, lower: f64, upper: f64) -> Option<Branch> {
     // Some modelling tools write such bounds for infinity, so the search starts near the other one.
     const HUGE_BOUND: f64 = 1e9;
     let middle = (0.5 * lower + 0.5 * upper).floor().min(upper - 1.0);

@@ -162,7 +162,15 @@ fn search_unreduced_model(shared: &Arc<Shared>) -> bool {
     });
     incumbent_objective.inspect(|&objective| nested.set_incumbent(objective, None));
     run_thread(&nested, UNREDUCED_WORK_LIMIT, &|| false);
-    is_tree_closed(&nested) && is_tolerance_below_step(shared) && !is_solution_lost.load(Relaxed)
+    // Its own lattice can keep the search from pruning with the tolerance.
+    let (rule, objective) =
+        (nested.lock_state().cutoff_rule, shared.lock_state().incumbent_objective);
+    let resolves_step = objective.zip(rule.lattice).is_some_and(|(objective, lattice)| {
+        !rule.proves_optimal(objective, objective - lattice.step)
+    });
+    is_tree_closed(&nested)
+        && (resolves_step || is_tolerance_below_step(shared))
+        && !is_solution_lost.load(Relaxed)
 }
 
 fn create_config(original: Problem, prepared: Prepared) -> PoolConfig {

@@ -3,8 +3,6 @@
 --control shifts the columns to 1e6.
 """
 
-import pytest
-
 from support.solves import check_witness, solve_model
 
 
@@ -26,7 +24,6 @@ def test_wrong_optimum(directory, is_control):
     assert status["bound"] is None or status["bound"] <= expected
 
 
-@pytest.mark.xfail(reason="A range above 2^52 is not bisected", strict=False)
 def test_integers_above_4e15_end_as_failed(directory, is_control):
     status, expected = solve_cancelling_model(directory, is_control)
     assert (status["status"], status["objective"]) == ("optimal", expected)
