@@ -8,6 +8,9 @@ use super::{DUAL_TOLERANCE, Limits, LpStatus, PRIMAL_TOLERANCE, Simplex};
 /// The dual infeasibility that an optimal basis may have, in the first rounds.
 const OPTIMALITY_TOLERANCE: f64 = 1e-9;
 
+/// The rounding error of a reduced cost, relative to the largest basic cost.
+const RELATIVE_DUAL_NOISE: f64 = 1e-13;
+
 /// Alternations of the dual and primal simplex before a solve fails.
 const ROUND_LIMIT: usize = 20;
 
@@ -167,7 +170,10 @@ impl Simplex {
                 is_primal_feasible = false;
                 continue;
             }
-            let tolerance = if round < 3 { tight_tolerance } else { DUAL_TOLERANCE };
+            let tolerance = match round {
+                ..3 => self.estimate_penalty_noise().clamp(tight_tolerance, DUAL_TOLERANCE),
+                _ => DUAL_TOLERANCE,
+            };
             if self.basic.select_leaving_position().is_none() {
                 if self.find_largest_dual_infeasibility() <= tolerance && !has_new_columns {
                     return LpStatus::Optimal;
@@ -193,6 +199,16 @@ impl Simplex {
             is_primal_feasible = self.basic.select_leaving_position().is_none();
         }
         LpStatus::NumericalFailure
+    }
+
+    /// Returns the rounding error that basic penalty columns cause in the scaled reduced costs. With a
+    /// smaller tolerance, the primal simplex would keep exchanging columns of equal penalty.
+    fn estimate_penalty_noise(&self) -> f64 {
+        if !self.scaled.are_most_costs_penalties {
+            return 0.0;
+        }
+        let costs = self.basic_variables.iter().map(|&index| self.scaled.costs[index as usize]);
+        RELATIVE_DUAL_NOISE * costs.fold(0.0, |largest, cost| cost.abs().max(largest))
     }
 
     /// Replaces the updated values and reduced costs with computed ones.

@@ -8,6 +8,10 @@ const INFINITE_BOUND: f64 = 1e15;
 
 const GEOMETRIC_PASS_COUNT: usize = 6;
 
+/// With a larger lower quartile, the costs that are smaller than it by `MIN_PENALTY_RATIO` set the scale.
+const MAX_ORDINARY_COST: f64 = 1e6;
+const MIN_PENALTY_RATIO: f64 = 1e4;
+
 /// The problem as the simplex sees it: `A x + s = 0`, with the columns followed by one logical
 /// variable `s` per row.
 #[derive(Clone, Debug)]
@@ -18,12 +22,19 @@ pub struct ScaledProblem {
     pub scales: Vec<f64>,
     /// Unscaled objective over scaled objective.
     pub objective_scale: f64,
+    /// Whether the lower quartile of the costs exceeds `MAX_ORDINARY_COST`.
+    pub are_most_costs_penalties: bool,
     /// By variable.
     pub costs: Vec<f64>,
 }
 
 fn round_to_power_of_two(value: f64) -> f64 {
     if value.is_normal() { value.log2().round().clamp(-60.0, 60.0).exp2() } else { 1.0 }
+}
+
+fn select_lower_quartile(values: &mut [f64]) -> Option<f64> {
+    let index = values.len() / 4;
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(index, f64::total_cmp).1)
 }
 
 /// Returns the smallest and the largest scaled magnitude in `vector`.
@@ -95,8 +106,14 @@ impl ScaledProblem {
             };
             columns.values = (0..problem.column_count()).flat_map(scale_column).collect();
         }
-        let mut scaled =
-            Self { problem: problem.clone(), columns, scales, objective_scale: 1.0, costs: vec![] };
+        let mut scaled = Self {
+            problem: problem.clone(),
+            columns,
+            scales,
+            objective_scale: 1.0,
+            are_most_costs_penalties: false,
+            costs: vec![],
+        };
         scaled.scale_costs();
         scaled
     }
@@ -107,14 +124,14 @@ impl ScaledProblem {
         let mut magnitudes: Vec<f64> =
             self.costs.iter().filter(|&&cost| cost != 0.0).map(|cost| cost.abs()).collect();
         // The lower quartile: penalty costs must not push the others below the dual tolerance.
-        self.objective_scale = match magnitudes.len() {
-            0 => 1.0,
-            count => {
-                let largest = magnitudes.iter().copied().fold(0.0, f64::max);
-                let quartile = *magnitudes.select_nth_unstable_by(count / 4, f64::total_cmp).1;
-                round_to_power_of_two(quartile.max(1e-6 * largest))
-            }
-        };
+        let largest = magnitudes.iter().copied().fold(0.0, f64::max);
+        let mut quartile = select_lower_quartile(&mut magnitudes).unwrap_or(1.0);
+        self.are_most_costs_penalties = quartile > MAX_ORDINARY_COST;
+        if self.are_most_costs_penalties {
+            magnitudes.retain(|&magnitude| magnitude * MIN_PENALTY_RATIO < quartile);
+            quartile = select_lower_quartile(&mut magnitudes).unwrap_or(quartile);
+        }
+        self.objective_scale = round_to_power_of_two(quartile.max(1e-6 * largest));
         self.costs.iter_mut().for_each(|cost| *cost /= self.objective_scale);
         self.costs.resize(self.scales.len(), 0.0);
     }
