@@ -1,6 +1,8 @@
 //! Output that is written while it is sent, so that it is never in memory as a whole.
 
 use std::{
+    borrow::Cow,
+    collections::HashSet,
     fmt,
     io::{self, BufWriter, Write},
 };
@@ -8,7 +10,7 @@ use std::{
 use futures::{SinkExt, Stream, StreamExt, channel::mpsc, stream};
 use serde::{Serialize, Serializer};
 use shunter_client::ApiError;
-use shunter_model::{Model, write_mps};
+use shunter_model::{Model, Problem, ProblemBuilder, write_mps};
 use tokio::runtime::Handle;
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -62,7 +64,7 @@ impl Write for FormatterWriter<'_, '_> {
 
 impl fmt::Display for MpsText {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write_mps(&self.0, FormatterWriter(formatter)).map_err(|_| fmt::Error)
+        write_mps(&split_crossed_rows(&self.0), FormatterWriter(formatter)).map_err(|_| fmt::Error)
     }
 }
 
@@ -70,4 +72,35 @@ impl Serialize for MpsText {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
     }
+}
+
+/// MPS cannot state a row whose lower side exceeds its upper one, so that upper side gets a new row.
+fn split_crossed_rows(model: &Model) -> Cow<'_, Model> {
+    let problem = &model.problem;
+    let is_crossed = |row: &usize| problem.row_lower[*row] > problem.row_upper[*row];
+    let rows = 0..problem.row_count();
+    if !rows.clone().any(|row| is_crossed(&row)) {
+        return Cow::Borrowed(model);
+    }
+    let mut builder = ProblemBuilder::default();
+    for column in 0..problem.column_count() {
+        let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+        builder.add_column(problem.objective[column], lower, upper, problem.is_integer[column]);
+    }
+    for row in rows.clone() {
+        let upper = if is_crossed(&row) { f64::INFINITY } else { problem.row_upper[row] };
+        builder.add_row(problem.row_lower[row], upper, problem.get_row(row).iter());
+    }
+    let mut split = model.clone();
+    let mut used_names: HashSet<_> = model.row_names.iter().cloned().collect();
+    for row in rows.filter(is_crossed) {
+        builder.add_row(f64::NEG_INFINITY, problem.row_upper[row], problem.get_row(row).iter());
+        let mut name = model.row_names[row].clone();
+        while !used_names.insert(name.clone()) {
+            name += "_upper";
+        }
+        split.row_names.push(name);
+    }
+    split.problem = Problem { objective_offset: problem.objective_offset, ..builder.build() };
+    Cow::Owned(split)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shunter_client::{ApiError, JobState, JobStatus};
 use shunter_coordinator::Phase;
 use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, RULE_VERSION};
-use shunter_model::{Array, DecodeError, Problem, decode_row_blocks};
+use shunter_model::{Array, DecodeError, Logic, Problem, decode_row_blocks};
 use shunter_reformulate::JobModel;
 use shunter_search::{find_amplified_violations, find_strict_violations};
 use shunter_tree::is_bound_undercut;
@@ -135,7 +135,10 @@ impl Service {
             if values.is_some_and(|values| !is_solution_valid(&problem, values, limit)) {
                 return Ok(None);
             }
-            let is_widened = has_wider_limits(&problem, &model.linear.problem);
+            // The rest of the normalization only tightens and scales rows.
+            let mut snapped = model.linear.problem.clone();
+            snapped.snap_integer_parts(&mut Logic::default());
+            let is_widened = has_wider_limits(&snapped, &model.linear.problem);
             if problem != model.linear.problem {
                 model.linear.problem = problem;
                 blob = Some(model.encode_blob_with_blocks(&decode_row_blocks(stored_blob)?));
