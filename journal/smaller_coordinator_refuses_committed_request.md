@@ -13,6 +13,6 @@ The first fix returned that request's result, which a tester showed to be a fals
 So the limit may now depend on the state. It omitted the open trees and the caches, which could exceed the quarter of the memory that was left for them.
 The trees now lower the limit by their excess, and a request above half of the limit empties the caches. No crash from either was reproduced.
 
-**Tests.** `test_smaller_coordinator_refuses_committed_request` and `large_tree_lowers_the_limit_but_admits_a_small_request`. No test covers the emptying of the caches.
+**Tests.** `test_smaller_coordinator_refuses_committed_request` and `large_tree_lowers_the_limit_but_admits_a_small_request`. `request_above_half_of_the_memory_limit_frees_the_cached_model` covers the cache of the API, and no test those of the coordinator.
 
 **Cost.** That refusal needs a quorum. After more memory is added, the request needs a new id, which both clients generate by default.

@@ -5,7 +5,7 @@ pub(crate) mod deadline;
 mod draining;
 mod identity;
 mod jobs;
-mod memory;
+pub(crate) mod memory;
 mod middleware;
 mod polling;
 mod server;

@@ -17,6 +17,8 @@ mod start_checks;
 mod status;
 mod streaming;
 mod submit;
+#[cfg(test)]
+mod tests;
 mod upgrade;
 mod variable_keys;
 
