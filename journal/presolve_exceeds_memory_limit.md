@@ -12,6 +12,12 @@ the job is presolved. Otherwise it reports a shortage at once. That worker now p
 **Limit.** The factor is an estimate. On 17 models with blobs of 4 to 72 MiB, and without free pages in the allocator, it was 2.8 to 5.1, and 8.1 for
 buildingenergy. Such a model, or a search on one thread, can still exceed the limit until the measurement ends it.
 
+Short peaks end nothing: `rail` with 100,000 variables kept running under 200 MiB, with peaks of up to 257 MiB.
+
+**Failed attempt.** A search on one thread was measured up to every 10 ms, and left its job on entering the reserve below the limit. Four runs with limits
+of 150 to 750 MiB then stayed within them for 60 s. But the test still peaked at 61 of 60 MiB, and a worker left `rail` with 5,000 variables under 150 MiB at a peak
+of 131 MiB. So it was undone. A thread can allocate about 1 MB in a millisecond, so a margin that holds also refuses jobs that fit.
+
 **Tests.** The test of this name. `test_one_search_thread_exceeds_memory_limit` shows the rest, and is expected to fail.
 
 **Cost.** A job whose presolve would just fit into a stated limit is refused.
