@@ -4,21 +4,28 @@
 //! runs on a thread of its own, which the operating system preempts.
 
 use std::{
+    hash::{Hash, Hasher},
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, mpsc},
     time::Duration,
 };
 
+use rustc_hash::{FxHashMap, FxHasher};
 use shunter_engine::Submission;
+use shunter_tree::is_bound_undercut;
 
 use super::{
     Shared,
     thread::{THREAD_STACK_BYTES, report_panic, stop_factorizations_with_pool},
 };
-use crate::{polish::is_accurate, sources::is_large};
+use crate::{
+    polish::{get_negligible_gain, is_accurate},
+    sources::is_large,
+};
 
 /// A heuristic waits this long for the result of a re-solve.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_RESULT_COUNT: usize = 10_000;
 
 struct Candidate {
     objective: f64,
@@ -32,6 +39,8 @@ struct Candidate {
 pub(super) struct SubmissionQueue {
     is_running: bool,
     waiting: Option<Candidate>,
+    /// By a hash of the integer values: the objective before and after a re-solve that raised it.
+    results: FxHashMap<u64, (f64, f64)>,
 }
 
 impl Shared {
@@ -52,7 +61,7 @@ impl Shared {
     /// [`Submission::Rejected`] for a point whose re-solve is late, which may still become the incumbent.
     pub(super) fn submit_with_timeout(self: &Arc<Self>, values: Vec<f64>) -> Submission {
         let Some(objective) = self.find_slow_objective(&values) else {
-            return self.submit_presolved_solution(values);
+            return self.submit_unless_repeated(values);
         };
         let (reply, replies) = mpsc::channel();
         let mut queue = self.submissions.lock();
@@ -66,6 +75,33 @@ impl Shared {
         }
         drop(queue);
         replies.recv_timeout(SUBMISSION_TIMEOUT).unwrap_or(Submission::Rejected)
+    }
+
+    /// A point that gains from the tolerance stays below the cutoff of its own re-solve, so every heuristic
+    /// finds it again. It then gets the first result.
+    fn submit_unless_repeated(&self, values: Vec<f64>) -> Submission {
+        let (problem, mut hasher) = (self.prepared.get_problem(), FxHasher::default());
+        let integers = values.iter().zip(&*problem.is_integer).filter(|entry| *entry.1);
+        integers.for_each(|(value, _)| (value.round() as i64).hash(&mut hasher));
+        let (key, given_objective) = (hasher.finish(), problem.compute_objective(&values));
+        let result = self.submissions.lock().results.get(&key).copied();
+        if let Some((earlier_objective, objective)) = result
+            && (given_objective - earlier_objective).abs() <= get_negligible_gain(objective)
+        {
+            return Submission::Feasible { objective };
+        }
+        let submission = self.submit_presolved_solution(values);
+        if let Submission::Feasible { objective } = submission
+            && is_bound_undercut(objective, given_objective)
+        {
+            tracing::trace!(given_objective, objective, "re-solved a heuristic's point");
+            let results = &mut self.submissions.lock().results;
+            if results.len() >= MAX_RESULT_COUNT {
+                results.clear();
+            }
+            results.insert(key, (given_objective, objective));
+        }
+        submission
     }
 
     /// Returns the objective of `presolved_values` if it is an inexact improvement on a large model.
@@ -91,7 +127,7 @@ impl Shared {
         };
         for Candidate { values, reply, .. } in std::iter::from_fn(take_candidate) {
             // After its timeout, the heuristic no longer receives.
-            _ = reply.send(self.submit_presolved_solution(values));
+            _ = reply.send(self.submit_unless_repeated(values));
         }
     }
 }

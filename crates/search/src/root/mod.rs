@@ -254,7 +254,13 @@ fn improve_incumbent(
     start_work: f64,
 ) -> Result<RootResult, RootEnd> {
     heuristics::register_lp_heuristics(context.shared, &root);
-    run_root_heuristics(context, context.get_work() - start_work)?;
+    // The point of an integral LP has been submitted, and its dives and neighbourhoods only repeat it.
+    let mut fractionals = Vec::new();
+    root.relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+    let is_point_known =
+        fractionals.is_empty() && context.shared.lock_state().incumbent_objective.is_some();
+    let lp_work = if is_point_known { 0.0 } else { context.get_work() - start_work };
+    run_root_heuristics(context, lp_work)?;
     check_restart(context, root)
 }
 
