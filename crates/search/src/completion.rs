@@ -10,6 +10,7 @@ use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
     least_violation::{MAX_VIOLATION, Tolerances},
+    objective_rounding::remove_noise_gain,
     polish::{
         RELATIVE_NOISE, are_violations_negligible, find_largest_coefficient, get_negligible_gain,
     },
@@ -345,9 +346,15 @@ impl ComponentSolver<'_> {
             Correction::Infeasible => true,
             Correction::Undecided => false,
         };
-        match (!is_confirmed && self.is_small).then(|| self.solve_exactly()) {
-            Some(exact @ Correction::Solved(..)) => exact,
-            _ => correction,
+        match ((!is_confirmed && self.is_small).then(|| self.solve_exactly()), correction) {
+            (Some(exact @ Correction::Solved(..)), _) => exact,
+            // A large cost turns the primal tolerance of the correction into a gain.
+            (_, Correction::Solved(values)) if !is_confirmed => {
+                let objective = self.problem.compute_objective(&values);
+                let nearest = remove_noise_gain(&self.problem, objective, &values, self.stop);
+                Correction::Solved(nearest.map_or(values, |(_, nearest)| nearest))
+            }
+            (_, correction) => correction,
         }
     }
 

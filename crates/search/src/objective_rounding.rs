@@ -14,7 +14,10 @@ use crate::{
     completion::{find_inexact_components, minimize_violations, remove_violations},
     least_violation::Tolerances,
     nearest_point::find_nearest_point,
-    polish::{add_objective_row, are_violations_negligible, get_negligible_gain, is_accurate},
+    polish::{
+        add_objective_row, are_violations_negligible, estimate_violation_value,
+        get_negligible_gain, is_accurate,
+    },
     residual::Correction,
     strict::StrictRule,
 };
@@ -27,24 +30,28 @@ const MAX_NOISE_VIOLATION: f64 = 1e-8;
 const MAX_UNCORRECTED_GAIN: f64 = 1e-7;
 const MAX_UNCORRECTED_SHARE: f64 = 2e-10;
 
-/// Returns a nearby solution without the noise of `values`, if an objective limit could notice that noise.
+/// Returns a nearby solution without the noise of `given`, if an objective limit could notice that noise.
 pub(crate) fn remove_noise_gain(
     problem: &Problem,
     objective: f64,
-    values: &[f64],
+    given: &[f64],
     stop: &AtomicBool,
 ) -> Option<(f64, Vec<f64>)> {
     let allowed_gain = MAX_UNCORRECTED_GAIN.min(MAX_UNCORRECTED_SHARE * objective.abs().max(1.0));
     if !has_continuous_cost(problem)
-        || are_violations_negligible(problem, values, allowed_gain)
-        || problem.compute_largest_violation(values) > MAX_NOISE_VIOLATION
+        || are_violations_negligible(problem, given, allowed_gain)
+        || problem.compute_largest_violation(given) > MAX_NOISE_VIOLATION
     {
         return None;
     }
-    let mut values = find_nearest_point(problem, values, REPORTED_ERROR_FACTOR, stop)?;
+    let mut values = find_nearest_point(problem, given, REPORTED_ERROR_FACTOR, stop)?;
     let corrected_objective = problem.verify_solution(&mut values).ok()?;
+    let total_violation: f64 = problem.iterate_violations(given).map(|(.., amount)| amount).sum();
+    let negligible_gain = get_negligible_gain(objective);
     // Rows that are dependent up to their noise have only distant exact points.
-    ((corrected_objective - objective).abs() <= get_negligible_gain(objective))
+    let max_loss = negligible_gain + total_violation * estimate_violation_value(problem);
+    (-negligible_gain..=max_loss)
+        .contains(&(corrected_objective - objective))
         .then_some((corrected_objective, values))
 }
 

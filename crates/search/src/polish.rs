@@ -92,12 +92,14 @@ pub(crate) fn are_violations_negligible(
         }
         total_violation += amount;
     }
-    total_violation == 0.0 || {
-        let columns = (0..values.len()).filter(|&column| !problem.is_integer[column]);
-        let largest_cost =
-            columns.map(|column| problem.objective[column].abs()).fold(0.0, f64::max);
-        total_violation * find_largest_coefficient(problem) * largest_cost <= negligible_gain
-    }
+    total_violation == 0.0 || total_violation * estimate_violation_value(problem) <= negligible_gain
+}
+
+/// Returns the gain from a unit of violation at the largest cost and coefficient of a continuous column.
+pub(crate) fn estimate_violation_value(problem: &Problem) -> f64 {
+    let columns = (0..problem.column_count()).filter(|&column| !problem.is_integer[column]);
+    let largest_cost = columns.map(|column| problem.objective[column].abs()).fold(0.0, f64::max);
+    find_largest_coefficient(problem) * largest_cost
 }
 
 /// Returns the largest magnitude among the coefficients of continuous columns, and at least 1.
