@@ -48,7 +48,28 @@ impl Problem {
     /// threshold with 4 or 5 decimal places is a margin too in two cases:
     /// - A row or a bound of one of its columns has that threshold. A fixed value is no such bound.
     /// - Every number with 6 to 11 places is 1e-6 from one with at most 4, or from a threshold of the problem.
+    ///
+    /// The fixed values of a plan are rounded alike. So if one is long, all with over 3 decimal places are.
     pub fn classify_digits(&self) -> ProblemDigits {
+        let mut digits = self.classify_margins();
+        let fixed_columns = (0..self.column_count()).filter(|&column| {
+            !self.is_integer[column] && self.column_lower[column] == self.column_upper[column]
+        });
+        if fixed_columns.clone().any(|column| digits.lower[column] == Digits::Long) {
+            for column in fixed_columns.filter(|&column| self.may_have_rounded_fixing(column)) {
+                (digits.lower[column], digits.upper[column]) = (Digits::Long, Digits::Long);
+            }
+        }
+        digits
+    }
+
+    /// Returns whether `column` is fixed at a value with 4 to 6 decimal places, which may count as long.
+    pub fn may_have_rounded_fixing(&self, column: usize) -> bool {
+        let value = self.column_lower[column];
+        value == self.column_upper[column] && get_fraction(value).is_some()
+    }
+
+    fn classify_margins(&self) -> ProblemDigits {
         let digits = self.classify_with_thresholds(|_, _| false);
         let bounds = (0..self.column_count()).flat_map(|column| self.iterate_bounds(column));
         let numbers = (self.rows.values.iter().chain(&*self.row_lower).chain(&*self.row_upper))

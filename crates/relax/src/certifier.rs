@@ -306,8 +306,11 @@ impl Certifier {
         let get_bound_weight = |column: usize| {
             let weight = std::mem::take(&mut ray_row[column]).abs();
             let bounds = [problem.column_lower[column], problem.column_upper[column]];
+            let is_short = || {
+                bounds.into_iter().all(is_short_decimal) && !problem.may_have_rounded_fixing(column)
+            };
             match self.short_row_share {
-                Some(share) if bounds.into_iter().all(is_short_decimal) => share * weight,
+                Some(share) if is_short() => share * weight,
                 _ => weight,
             }
         };

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// With more continuous columns, the rational solve of a component would mostly reach its work limit.
-const MAX_EXACT_COLUMN_COUNT: usize = 100;
+pub(crate) const MAX_EXACT_COLUMN_COUNT: usize = 100;
 /// With more, it is used only if floating point leaves a violation.
 const MAX_DIRECT_EXACT_COLUMN_COUNT: usize = 16;
 /// The estimated rational operations for all components of one solution, and for the setup of one solve.
@@ -133,7 +133,7 @@ pub(crate) fn reserve_exact_work(component: &Problem, exact_work: &mut usize) ->
     is_small
 }
 
-fn count_continuous_columns(problem: &Problem) -> usize {
+pub(crate) fn count_continuous_columns(problem: &Problem) -> usize {
     problem.is_integer.iter().filter(|&&is_integer| !is_integer).count()
 }
 

@@ -1,21 +1,29 @@
-//! Decides a leaf whose integer columns are all fixed, in rational arithmetic on the original problem.
+//! Decides a leaf whose integer columns are all fixed, on the original problem.
+//!
+//! Exactly feasible points are left to rational arithmetic and to certified rays.
 
 use std::{
     cell::RefCell,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use rand::Rng;
 use shunter_engine::{Request, SearchContext, Submission};
+use shunter_model::Problem;
 use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
     SearchEvent,
+    completion::{MAX_EXACT_COLUMN_COUNT, count_continuous_columns, remove_violations},
     dependent_rows::find_penalized_completion,
     least_violation::Tolerances,
     nested_search::{decide_rule, exhaust_unreduced_model},
     polish::{are_integer_columns_fixed, fix_integer_columns},
     pool::{Shared, ThreadContext},
+    residual::{Correction, correct_solution},
 };
 
 #[derive(Clone, Copy)]
@@ -63,7 +71,7 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     let should_stop = || stop.load(Relaxed);
     // Postsolve can derive integer columns from continuous ones, so it needs their optimal values.
     let leaf = fix_integer_columns(shared.prepared.get_problem(), &presolved_values);
-    let leaf_result = solve_exactly(&leaf, &should_stop);
+    let leaf_result = solve_leaf_lp(&leaf, &presolved_values, stop);
     let decision = shared.strict_rule.as_ref().map_or(Some(false), |rule| rule.get_decision());
     // Dual reductions may have dropped other points in favour of an exact one of the presolved problem.
     let may_replace_others = leaf_result != ExactResult::Infeasible
@@ -77,13 +85,16 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     } else {
         LeafOutcome::NeedsDecision
     };
-    let values = shared.prepared.restore_solution(match leaf_result {
+    let mut values = shared.prepared.restore_solution(match leaf_result {
         ExactResult::Optimal(values) | ExactResult::Unbounded(values) => values,
         ExactResult::Infeasible => presolved_values,
         ExactResult::Interrupted => return interrupted,
     });
     let problem = fix_integer_columns(&shared.original, &values);
-    let mut result = solve_exactly(&problem, &should_stop);
+    for column in (0..values.len()).filter(|&column| problem.is_integer[column]) {
+        values[column] = problem.column_lower[column];
+    }
+    let mut result = solve_leaf_lp(&problem, &values, stop);
     let is_exactly_infeasible = result == ExactResult::Infeasible;
     let tolerances = Tolerances::from_problem(&problem);
     let rule = shared.strict_rule.as_ref().filter(|_| decision != Some(false));
@@ -93,7 +104,18 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     {
         result = ExactResult::Optimal(completed);
     } else if let Some(rule) = rule.filter(|_| is_exactly_infeasible) {
-        result = rule.tolerances.solve_strictly(&problem, &values, &should_stop);
+        let correct_values = || match rule.tolerances.correct_strictly(&problem, &values, stop) {
+            // A point that the rule refuses says nothing about the other points of the leaf.
+            Correction::Solved(values) => {
+                let solution = (problem.compute_objective(&values), values);
+                remove_violations(&shared.original, Some(rule), solution, stop)
+                    .map_or(Correction::Undecided, |(_, values)| Correction::Solved(values))
+            }
+            correction => correction,
+        };
+        result = solve_with_tolerance(&problem, correct_values, || {
+            rule.tolerances.solve_strictly(&problem, &values, &should_stop)
+        });
         if result == ExactResult::Infeasible
             && (rule.has_strict_inequality || !tolerances.is_infeasible(&problem, &should_stop))
         {
@@ -101,7 +123,11 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
             return if decision.is_some() { refused } else { LeafOutcome::NeedsDecision };
         }
     } else if is_exactly_infeasible {
-        result = tolerances.solve_exactly(&problem, &should_stop);
+        result = solve_with_tolerance(
+            &problem,
+            || tolerances.correct_solution(&problem, &values, stop),
+            || tolerances.solve_exactly(&problem, &should_stop),
+        );
     }
     // Presolve widens rows with continuous columns by their rounding error, so that they may admit
     // integer values that the verifier refuses.
@@ -125,4 +151,37 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
         ExactResult::Infeasible => empty,
         ExactResult::Interrupted => interrupted,
     }
+}
+
+fn is_large_leaf(leaf: &Problem) -> bool {
+    count_continuous_columns(leaf) > MAX_EXACT_COLUMN_COUNT
+}
+
+/// As [`solve_exactly`], but a certified ray may decide a large `leaf`. `values` has its integer columns.
+fn solve_leaf_lp(leaf: &Problem, values: &[f64], stop: &AtomicBool) -> ExactResult {
+    match is_large_leaf(leaf).then(|| correct_solution(leaf, values, stop)) {
+        Some(Correction::Infeasible) => ExactResult::Infeasible,
+        _ => solve_exactly(leaf, &|| stop.load(Relaxed)),
+    }
+}
+
+/// Solves a `leaf` without an exactly feasible point. The columns for its violations take the rational solve of
+/// a large one to the work limit, so floating point then comes first.
+fn solve_with_tolerance(
+    leaf: &Problem,
+    correct_values: impl Fn() -> Correction,
+    solve_rationally: impl Fn() -> ExactResult,
+) -> ExactResult {
+    let solve_leaf = |is_rational: bool| match (!is_rational).then(&correct_values) {
+        None => solve_rationally(),
+        Some(Correction::Solved(mut values)) => match leaf.verify_solution(&mut values) {
+            Ok(_) => ExactResult::Optimal(values),
+            Err(_) => ExactResult::Interrupted,
+        },
+        Some(Correction::Infeasible) => ExactResult::Infeasible,
+        Some(Correction::Undecided) => ExactResult::Interrupted,
+    };
+    let is_large = is_large_leaf(leaf);
+    let mut results = [!is_large, is_large].into_iter().map(solve_leaf);
+    results.find(|result| *result != ExactResult::Interrupted).unwrap_or(ExactResult::Interrupted)
 }

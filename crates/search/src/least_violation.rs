@@ -155,6 +155,27 @@ impl Tolerances {
         ExactResult::Interrupted
     }
 
+    /// Returns a point with the integer columns of `values` for a strict rule with these tolerances, in
+    /// floating point. The point may still break that rule.
+    pub fn correct_strictly(
+        &self,
+        problem: &Problem,
+        values: &[f64],
+        stop: &AtomicBool,
+    ) -> Correction {
+        let correct_values = |values: &[f64], magnitudes: &[f64]| {
+            self.restrict_to_point(problem, magnitudes).correct_solution(problem, values, stop)
+        };
+        // `values` may be far from the points of the leaf, so its zeros must not remove a tolerance.
+        let magnitudes = Vec::from_iter(values.iter().map(|value| value.abs().max(1.0)));
+        match correct_values(values, &magnitudes) {
+            Correction::Solved(values) if self.compute_excess(problem, &values) > 0.0 => {
+                correct_values(&values, &values)
+            }
+            correction => correction,
+        }
+    }
+
     fn add_data_errors(mut self, problem: &Problem, values: &[f64]) -> Self {
         for (row, tolerance) in self.rows.iter_mut().enumerate() {
             let sides = [problem.row_lower[row], problem.row_upper[row]];

@@ -55,11 +55,14 @@ fn widen_limits(problem: &Problem, domain: &Domain, short_row_share: f64) -> Pro
         (0..exact.len()).map(select_side).collect()
     };
     let select_bounds = |exact: &[f64], wide: &[f64]| {
-        let select_bound = |(&exact, &wide): (&f64, &f64)| match is_short_decimal(exact) {
-            true => interpolate_limit(exact, wide, short_row_share * exact.abs().min(1.0)),
-            false => wide,
+        let select_bound = |column: usize| {
+            let (exact, wide) = (exact[column], wide[column]);
+            match is_short_decimal(exact) && !problem.may_have_rounded_fixing(column) {
+                true => interpolate_limit(exact, wide, short_row_share * exact.abs().min(1.0)),
+                false => wide,
+            }
         };
-        exact.iter().zip(wide).map(select_bound).collect()
+        (0..exact.len()).map(select_bound).collect()
     };
     Problem {
         row_lower: select_sides(&problem.row_lower, &widened.row_lower),

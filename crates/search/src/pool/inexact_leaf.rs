@@ -46,21 +46,7 @@ impl Shared {
                 || self.are_exact_points_pruned(&fix_integer_columns(problem, values))
         };
         let values = self.prepared.restore_solution(presolved_values.to_vec());
-        let correct_values = |values: &[f64], magnitudes: &[f64]| {
-            let tolerances = rule.tolerances.restrict_to_point(problem, magnitudes);
-            tolerances.correct_solution(problem, values, stop)
-        };
-        // `values` may be far from the points of the leaf, so its zeros must not remove a tolerance.
-        let magnitudes = Vec::from_iter(values.iter().map(|value| value.abs().max(1.0)));
-        let correction = match correct_values(&values, &magnitudes) {
-            Correction::Solved(values)
-                if rule.tolerances.compute_excess(problem, &values) > 0.0 =>
-            {
-                correct_values(&values, &values)
-            }
-            correction => correction,
-        };
-        let is_completed = match correction {
+        let is_completed = match rule.tolerances.correct_strictly(problem, &values, stop) {
             Correction::Solved(values) => {
                 matches!(self.submit_original_solution(values), Submission::Feasible { .. })
             }
