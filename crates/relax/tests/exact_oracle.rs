@@ -50,13 +50,10 @@ struct InexactSeeds {
 fn certified_bounds_never_exceed_the_exact_optimum_and_nearly_always_meet_it() {
     let seeds = check_random_problems();
     assert!(seeds.weak_bounds.len() <= SEED_COUNT / 1000, "{seeds:?}");
-    assert!(seeds.missed_rays.len() <= SEED_COUNT / 1000, "{seeds:?}");
     assert!(seeds.concentrated_violations.len() <= 3 * SEED_COUNT / 1000, "{seeds:?}");
 }
 
-/// Open bug: after a ray that the tolerance undoes, the simplex method seeks no other ray through that row.
 #[test]
-#[should_panic(expected = "missed_rays=")]
 fn lp_that_is_infeasible_with_the_tolerance_has_a_ray() {
     let missed_rays = check_random_problems().missed_rays;
     assert!(missed_rays.is_empty(), "missed_rays={missed_rays:?}");

@@ -22,6 +22,7 @@ mod nearest_point;
 mod nested_search;
 mod noise_charges;
 mod objective_rounding;
+mod objective_shift;
 mod polish;
 mod pool;
 mod prepare;

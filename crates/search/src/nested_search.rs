@@ -173,6 +173,17 @@ fn search_unreduced_model(shared: &Arc<Shared>) -> bool {
         && !is_solution_lost.load(Relaxed)
 }
 
+/// Submits the best solution that a job without the objective limit finds within `work_limit`.
+pub(crate) fn search_without_limit(shared: &Shared, work_limit: f64) {
+    let config = create_config(shared.original.clone(), Prepared::clone(&shared.prepared));
+    let nested = Shared::new(config, Box::new(|_| {}));
+    shared.signals.add_sub_mip(&nested.signals);
+    add_root(&nested);
+    run_thread(&nested, work_limit, &|| shared.signals.is_finished.load(Relaxed));
+    let solution = nested.lock_state().best_solution.clone();
+    solution.inspect(|solution| _ = shared.submit_original_solution(solution.values.to_vec()));
+}
+
 fn create_config(original: Problem, prepared: Prepared) -> PoolConfig {
     PoolConfig {
         job: None,
@@ -200,9 +211,13 @@ fn create_pool(
     let nested = Shared::new(config, Box::new(forward_solution));
     parent.signals.add_sub_mip(&nested.signals);
     nested.record_rule_decision(parent.get_strict_rule().is_some());
+    add_root(&nested);
+    nested
+}
+
+fn add_root(nested: &Shared) {
     nested.update_state(|state| {
         state.jobs.push_back(Box::new(process_root));
         add_root_leaf(&mut state.frontier);
     });
-    nested
 }

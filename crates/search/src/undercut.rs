@@ -182,7 +182,7 @@ pub(crate) fn iterate_numbers(problem: &Problem) -> impl Iterator<Item = f64> {
 
 /// Returns the bound of the root and that of this pool's leaves. The job's bound lies between them,
 /// unless the pool has no leaf. Neither is below the bound that the job had when the pool started.
-fn get_bounds(shared: &Shared) -> (f64, f64) {
+pub(crate) fn get_bounds(shared: &Shared) -> (f64, f64) {
     let committed_bound =
         shared.job.as_ref().map_or(f64::NEG_INFINITY, |job| job.get_committed_bound());
     let state = shared.lock_state();

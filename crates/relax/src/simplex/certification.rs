@@ -1,9 +1,9 @@
 //! Turns the result of a solve into a certified bound, with no more effort than the caller needs.
 
-use shunter_model::FEASIBILITY_TOLERANCE;
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
 
 use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
-use crate::{CertifiedBound, Precision, ReducedCosts, work_vector::WorkVector};
+use crate::{CertifiedBound, Precision, ReducedCosts, widen_problem, work_vector::WorkVector};
 
 /// Pruning ignores what the tolerance of rounded rows gains, if the gain or the change that it causes
 /// in each integer column is at most this.
@@ -161,6 +161,32 @@ impl Simplex {
         self.cached_bound =
             Some(self.certify_ray(Precision::Plain)).filter(|bound| bound.reaches(limit));
         self.cached_bound.is_some()
+    }
+
+    /// Returns whether the LP whose limits include the tolerance has a ray, which then becomes the Farkas ray.
+    /// After a rejected ray, the raised tolerance of its variable hides every further ray through that variable.
+    pub(super) fn find_widened_ray(&mut self, limits: &Limits) -> bool {
+        if self.rounded_rows.refuses_inexact_points || limits.is_estimate {
+            return false;
+        }
+        let problem = Problem {
+            column_lower: self.column_lower.to_vec().into(),
+            column_upper: self.column_upper.to_vec().into(),
+            ..self.scaled.problem.clone()
+        };
+        if problem.compute_largest_violation(&self.column_values) <= FEASIBILITY_TOLERANCE {
+            return false;
+        }
+        let mut widened = Self::new(&widen_problem(&problem, FEASIBILITY_TOLERANCE));
+        widened.refuse_inexact_points();
+        widened.set_basis(&self.get_basis());
+        let (iteration_limit, should_stop) = (POLISHING_ITERATION_LIMIT, limits.should_stop);
+        let status = widened.solve(&Limits { iteration_limit, should_stop, ..Limits::default() });
+        self.cycle_count += widened.cycle_count;
+        status == LpStatus::Infeasible && {
+            self.farkas_ray = widened.farkas_ray;
+            self.certify_infeasibility(f64::INFINITY)
+        }
     }
 
     fn certify_basis(&mut self, precision: Precision) -> CertifiedBound {

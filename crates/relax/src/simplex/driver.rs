@@ -50,6 +50,8 @@ pub(super) struct Budget<'a> {
     pub primal_slot_cycles: u64,
     /// Whether the next run of the dual simplex starts far from the optimum.
     pub is_cold: Cell<bool>,
+    /// Whether the solve went on after a ray that was not certified.
+    has_rejected_ray: Cell<bool>,
 }
 
 impl Budget<'_> {
@@ -96,7 +98,15 @@ impl Simplex {
             let status = self.run_phases(budget);
             self.restore_costs();
             self.publish_basic_values();
-            if self.objective.is_finite() { status } else { self.reset_to_logical_basis() }
+            match status {
+                _ if !self.objective.is_finite() => self.reset_to_logical_basis(),
+                LpStatus::Optimal
+                    if budget.has_rejected_ray.take() && self.find_widened_ray(&budget.limits) =>
+                {
+                    LpStatus::Infeasible
+                }
+                _ => status,
+            }
         };
         *self.status.insert(status)
     }
@@ -111,6 +121,7 @@ impl Simplex {
             check_count: Cell::new(0),
             cycle_limit: u64::MAX,
             primal_slot_cycles: 0,
+            has_rejected_ray: Cell::new(false),
             is_cold: Cell::new(
                 self.iteration_count == 0 && !limits.is_estimate && self.is_logical_basis(),
             ),
@@ -308,6 +319,7 @@ impl Simplex {
                     if self.confirm_infeasibility(position, sign, limit) {
                         return LpStatus::Infeasible;
                     }
+                    budget.has_rejected_ray.set(true);
                     budget.count_recovery(self);
                     self.refresh_dual_state();
                 }

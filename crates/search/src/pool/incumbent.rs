@@ -8,7 +8,9 @@ use shunter_tree::CutoffRule;
 
 use super::{SearchEvent, Shared, State};
 use crate::{
-    completion::minimize_violations, objective_rounding::remove_noise_gain,
+    completion::minimize_violations,
+    objective_rounding::remove_noise_gain,
+    objective_shift::{raise_to_bound, remove_postsolve_loss},
     undercut::remove_tolerance_gain,
 };
 
@@ -57,6 +59,8 @@ impl Shared {
             return Submission::BelowBound;
         };
         let (objective, values) = self.remove_noise_gain(objective, values);
+        let (objective, values) =
+            raise_to_bound(self, objective, &values).unwrap_or((objective, values));
         let (objective, values) = self.move_toward_limit(given_objective, objective, values);
         // The cutoff of the objective limit includes the tolerances of pruning.
         let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
@@ -111,6 +115,7 @@ impl Shared {
 
     /// As [`Self::submit_original_solution`], for a point in the presolved columns.
     pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
+        let presolved_objective = self.prepared.get_problem().compute_objective(&values);
         let mut values = self.prepared.restore_solution(values);
         let stop = &self.signals.is_finished;
         let solution = match self.original.verify_solution(&mut values) {
@@ -120,8 +125,10 @@ impl Shared {
                 self.polisher.repair_solution(&self.original, &values, &violations, stop)
             }
         };
-        solution.map_or(Submission::Rejected, |(objective, values)| {
-            self.accept_solution(objective, (objective, values))
+        solution.map_or(Submission::Rejected, |solution| {
+            let solution =
+                remove_postsolve_loss(self, presolved_objective, &solution).unwrap_or(solution);
+            self.accept_solution(solution.0, solution)
         })
     }
 

@@ -53,10 +53,14 @@ impl Shared {
         margin.map_or(threshold, |margin| margin.threshold.load().max(threshold))
     }
 
-    /// Lowers the `bound` of an open node, so that the frontier and the ledger keep what an engine keeps.
+    /// Lowers the `bound` of an open node, so that the frontier and the ledger keep what an engine keeps,
+    /// and accept its rounded solutions.
     pub fn cover_margins(&self, bound: f64) -> f64 {
+        let is_kept = bound <= self.signals.threshold.load();
+        let has_cancellation = self.rounding_margin > get_optimality_tolerance(bound);
+        let bound = if is_kept && has_cancellation { bound - self.rounding_margin } else { bound };
         match &self.limit_margin {
-            Some(margin) if bound <= self.signals.threshold.load() => bound.min(margin.limit),
+            Some(margin) if is_kept => bound.min(margin.limit),
             _ => self.margin_rule.cover_lattice_margin(bound),
         }
     }

@@ -259,6 +259,8 @@ pub(crate) struct Shared {
     /// Has the objective lattice only if the intended points of the problem may need the tolerance.
     pub margin_rule: CutoffRule,
     pub(super) limit_margin: Option<LimitMargin>,
+    /// How far the rounding of large values can put a solution below the bound of its node.
+    pub(super) rounding_margin: f64,
     /// A sub-MIP has none: its parent decides on its solutions.
     pub strict_rule: Option<StrictRule>,
     /// The result of [`crate::nested_search::exhaust_unreduced_model`].
@@ -349,6 +351,7 @@ impl Shared {
             .filter(|_| iterate_rounded_numbers(config.prepared.get_problem()).next().is_some());
         let shared = Arc::new(Self {
             limit_margin: LimitMargin::from_config(&config),
+            rounding_margin: crate::objective_shift::estimate_rounding_margin(&config),
             margin_rule: CutoffRule { lattice, ..CutoffRule::default() },
             leaf_budget: LeafBudget::from_problem(&config.original),
             original: config.original,

@@ -17,6 +17,7 @@ use shunter_tree::get_optimality_tolerance;
 use crate::{
     completion::{has_at_most_digits, minimize_violations},
     least_violation::MAX_VIOLATION,
+    nested_search::search_without_limit,
     polish::is_accurate,
     pool::{Shared, ThreadContext},
     sub_mip::SubMipSearch,
@@ -65,15 +66,22 @@ pub(super) fn search_widened_problem(context: &mut ThreadContext) {
     };
     let search =
         SubMipSearch { refuses_inexact_points: true, is_general_proof: true, ..sub_mip.into() };
+    let (parent, has_distant_point) = (shared.clone(), Arc::new(AtomicBool::new(false)));
+    let distant_flag = has_distant_point.clone();
     search.solve(context, move |values| {
         // Later solutions of the search are further below the limit.
         let is_distant = is_inexact_and_distant(&shared, values, limit);
         if !is_distant {
             shared.submit_widened_solution(values);
         }
+        distant_flag.fetch_or(is_distant, Relaxed);
         solved_flag
             .fetch_or(is_distant || shared.lock_state().incumbent_objective.is_some(), Relaxed);
     });
+    // Whether a job without a limit finds such a point depends on its heuristics, which the limit would prune.
+    if has_distant_point.load(Relaxed) {
+        search_without_limit(&parent, WIDENED_WORK_LIMIT);
+    }
 }
 
 /// Returns whether the integer columns of `values` need the tolerance and are far below `limit`. A job without

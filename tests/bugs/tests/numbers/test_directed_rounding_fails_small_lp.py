@@ -3,8 +3,6 @@
 --control uses event times of 1.7e9.
 """
 
-import pytest
-
 from support.solves import solve_model
 
 MODEL = """\
@@ -79,7 +77,6 @@ def test_directed_rounding_stops_at_exact_objective(directory):
     assert solve_model(directory, model_path)["status"] == "optimal"
 
 
-@pytest.mark.xfail(reason="The rounded optimum is below the certified bound", strict=False)
 def test_rounded_optimum_below_bound_stalls_job(directory):
     model_path = directory / "model.lp"
     model_path.write_text(UNDERCUT_MODEL)

@@ -188,7 +188,6 @@ def test_own_start_of_nearly_parallel_rows_loses_objective(directory):
         assert job["objective"] <= expected * (1 + 1e-9)
 
 
-@pytest.mark.xfail(reason="The solution needs more tolerance than a proof covers", strict=False)
 def test_loose_cutoff_excludes_inexact_optimum(directory):
     model_path = directory / "model.lp"
     model_path.write_text(NETWORK_MODEL)

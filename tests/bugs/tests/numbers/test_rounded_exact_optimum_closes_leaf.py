@@ -5,8 +5,6 @@
 
 from fractions import Fraction
 
-import pytest
-
 from support.base import require
 from support.solves import solve_model
 
@@ -40,7 +38,6 @@ def test_rounded_exact_optimum_closes_leaf(directory, is_control):
     assert job["bound"] <= float(Fraction("2.5") * (v - u))
 
 
-@pytest.mark.xfail(reason="Postsolve rounds values near 1e11", strict=True, raises=AssertionError)
 def test_postsolved_cancelling_values_pass_the_optimum(directory):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL.replace("21 u - {coefficient} v + z <= 17", "v + z >= 1e11"))
