@@ -40,6 +40,7 @@ Given such a solution, one of three promises has to yield, or every earlier boun
 | Option | Result |
 |---|---|
 | Refuse the solution | Built and undone, with a rational solve of each point below the bound. That point rounds to the same objective, so all 13 jobs ran to their time limit, 11 of them without any solution |
+| Move the solution up to the bound | [Built](rounding-crosses-bound.md). It covers the solutions of the search that one column can move |
 | Keep the bound | It passes the objective |
 | Record the bound as the solution's objective | Built and undone: the status then disagrees with `check` |
 | Lower every reported bound by the optimality tolerance | Not built. Every job would show -1e-6 for 0, and a bound two tolerances from an optimal objective |

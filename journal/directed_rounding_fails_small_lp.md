@@ -12,6 +12,6 @@ Of 3,000 random LPs with times from 1e7 to 9e11, 1 failed and 15 stalled before.
 
 **Tests.** `test_directed_rounding_fails_small_lp` and `test_directed_rounding_stops_at_exact_objective`.
 
-**Still open.** Those 4 have times of 9e10 or 9e11 (`test_rounded_optimum_below_bound_stalls_job`). In that test, the rounded optimum 51.49865 is below the certified bound 51.49898.
+**[Fixed later](rounding-crosses-bound.md).** Those 4 have times of 9e10 or 9e11 (`test_rounded_optimum_below_bound_stalls_job`). In that test, the rounded optimum 51.49865 is below the certified bound 51.49898.
 The coordinator refuses it, and the worker discards its search and repeats it. Before the directed rounding, that job ended as `optimal` with the bound 51.49971,
 above its optimum 51.49967. The stalled job has a valid solution and a valid bound, so the directed rounding stays.

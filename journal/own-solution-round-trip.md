@@ -43,8 +43,9 @@ After these changes, 1,000 new models had no miss in four round trips each.
 The search submitted a point that needs over 5e-7, which a job without a cutoff excludes. Such a point now counts only within 0.1% of the cutoff, where the
 cutoff can be its rounded objective (`test_loose_cutoff_changes_optimum`).
 
-**Still open.** A job without a cutoff can find such a point by chance. A cutoff 1% above it then excludes it, in 8 of 1,200 models (`test_loose_cutoff_excludes_inexact_optimum`).
-One blend also ended as `cutoff` at its reported objective. Only rays that cover the whole tolerance would remove both differences.
+A job without a cutoff can find such a point by chance. A cutoff 1% above it then excluded it, in 8 of 1,200 models (`test_loose_cutoff_excludes_inexact_optimum`).
+If the widened search meets such a point, the job now also searches without its cutoff for an estimated 0.5 s, and takes the best solution of that search.
+One blend also ended as `cutoff` at its reported objective. Only rays that cover the whole tolerance would remove every difference.
 
 ## Limits and cost
 

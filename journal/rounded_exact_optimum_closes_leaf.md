@@ -11,7 +11,7 @@ rounding error. Of 75 such models, none has a bound above its optimum; 30 had on
 
 **Test.** `test_rounded_exact_optimum_closes_leaf`. **Cost.** The objective can be below the exact optimum by one ulp of each term.
 
-**Still open.** If presolve eliminates those columns, postsolve rounds to the nearest values, and 24 of 75 models with values from 1e10 to 1e14 keep such a bound
+**[Fixed later](rounding-crosses-bound.md).** If presolve eliminates those columns, postsolve rounds to the nearest values, and 24 of 75 models with values from 1e10 to 1e14 keep such a bound
 (`test_postsolved_cancelling_values_pass_the_optimum`). Solving their incumbents again in rational arithmetic fixed all 75, and was undone: once the job has committed
 its exact bound, the ledger refuses the lower objective. Of 10 slower models, 7 then ended as `failed` without a solution, instead of 2.
 

@@ -28,6 +28,7 @@ mod pool;
 mod prepare;
 mod proof_roots;
 mod pseudocosts;
+mod refined_bound;
 mod relaxation;
 mod reproducibility;
 mod residual;

@@ -14,6 +14,7 @@ use shunter_tree::Side;
 use crate::{
     domain::{BoundChange, Domain, Infeasible},
     learning::ProofPool,
+    refined_bound::prove_refined_bound,
 };
 
 /// The estimated microseconds per matrix entry that propagation reads.
@@ -255,6 +256,16 @@ impl Relaxation {
         let values: Vec<f64> = (self.lp.get_column_values().iter().zip(bounds))
             .map(|(value, (&lower, &upper))| value.max(lower).min(upper))
             .collect();
+        let threshold = context.get_threshold();
+        if bound != CertifiedBound::INFEASIBLE && threshold < f64::MAX {
+            let context = RefCell::new(&mut *context);
+            let should_stop = || context.borrow_mut().poll_request() == Request::Stop;
+            if let Some(bound) =
+                prove_refined_bound(&self.problem, &values, threshold, &should_stop)
+            {
+                return bound;
+            }
+        }
         if context.solve_leaf_exactly(&values) || bound == CertifiedBound::INFEASIBLE {
             return CertifiedBound::INFEASIBLE;
         }
