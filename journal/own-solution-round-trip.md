@@ -44,7 +44,8 @@ The search submitted a point that needs over 5e-7, which a job without a cutoff 
 cutoff can be its rounded objective (`test_loose_cutoff_changes_optimum`).
 
 A job without a cutoff can find such a point by chance. A cutoff 1% above it then excluded it, in 8 of 1,200 models (`test_loose_cutoff_excludes_inexact_optimum`).
-If the widened search meets such a point, the job now also searches without its cutoff for an estimated 0.5 s, and takes the best solution of that search.
+If the widened search meets such a point, the job now also searches without its cutoff for an estimated 0.5 s, and takes the best solution of that search. A model with over 5,000 nonzeros
+has neither search, which is still open (`test_cutoff_excludes_inexact_optimum_of_large_model`).
 One blend also ended as `cutoff` at its reported objective. Only rays that cover the whole tolerance would remove every difference.
 
 ## Limits and cost

@@ -194,3 +194,15 @@ def test_loose_cutoff_excludes_inexact_optimum(directory):
     expected = solve_model(directory, model_path)["objective"]
     job = solve_model(directory, model_path, "--cutoff", 1.01 * expected)
     assert job["objective"] == pytest.approx(expected, rel=1e-9)
+
+
+@pytest.mark.xfail(reason="The widened search has a size limit", raises=AssertionError)
+def test_cutoff_excludes_inexact_optimum_of_large_model(directory):
+    model_path = directory / "model.lp"
+    padding = " + ".join(f"padding{index}" for index in range(6000))
+    model_path.write_text(
+        NETWORK_MODEL.replace("\nSubject To\n", f"\nSubject To\n{padding} <= 1\n")
+    )
+    expected = solve_model(directory, model_path)["objective"]
+    job = solve_model(directory, model_path, "--cutoff", 1.01 * expected)
+    assert job["objective"] == pytest.approx(expected, rel=1e-9)
