@@ -9,3 +9,5 @@
 **Fix.** In both models of the export, the upper side of such a row gets a row of its own. The writer refuses nothing else.
 
 **Tests.** `test_audit_export_panics_on_crossed_sides.py`.
+
+The clients tester found the same fault as `audit_of_crossed_range_reports_no_quorum`, whose test runs on a cluster.

@@ -20,3 +20,6 @@ and the result cannot be told from a margin, so that side is the model's.
 **Tests.** `test_plugins_large_decimal_constant_cuts_off_optimum.py`, `test_pyomo_fixed_integers_cut_off_optimum.py`.
 
 **Cost.** Pyomo rows whose side has over 13 digits are walked once more.
+
+The clients tester also found `pyomo_zero_coefficient_beside_fixed_variable_raises`, a regression with a test of that name. The earlier correction evaluated
+`0 * b` as a fixed term, and raised an error for the missing value of `b`. Such a term is now 0.

@@ -100,7 +100,8 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
 fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> CommandResult {
     let ParsedModel { mut model, logic, .. } = load_model(file)?;
     let solution = read_solution(solution_file, &model).map_err(ApiError::bad_file)?;
-    let matched = model.match_solution(&solution);
+    let mut matched = model.match_solution(&solution);
+    matched.assign_fixed_columns(&model.problem);
     let values = matched.to_dense();
     let (objective, mut violations) = match model.check_solution(&values) {
         Ok(objective) => (objective, Vec::new()),

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Model;
+use crate::{Model, Problem};
 
 /// The content of a solution file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,16 @@ pub struct MatchedSolution {
 }
 
 impl MatchedSolution {
+    /// Decides each missing column that has one possible value, such as the constant that Pyomo
+    /// and Gurobi write.
+    pub fn assign_fixed_columns(&mut self, problem: &Problem) {
+        self.missing_columns.retain(|&column| {
+            let lower = problem.column_lower[column];
+            self.values[column] = (lower == problem.column_upper[column]).then_some(lower);
+            self.values[column].is_none()
+        });
+    }
+
     /// Returns one value per column, with 0 for the undecided ones.
     pub fn to_dense(&self) -> Vec<f64> {
         self.values.iter().map(|value| value.unwrap_or(0.0)).collect()

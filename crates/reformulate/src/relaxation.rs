@@ -9,7 +9,7 @@ use crate::{
     MAX_PENALTY,
     bounds::{ColumnBounds, round_side},
     default_penalty::SlackColumn,
-    draft::Draft,
+    draft::{Draft, Row},
     job_model::{Definition, RelaxedSide},
 };
 
@@ -90,6 +90,20 @@ impl Draft {
                         condition_coefficient,
                     });
                 }
+            }
+            if lower > upper {
+                // No activity meets crossed sides, so each side needs its own row.
+                let name = &self.model.row_names[row];
+                if condition.is_some() {
+                    return Err(format!(
+                        "relax_rows: indicator row {name:?} has the lower side {lower} above its \
+                         upper side {upper}; write one row for each side"
+                    ));
+                }
+                let excess = slacks.pop_if(|slack| slack.1 < 0.0);
+                let entries = relaxed.entries.iter().copied().chain(excess).collect();
+                self.add_row(format!("{name} (upper side)"), Row::from_side(entries, 1.0, upper));
+                relaxed.upper = f64::INFINITY;
             }
             relaxed.entries.extend(slacks);
             self.rows.insert(row, relaxed);

@@ -69,7 +69,7 @@ def run_in_background(function: Callable[[], T]) -> Future[T]:
 
 def read_addresses(cluster_file: Path) -> list[str]:
     try:
-        config = tomllib.loads(read_file(cluster_file).decode())
+        config = tomllib.loads(read_file(cluster_file).decode("utf-8-sig"))
         if (version := config["format_version"]) != CONFIG_FORMAT_VERSION:
             raise ValueError(f"format_version is {version}, expected {CONFIG_FORMAT_VERSION}")
         return [replica["address"] for replica in config["replicas"]]

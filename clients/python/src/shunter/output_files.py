@@ -11,6 +11,9 @@ from pathlib import Path
 from .errors import ShunterError
 from .types import StrPath
 
+# These name a stream of this process even if it is redirected to a file, which has to stay.
+STREAM_PATHS = ("/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd")
+
 
 def check_output_paths(outputs: Mapping[str, StrPath | None], inputs: Mapping[str, object]) -> None:
     """Refuse a path of `outputs` that cannot be written, or that another option has."""
@@ -52,6 +55,10 @@ def write_file(path: StrPath, text: str) -> None:
     if target.suffix == ".gz":
         content = gzip.compress(content)
     try:
+        if any(map(target.is_relative_to, STREAM_PATHS)):
+            with target.open("ab") as file:
+                file.write(content)
+            return
         if target.exists() and not target.is_file():
             target.write_bytes(content)
             return

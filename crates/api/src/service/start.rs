@@ -54,12 +54,7 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
     let mut matched = model.match_solution(solution);
     let column_count = job.get_user_column_count();
     matched.missing_columns.retain(|&column| column < column_count);
-    // A fixed column, such as the constant that Pyomo writes, leaves nothing to decide.
-    matched.missing_columns.retain(|&column| {
-        let lower = problem.column_lower[column];
-        matched.values[column] = (lower == problem.column_upper[column]).then_some(lower);
-        matched.values[column].is_none()
-    });
+    matched.assign_fixed_columns(problem);
     // The model of a start that omits zeros may have lacked that constant.
     for column in (0..column_count).filter(|&column| is_constant(problem, column)) {
         if solution.omits_zeros && matched.values[column] == Some(0.0) {
