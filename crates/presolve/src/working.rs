@@ -14,6 +14,8 @@ use crate::{
 
 /// A smaller problem fits into the cache in any order (`journal/presolve.md`).
 const MIN_REORDERED_NONZERO_COUNT: usize = 500_000;
+const MIN_FAR_SIDE_ERROR: f64 = 1e-9;
+const MIN_FAR_SIDE_RATIO: f64 = 16.0;
 
 /// A nonzero of a row or a column: `(index, coefficient)`.
 pub type Entry = (u32, f64);
@@ -123,7 +125,8 @@ impl Row {
 
     /// Subtracts `from_lower` and `from_upper` from the sides.
     pub fn shift_sides(&mut self, from_lower: Number, from_upper: Number) {
-        let (lower, upper) = (-from_lower + self.lower, -from_upper + self.upper);
+        let (lower, upper) =
+            absorb_far_side_error(-from_lower + self.lower, -from_upper + self.upper);
         (self.lower, self.upper) = (lower.value, upper.value);
         self.error += lower.error.max(upper.error);
     }
@@ -135,6 +138,21 @@ impl Row {
     /// Returns the right-hand side of the row as `sign * a x <= side`.
     pub fn get_side(&self, sign: f64) -> f64 {
         if sign > 0.0 { self.upper } else { -self.lower }
+    }
+}
+
+/// Moves a side of a range outward by its own error if that is far above the other side's. A row has
+/// one error for both sides, which would otherwise widen the accurate side too.
+fn absorb_far_side_error(lower: Number, upper: Number) -> (Number, Number) {
+    let is_far = |side: Number, other: Number| {
+        other.value.is_finite()
+            && side.error > MIN_FAR_SIDE_ERROR.max(other.error)
+            && side.value.abs() > MIN_FAR_SIDE_RATIO * other.value.abs()
+    };
+    match () {
+        () if is_far(lower, upper) => (lower.get_lower_bound().into(), upper),
+        () if is_far(upper, lower) => (lower, upper.get_upper_bound().into()),
+        () => (lower, upper),
     }
 }
 
