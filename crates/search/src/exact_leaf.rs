@@ -97,6 +97,17 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
     let mut result = solve_leaf_lp(&problem, &values, stop);
     let is_exactly_infeasible = result == ExactResult::Infeasible;
     let tolerances = Tolerances::from_problem(&problem);
+    let solve_without_rule = || {
+        solve_with_tolerance(
+            &problem,
+            || tolerances.correct_solution(&problem, &values, stop),
+            || tolerances.solve_exactly(&problem, &should_stop),
+        )
+    };
+    let is_empty = || match is_large_leaf(&problem) {
+        true => solve_without_rule() == ExactResult::Infeasible,
+        false => tolerances.is_infeasible(&problem, &should_stop),
+    };
     let rule = shared.strict_rule.as_ref().filter(|_| decision != Some(false));
     if is_exactly_infeasible
         && shared.leaf_budget.may_have_dependent_rows
@@ -116,18 +127,12 @@ fn decide_leaf(shared: &Arc<Shared>, presolved_values: Vec<f64>) -> LeafOutcome 
         result = solve_with_tolerance(&problem, correct_values, || {
             rule.tolerances.solve_strictly(&problem, &values, &should_stop)
         });
-        if result == ExactResult::Infeasible
-            && (rule.has_strict_inequality || !tolerances.is_infeasible(&problem, &should_stop))
-        {
+        if result == ExactResult::Infeasible && (rule.has_strict_inequality || !is_empty()) {
             shared.record_inexact_point();
             return if decision.is_some() { refused } else { LeafOutcome::NeedsDecision };
         }
     } else if is_exactly_infeasible {
-        result = solve_with_tolerance(
-            &problem,
-            || tolerances.correct_solution(&problem, &values, stop),
-            || tolerances.solve_exactly(&problem, &should_stop),
-        );
+        result = solve_without_rule();
     }
     // Presolve widens rows with continuous columns by their rounding error, so that they may admit
     // integer values that the verifier refuses.

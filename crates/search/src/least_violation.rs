@@ -286,7 +286,7 @@ impl Tolerances {
         let (elastic, mut values) =
             (self.penalize_violations(&without_costs, 1.0), values.to_vec());
         values.resize(elastic.column_count(), 0.0);
-        let Correction::Solved(mut values) = correct_solution(&elastic, &values, stop) else {
+        let Correction::Solved(values) = correct_solution(&elastic, &values, stop) else {
             return None;
         };
         let least_violation = elastic.compute_objective(&values);
@@ -296,9 +296,12 @@ impl Tolerances {
             objective: costs.into(),
             ..add_objective_row(&elastic, f64::NEG_INFINITY, least_violation)
         };
-        if let Correction::Solved(best) = correct_solution(&restricted, &values, stop) {
-            values = best;
-        }
+        let correction = match correct_solution(&restricted, &values, stop) {
+            best @ Correction::Solved(_) => best,
+            // The rounding of large values can make `least_violation` unattainable, and `values` ignores the costs.
+            _ => self.correct_solution(problem, &values[..problem.column_count()], stop),
+        };
+        let Correction::Solved(mut values) = correction else { return None };
         values.truncate(problem.column_count());
         Some(values)
     }

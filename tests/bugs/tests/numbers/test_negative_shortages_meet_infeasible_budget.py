@@ -1,4 +1,4 @@
-"""A5, A8: a budget 0.1% below the least cost ends as `failed`, with a plan that beats that cost.
+"""A5, A8: a budget 0.1% below the least cost is `optimal`, with a plan that beats that cost.
 
 --control sets the budget 1% below the least cost.
 """
