@@ -43,4 +43,5 @@ Of 900 models of 15 families, only two blends changed, by under 1e-7. No status 
 whose results differ by over 1e-6 (`test_blend_optimum_omits_large_violation`). [Wider rays were tried](own-solution-round-trip.md).
 After 200 rational leaf solves, a solution keeps the ordinary gain, which was 5e-7 of the objective in one blend.
 One of eight further runs of the large blend on 2 threads ended at 144,982.55, which is 7e-5 higher. Pruning omits the gain from the tolerance
-if that moves no integer variable by 0.01 (from the code, not traced).
+if that moves no integer variable by 0.01 (from the code, not traced; `test_rounded_blend_optimum_varies_between_runs`).
+That run took 16 s under load, so `test_rounded_blend_takes_minutes`, which allows 10 s, is still expected to fail at times.
