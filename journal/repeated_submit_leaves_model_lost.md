@@ -12,3 +12,6 @@ stayed unreadable. If it had penalties, its status and the dashboard failed too.
 **Tests.** `test_repeated_submit_leaves_model_lost.py`.
 
 **Limit.** The default penalty is then chosen again. If a time limit makes it differ, the submit is refused as another model.
+
+**`repeated_replan_leaves_model_lost`,** found by the recovery tester, is the same with `--start-job` and `--change-penalty`. A repeated submit did not read that job, so it
+built another model. It now does if the model is missing, which restores it while that job has the same solution. The test has this name.

@@ -192,12 +192,20 @@ impl Service {
         let (earlier_job, is_comparable) =
             self.coordinator.read(find_job).await.map_err(convert_error)?.unzip();
         let needs_start_job = is_comparable != Some(true);
-        let (start_objective, job_solution) = match start_job.filter(|_| needs_start_job) {
+        let (start_objective, mut job_solution) = match start_job.filter(|_| needs_start_job) {
             Some(id) => self.load_start_from_job(id, &mut submission).await?.unzip(),
             None => (None, None),
         };
-        if !needs_start_job && submission_hash.is_some() {
-            submission.options.change_penalty = None;
+        let is_matched_by_hash = !needs_start_job && submission_hash.is_some();
+        if is_matched_by_hash {
+            // A lost model can be built again while `start_job` has the same solution.
+            if let Some((job, id)) = earlier_job.as_ref().zip(start_job)
+                && !self.contains_blob(job.spec.model)
+                && let Ok(start) = self.load_start_from_job(id, &mut submission).await
+            {
+                job_solution = start.map(|(_, solution)| solution);
+            }
+            submission.options.change_penalty.take_if(|_| job_solution.is_none());
         }
         if let Some(job) = &earlier_job
             && !JobMetadata::decode(job)?.model.has_variable_keys
@@ -223,7 +231,10 @@ impl Service {
         let prepare = move |cancellation: &_| {
             prepare_job(submission, job_solution, earlier_model, is_version_0, cancellation)
         };
-        let prepared = run_preparation(prepare).await?;
+        let mut prepared = run_preparation(prepare).await?;
+        if is_matched_by_hash {
+            prepared.starts.clear();
+        }
         if let Some(record) = earlier_job {
             *findings =
                 prepared.starts.last().zip(prepared.metadata.start_blob).map(|(start, blob)| {
