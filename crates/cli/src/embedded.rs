@@ -254,9 +254,11 @@ async fn submit_or_resume(
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
              --decomposition, --cutoff, --count, --relax-rows or --change-penalty, or without --audit, \
-             or of an earlier version that read the file differently; pass another --data-dir",
+             or of an earlier version that read the file differently; pass another --data-dir. \
+             `shunter recover --data-dir {} --solution FILE` writes the stored solution, for --start",
             directory.display(),
             previous.model.name,
+            quote_path(directory),
         )),
         _ => error,
     })?;

@@ -5,10 +5,11 @@
 
 mod children;
 
-use std::{fs, net::TcpListener, path::Path, time::Duration};
+use std::{fs, io::ErrorKind, net::TcpListener, path::Path, time::Duration};
 
 use serde_json::json;
 use shunter_client::{ApiError, Client, ErrorCode};
+use shunter_replication::FileDisk;
 use shunter_transport::ClusterConfig;
 
 use self::children::{Node, Role, run_unless_node_exits, spawn_node, stop_nodes, wait_for_exit};
@@ -36,7 +37,7 @@ pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResul
     let stop = crate::watch_stop_signals()?;
     let directory = std::path::absolute(&arguments.data_dir).map_err(ApiError::bad_input)?;
     let _lock = open_data_directory(&directory)?;
-    let _ = fs::remove_file(directory.join("processes.json"));
+    remove_processes_file(&directory)?;
     let mut nodes = Vec::new();
     let run = async {
         let config = start_coordinators(&directory, arguments.replicas, &mut nodes).await?;
@@ -53,6 +54,26 @@ pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResul
         stop_nodes(&mut nodes, role).await;
     }
     result.unwrap_or(Ok(std::process::ExitCode::SUCCESS))
+}
+
+/// Fails while a coordinator of an earlier `up` runs, because the file has the nodes' process ids.
+fn remove_processes_file(directory: &Path) -> Result<(), ApiError> {
+    let path = directory.join("processes.json");
+    let nodes: Vec<serde_json::Value> =
+        serde_json::from_slice(&fs::read(&path).unwrap_or_default()).unwrap_or_default();
+    let lock_error = (nodes.iter().filter(|node| node["role"] == json!(Role::Coordinator)))
+        .filter_map(|node| Some(directory.join(Path::new(node["data_dir"].as_str()?).file_name()?)))
+        .filter(|data_directory| data_directory.is_dir())
+        .filter_map(|data_directory| FileDisk::open(data_directory).err())
+        .find(|error| error.kind() == ErrorKind::ResourceBusy);
+    if let Some(error) = lock_error {
+        return Err(ApiError::failed(format!(
+            "{error}; stop the nodes of the earlier `up`, which {} lists",
+            path.display()
+        )));
+    }
+    let _ = fs::remove_file(path);
+    Ok(())
 }
 
 async fn start_coordinators(
