@@ -23,3 +23,6 @@ The four losses were then traced at 6810fdc, with profiles and logs on a loaded 
 | rocII-5-11 | It did not repeat: both runs had a solution, and so did three later ones |
 | cryptanalysiskb128n5obj16 | It did not repeat: every run had the bound 0, as with ab15947 |
 | neos-873061 | The first solution takes 6 to 12 s with ab15947 too, so 15 s is marginal. Presolve now keeps 175,204 columns instead of 171,996. The first-order bound of that model stayed at 95.1 for 50 s, where ab15947 reaches 109.0, because [its duals drifted](dual_drift_stalls_first_order_bound.md) |
+
+At fb3ac4f, single runs on 2 threads solved core2536-691 in 17.5 s and 171 nodes (7.6 s and 56), and hypothyroid-k1 in 14.6 s (12.0 s).
+Strong branching and the choice of neighbourhoods lead their profiles, and no certification.

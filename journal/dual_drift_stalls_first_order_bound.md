@@ -12,8 +12,11 @@ The bound then reached 101.6 in 50 s on two threads of a loaded machine. The dua
 | Option | Result |
 |---|---|
 | Certify the duals clamped to a quarter of their largest magnitude | Built and undone. It removes their differences, and the bound stayed at 95.1 |
+| Subtract the part of the duals that changes no reduced cost, found by conjugate gradients | Built and undone. It often cut the loss to a tenth, but the duals drifted again: 99.5 to 102.3 after 60 to 70 s |
 | Cap the loss | Not built. If a model needs the tolerance, its duals diverge, and only the whole loss keeps the bound below its solutions |
 | Iterate on the widened rows | Not built. It would prevent the drift, but cuts, rounding and crossover would start from a point that violates those rows |
+
+In one later run, the duals drifted in every round, and the bound stayed at 99.9 for over 70 s. 6533434 reached 111.2 after 84 s. Two generated networks did not stall, so this has no test.
 
 **Wrong guess.** The loss was first measured before the drift, and ruled out.
 

@@ -14,7 +14,7 @@ use crate::{
     polish::{
         RELATIVE_NOISE, are_violations_negligible, find_largest_coefficient, get_negligible_gain,
     },
-    residual::{Correction, correct_solution},
+    residual::{Correction, correct_solution, remove_small_excess},
     strict::{MAX_UNRESOLVED_VIOLATION, StrictRule},
     undercut::iterate_numbers,
 };
@@ -378,11 +378,27 @@ impl ComponentSolver<'_> {
         least
     }
 
+    /// Returns a nearby point with the same objective that meets the rule. That saves a rational solve, which
+    /// can take seconds on a large component.
+    fn refine_to_rule(&self, tolerances: &Tolerances, given: &[f64]) -> Option<Vec<f64>> {
+        let problem = &self.problem;
+        let mut values = remove_small_excess(problem, given, tolerances, self.stop)?;
+        let change = problem.verify_solution(&mut values).ok()? - problem.compute_objective(given);
+        (change.abs() <= self.negligible_gain && self.is_rule_met(&values)).then_some(values)
+    }
+
     /// Returns values whose violations are within `tolerances`.
     fn meet_rule(&self, tolerances: &Tolerances, values: Vec<f64>) -> Result<Vec<f64>, Refusal> {
         let (problem, should_stop) = (&self.problem, || self.stop.load(Relaxed));
         let mut completed = values.clone();
         for is_exact in [self.is_small, !self.is_small] {
+            if is_exact && !self.is_small {
+                let refined = self.refine_to_rule(tolerances, &completed);
+                tracing::trace!(is_refined = refined.is_some(), "excess of a large component");
+                if let Some(refined) = refined {
+                    return Ok(refined);
+                }
+            }
             let correction =
                 match is_exact.then(|| tolerances.solve_strictly(problem, &values, &should_stop)) {
                     None => tolerances

@@ -2,12 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{FEASIBILITY_TOLERANCE, Problem, ProblemBuilder, ViolationKind};
 use shunter_propagate::get_representation_error;
 use shunter_relax::{CertifiedBound, Limits, LpStatus, Simplex};
 
+use crate::least_violation::Tolerances;
+
 /// The factor on the corrections. It divides the tolerances of the LP and of its Farkas rays.
 const MAGNIFICATION: f64 = 16_384.0;
+/// A further factor for changes that stay within the feasibility tolerance.
+const LOCAL_MAGNIFICATION: f64 = 16_384.0;
 
 pub(crate) enum Correction {
     /// The best verified point with the same integer columns.
@@ -36,6 +40,47 @@ pub(crate) fn correct_solution(problem: &Problem, values: &[f64], stop: &AtomicB
         }
         _ => Correction::Undecided,
     }
+}
+
+/// Returns a point within the feasibility tolerance of `values` that keeps only the violations that
+/// `tolerances` grants. It resolves a smaller excess than [`correct_solution`], and is not verified.
+pub(crate) fn remove_small_excess(
+    problem: &Problem,
+    values: &[f64],
+    tolerances: &Tolerances,
+    stop: &AtomicBool,
+) -> Option<Vec<f64>> {
+    let columns = Vec::from_iter((0..values.len()).filter(|&column| !problem.is_integer[column]));
+    let residual = build_residual_problem(problem, values, &columns);
+    let (mut row_margins, mut column_margins) =
+        (vec![0.0; problem.row_count()], vec![0.0; columns.len()]);
+    for (kind, index, amount) in problem.iterate_violations(values) {
+        let margin =
+            MAGNIFICATION * amount.min(tolerances.get_tolerance(problem, values, (kind, index)));
+        match kind {
+            ViolationKind::Row => row_margins[index] = margin,
+            _ => column_margins[columns.binary_search(&index).ok()?] = margin,
+        }
+    }
+    let convert_limits = |limits: &[f64], sign: f64, margins: &[f64], radius: f64| {
+        let widened = limits.iter().zip(margins).map(|(limit, margin)| limit + sign * margin);
+        widened.map(|limit| LOCAL_MAGNIFICATION * limit.clamp(-radius, radius)).collect()
+    };
+    let radius = MAGNIFICATION * FEASIBILITY_TOLERANCE;
+    let mut lp = Simplex::new(&Problem {
+        column_lower: convert_limits(&residual.column_lower, -1.0, &column_margins, radius),
+        column_upper: convert_limits(&residual.column_upper, 1.0, &column_margins, radius),
+        row_lower: convert_limits(&residual.row_lower, -1.0, &row_margins, f64::INFINITY),
+        row_upper: convert_limits(&residual.row_upper, 1.0, &row_margins, f64::INFINITY),
+        ..residual
+    });
+    let should_stop = || stop.load(Relaxed);
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    let mut values = values.to_vec();
+    for (&column, change) in columns.iter().zip(lp.get_column_values()) {
+        values[column] += change / (MAGNIFICATION * LOCAL_MAGNIFICATION);
+    }
+    (status == LpStatus::Optimal).then_some(values)
 }
 
 /// Returns the LP in the magnified changes to the ascending `columns`, widened by the rounding error.

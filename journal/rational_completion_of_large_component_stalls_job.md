@@ -1,0 +1,15 @@
+# A strict rule solved large components in rational arithmetic
+
+**Found by** the core tester, as a regression from 6533434. A goal program with its own optimum as a start had no solution for 9 to 11 s, instead of 0.3 s.
+
+**Cause.** The start violated a row of a component with 2,334 columns by 3e-11, beside a coefficient of 1e6. The elastic LP was undecided, and the last resort
+was a rational solve, whatever the size.
+
+**Fix.** Before that solve, one LP looks for a point within 1e-6 that keeps only the violations that the rule grants, at a magnification of 2^28. Its point is used if it
+is verified, meets the rule and keeps the objective. The job takes 0.3 s.
+
+**Still open** (`test_strict_row_stalls_large_component`). A model of 904 columns with an unrelated `>= 0.150001` has no solution after 10 s. Its points exceed the rule by 1.8e-11,
+just above the 1e-11 that counts as unresolved. Repeating the elastic LP left 1.9e-11, the new LP is infeasible, and each rational solve reaches its work limit.
+Another model with that row keeps a gap of 23% without reaching this code. Its cause is not known.
+
+**Test.** The test of this name. **Cost.** One more LP before such a rational solve (not measured).

@@ -1,0 +1,52 @@
+"""Under a strict rule, a solution's component of hundreds of columns is solved in rational arithmetic.
+
+--control omits the start.
+"""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.base import get_binary
+
+DATA_DIRECTORY = Path(__file__).parent / "data/rational_completion_of_large_component_stalls_job"
+
+
+def solve_until_rational_completion(directory, model_name, *options):
+    """Returns the status, or `None` at the first such solve, and the number of refinements instead."""
+    command = [
+        get_binary(),
+        "solve",
+        DATA_DIRECTORY / model_name,
+        "--threads=1",
+        "--time-limit=600",
+        "--json",
+        "--quiet",
+        *options,
+    ]
+    levels, refinement_count, pipe = "shunter_search::completion=trace", 0, subprocess.PIPE
+    environment = {**os.environ, "TMPDIR": str(directory), "SHUNTER_LOG": levels}
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, env=environment) as process:
+        try:
+            for line in process.stderr:
+                refinement_count += "is_refined=true" in line
+                if "is_refined=false" in line:
+                    return None, refinement_count
+            return json.load(process.stdout)["status"], refinement_count
+        finally:
+            process.kill()
+
+
+def test_rational_completion_of_large_component_stalls_job(directory, is_control):
+    options = [] if is_control else ["--start", DATA_DIRECTORY / "goals.sol"]
+    status, refinement_count = solve_until_rational_completion(directory, "goals.lp.gz", *options)
+    assert status == "optimal"
+    assert is_control or refinement_count > 0
+
+
+@pytest.mark.xfail(reason="No nearby point meets the rule", strict=False, raises=AssertionError)
+def test_strict_row_stalls_large_component(directory):
+    assert solve_until_rational_completion(directory, "maintenance.lp.gz")[0] == "optimal"
