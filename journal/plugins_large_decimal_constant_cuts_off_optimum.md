@@ -23,3 +23,11 @@ and the result cannot be told from a margin, so that side is the model's.
 
 The clients tester also found `pyomo_zero_coefficient_beside_fixed_variable_raises`, a regression with a test of that name. The earlier correction evaluated
 `0 * b` as a fixed term, and raised an error for the missing value of `b`. Such a term is now 0.
+
+The recovery tester found three regressions of this fix. Each has a test of its name.
+
+| Name | Cause | Fix |
+|---|---|---|
+| `plugins_drop_margin_of_large_side` | `5000000 - 1e-7` holds its margin only up to an ulp, so it looked computed | A common margin is recognized within half an ulp of the side |
+| `pyomo_fixed_binary_drops_big_m_margin` | Fixed integers got the relative tolerance of continuous values | They get only the absolute one, since their sum is decimal |
+| `pyomo_power_of_parameter_hangs` | Powers were evaluated as exact fractions, in cubic time | Only sums and products are repeated, with 40 digits |

@@ -20,6 +20,7 @@ INVISIBLE_CHARACTERS = (
 SIDE_TOLERANCE = 9e-7
 # The solver itself rounds a side that is this close to an integer.
 SOLVER_SIDE_TOLERANCE = 1e-9
+COMMON_MARGINS = (1e-8, 1e-7, 5e-7, 1e-6)
 
 
 def is_computed(number: float) -> bool:
@@ -34,6 +35,8 @@ def round_computed_side(side: float) -> float:
     """
     distance = abs(side - round(side))
     is_margin = math.isclose(distance, float(f"{distance:.1g}"), rel_tol=1e-4)
+    # A large side holds a margin only up to its own rounding.
+    is_margin |= any(abs(distance - margin) <= math.ulp(side) / 2 for margin in COMMON_MARGINS)
     is_error = SOLVER_SIDE_TOLERANCE <= distance < SIDE_TOLERANCE and not is_margin
     return float(round(side)) if is_error and is_computed(side) else side
 

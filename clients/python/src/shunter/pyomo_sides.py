@@ -4,13 +4,14 @@ The writer sums in binary. What remains can be a row of integers, which has no t
 """
 
 import math
-from fractions import Fraction
+from decimal import Context, Decimal, localcontext
 from typing import Any
 
 from pyomo.core import is_fixed, value
 from pyomo.core.expr import (
     MonomialTermExpression,
     NegationExpression,
+    ProductExpression,
     StreamBasedExpressionVisitor,
     SumExpression,
     identify_variables,
@@ -21,6 +22,7 @@ from .plugins import SIDE_TOLERANCE, SOLVER_SIDE_TOLERANCE, is_computed, round_c
 RELATIVE_ERROR = 1e-15
 MAX_ROUNDING_ERROR = 0.01
 EXACT_STEP = 0.125
+DECIMAL_DIGIT_COUNT = 40
 
 
 def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficients: bool) -> float:
@@ -40,7 +42,7 @@ def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficie
     if not (continuous_variables or any(list(identify_variables(term)) for term in terms)):
         return round_computed_side(side)
     # With its fixed variables, the row has a tolerance. The option `fix` keeps it too.
-    magnitude = sum(abs(value(term)) for term in terms)
+    magnitude = sum(abs(value(term)) for term in terms) if continuous_variables else 0
     return round(side) if distance < max(SIDE_TOLERANCE, RELATIVE_ERROR * magnitude) else side
 
 
@@ -52,18 +54,24 @@ def compute_decimal_side(body: Any, bound: Any) -> float:
         exitNode=lambda node, values: node._apply_operation(values),
     )
     try:
-        return float(visitor.walk_expression(bound) - visitor.walk_expression(body))
+        with localcontext(Context(prec=DECIMAL_DIGIT_COUNT)):
+            return float(visitor.walk_expression(bound) - visitor.walk_expression(body))
     # Pyomo's writer skips such a term if its factor is 0, or in the unused branch of an `Expr_if`.
     except (ArithmeticError, TypeError, ValueError):
         return math.nan
 
 
-def evaluate_leaf(node: Any) -> tuple[bool, Fraction | int | None]:
+def evaluate_leaf(node: Any) -> tuple[bool, Decimal | None]:
     """Return whether to descend into `node`, and otherwise its value. A free variable is 0."""
-    if hasattr(node, "args"):
-        is_free_term = isinstance(node, MonomialTermExpression) and not node.args[1].fixed
-        return (False, 0) if is_free_term else (True, None)
-    return False, Fraction(repr(float(value(node, exception=False)))) if is_fixed(node) else 0
+    if isinstance(node, MonomialTermExpression) and not node.args[1].fixed:
+        return False, Decimal(0)
+    is_polynomial = isinstance(node, SumExpression | NegationExpression | ProductExpression)
+    if is_polynomial or hasattr(node, "expr"):
+        return True, None
+    # Any other function of constants has the value that Pyomo computes.
+    if is_fixed(node):
+        return False, Decimal(repr(float(value(node, exception=False))))
+    return (True, None) if hasattr(node, "args") else (False, Decimal(0))
 
 
 def list_inexact_terms(expressions: list[Any]) -> list[Any]:
