@@ -51,6 +51,9 @@ on 2 threads and five seeds, the violation was alike (15,605 to 15,685 against 1
 2.7e7. So a large model uses its widest column, and that week keeps 1e7. At 5,000 variables it gets 1e8, and a true cost of 110,178
 against 106,478, with a violation of 2,134 against 2,159 (one run each).
 
+**Tried.** A step of 1e-6 for every continuous violation. The large connected model then has no violation, and 100 small random models stay `optimal` without trials.
+But their penalties rose up to a millionfold, and a tenfold one already raised the true cost of the infeasible week above. It was not measured on large models, and is not adopted.
+
 **Wrong guess.** `cplex1` with every row relaxed ends as `unbounded`, which looked like a penalty that is too small. Its own rows
 have an improving ray (HiGHS finds the cost -1000 in the recession cone, within the unit box). So it is unbounded at every penalty.
 

@@ -14,10 +14,7 @@ use crate::{
     completion::{find_inexact_components, minimize_violations, remove_violations},
     least_violation::Tolerances,
     nearest_point::find_nearest_point,
-    polish::{
-        add_objective_row, are_violations_negligible, estimate_violation_value,
-        get_negligible_gain, is_accurate,
-    },
+    polish::{add_objective_row, are_violations_negligible, get_negligible_gain, is_accurate},
     residual::Correction,
     strict::StrictRule,
 };
@@ -46,10 +43,14 @@ pub(crate) fn remove_noise_gain(
     }
     let mut values = find_nearest_point(problem, given, REPORTED_ERROR_FACTOR, stop)?;
     let corrected_objective = problem.verify_solution(&mut values).ok()?;
-    let total_violation: f64 = problem.iterate_violations(given).map(|(.., amount)| amount).sum();
+    let compute_bound_gain = |(column, &value): (usize, &f64)| {
+        let clamped = value.max(problem.column_lower[column]).min(problem.column_upper[column]);
+        problem.objective[column] * (clamped - value)
+    };
+    let bound_gain: f64 = given.iter().enumerate().map(compute_bound_gain).sum();
     let negligible_gain = get_negligible_gain(objective);
     // Rows that are dependent up to their noise have only distant exact points.
-    let max_loss = negligible_gain + total_violation * estimate_violation_value(problem);
+    let max_loss = negligible_gain + bound_gain.max(0.0);
     (-negligible_gain..=max_loss)
         .contains(&(corrected_objective - objective))
         .then_some((corrected_objective, values))
