@@ -8,6 +8,7 @@ No run of the 116 models gave a wrong answer or ended as `failed`. The figures a
 | ab15947: certified bounds, decimal arithmetic | 21 (20) | 106 (107) | 0.289 (0.275) |
 | 863e4b8: also the rule for amplified violations, and exact completion | 19 (21) | 103 (107) | 0.299 (0.279) |
 | 52ea162: also the relative tolerance, and solutions that wait for no LP | 20 (22) | 107 (106) | 0.281 (0.276) |
+| 4c4db5a: also the scale of penalties, and no repeated solve of a point | 23 (22) | 106 (108) | 0.276 (0.272) |
 
 At 52ea162, core2536-691 is solved in no run, against all three, and hypothyroid-k1 in none, against two. dano3_3 is solved in two, against none.
 
