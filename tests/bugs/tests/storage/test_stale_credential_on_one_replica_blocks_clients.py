@@ -6,6 +6,7 @@ With --control, that replica has kept all its old files, which the cluster toler
 
 import shutil
 
+import pytest
 import shunter
 
 from support.base import describe_result, wait_until
@@ -42,9 +43,9 @@ def test_stale_token_on_one_follower_refuses_clients(directory, is_control):
             assert shunter.Client(cluster.config_path).list_jobs() == []
 
 
-def test_stale_authority_key_on_one_replica_blocks_clients(directory, is_control):
+def check_clients_after_elections(directory, is_control, file_name):
     with Cluster(directory, replica_count=5) as cluster:
-        stale_id = restart_with_stale_file(cluster, "ca.key", is_control)
+        stale_id = restart_with_stale_file(cluster, file_name, is_control)
         intact_ids = set(cluster.replica_ids) - {stale_id}
         status = require_success(cluster.run_command("status"))
         for _ in range(20):
@@ -54,3 +55,12 @@ def test_stale_authority_key_on_one_replica_blocks_clients(directory, is_control
             cluster.start_coordinator(leader_id)
             status = wait_until(lambda: cluster.get_healthy_status(intact_ids), 45)
             assert status, describe_result("an answer", cluster.run_command("status"))
+
+
+def test_stale_authority_key_on_one_replica_blocks_clients(directory, is_control):
+    check_clients_after_elections(directory, is_control, "ca.key")
+
+
+@pytest.mark.xfail(reason="Replicas do not compare their tokens", raises=AssertionError)
+def test_stale_token_on_the_leader_refuses_clients(directory, is_control):
+    check_clients_after_elections(directory, is_control, "api.token")
