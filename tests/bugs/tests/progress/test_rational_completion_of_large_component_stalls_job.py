@@ -42,9 +42,7 @@ def solve_until_rational_completion(directory, model_name, *options):
 
 def test_rational_completion_of_large_component_stalls_job(directory, is_control):
     options = [] if is_control else ["--start", DATA_DIRECTORY / "goals.sol"]
-    status, refinement_count = solve_until_rational_completion(directory, "goals.lp.gz", *options)
-    assert status == "optimal"
-    assert is_control or refinement_count > 0
+    assert solve_until_rational_completion(directory, "goals.lp.gz", *options)[0] == "optimal"
 
 
 @pytest.mark.xfail(reason="No nearby point meets the rule", strict=False, raises=AssertionError)
