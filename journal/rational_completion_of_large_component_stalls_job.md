@@ -12,4 +12,7 @@ is verified, meets the rule and keeps the objective. The job takes 0.3 s.
 just above the 1e-11 that counts as unresolved. Repeating the elastic LP left 1.9e-11, the new LP is infeasible, and each rational solve reaches its work limit.
 Another model with that row keeps a gap of 23% without reaching this code. Its cause is not known.
 
-**Test.** The test of this name. **Cost.** One more LP before such a rational solve (not measured).
+**Tests.** The test of this name first required a refinement too. Since the removal of noise was restricted (9bca29d), its start meets the rule earlier and needs none, so that
+assertion failed. `test_refinement_replaces_rational_completion` now makes it, on another goal program: the only one of 1,200 generated ones that reaches this code.
+
+**Cost.** One more LP before such a rational solve (not measured).

@@ -45,6 +45,12 @@ def test_rational_completion_of_large_component_stalls_job(directory, is_control
     assert solve_until_rational_completion(directory, "goals.lp.gz", *options)[0] == "optimal"
 
 
+def test_refinement_replaces_rational_completion(directory):
+    status, refinement_count = solve_until_rational_completion(directory, "goals_with_total.lp.gz")
+    assert status == "optimal"
+    assert refinement_count > 0
+
+
 @pytest.mark.xfail(reason="No nearby point meets the rule", strict=False, raises=AssertionError)
 def test_strict_row_stalls_large_component(directory):
     assert solve_until_rational_completion(directory, "maintenance.lp.gz")[0] == "optimal"
