@@ -90,12 +90,13 @@ class Shunter:
         options: dict[str, Any] | None = None,
     ) -> SolverResults:
         """Solve `model`. Symbolic labels are the default, since starts are matched by name."""
+        arguments = {"verbose": tee or None, "time_limit": timelimit, "log_file": logfile}
         solve_options: dict[str, Any] = {
-            "verbose": tee,
-            "time_limit": timelimit,
-            "log_file": logfile,
+            "verbose": False,
+            **self.options,
+            **{name: item for name, item in arguments.items() if item is not None},
+            **(options or {}),
         }
-        solve_options |= {**self.options, **(options or {})}
         if executable is not None:
             solve_options["executable"] = executable
         if suffixes:

@@ -9,11 +9,14 @@ from typing import Any
 
 from pyomo.core import is_fixed, value
 from pyomo.core.expr import (
+    DivisionExpression,
+    ExternalFunctionExpression,
     MonomialTermExpression,
     NegationExpression,
     ProductExpression,
     StreamBasedExpressionVisitor,
     SumExpression,
+    UnaryFunctionExpression,
     identify_variables,
 )
 
@@ -23,6 +26,7 @@ RELATIVE_ERROR = 1e-15
 MAX_ROUNDING_ERROR = 0.01
 EXACT_STEP = 0.125
 DECIMAL_DIGIT_COUNT = 40
+ARITHMETIC_TYPES = (SumExpression, NegationExpression, ProductExpression, DivisionExpression)
 
 
 def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficients: bool) -> float:
@@ -51,7 +55,7 @@ def compute_decimal_side(body: Any, bound: Any) -> float:
     visitor = StreamBasedExpressionVisitor(
         initializeWalker=evaluate_leaf,
         beforeChild=lambda _node, child, _index: evaluate_leaf(child),
-        exitNode=lambda node, values: node._apply_operation(values),
+        exitNode=apply_operation,
     )
     try:
         with localcontext(Context(prec=DECIMAL_DIGIT_COUNT)):
@@ -65,13 +69,23 @@ def evaluate_leaf(node: Any) -> tuple[bool, Decimal | None]:
     """Return whether to descend into `node`, and otherwise its value. A free variable is 0."""
     if isinstance(node, MonomialTermExpression) and not node.args[1].fixed:
         return False, Decimal(0)
-    is_polynomial = isinstance(node, SumExpression | NegationExpression | ProductExpression)
-    if is_polynomial or hasattr(node, "expr"):
+    if hasattr(node, "args") and not (is_opaque(node) and is_fixed(node)):
         return True, None
-    # Any other function of constants has the value that Pyomo computes.
-    if is_fixed(node):
-        return False, Decimal(repr(float(value(node, exception=False))))
-    return (True, None) if hasattr(node, "args") else (False, Decimal(0))
+    return False, Decimal(repr(float(value(node, exception=False))) if is_fixed(node) else 0)
+
+
+def is_opaque(node: Any) -> bool:
+    """Whether `node` keeps Pyomo's value, since it need not be continuous in its arguments."""
+    if isinstance(node, UnaryFunctionExpression):
+        return node.getname() in ("floor", "ceil")
+    return isinstance(node, ExternalFunctionExpression) or node.is_logical_type()
+
+
+def apply_operation(node: Any, operands: list[Decimal]) -> Decimal:
+    """Evaluate arithmetic in decimal, and any other function in binary."""
+    if isinstance(node, ARITHMETIC_TYPES) or node.is_named_expression_type():
+        return Decimal(node._apply_operation(operands))
+    return Decimal(repr(float(node._apply_operation([float(item) for item in operands]))))
 
 
 def list_inexact_terms(expressions: list[Any]) -> list[Any]:
