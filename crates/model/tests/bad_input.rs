@@ -37,6 +37,7 @@ fn mps_errors_name_the_line_and_the_value() {
         ("RHS\n R c -1e30", "8: \"c\" has the bounds [-inf, -inf]"),
         ("BOUNDS\n UP B z 1", "8: column \"z\" is not defined"),
         ("BOUNDS\n UP B x", "8: the bound of column \"x\" has no value"),
+        ("BOUNDS\n PI B x 1", "8: partial integer variables are not supported"),
         ("BOUNDS\n XX B x 1", "8: unknown bound type \"XX\""),
         ("BOUNDS\n LO B x inf", "8: \"x\" has the bounds [inf, inf]"),
         ("BOUNDS\n UP B x 9\n SC B x 2", "9: semicontinuous column \"x\" has the upper bounds"),

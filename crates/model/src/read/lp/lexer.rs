@@ -208,6 +208,9 @@ impl<'a, 'b> Lexer<'a, 'b> {
                 let is_generated = self.is_generated && self.word_token_index < MAX_WORD_SCAN_COUNT;
                 let (token, text_length, length) =
                     scan_token(rest, self.starts_line, is_generated)?;
+                if token == Token::Label && !self.has_writer_comment {
+                    check_label_prefix(&rest[..text_length])?;
+                }
                 self.has_compact_sum |= token == Token::Name && rest.get(length) == Some(&b'+');
                 self.token = token;
                 self.text_start = start;
@@ -235,6 +238,19 @@ impl<'a, 'b> Lexer<'a, 'b> {
                 return Ok(());
             }
         }
+    }
+}
+
+/// Refuses a `label` that may be a commented-out row. A row number such as `#1` is a name.
+fn check_label_prefix(label: &[u8]) -> ParseResult {
+    match label {
+        [b'#', b'0'..=b'9', ..] => Ok(()),
+        [b'#', ..] | [b'/', b'/', ..] => bail!(
+            "{} is either a row name or a comment; start a comment with a backslash, or rename \
+             the row",
+            quote_text(label)
+        ),
+        _ => Ok(()),
     }
 }
 

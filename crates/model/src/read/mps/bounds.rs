@@ -3,7 +3,7 @@
 use super::{INFINITY, MpsParser, is_comment};
 use crate::read::{
     draft::UNUSED_COLUMN_WARNING,
-    error::{ParseResult, bail},
+    error::{PARTIAL_INTEGERS, ParseError, ParseResult, bail},
     text::{check_bounds, normalize_bound, parse_number, quote_text},
 };
 
@@ -13,6 +13,7 @@ impl MpsParser {
         let needs_value = match &kind {
             b"UP" | b"LO" | b"FX" | b"UI" | b"LI" => true,
             b"FR" | b"MI" | b"PL" | b"BV" | b"SC" | b"SI" => false,
+            b"PI" => return Err(ParseError::refuse_feature(PARTIAL_INTEGERS)),
             _ => bail!("unknown bound type {}", quote_text(kind_field)),
         };
         if let (true, [_, name, rest @ ..]) = (self.omits_unused_columns, fields)
