@@ -15,7 +15,7 @@ PuLP keeps only the sum. There, and for sums that Python has made before Pyomo s
 Only rows with integer coefficients are rounded, since the others have a tolerance.
 
 **Limit.** A sum that Python or PuLP has made of decimals from about 4e9 on can be off by over 9e-7. The terms are gone by then,
-and the result cannot be told from a margin, so that side is the model's.
+and the result cannot be told from a margin, so that side is the model's. `test_pulp_sum_of_billions_cuts_off_optimum.py` shows it, and is expected to fail.
 
 **Tests.** `test_plugins_large_decimal_constant_cuts_off_optimum.py`, `test_pyomo_fixed_integers_cut_off_optimum.py`.
 

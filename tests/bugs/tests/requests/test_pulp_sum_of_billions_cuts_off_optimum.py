@@ -1,0 +1,24 @@
+"""P1, A2: PuLP's binary sum of decimal constants above 4e9 cuts off the optimum of an integer row.
+
+--control rounds the side to cents.
+"""
+
+import pulp
+import pytest
+from shunter.pulp import Shunter
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PuLP keeps only the rounded sum")
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_pulp_sum_of_billions_cuts_off_optimum(is_control):
+    # The budget is exactly both costs and 4 leases.
+    crew_cost, fuel_cost, budget = 8921318785.27, 5198644321.47, 14120963106.74
+    problem = pulp.LpProblem("fleet", pulp.LpMaximize)
+    leases = pulp.LpVariable("leases", 0, None, pulp.LpInteger)
+    problem += leases
+    if is_control:
+        problem += 250000 * leases <= round(budget - crew_cost - fuel_cost, 2)
+    else:
+        problem += 250000 * leases + crew_cost + fuel_cost <= budget
+    problem.solve(Shunter(msg=False, threads=1))
+    assert leases.value() == 4
