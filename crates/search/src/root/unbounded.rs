@@ -15,12 +15,15 @@ use crate::{
     SearchEvent,
     nested_search::search_any_solution,
     polish::add_objective_row,
-    pool::ThreadContext,
+    pool::{Shared, ThreadContext},
     sub_mip::{SubMipEnd, SubMipSearch},
 };
 
 /// With unbounded integer columns the search for a feasible point need not end.
 const WORK_LIMIT: f64 = 2e7;
+
+/// For each search of [`find_point_along_ray`], whose failure only delays the search with `WORK_LIMIT`.
+const RAY_STEP_WORK_LIMIT: f64 = WORK_LIMIT / 10.0;
 
 /// The estimated cycles for the LP of [`report_early_ray`].
 const EARLY_RAY_CYCLE_LIMIT: u64 = 2_000_000_000;
@@ -78,16 +81,62 @@ fn is_unbounded(cone: &Problem, should_stop: &dyn Fn() -> bool) -> bool {
 
 /// The support of the approximate ray of `lp` is usually small enough for any size of problem.
 fn has_ray_in_support(cone: &Problem, lp: &Simplex, should_stop: &dyn Fn() -> bool) -> bool {
+    is_unbounded(&restrict_to_ray_support(cone, lp), should_stop)
+}
+
+fn restrict_to_ray_support(cone: &Problem, lp: &Simplex) -> Problem {
     let restrict_to_support = |bounds: &[f64]| {
         let entries = bounds.iter().zip(lp.get_unbounded_ray());
         entries.map(|(&bound, &change)| if change == 0.0 { 0.0 } else { bound }).collect()
     };
-    let restricted = Problem {
+    Problem {
         column_lower: restrict_to_support(&cone.column_lower),
         column_upper: restrict_to_support(&cone.column_upper),
         ..cone.clone()
-    };
-    is_unbounded(&restricted, should_stop)
+    }
+}
+
+/// Searches `problem` without its objective, until the pool has a solution.
+fn find_feasible_point(
+    context: &mut ThreadContext,
+    problem: &Problem,
+    work_limit: f64,
+) -> (SubMipEnd, Option<Vec<f64>>) {
+    let objective = vec![0.0; problem.column_count()].into();
+    let problem = Problem { objective, objective_offset: 0.0, ..problem.clone() };
+    let shared = context.shared;
+    let should_cancel = |_: &dyn shunter_task::TaskContext| has_solution(shared);
+    let sub_mip =
+        SubMip { should_cancel: Some(&should_cancel), ..SubMip::new(&problem, work_limit) };
+    let sub_mip = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
+    let (sender, candidates) = mpsc::channel();
+    let end = sub_mip.solve(context, move |values| _ = sender.send(values.to_vec()));
+    (end, candidates.try_recv().ok())
+}
+
+fn has_solution(shared: &Shared) -> bool {
+    shared.lock_state().incumbent_objective.is_some()
+}
+
+/// Returns a point with an objective of at most `target`, as the sum of any feasible point and an integral ray.
+/// A dense objective row in the search for that point can make it far harder.
+fn find_point_along_ray(
+    context: &mut ThreadContext,
+    problem: &Problem,
+    target: f64,
+) -> Option<Vec<f64>> {
+    let point = find_feasible_point(context, problem, RAY_STEP_WORK_LIMIT).1?;
+    let excess = problem.compute_objective(&point) - target;
+    if excess <= 0.0 {
+        return Some(point);
+    }
+    let cone = Problem { objective_offset: 0.0, ..create_cone(problem) };
+    let (mut lp, should_stop) = (Simplex::new(&cone), || context.should_stop());
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    let cone = (status == LpStatus::Unbounded).then(|| restrict_to_ray_support(&cone, &lp))?;
+    let steps = add_objective_row(&cone, f64::NEG_INFINITY, -excess);
+    let step = find_feasible_point(context, &steps, RAY_STEP_WORK_LIMIT).1?;
+    Some(point.iter().zip(step).map(|(value, change)| value + change).collect())
 }
 
 pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem) -> RootEnd {
@@ -99,25 +148,21 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     let limit = rule.objective_limit.map(|limit| limit.min(rule.get_cutoff(None).threshold));
     // Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
     // is well within it, so the row keeps a feasible problem feasible.
+    let target = limit.map(|limit| limit - 1e-3 - 1e-8 * limit.abs());
     let add_limit = |problem: &Problem| {
-        limit.map_or_else(
+        target.map_or_else(
             || problem.clone(),
-            |limit| {
-                add_objective_row(problem, f64::NEG_INFINITY, limit - 1e-3 - 1e-8 * limit.abs())
-            },
+            |target| add_objective_row(problem, f64::NEG_INFINITY, target),
         )
     };
-    let objective = vec![0.0; problem.column_count()].into();
-    let problem = Problem { objective, objective_offset: 0.0, ..add_limit(problem) };
     let shared = context.shared;
-    let has_solution =
-        |_: &dyn shunter_task::TaskContext| shared.lock_state().incumbent_objective.is_some();
-    let sub_mip =
-        SubMip { should_cancel: Some(&has_solution), ..SubMip::new(&problem, WORK_LIMIT) };
-    let sub_mip = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
-    let (sender, candidates) = mpsc::channel();
-    let end = sub_mip.solve(context, move |values| _ = sender.send(values.to_vec()));
-    let candidate = candidates.try_recv().ok();
+    if let Some(values) = target.and_then(|target| find_point_along_ray(context, problem, target)) {
+        context.submit_solution(&values);
+    }
+    let (end, candidate) = match has_solution(shared) {
+        true => (SubMipEnd::LimitReached, None),
+        false => find_feasible_point(context, &add_limit(problem), WORK_LIMIT),
+    };
     if end == SubMipEnd::Exhausted && candidate.is_none() {
         return RootEnd::Closed;
     }
@@ -127,10 +172,10 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
         context.solve_leaf_exactly(&values);
         // The sub-MIP does not know which points a strict rule refuses.
         if shared.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(true))
-            && !has_solution(context)
+            && !has_solution(shared)
         {
             let (problem, should_stop) =
-                (add_limit(&shared.original), || context.should_stop() || has_solution(context));
+                (add_limit(&shared.original), || context.should_stop() || has_solution(shared));
             if search_any_solution(shared, &problem, shared.seed, WORK_LIMIT, &should_stop) {
                 return RootEnd::Closed;
             }
