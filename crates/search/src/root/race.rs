@@ -20,6 +20,8 @@ pub(super) const LOG_TREE_SIZE: f64 = 5.0;
 /// An early incumbent overstates the gap, so beyond this fraction of the objective only a part counts.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
 const MIN_GAP_FRACTION: f64 = 0.7;
+/// An incumbent with a larger gap relative to the bound, such as one that pays penalties, does not estimate the optimum.
+const MAX_INFORMATIVE_RELATIVE_GAP: f64 = 10.0;
 /// A tree that has closed this fraction of the gap that the cuts leave is not given up.
 const DECISIVE_GAP_FRACTION: f64 = 0.5;
 /// A provisional tree may be discarded, so heuristics get this multiple of their share.
@@ -144,12 +146,12 @@ impl<'a> CutRace<'a> {
         let start = self.root.relaxation.lp.get_objective_value();
         let gain = lp.get_objective_value() - start;
         let plausible_gap = (PLAUSIBLE_RELATIVE_GAP * start.abs()).max(2.0 * gain);
-        match self.shared.signals.threshold.load() {
-            f64::MAX => (gain, plausible_gap),
-            threshold => {
-                let gap = threshold - start;
-                (gain, plausible_gap.max(MIN_GAP_FRACTION * gap).min(gap))
-            }
+        // Without an incumbent, the threshold is `f64::MAX`.
+        let gap = self.shared.signals.threshold.load() - start;
+        if gap > MAX_INFORMATIVE_RELATIVE_GAP * start.abs().max(lp.get_objective_value().abs()) {
+            (gain, plausible_gap)
+        } else {
+            (gain, plausible_gap.max(MIN_GAP_FRACTION * gap).min(gap))
         }
     }
 

@@ -28,7 +28,6 @@ def create_model(seed, item_count=8, period_count=8):
     return "\n".join(sections)
 
 
-@pytest.mark.xfail(reason="The bound stalls at a large penalty", raises=AssertionError)
 def test_relaxed_lot_sizing_keeps_root_bound(directory):
     model_path = directory / "model.lp"
     model_path.write_text(create_model(seed=0))
