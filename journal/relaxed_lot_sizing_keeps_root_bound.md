@@ -1,11 +1,17 @@
-# A feasible model with all rows relaxed keeps its root bound (open)
+# A feasible model with all rows relaxed kept its root bound
 
 **Found by** the core tester.
 
-**How it shows.** pp08a with `--relax-rows '*'` on one thread has the optimal solution, but still a gap of 2.2%, after 150 s and 4.1 million nodes.
-6533434 proves it in 0.6 s. Five of five random lot-sizing models of that size are unsolved after 4 s, also in fb3ac4f, where 6533434 needs at most 321 nodes.
-At a penalty of 1e5, pp08a takes 1,253 nodes. At 5e5, 1e6 and 1e8 it is unsolved after 8 s.
+**How it showed.** pp08a with `--relax-rows '*'` on one thread had the optimal solution, but still a gap of 2.2%, after 150 s and 4.1 million nodes.
+6533434 proves it in 0.6 s. Five of five random lot-sizing models of that size were unsolved after 4 s. A penalty of 1e5 avoided it.
 
-**Cause.** Not traced. No fix was tried.
+**Cause.** The root keeps its cuts only if they close enough of the gap to the incumbent. On a lot-sizing model they raised the bound from
+2,000 to 10,029, with an optimum of 10,200. But the incumbent paid penalties of 8e7, so the gain looked negligible, and the tree ran without
+the cuts. ab15947 happened to have a good solution by then.
 
-**Test.** `test_relaxed_lot_sizing_keeps_root_bound`, expected to fail.
+**Fix.** An incumbent whose gap exceeds ten times the magnitude of the bound is ignored in that decision. pp08a then takes 1,092 nodes.
+The decision remains an estimate: an incumbent that is poor, but within that factor, still counts.
+
+**Test.** `test_relaxed_lot_sizing_keeps_root_bound`.
+
+**Cost.** Other models with such a gap can keep cuts that they dropped before. Their speed was not measured.

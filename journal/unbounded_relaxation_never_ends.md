@@ -14,3 +14,18 @@ gets an engine that reports its leaves as unsolvable. With a ray, the ledger the
 unbounded integers it need not end.
 
 **Tests.** The two tests of those names. **Cost.** None measured.
+
+## The search under a cutoff depended on a second thread
+
+**Found by** one failure of `test_unbounded_job_with_cutoff_never_ends` in CI, after 100 s of processor time.
+
+**Cause.** Under a cutoff, the sub-MIP has a dense objective row. On the test's model, one thread took 112 s with the cutoff, on shared cores,
+and 0.2 s without it. With two threads, a heuristic of the other thread usually ended the job first. The failure itself did not repeat in
+72 runs on two threads, but 11 of 12 runs on one thread had no solution after 15 s.
+
+**Fix.** The root first finds a point without that row, and adds an integral ray from the support of the LP's ray. The job verifies the sum
+like any solution. If that fails, the search with the row follows.
+
+**Test.** `test_one_thread_reaches_cutoff_along_ray`.
+
+**Cost.** A failed attempt adds at most a fifth to the work limit.
