@@ -5,6 +5,7 @@ The writer sums in binary. What remains can be a row of integers, which has no t
 
 import math
 from decimal import Context, Decimal, localcontext
+from fractions import Fraction
 from typing import Any
 
 from pyomo.core import is_fixed, value
@@ -26,7 +27,10 @@ RELATIVE_ERROR = 1e-15
 MAX_ROUNDING_ERROR = 0.01
 EXACT_STEP = 0.125
 DECIMAL_DIGIT_COUNT = 40
-ARITHMETIC_TYPES = (SumExpression, NegationExpression, ProductExpression, DivisionExpression)
+# An arbitrary number equals a fraction within this limit with a probability below 1e-6.
+MAX_FRACTION_TERM_PRODUCT = 10**9
+POLYNOMIAL_TYPES = (SumExpression, NegationExpression, ProductExpression)
+ARITHMETIC_TYPES = (*POLYNOMIAL_TYPES, DivisionExpression)
 
 
 def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficients: bool) -> float:
@@ -52,9 +56,10 @@ def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficie
 
 def compute_decimal_side(body: Any, bound: Any) -> float:
     """Return `bound` minus the constant of `body`, or NaN if a term has no finite value."""
+    is_rounded = has_rounded_leaf([body, bound])
     visitor = StreamBasedExpressionVisitor(
-        initializeWalker=evaluate_leaf,
-        beforeChild=lambda _node, child, _index: evaluate_leaf(child),
+        initializeWalker=lambda node: evaluate_leaf(node, is_rounded),
+        beforeChild=lambda _node, child, _index: evaluate_leaf(child, is_rounded),
         exitNode=apply_operation,
     )
     try:
@@ -65,20 +70,52 @@ def compute_decimal_side(body: Any, bound: Any) -> float:
         return math.nan
 
 
-def evaluate_leaf(node: Any) -> tuple[bool, Decimal | None]:
+def evaluate_leaf(node: Any, is_rounded: bool) -> tuple[bool, Decimal | None]:
     """Return whether to descend into `node`, and otherwise its value. A free variable is 0."""
     if isinstance(node, MonomialTermExpression) and not node.args[1].fixed:
         return False, Decimal(0)
-    if hasattr(node, "args") and not (is_opaque(node) and is_fixed(node)):
+    if hasattr(node, "args") and not (is_opaque(node, is_rounded) and is_fixed(node)):
         return True, None
-    return False, Decimal(repr(float(value(node, exception=False))) if is_fixed(node) else 0)
+    number = float(value(node, exception=False)) if is_fixed(node) else 0.0
+    fraction = find_fraction(number)
+    if fraction is None:
+        return False, Decimal(repr(number))
+    return False, Decimal(fraction.numerator) / fraction.denominator
 
 
-def is_opaque(node: Any) -> bool:
-    """Whether `node` keeps Pyomo's value, since it need not be continuous in its arguments."""
-    if isinstance(node, UnaryFunctionExpression):
-        return node.getname() in ("floor", "ceil")
-    return isinstance(node, ExternalFunctionExpression) or node.is_logical_type()
+def find_fraction(number: float) -> Fraction | None:
+    """Return the fraction, such as 1/60, that a computed `number` matches beyond coincidence."""
+    if not (is_computed(number) and math.isfinite(number)):
+        return None
+    fraction = Fraction(number).limit_denominator()
+    is_short = abs(fraction.numerator) * fraction.denominator <= MAX_FRACTION_TERM_PRODUCT
+    return fraction if is_short and float(fraction) == number else None
+
+
+def is_opaque(node: Any, is_rounded: bool) -> bool:
+    """Whether `node` keeps Pyomo's value: it can be discontinuous, or the row has rounded data."""
+    if isinstance(node, POLYNOMIAL_TYPES) or node.is_named_expression_type():
+        return False
+    is_step_function = isinstance(node, UnaryFunctionExpression) and node.getname() in (
+        "floor",
+        "ceil",
+    )
+    is_external = isinstance(node, ExternalFunctionExpression)
+    return is_rounded or is_step_function or is_external or node.is_logical_type()
+
+
+def has_rounded_leaf(expressions: list[Any]) -> bool:
+    """Whether a fixed leaf of `expressions` is neither a typed decimal nor a fraction."""
+    stack = list(expressions)
+    while stack:
+        node = stack.pop()
+        if hasattr(node, "args"):
+            stack.extend(node.args)
+        elif is_fixed(node):
+            number = float(value(node, exception=False) or 0)
+            if is_computed(number) and find_fraction(number) is None:
+                return True
+    return False
 
 
 def apply_operation(node: Any, operands: list[Decimal]) -> Decimal:
