@@ -283,7 +283,7 @@ pub struct JobArguments {
     /// Retain the refinements for `shunter audit`
     #[arg(long)]
     pub audit: bool,
-    /// Random seed. Only a one-thread solve is reproducible
+    /// Random seed. Only a one-thread solve below 20,000 rows is reproducible
     #[arg(long, value_name = "S", default_value_t = 0)]
     pub seed: u64,
     /// Submits with one request id create one job [default: random]
