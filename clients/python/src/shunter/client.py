@@ -53,6 +53,8 @@ class Client:
             raise ShunterError("bad_input", "pass the path of cluster.toml, or set SHUNTER_CLUSTER")
         self._router = LeaderRouter(Path(cluster))
         self._job_identities: dict[str, str] = {}
+        # In a copy from `_copy_client`, these remain the identities of the original client.
+        self._original_identities = self._job_identities
 
     def submit_job(self, model: StrPath, **options: Unpack[JobOptions]) -> JobStatus:
         """Create a job for the model file `model`, and return when the job is durable."""
@@ -92,7 +94,7 @@ class Client:
 
     def list_jobs(self) -> list[JobStatus]:
         body = self._request_json(Request("GET", "/v1/jobs"))
-        return [JobStatus.parse_json(job) for job in body["jobs"]]
+        return [self._record_job(job["job_id"], job) for job in body["jobs"]]
 
     def get_solution(self, job_id: str) -> Result:
         """Return the best solution so far, or raise `NoSolutionError`."""
@@ -168,11 +170,14 @@ class Client:
 
     def stream_incumbents(self, job_id: str) -> Iterator[Result]:
         """Yield ever better committed solutions until the job ends. The last one is the best."""
-        client, last_objective = self._copy_client(), None
-        for job in client._poll_job(job_id):
+        return self._copy_client()._poll_incumbents(job_id)
+
+    def _poll_incumbents(self, job_id: str) -> Iterator[Result]:
+        last_objective = None
+        for job in self._poll_job(job_id):
             # After a restore, the job may have a worse solution than one that was yielded.
             if is_improvement(job, last_objective):
-                result = client._wait_for_solution(job_id)
+                result = self._wait_for_solution(job_id)
                 if is_improvement(result.job, last_objective):
                     last_objective = result.job.objective
                     yield result
@@ -231,7 +236,8 @@ class Client:
 
     def _record_job(self, job_id: str, body: Mapping[str, Any]) -> JobStatus:
         job = JobStatus.parse_json(body)
-        self._job_identities.setdefault(job_id, format_job_identity(job))
+        for identities in (self._job_identities, self._original_identities):
+            identities.setdefault(job_id, format_job_identity(job))
         return job
 
 
