@@ -17,6 +17,13 @@ Only rows with integer coefficients are rounded, since the others have a toleran
 **Limit.** A sum that Python or PuLP has made of decimals from about 4e9 on can be off by over 9e-7. The terms are gone by then,
 and the result cannot be told from a margin, so that side is the model's. `test_pulp_sum_of_billions_cuts_off_optimum.py` shows it, and is expected to fail.
 
+No rule on the side can fix that test. `z + 8921318785.27 + 5198644321.47 <= 14120963106.74` and the strict inequality `z + 14119963106.74 + 1e-6 <= 14120963106.74`
+give PuLP constraints whose fields are equal, and their optima differ.
+
+PuLP 3 does keep the constant of the left expression. If it and the right-hand side have at most 15 digits, the plugin now subtracts them in decimal
+(`test_pulp_subtracts_typed_constants_in_decimal`). Of 60,000 random rows with one constant of up to 1e12, 93 had a wrong side before, and none after.
+A margin below half an ulp of such a constant is lost in Python. The error of the binary subtraction restored it by chance in about 0.1% of the rows, and no longer does.
+
 **Tests.** `test_plugins_large_decimal_constant_cuts_off_optimum.py`, `test_pyomo_fixed_integers_cut_off_optimum.py`.
 
 **Cost.** Pyomo rows whose side has over 13 digits are walked once more.

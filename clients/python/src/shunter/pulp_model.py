@@ -7,12 +7,13 @@ import math
 import re
 import warnings
 from collections.abc import Iterator
+from decimal import Context, Decimal
 from pathlib import Path
 from urllib.parse import quote
 
 import pulp
 
-from .plugins import INVISIBLE_CHARACTERS, round_computed_side
+from .plugins import INVISIBLE_CHARACTERS, SOLVER_SIDE_TOLERANCE, round_computed_side
 
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
 ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
@@ -62,8 +63,22 @@ def list_sets(problem: pulp.LpProblem) -> list[SpecialOrderedSet]:
     ]
 
 
-def get_side(row: pulp.LpConstraint) -> float:
+def subtract_constants(row: pulp.LpConstraint) -> float:
+    """Return the side of `row`. PuLP 3 keeps the constant of the left expression, so its binary
+    subtraction from the right-hand side is repeated in decimal if both have at most 15 digits.
+    """
     side = -float(row.constant)
+    left = 0.0 if IS_PULP_4 else float(getattr(row, "expr", row).constant)
+    left_text, right_text = f"{left:.15g}", f"{side + left:.15g}"
+    if not (left and math.isfinite(side) and float(right_text) - left == side):
+        return side
+    decimal_side = float(Context(prec=40).subtract(Decimal(right_text), Decimal(left_text)))
+    is_error = float(left_text) == left and abs(decimal_side - side) >= SOLVER_SIDE_TOLERANCE
+    return decimal_side if is_error else side
+
+
+def get_side(row: pulp.LpConstraint) -> float:
+    side = subtract_constants(row)
     if not math.isfinite(side) or (rounded_side := round_computed_side(side)) == side:
         return side
     is_integral = all(

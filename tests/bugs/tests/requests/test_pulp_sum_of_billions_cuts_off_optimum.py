@@ -6,6 +6,7 @@
 import pulp
 import pytest
 from shunter.pulp import Shunter
+from shunter.pulp_model import IS_PULP_4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PuLP keeps only the rounded sum")
@@ -22,3 +23,14 @@ def test_pulp_sum_of_billions_cuts_off_optimum(is_control):
         problem += 250000 * leases + crew_cost + fuel_cost <= budget
     problem.solve(Shunter(msg=False, threads=1))
     assert leases.value() == 4
+
+
+@pytest.mark.skipif(IS_PULP_4, reason="PuLP 4 keeps only the difference")
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_pulp_subtracts_typed_constants_in_decimal():
+    problem = pulp.LpProblem("fleet", pulp.LpMaximize)
+    spending = pulp.LpVariable("spending", 0, None, pulp.LpInteger)
+    problem += spending
+    problem += spending + 7835083911.97 <= 8653426442.97
+    problem.solve(Shunter(msg=False, threads=1))
+    assert spending.value() == 818342531
