@@ -9,7 +9,7 @@ use super::{
     request::{convert_error_after_commit, create_key},
     solution::START_CHECK_TIMEOUT,
     start::{parse_upload, prepare_start, run_preparation},
-    status::describe_start,
+    status::{JobMetadata, describe_start},
 };
 
 /// What only the reply to a change says about its start.
@@ -110,8 +110,11 @@ impl Service {
         let record = self.read_record(id).await?;
         let model = self.load_model(&record).await?;
         let upload = Upload { file_name: "start".to_owned(), content: content.into() };
+        // A stored job does not always list the columns that it fixes.
+        let has_fixings = JobMetadata::decode(&record)?.model.fixed_count > 0;
         let prepare = move |_: &_| {
-            parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named))
+            parse_upload(&upload, &model.linear)
+                .map(|named| prepare_start(&model, &named, |_| has_fixings))
         };
         let start = run_preparation(prepare).await?;
         let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());

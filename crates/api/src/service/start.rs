@@ -49,7 +49,12 @@ pub fn parse_upload(upload: &Upload, model: &Model) -> Result<NamedSolution, Api
         .map_err(ApiError::bad_file)
 }
 
-pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart {
+/// `may_have_fixing` returns whether the bounds of a column may be those of `--fix`.
+pub fn prepare_start(
+    job: &JobModel,
+    solution: &NamedSolution,
+    may_have_fixing: impl Fn(usize) -> bool,
+) -> PreparedStart {
     let (model, problem) = (&job.linear, &job.linear.problem);
     let mut matched = model.match_solution(solution);
     let column_count = job.get_user_column_count();
@@ -57,7 +62,7 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
     matched.assign_fixed_columns(problem);
     // The model of a start that omits zeros may have lacked that constant.
     for column in (0..column_count).filter(|&column| is_constant(problem, column)) {
-        if solution.omits_zeros && matched.values[column] == Some(0.0) {
+        if solution.omits_zeros && matched.values[column] == Some(0.0) && !may_have_fixing(column) {
             matched.values[column] = Some(problem.column_lower[column]);
         }
     }
@@ -103,10 +108,11 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
     }
 }
 
-/// Returns whether `column` is continuous, fixed, and shares no row with another column.
+/// Returns whether `column` has the form in which Pyomo and Gurobi write an objective constant: it is
+/// continuous, fixed at 1, and shares no row with another column.
 fn is_constant(problem: &Problem, column: usize) -> bool {
     !problem.is_integer[column]
-        && problem.column_lower[column] == problem.column_upper[column]
+        && (problem.column_lower[column], problem.column_upper[column]) == (1.0, 1.0)
         && problem.get_column(column).iter().all(|(row, _)| problem.get_row(row).len() == 1)
 }
 

@@ -415,7 +415,9 @@ fn prepare_job(
     }
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let solutions = job_solution.iter().chain(&file_solution);
-    let mut starts = Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution)));
+    let has_fixing = |column| unfixed_bounds.binary_search_by_key(&column, |entry| entry.0).is_ok();
+    let mut starts =
+        Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution, has_fixing)));
     starts.dedup_by(|later, earlier| later.blob == earlier.blob);
     warnings.extend(starts.iter().flat_map(|start| start.warnings.clone()));
     let metadata = JobMetadata {
