@@ -4,9 +4,9 @@
 //! above `width / step` makes every optimum a plan of least violation. A linear program needs only a
 //! penalty above a dual value (`journal/k9_default_penalty_avoidable_violation.md`).
 
-use std::time::Instant;
+use std::{cell::OnceCell, time::Instant};
 
-use shunter_model::Problem;
+use shunter_model::{Digits, Problem};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::{
@@ -47,6 +47,12 @@ pub(crate) struct SlackColumn {
     pub has_default_penalty: bool,
 }
 
+struct DefaultPenalty {
+    penalty: f64,
+    /// Whether the slack columns are disabled, which makes their rows hard.
+    enforces_rows: bool,
+}
+
 impl Draft {
     /// `slacks` is parallel to `relaxed_sides`.
     pub fn raise_default_penalty(
@@ -57,15 +63,33 @@ impl Draft {
     ) {
         let indices = Vec::from_iter((0..slacks.len()).filter(|&i| slacks[i].has_default_penalty));
         let Some(&first) = indices.first() else { return };
-        let earlier_mapping =
-            options.earlier_model.as_ref().and_then(|model| model.mapping.as_ref());
-        let penalty = match earlier_mapping.and_then(|mapping| mapping.relaxed_sides.get(first)) {
-            Some(side) => side.penalty,
-            None => self.choose_default_penalty(slacks, &indices, options, should_stop),
-        };
-        for index in indices {
+        let earlier_choice = options.earlier_model.as_ref().and_then(|model| {
+            let penalty = model.mapping.as_ref()?.relaxed_sides.get(first)?.penalty;
+            let upper = &model.linear.problem.column_upper;
+            let is_fixed = |&index: &usize| upper.get(slacks[index].column) == Some(&0.0);
+            Some(DefaultPenalty { penalty, enforces_rows: indices.iter().all(is_fixed) })
+        });
+        let DefaultPenalty { penalty, enforces_rows } = earlier_choice
+            .unwrap_or_else(|| self.choose_default_penalty(slacks, &indices, options, should_stop));
+        for &index in &indices {
             self.mapping.relaxed_sides[index].penalty = penalty;
             self.columns.objective[slacks[index].column] = penalty;
+        }
+        if enforces_rows {
+            self.disable_columns(&Vec::from_iter(
+                indices.iter().map(|&index| slacks[index].column),
+            ));
+        }
+    }
+
+    /// Fixes the sorted auxiliary `columns` at 0. Their entries would double the tolerance of their rows,
+    /// and their costs would affect the completion of an inexact solution, so both are removed.
+    fn disable_columns(&mut self, columns: &[usize]) {
+        for &column in columns {
+            (self.columns.objective[column], self.columns.column_upper[column]) = (0.0, 0.0);
+        }
+        for row in self.rows.values_mut() {
+            row.entries.retain(|(column, _)| columns.binary_search(column).is_err());
         }
     }
 
@@ -76,7 +100,7 @@ impl Draft {
         indices: &[usize],
         options: &Options,
         should_stop: &dyn Fn() -> bool,
-    ) -> f64 {
+    ) -> DefaultPenalty {
         let base_penalty = self.mapping.relaxed_sides[indices[0]].penalty;
         let problem = self.build_problem();
         let mut is_slack = vec![false; problem.column_count()];
@@ -121,8 +145,20 @@ impl Draft {
         while penalty < 2.0 * threshold && penalty < MAX_PENALTY {
             penalty *= 10.0;
         }
-        if let Some(solve_mip) = options.solve_mip
-            && problem.is_integer.contains(&true)
+        let Some(solve_mip) = options.solve_mip else {
+            return DefaultPenalty { penalty, enforces_rows: false };
+        };
+        let mut remaining_work = (1e5 * limit_seconds).clamp(MIN_TRIAL_WORK, MAX_TRIAL_WORK);
+        let timeout_seconds =
+            (TRIAL_TIMEOUT_FRACTION * limit_seconds).max(MIN_TRIAL_TIMEOUT_SECONDS);
+        let trial_start = OnceCell::<Instant>::new();
+        let should_stop = &|| {
+            should_stop()
+                || trial_start
+                    .get()
+                    .is_some_and(|start| start.elapsed().as_secs_f64() > timeout_seconds)
+        };
+        if problem.is_integer.contains(&true)
             && slacks
                 .iter()
                 .all(|slack| slack.has_default_penalty || problem.objective[slack.column] < penalty)
@@ -134,29 +170,48 @@ impl Draft {
             let columns = &Vec::from_iter(columns.iter().map(find_index));
             let objective = connected_columns.iter().copied().map(get_lp_cost).collect();
             let lp = Problem { objective, ..problem.clone() };
-            let Some(lp_penalty) =
+            if let Some(lp_penalty) =
                 find_lp_penalty(&lp, columns, base_penalty, TRIAL_LP_CYCLE_LIMIT, should_stop)
-            else {
-                return penalty;
-            };
-            // Below the penalty of the LP, a trial can be unbounded.
-            let first_penalty = penalty.min(MAX_FIRST_TRIAL_PENALTY.max(10.0 * lp_penalty));
-            let remaining_work = (1e5 * limit_seconds).clamp(MIN_TRIAL_WORK, MAX_TRIAL_WORK);
-            let timeout_seconds =
-                (TRIAL_TIMEOUT_FRACTION * limit_seconds).max(MIN_TRIAL_TIMEOUT_SECONDS);
-            let start = Instant::now();
-            let should_stop = &|| should_stop() || start.elapsed().as_secs_f64() > timeout_seconds;
-            let mut trials = PenaltyTrials {
-                problem: &problem,
-                columns,
-                solve_mip,
-                remaining_work,
-                should_stop,
-            };
-            penalty = trials.find_penalty(first_penalty, penalty).max(base_penalty);
+            {
+                // Below the penalty of the LP, a trial can be unbounded.
+                let first_penalty = penalty.min(MAX_FIRST_TRIAL_PENALTY.max(10.0 * lp_penalty));
+                trial_start.get_or_init(Instant::now);
+                let mut trials = PenaltyTrials {
+                    problem: &problem,
+                    columns,
+                    solve_mip,
+                    remaining_work,
+                    should_stop,
+                };
+                penalty = trials.find_penalty(first_penalty, penalty).max(base_penalty);
+                remaining_work = trials.remaining_work;
+            }
         }
-        penalty
+        if problem.nonzero_count() > MAX_TRIAL_NONZERO_COUNT || !has_long_number(&problem) {
+            return DefaultPenalty { penalty, enforces_rows: false };
+        }
+        trial_start.get_or_init(Instant::now);
+        let (problem, columns) = (&problem, &columns);
+        let mut trials = PenaltyTrials { problem, columns, solve_mip, remaining_work, should_stop };
+        let mut draft = self.clone();
+        draft.disable_columns(columns);
+        let enforced = draft.build_problem().normalize_integer_parts();
+        let enforces_rows = is_lp_within_trial_limit(&enforced, should_stop)
+            && trials.does_relaxation_raise_cost(&enforced, penalty);
+        DefaultPenalty { penalty, enforces_rows }
     }
+}
+
+/// Returns whether the intended solutions of `problem` may need the feasibility tolerance.
+fn has_long_number(problem: &Problem) -> bool {
+    let digits = problem.classify_digits();
+    [digits.rows, digits.lower, digits.upper].iter().any(|classes| classes.contains(&Digits::Long))
+}
+
+fn is_lp_within_trial_limit(problem: &Problem, should_stop: &dyn Fn() -> bool) -> bool {
+    let limits = Limits { should_stop: Some(should_stop), ..Limits::default() };
+    let status = Simplex::new(problem).solve_until_cycle(TRIAL_LP_CYCLE_LIMIT, &limits);
+    !matches!(status, LpStatus::IterationLimit | LpStatus::Interrupted)
 }
 
 /// Returns the largest power of ten from 1 down to about `min_step` of which `value` is a multiple.

@@ -63,7 +63,8 @@ impl Derivations {
             }
             steps.push(step);
             let (entries, (column, is_upper)) = (problem.get_row(step.row), step.bound);
-            let index = entries.indices.binary_search(&(column as u32)).expect("a row's column");
+            // A disabled slack column has left its row.
+            let Ok(index) = entries.indices.binary_search(&(column as u32)) else { continue };
             let is_upper_side = (entries.values[index] > 0.0) == is_upper;
             // Two steps of one side use all its bounds, so a long row is read at most twice.
             let columns: &mut Vec<_> = expansions.entry((step.row, is_upper_side)).or_default();

@@ -23,6 +23,7 @@ impl Row {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Draft {
     /// Its problem stays the user's. Its names include the auxiliary ones.
     pub model: Model,

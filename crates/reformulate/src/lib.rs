@@ -5,6 +5,7 @@
 //!   their names.
 //! - The feasible points of the linear model, without their auxiliary columns, are exactly the points
 //!   that meet the logical constraints and the rows that are not relaxed. No bound is ever guessed.
+//!   Rows with the default penalty are not relaxed if their slack columns would pay for the rounding of the data.
 //! - [`JobModel::extend_values`] gives such a point its cheapest auxiliary values, and
 //!   [`Penalties::remove_excess_charges`] does that for a solution before it is ranked.
 //! - A linear model without options is unchanged, and so is its blob.
@@ -33,7 +34,7 @@ use shunter_model::{Logic, Model, Problem};
 pub const MAX_PENALTY: f64 = 1e15;
 
 /// Deducts its work, in estimated microseconds, from its second argument. Returns a proven optimum, or
-/// `None` once that is used up or its third argument is true.
+/// `None` once that is used up or its third argument is true, or if only amplified violations give a solution.
 pub type MipSolver = fn(&Problem, &mut f64, &dyn Fn() -> bool) -> Option<Vec<f64>>;
 
 #[derive(Clone, Debug, Default)]

@@ -4,6 +4,7 @@
 //! is sufficient for every model. An estimate can also be so large that it stalls the search.
 
 use shunter_model::{Problem, ProblemBuilder};
+use shunter_relax::FARKAS_TOLERANCE;
 
 use crate::{MAX_PENALTY, MipSolver};
 
@@ -12,6 +13,8 @@ use crate::{MAX_PENALTY, MipSolver};
 const VIOLATION_COST: f64 = 1e3;
 /// Total violations within this distance, plus 1e-9 of their magnitude, count as equal.
 const VIOLATION_TOLERANCE: f64 = 1e-7;
+/// The share of the cost that an optimum may lose because its slack columns pay for the rounding of the data.
+const MAX_RELATIVE_LOSS: f64 = 1e-5;
 /// In estimated microseconds.
 const MAX_SOLVE_WORK: f64 = 2e6;
 
@@ -53,16 +56,44 @@ impl PenaltyTrials<'_> {
         }
     }
 
+    /// Returns whether the optimum of `enforced` needs the feasibility tolerance, and no optimum at `penalty`
+    /// is found that matches its cost. A hard row may keep a violation for which a slack column is charged.
+    pub fn does_relaxation_raise_cost(&mut self, enforced: &Problem, penalty: f64) -> bool {
+        let Some(values) = self.solve_problem(enforced) else { return false };
+        if enforced.compute_largest_violation(&values) == 0.0 {
+            return false;
+        }
+        let cost = enforced.compute_objective(&values);
+        let cost_limit = cost + MAX_RELATIVE_LOSS * cost.abs().max(1.0);
+        // A proof of infeasibility may exclude a point with a larger violation.
+        let proves_feasibility =
+            |values: &[f64]| enforced.compute_largest_violation(values) <= FARKAS_TOLERANCE;
+        let relaxed = self.create_problem(self.problem.objective.to_vec(), penalty);
+        let Some(mut relaxed_values) = self.solve_problem(&relaxed) else {
+            return proves_feasibility(&values);
+        };
+        self.columns.iter().for_each(|&column| relaxed_values[column] = 0.0);
+        enforced.compute_objective(&relaxed_values) > cost_limit
+            && (proves_feasibility(&values) || proves_feasibility(&relaxed_values))
+    }
+
     /// Returns the total violation of an optimum for `costs` and `penalty`.
-    fn solve_for_violation(&mut self, mut costs: Vec<f64>, penalty: f64) -> Option<f64> {
+    fn solve_for_violation(&mut self, costs: Vec<f64>, penalty: f64) -> Option<f64> {
+        let values = self.solve_problem(&self.create_problem(costs, penalty))?;
+        Some(self.columns.iter().map(|&column| values[column].max(0.0)).sum())
+    }
+
+    fn create_problem(&self, mut costs: Vec<f64>, penalty: f64) -> Problem {
         self.columns.iter().for_each(|&column| costs[column] = penalty);
-        let problem =
-            Problem { objective: costs.into(), objective_offset: 0.0, ..self.problem.clone() };
+        Problem { objective: costs.into(), objective_offset: 0.0, ..self.problem.clone() }
+    }
+
+    fn solve_problem(&mut self, problem: &Problem) -> Option<Vec<f64>> {
         let work_limit = self.remaining_work.min(MAX_SOLVE_WORK);
         let mut unused_work = work_limit;
-        let values = (self.solve_mip)(&problem, &mut unused_work, self.should_stop)?;
+        let values = (self.solve_mip)(problem, &mut unused_work, self.should_stop);
         self.remaining_work -= work_limit - unused_work;
-        Some(self.columns.iter().map(|&column| values[column].max(0.0)).sum())
+        values
     }
 }
 

@@ -160,7 +160,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
 }
 
 /// Returns an optimum that one thread proves within `remaining_work`, in estimated microseconds, and
-/// deducts the work that it spends. It ends soon after `should_stop` is true.
+/// deducts the work that it spends. It ends soon after `should_stop` is true. The optimum meets the strict rule.
 pub fn solve_small_problem(
     problem: &Problem,
     remaining_work: &mut f64,
@@ -209,7 +209,11 @@ pub fn solve_small_problem(
     if result.status == SolveStatus::TimeLimit {
         result.conclude_search(&mut shared.lock_state().frontier, rule);
     }
-    result.values.filter(|_| result.status == SolveStatus::Optimal).map(|values| values.to_vec())
+    // Such an optimum depends on amplified violations, which a job with fixings may refuse.
+    let breaks_rule =
+        shared.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(false));
+    let is_optimal = result.status == SolveStatus::Optimal && !breaks_rule;
+    result.values.filter(|_| is_optimal).map(|values| values.to_vec())
 }
 
 /// Returns the work spent. The calling thread must be a new one.
