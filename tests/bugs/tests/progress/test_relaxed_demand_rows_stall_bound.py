@@ -5,15 +5,12 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.solves import solve_model
 
 MAX_NODE_COUNT = 20_000
 MODEL_PATH = Path(__file__).parent / "data/relaxed_demand_rows_stall_bound/model.lp"
 
 
-@pytest.mark.xfail(reason="The cause is not known", strict=False, raises=AssertionError)
 def test_relaxed_demand_rows_stall_bound(directory, is_control):
     options = [] if is_control else ["--relax-rows", "d*"]
     result = solve_model(directory, MODEL_PATH, "--time-limit", 20, *options)
