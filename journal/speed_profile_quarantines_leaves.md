@@ -1,11 +1,16 @@
-# The search of a speed profile quarantines leaves (open)
+# The search of a speed profile quarantined leaves
 
 **Found by** the core tester.
 
-**How it shows.** The model has thousands of variables and a strict inequality. After 12 s on one thread it has 7 nodes, 2 quarantined leaves and a gap of 23%:
-the objective is 218,353 and the bound 168,103. 6533434 has the same bound, 3 quarantined leaves and no solution (single runs).
-HiGHS with feasibility tolerances of 1e-10 reports the model as infeasible, so that run gives no reference optimum.
+**How it showed.** The model has 2,671 variables and a strict inequality. After 12 s on one thread it had 7 nodes, 2 quarantined leaves and a gap of 23%:
+the objective was 218,353 and the bound 168,103. 6533434 had the same bound, 3 quarantined leaves and no solution (single runs).
 
-**Cause.** Quarantined leaves limit the bound. Why they can be neither solved nor split was not traced, and no fix was tried.
+**Cause.** A chain of 667 equations has coefficients of 5.4e6. The verifier refused the LP solutions of its leaves. Their repair only solved the same LP again,
+with and without presolve, and the verifier refused those points too. The rational solve reached its work limit, so a leaf had no solution that could close it.
 
-**Test.** `test_speed_profile_quarantines_leaves`, expected to fail.
+**Fix.** If the verifier refuses both points, `complete_solution` corrects the second by iterative refinement. The model is `optimal` at 168,111.57 after one node,
+in 1.8 s (a build with assertions, on a loaded machine).
+
+**Cost.** One more LP for each completion whose LP is optimal and whose point is refused.
+
+**Test.** `test_speed_profile_quarantines_leaves`.

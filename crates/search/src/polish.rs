@@ -14,7 +14,10 @@ use shunter_presolve::{Mode, Options, presolve};
 use shunter_relax::{Limits, LpStatus, Simplex};
 use shunter_tree::get_optimality_tolerance;
 
-use crate::nearest_point::find_nearest_point;
+use crate::{
+    nearest_point::find_nearest_point,
+    residual::{Correction, correct_solution},
+};
 
 /// A larger relative violation is not a numerical error.
 const MAX_RELATIVE_VIOLATION: f64 = 1e-3;
@@ -192,7 +195,14 @@ pub(crate) fn complete_solution(
         let presolved = presolve(&fixed, &Options::new(Mode::ColumnPreserving), stop).ok()?;
         verify(presolved.postsolve.restore_solution(&solve_lp(&presolved.problem, stop)?))
     };
-    solve_presolved().or_else(|| verify(solve_lp(&fixed, stop)?))
+    solve_presolved().or_else(|| {
+        let values = solve_lp(&fixed, stop)?;
+        // On rows with large coefficients, the error of the basic values can exceed the feasibility tolerance.
+        verify(values.clone()).or_else(|| match correct_solution(problem, &values, stop) {
+            Correction::Solved(corrected) => verify(corrected),
+            Correction::Infeasible | Correction::Undecided => None,
+        })
+    })
 }
 
 fn solve_lp(problem: &Problem, stop: &AtomicBool) -> Option<Vec<f64>> {
