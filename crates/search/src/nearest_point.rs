@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
+use crate::least_violation::MAX_VIOLATION;
+
 /// A round reduces the largest violation by at least the tolerance of the simplex method.
 const MAX_ROUND_COUNT: usize = 6;
 const MAX_STEP_COUNT: usize = 20_000;
@@ -26,18 +28,44 @@ pub(crate) fn find_nearest_point(
     error_factor: f64,
     stop: &AtomicBool,
 ) -> Option<Vec<f64>> {
+    find_nearest_verifiable_point(problem, values, error_factor, 0, stop)
+}
+
+/// As [`find_nearest_point`], but the first `verified_row_count` rows also stay within the tolerance of the verifier.
+pub(crate) fn find_nearest_verifiable_point(
+    problem: &Problem,
+    values: &[f64],
+    error_factor: f64,
+    verified_row_count: usize,
+    stop: &AtomicBool,
+) -> Option<Vec<f64>> {
+    let list_capped_residuals = |values: &[f64], error_factor: f64, verifier_factor: f64| {
+        let mut residuals = list_residuals(problem, values, error_factor);
+        for residual in residuals.iter_mut().filter(|residual| residual.row < verified_row_count) {
+            let (lower, upper) =
+                problem.compute_activity_range(residual.row, values, verifier_factor);
+            residual.lower = residual.lower.max(lower - MAX_VIOLATION);
+            residual.upper = residual.upper.min(upper + MAX_VIOLATION);
+        }
+        residuals
+    };
+    // The verifier adds the rounding error of a row once to the feasibility tolerance.
+    let is_satisfied = |values: &[f64]| {
+        list_capped_residuals(values, error_factor, 1.0).iter().all(Residual::is_satisfied)
+    };
+    // The rest of each factor is left for the rounding of the new values.
+    let list_targets = |values: &[f64]| list_capped_residuals(values, error_factor - 1.0, 0.5);
     let mut values = values.to_vec();
     apply_changes(problem, &mut values, &vec![0.0; problem.column_count()]);
     for _ in 0..MAX_ROUND_COUNT {
-        if list_residuals(problem, &values, error_factor).iter().all(Residual::is_satisfied) {
+        if is_satisfied(&values) {
             return Some(values);
         }
-        // The rest of the factor is left for the rounding of the new values.
-        let residuals = list_residuals(problem, &values, error_factor - 1.0);
+        let residuals = list_targets(&values);
         let changes = descend_on_violations(problem, &values, &residuals, stop);
         apply_changes(problem, &mut values, &changes);
-        if !list_residuals(problem, &values, error_factor).iter().all(Residual::is_satisfied) {
-            let residuals = list_residuals(problem, &values, error_factor - 1.0);
+        if !is_satisfied(&values) {
+            let residuals = list_targets(&values);
             let changes = minimize_changes(problem, &values, &residuals, stop)?;
             apply_changes(problem, &mut values, &changes);
         }

@@ -3,18 +3,22 @@
 //! A reported solution uses at most 2 times the rounding error of each row. A solution with the same integer
 //! columns may use 4 times that error to meet a limit (`journal/own-solution-round-trip.md`).
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use shunter_model::{
     Problem, Violation, ViolationKind, compute_decimal_residual, is_short_decimal,
 };
+use shunter_relax::{Limits, LpStatus, Simplex};
 use shunter_tree::{CutoffRule, is_bound_undercut};
 
 use crate::{
     completion::{find_inexact_components, minimize_violations, remove_violations},
     least_violation::Tolerances,
-    nearest_point::find_nearest_point,
-    polish::{add_objective_row, are_violations_negligible, get_negligible_gain, is_accurate},
+    nearest_point::{find_nearest_point, find_nearest_verifiable_point},
+    polish::{
+        MAX_QUICK_LP_NONZERO_COUNT, add_objective_row, are_violations_negligible,
+        fix_integer_columns, get_negligible_gain, is_accurate,
+    },
     residual::Correction,
     strict::StrictRule,
 };
@@ -151,17 +155,26 @@ fn round_toward_limit(
     if is_admitted(objective, values) {
         return Some((objective, values.to_vec()));
     }
-    let error = LIMIT_ERROR_FACTOR * estimate_objective_error(problem, values);
-    if !has_continuous_cost(problem) || objective - limit > error + get_negligible_gain(objective) {
-        return None;
-    }
+    has_continuous_cost(problem).then_some(())?;
+    let covers_excess = |error: &f64| objective - limit <= error + get_negligible_gain(objective);
+    let term_error = LIMIT_ERROR_FACTOR * estimate_objective_error(problem, values);
+    let error = Some(term_error).filter(covers_excess).or_else(|| {
+        let row_gain = LIMIT_ERROR_FACTOR * estimate_row_error_gain(problem, values, stop)?;
+        Some(term_error + row_gain).filter(covers_excess)
+    })?;
     let terms = problem.objective.iter().zip(values).map(|(cost, value)| (cost * value).abs());
     // The objective row may be violated by its own rounding error.
     let row_error = LIMIT_ERROR_FACTOR * f64::EPSILON * terms.sum::<f64>();
     let enclosing = enclose_point(problem, values);
     [limit, limit - row_error].into_iter().find_map(|target| {
         let limited = add_objective_row(&enclosing, f64::NEG_INFINITY, target);
-        let mut values = find_nearest_point(&limited, values, LIMIT_ERROR_FACTOR, stop)?;
+        let mut values = find_nearest_verifiable_point(
+            &limited,
+            values,
+            LIMIT_ERROR_FACTOR,
+            problem.row_count(),
+            stop,
+        )?;
         let rounded_objective = problem.verify_solution(&mut values).ok()?;
         let is_accepted = is_admitted(rounded_objective, &values)
             && !is_bound_undercut(limit - 2.0 * error, rounded_objective);
@@ -187,6 +200,24 @@ fn estimate_objective_error(problem: &Problem, values: &[f64]) -> f64 {
     });
     f64::EPSILON
         * columns.map(|column| problem.objective[column].abs() * get_magnitude(column)).sum::<f64>()
+}
+
+/// Returns the objective gain from the rounding error of the rows, weighted by their duals. Along a chain of
+/// rows that gain exceeds [`estimate_objective_error`]. Returns `None` if the LP is too large or not solved.
+fn estimate_row_error_gain(problem: &Problem, values: &[f64], stop: &AtomicBool) -> Option<f64> {
+    (problem.nonzero_count() <= MAX_QUICK_LP_NONZERO_COUNT).then_some(())?;
+    let mut lp = Simplex::new(&fix_integer_columns(problem, values));
+    let should_stop = || stop.load(Relaxed);
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    (status == LpStatus::Optimal).then_some(())?;
+    let compute_row_gain = |(row, dual): (usize, &f64)| {
+        let entries = problem.get_row(row).iter().filter(|entry| !problem.is_integer[entry.0]);
+        let magnitudes = entries.map(|(column, value)| (value * values[column]).abs());
+        // A row with one continuous column determines its value, whose error `estimate_objective_error` has.
+        let is_link = magnitudes.clone().count() > 1;
+        if is_link { f64::EPSILON * dual.abs() * magnitudes.sum::<f64>() } else { 0.0 }
+    };
+    Some(lp.get_row_duals().iter().enumerate().map(compute_row_gain).sum())
 }
 
 /// Returns `problem` with each side and bound that `values` violates moved to that point.

@@ -3,14 +3,16 @@
 //! The rounding of continuous values can put a reported objective below the exact one. With that objective
 //! as the limit, a certified bound would prune the solution (`journal/cutoff_at_reported_optimum_has_no_solution.md`).
 
+use shunter_model::Problem;
 use shunter_tree::get_optimality_tolerance;
 
 use super::{PoolConfig, Shared, State};
 use crate::{
     atomic_float::AtomicFloat,
     objective_rounding::{has_continuous_cost, move_to_limit},
+    polish::{estimate_violation_value, get_negligible_gain},
     strict::StrictRule,
-    undercut::iterate_rounded_numbers,
+    undercut::{iterate_numbers, iterate_rounded_numbers},
 };
 
 /// With numbers such as 33.333333, a solution can need the feasibility tolerance, and gain from it. The
@@ -34,6 +36,7 @@ impl LimitMargin {
             && has_continuous_cost(problem);
         is_needed.then(|| {
             let has_rounded_numbers = iterate_rounded_numbers(problem).next().is_some()
+                || may_gain_from_rounding_error(problem, limit)
                 || StrictRule::from_problem(problem)
                     .is_some_and(|rule| rule.tolerances.relative > 0.0);
             let factor = if has_rounded_numbers { ROUNDED_MARGIN_FACTOR } else { 1.0 };
@@ -43,6 +46,14 @@ impl LimitMargin {
             }
         })
     }
+}
+
+/// Returns whether the rounding error of the largest number, such as a time of 1.7e9, can change an objective
+/// near `limit` by more than a negligible gain.
+fn may_gain_from_rounding_error(problem: &Problem, limit: f64) -> bool {
+    let magnitudes = iterate_numbers(problem).filter(|value| value.is_finite()).map(f64::abs);
+    f64::EPSILON * magnitudes.fold(0.0, f64::max) * estimate_violation_value(problem)
+        > get_negligible_gain(limit)
 }
 
 impl Shared {

@@ -1,4 +1,8 @@
-"""A tour with time windows near 1.7e9 has no solution with its reported optimum as the cutoff."""
+"""A tour with time windows near 1.7e9 has a solution with its reported optimum as the cutoff."""
+
+import itertools
+import math
+import random
 
 import pytest
 
@@ -88,10 +92,49 @@ End
 """
 
 
-@pytest.mark.xfail(reason="The cutoff excludes the reported optimum", raises=AssertionError)
 def test_cutoff_at_optimum_with_epoch_times(directory):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)
     expected = solve_model(directory, model_path)["objective"]
     job = solve_model(directory, model_path, f"--cutoff={expected!r}")
     assert job["objective"] == pytest.approx(expected, abs=1e-6)
+
+
+def format_tour(seed):
+    """Returns a tour of 6 stops that minimizes distance and lateness, with times from 1e9 on."""
+    generator = random.Random(seed)
+    digit_count, origin = generator.choice([1, 3, 6]), generator.choice([1e9, 1.7e9, 4e9])
+    points = [(generator.uniform(0, 25), generator.uniform(0, 25)) for _ in range(6)]
+    arcs = list(itertools.permutations(range(len(points)), 2))
+    costs, rows, bounds = [], [], []
+    for source, target in arcs:
+        distance = round(math.dist(points[source], points[target]), digit_count)
+        costs.append(f"{distance} arc{source}{target}")
+        if target:
+            terms = f"time{source} - time{target} + 1000 arc{source}{target}"
+            rows.append(f"{terms} <= {1000 - distance:.{digit_count}f}")
+    for stop in range(len(points)):
+        for end in range(2):
+            names = [f"arc{arc[0]}{arc[1]}" for arc in arcs if arc[end] == stop]
+            rows.append(" + ".join(names) + " = 1")
+        earliest = round(origin + (generator.uniform(10, 70) if stop else 0), digit_count)
+        costs.append(f"{generator.randint(1, 99)} lateness{stop}")
+        rows.append(f"time{stop} - lateness{stop} <= {earliest + 10:.{digit_count}f}")
+        bounds.append(f"{earliest} <= time{stop} <= {earliest + 120:.{digit_count}f}")
+    binaries = [f"arc{source}{target}" for source, target in arcs]
+    header = ["Minimize", " + ".join(costs), "Subject To"]
+    return "\n".join([*header, *rows, "Bounds", *bounds, "Binary", *binaries, "End\n"])
+
+
+def test_cutoff_admits_optimum_of_random_tours(directory):
+    model_path, failures = directory / "model.lp", []
+    for seed in range(30):
+        model_path.write_text(format_tour(seed))
+        objective = solve_model(directory, model_path)["objective"]
+        statuses = [
+            solve_model(directory, model_path, f"--cutoff={cutoff!r}")["status"]
+            for cutoff in [objective, objective - 0.05]
+        ]
+        if statuses != ["optimal", "cutoff"]:
+            failures.append((seed, objective, statuses))
+    assert not failures
