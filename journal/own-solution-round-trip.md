@@ -31,7 +31,7 @@ after one that decides nothing, or after a sub-MIP proof of over 1 s that needed
 
 | Option | Result |
 |---|---|
-| Rays that cover 9.9e-7 or 1e-6 | Fixed the fixings and 6 of the cutoffs. But 3 of 450 larger models went from `infeasible` in 0.04 s to their limit of 2 s |
+| Rays that cover 9.9e-7 or 1e-6 | Fixed the fixings and 6 of the cutoffs. But 3 of 450 larger models went from `infeasible` in 0.04 s to their limit of 2 s. [Adopted later](cutoff_improves_optimum_of_rounded_batches.md), since narrower rays gave wrong optima |
 | Submit the widened problem's point as it is | About 45 of the 1,200 had a better objective with the cutoff than without |
 | Let every solution that needs the tolerance use more of it to meet a cutoff | No solution was missed, but 83 of the 1,200 had one at 3e-9 below their optimum. With the least violation, 9 of 1,800 have |
 
@@ -45,8 +45,9 @@ cutoff can be its rounded objective (`test_loose_cutoff_changes_optimum`).
 
 A job without a cutoff can find such a point by chance. A cutoff 1% above it then excluded it, in 8 of 1,200 models (`test_loose_cutoff_excludes_inexact_optimum`).
 If the widened search meets such a point, the job now also searches without its cutoff for an estimated 0.5 s, and takes the best solution of that search. A model with over 5,000 nonzeros
-has neither search, which is still open (`test_cutoff_excludes_inexact_optimum_of_large_model`).
-One blend also ended as `cutoff` at its reported objective. Only rays that cover the whole tolerance would remove every difference.
+has neither search. [Wider rays](cutoff_improves_optimum_of_rounded_batches.md) fixed its case (`test_loose_cutoff_admits_inexact_optimum_of_large_model`).
+
+**Still open.** Of 1,200 random models with such padding, 4 end as `cutoff` at their reported objective, which gains from the tolerance (`test_cutoff_excludes_inexact_optimum_of_large_model`).
 
 ## Limits and cost
 

@@ -39,9 +39,9 @@ Without the iteration limit it took 9.5 s on 2 threads.
 **Cost.** Seven of the 600 optima rose by up to 3e-7 of their value, since the penalty omits the ordinary gain from the tolerance, and one by 2%, since it had kept a gain over a point without violations.
 Of 900 models of 15 families, only two blends changed, by under 1e-7. No status or optimum changed among 27 small public models with such coefficients.
 
-**Still open.** A ray covers a violation of 5e-7, so integer values that need more are found only by chance, and can be `infeasible` as fixings. That explains the two of the 600
-whose results differ by over 1e-6 (`test_blend_optimum_omits_large_violation`). [Wider rays were tried](own-solution-round-trip.md).
-After 200 rational leaf solves, a solution keeps the ordinary gain, which was 5e-7 of the objective in one blend.
+Two of the 600 results differed by over 1e-6, because a ray covered a violation of only 5e-7. [Wider rays](cutoff_improves_optimum_of_rounded_batches.md) fixed `test_blend_optimum_omits_large_violation`.
+
+**Still open.** After 200 rational leaf solves, a solution keeps the ordinary gain, which was 5e-7 of the objective in one blend.
 One of eight further runs of the large blend on 2 threads ended at 144,982.55, which is 7e-5 higher. Pruning omits the gain from the tolerance
 if that moves no integer variable by 0.01 (from the code, not traced; `test_rounded_blend_optimum_varies_between_runs`).
 That run took 16 s under load, so `test_rounded_blend_takes_minutes`, which allows 10 s, is still expected to fail at times.

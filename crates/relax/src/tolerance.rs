@@ -8,8 +8,9 @@ use shunter_propagate::{
 use crate::CertifiedBound;
 
 /// A Farkas ray excludes the points that violate no continuous column's bound, and no row that has
-/// a tolerance, by more than this.
-pub const FARKAS_TOLERANCE: f64 = 0.5 * FEASIBILITY_TOLERANCE;
+/// a tolerance, by more than this. It is the largest violation that the completion of a solution may have, so
+/// that no ray excludes integer values that a start or a heuristic could submit.
+pub const FARKAS_TOLERANCE: f64 = 0.99 * FEASIBILITY_TOLERANCE;
 
 /// Returns false if the verifier checks `row` exactly.
 pub fn has_row_tolerance(problem: &Problem, row: usize) -> bool {
@@ -28,7 +29,7 @@ pub fn widen_problem(problem: &Problem, amount: f64) -> Problem {
     let shift_sides = |sides: &[f64], shift: f64| {
         let shift_side = |(row, &side): (usize, &f64)| match side + shift {
             _ if side.is_infinite() || !has_row_tolerance(problem, row) => side,
-            shifted if shifted != side || amount < FARKAS_TOLERANCE => shifted,
+            shifted if shifted != side || amount < 0.5 * FEASIBILITY_TOLERANCE => shifted,
             // Above 1e10, `shift` is less than the rounding error that the check also allows.
             _ if shift > 0.0 => side.next_up(),
             _ => side.next_down(),

@@ -1,4 +1,4 @@
-"""A lot-sizing model with rounded batch sizes has a better optimum with its own optimum as the cutoff."""
+"""A lot-sizing model with rounded batch sizes has the same optimum with and without a cutoff."""
 
 import pytest
 
@@ -22,10 +22,11 @@ End
 """
 
 
-@pytest.mark.xfail(reason="Only the cutoff admits a violation above 5e-7", strict=False)
 def test_cutoff_improves_optimum_of_rounded_batches(directory):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)
     expected = solve_model(directory, model_path)["objective"]
+    # The best plan needs a violation of 7.5e-7. The best exactly feasible one costs 1153.0877.
+    assert expected == pytest.approx(1150.8877, abs=1e-4)
     job = solve_model(directory, model_path, f"--cutoff={expected!r}")
     assert job["objective"] == pytest.approx(expected, abs=1e-5)

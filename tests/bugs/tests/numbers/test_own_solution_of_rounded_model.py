@@ -1,8 +1,12 @@
 """Round trips of solutions that need the feasibility tolerance."""
 
+from pathlib import Path
+
 import pytest
 
 from support.solves import solve_model
+
+DATA_DIRECTORY = Path(__file__).parent / "data" / "own_solution_of_rounded_model"
 
 # The capacities are rounded to 6 significant digits.
 FACILITY_MODEL = """\
@@ -196,13 +200,24 @@ def test_loose_cutoff_excludes_inexact_optimum(directory):
     assert job["objective"] == pytest.approx(expected, rel=1e-9)
 
 
-@pytest.mark.xfail(reason="The widened search has a size limit", raises=AssertionError)
-def test_cutoff_excludes_inexact_optimum_of_large_model(directory):
+def write_padded_model(directory, text):
+    """Adds a row that puts the model above the size limit of the widened search."""
     model_path = directory / "model.lp"
     padding = " + ".join(f"padding{index}" for index in range(6000))
-    model_path.write_text(
-        NETWORK_MODEL.replace("\nSubject To\n", f"\nSubject To\n{padding} <= 1\n")
-    )
+    model_path.write_text(text.replace("\nSubject To\n", f"\nSubject To\n{padding} <= 1\n"))
+    return model_path
+
+
+def test_loose_cutoff_admits_inexact_optimum_of_large_model(directory):
+    model_path = write_padded_model(directory, NETWORK_MODEL)
     expected = solve_model(directory, model_path)["objective"]
     job = solve_model(directory, model_path, "--cutoff", 1.01 * expected)
+    assert job["objective"] == pytest.approx(expected, rel=1e-9)
+
+
+@pytest.mark.xfail(reason="The widened search has a size limit", raises=AssertionError)
+def test_cutoff_excludes_inexact_optimum_of_large_model(directory):
+    model_path = write_padded_model(directory, (DATA_DIRECTORY / "facility.lp").read_text())
+    expected = solve_model(directory, model_path)["objective"]
+    job = solve_model(directory, model_path, f"--cutoff={expected!r}")
     assert job["objective"] == pytest.approx(expected, rel=1e-9)

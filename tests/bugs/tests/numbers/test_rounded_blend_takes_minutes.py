@@ -48,7 +48,6 @@ def test_own_integer_values_reproduce_the_optimum(directory, file_name):
     assert job["objective"] == pytest.approx(expected, rel=1e-9)
 
 
-@pytest.mark.xfail(reason="The witness needs more tolerance than a proof covers", strict=False)
 def test_blend_optimum_omits_large_violation(directory):
     model_path = MODEL_PATH.with_name("large_violation.lp")
     witness = {"x0": 0.4299157883963845, "x2": 5.21818938019984, "x3": 0.9720182718632835}
