@@ -23,7 +23,8 @@ def check_solution(export: Export, original: Model) -> None:
     require(violation is None, f"the solution is infeasible: {violation}")
     actual = original.compute_objective(values)
     tolerance = min(export.get_tolerance(objective), get_optimality_tolerance(objective))
-    require(abs(actual - objective) <= tolerance, f"the solution gives {actual}, not {objective}")
+    is_equal = abs(actual - objective) <= tolerance + original.compute_text_error(values)
+    require(is_equal, f"the solution gives {actual}, not {objective}")
     limit = export.get_value("objective_limit", math.inf)
     require(objective <= limit + tolerance, f"the objective {objective} exceeds the limit {limit}")
 

@@ -18,6 +18,7 @@ from .export import (
     MAX_EXACT_INTEGER,
     AuditError,
     Export,
+    Lattice,
     get_optimality_tolerance,
     read_export,
     require,
@@ -67,9 +68,10 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
     conclusions.check_cutoffs(export)
     conclusions.check_bound(export, tree)
     conclusions.check_count(export, tree)
-    # Presolve rounds an inexact objective constant down, and then states no lattice.
+    # Presolve rounds an inexact objective constant down. Its lattice is then null or integral.
+    is_exact = export.lattice not in (None, Lattice(step=1, offset=0))
     estimate = cache(partial(original.estimate_constant_error, model, export.header["solution"]))
-    check_empty = partial(check_empty_region, estimate_error=None if export.lattice else estimate)
+    check_empty = partial(check_empty_region, estimate_error=None if is_exact else estimate)
     check_closed = check_counted_region if export.is_counting else check_empty
     checks: list[Check] = []
     block_bound = -math.inf

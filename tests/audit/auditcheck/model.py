@@ -157,6 +157,15 @@ class Model:
         )
         return float(sum(terms))
 
+    def compute_text_error(self, values: Sequence[float]) -> float:
+        """Returns by how much the objective can differ between binary values and their text."""
+        terms = zip(self.costs, values, strict=True)
+        return math.fsum(
+            abs(cost * float(Fraction(str(value)) - Fraction(value)))
+            for cost, value in terms
+            if cost * value
+        )
+
     def has_integral_objective(self) -> bool:
         pairs = [(self.offset, True), *zip(self.costs, self.is_integer, strict=True)]
         return all(cost == 0 or (is_integer and cost % 1 == 0) for cost, is_integer in pairs)
@@ -181,7 +190,8 @@ class Model:
                 value = (values or (self.box.lower if cost > 0 else self.box.upper))[index]
                 fixed_term = abs(cost * value) if math.isfinite(value) else 0.0
                 magnitude += max(fixed_term, self._estimate_substituted_term(index))
-        return ROUNDING_COUNT * sys.float_info.epsilon * magnitude
+        # Each addition of a term also rounds the sum.
+        return (ROUNDING_COUNT + removed_costs.total()) * sys.float_info.epsilon * magnitude
 
     def _estimate_substituted_term(self, index: int) -> float:
         """Returns the largest term from complementing column `index` or solving a row for it."""
