@@ -255,7 +255,7 @@ pub struct JobArguments {
     /// Start from the best solution of this job
     #[arg(long, value_name = "JOB", conflicts_with = "start")]
     pub start_job: Option<String>,
-    /// Stop the job of --start-job (it stays resumable), and run this one at once
+    /// Stop the job of --start-job (it stays resumable), and queue this one first
     #[arg(long, requires = "start_job")]
     pub replace: bool,
     /// Fix the variables that this solution file lists
@@ -429,8 +429,8 @@ pub struct RecoverArguments {
     /// The job of --solution [default: the latest job with a solution]
     #[arg(long, requires = "solution")]
     pub job: Option<String>,
-    /// Let this replica vote at its next start without passing the recovery barrier. If its disk is
-    /// older than the cluster's state, acknowledged jobs and solutions can be lost
+    /// At the next start, continue from the most recent log of any majority that answers.
+    /// Acknowledged jobs and solutions that only the other replicas hold are lost
     #[arg(long)]
     pub force: bool,
     /// Like --force, but the cluster continues from this directory, a backup, and discards whatever
