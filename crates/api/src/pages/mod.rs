@@ -87,14 +87,14 @@ impl Dashboard {
 }
 
 pub async fn render_report(service: &Service, job_id: &str) -> Result<String, ApiError> {
-    let (job, history) = service.get_history(job_id).await?;
+    let (job, history, changes) = service.get_report_parts(job_id).await?;
     let report = Report {
         version: env!("CARGO_PKG_VERSION"),
         written_at: Timestamp::now(),
         job: &job,
         history: &history,
         tables: [tabulate_run(&job), tabulate_options(&job)],
-        changes: service.compare_with_start(job_id).await?,
+        changes,
     };
     report.render().map_err(ApiError::failed)
 }

@@ -2,8 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shunter_client::{ApiError, ErrorCode, JobSolution};
-use shunter_ledger::{CheckedStart, Incumbent, JobId, JobRecord, JobSpec, Start, StartOutcome};
+use shunter_client::{ApiError, ErrorCode, JobHistory, JobSolution, JobStatus};
+use shunter_ledger::{
+    CheckedStart, Incumbent, Job, JobId, JobRecord, JobSpec, Start, StartOutcome,
+};
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
 use shunter_search::{StartAccuracy, check_start_accuracy, move_start_to_limit};
@@ -16,7 +18,7 @@ use super::{
     parse_job_id,
     start::PreparedStart,
     start_checks::run_with_timeout,
-    status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state},
+    status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history},
 };
 
 /// A submit has up to two starts, and clients wait 300 s for its reply. They repeat a change for 150 s.
@@ -87,9 +89,23 @@ impl Service {
         })
     }
 
+    /// Returns the parts of a report. They come from one read, so they describe one solution.
+    pub async fn get_report_parts(
+        &self,
+        job_id: &str,
+    ) -> Result<(JobStatus, JobHistory, Option<PlanChanges>), ApiError> {
+        let select = |job: &Job| (job.record.clone(), job.history.clone());
+        let (record, history) = self.read_job(parse_job_id(job_id)?, select).await?;
+        let job = self.build_status(&record).await?;
+        let history = describe_history(&job, &history);
+        Ok((job, history, self.compare_with_start(&record).await?))
+    }
+
     /// Returns `None` for a job without a start or without a solution.
-    pub async fn compare_with_start(&self, job_id: &str) -> Result<Option<PlanChanges>, ApiError> {
-        let record = &self.read_record(parse_job_id(job_id)?).await?;
+    async fn compare_with_start(
+        &self,
+        record: &JobRecord,
+    ) -> Result<Option<PlanChanges>, ApiError> {
         // After a local restart, the earlier run's solution comes before the user's start.
         let Some(start_hash) = JobMetadata::decode(record)?.get_start_blob(record) else {
             return Ok(None);
