@@ -7,8 +7,8 @@ use shunter_client::{
     ApiError, ErrorCode, JobOptions, JobStatus, ModelSummary, Upload, generate_request_id,
 };
 use shunter_ledger::{
-    self as ledger, Action, BlobHash, JobId, JobRecord, JobSpec, Ledger, LedgerError, NewJob,
-    Operation, Reply,
+    self as ledger, Action, BlobHash, CheckedStart, JobId, JobRecord, JobSpec, Ledger, LedgerError,
+    NewJob, Operation, Reply,
 };
 use shunter_model::{
     Array, EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists,
@@ -84,6 +84,24 @@ fn get_limits(options: &JobOptions) -> (f64, Option<f64>, Option<u64>) {
     (options.gap, options.time_limit, options.deadline.map(convert_deadline))
 }
 
+/// Returns whether `options` asks for a `start_job` or a replacement that the job with `earlier_options` did not get.
+fn changes_start_job(options: &JobOptions, earlier_options: &JobOptions) -> bool {
+    options.start_job.is_some() && options.start_job != earlier_options.start_job
+        || options.replace && !earlier_options.replace
+}
+
+/// Returns the last start of `operation`, if that is a submit for the model of `record`.
+fn find_start(operation: &Operation, record: &JobRecord) -> Option<CheckedStart> {
+    match operation {
+        Operation::Submit(job) | Operation::Replace { job, .. } => {
+            job.starts.last().filter(|_| job.spec.model == record.spec.model).cloned()
+        }
+        Operation::Resubmit { job, start } => (*job == record.id).then(|| start.clone()),
+        Operation::WithPreparation { operation, .. } => find_start(operation, record),
+        _ => None,
+    }
+}
+
 fn get_content(upload: &Option<Upload>) -> &[u8] {
     upload.as_ref().map_or(&[], |upload| &upload.content)
 }
@@ -128,7 +146,7 @@ impl Service {
             create_key(attempt_id, &[&files_hash.0, &options, get_content(&submission.start)])?;
         let request_id =
             submission.options.request_id.get_or_insert_with(generate_request_id).clone();
-        let limits = get_limits(&submission.options);
+        let (options, has_start_file) = (submission.options.clone(), submission.start.is_some());
         let submit = async {
             // The replaced job must not improve between the read of its solution and its stop.
             let JobOptions { start_job, replace, .. } = &submission.options;
@@ -143,8 +161,17 @@ impl Service {
                 let retry = submission.options.replace.then(|| submission.clone());
                 let mut findings = None;
                 let operation = self.prepare_submit(submission, files_hash, &mut findings).await;
+                let file_operation = operation.as_ref().ok().filter(|_| has_start_file).cloned();
                 match (self.commit_request(key, operation).await?, retry) {
-                    ((Reply::Submitted(id), _guard), _) => {
+                    ((Reply::Submitted(id), mut _guard), _) => {
+                        if let Some(start) =
+                            self.find_dropped_start(id, &options, file_operation)?
+                        {
+                            drop(_guard);
+                            let operation = Ok(Operation::Resubmit { job: id, start });
+                            let result = self.commit_request(None, operation).await;
+                            _guard = result.map_err(convert_error_after_commit)?.1;
+                        }
                         let status = self.read_changed_status(id, findings).await;
                         return status.map_err(convert_error_after_commit);
                     }
@@ -158,7 +185,7 @@ impl Service {
             }
         };
         let mut job = submit.await.map_err(|error| error.with_request_id(&request_id))?;
-        if get_limits(&job.options) != limits {
+        if get_limits(&job.options) != get_limits(&options) {
             job.warnings.push(format!(
                 "the request id belongs to job {}, which keeps its own gap, time limit and deadline; \
                  `shunter update` or `shunter resume` changes them",
@@ -168,7 +195,31 @@ impl Service {
         Ok(job)
     }
 
-    /// Sets `findings` for a repeated submit, whose start may not be the job's latest.
+    /// A concurrent submit with the same request id may have created job `id` during the preparation of this
+    /// one, and the ledger then compares only their models. Returns the start of `operation` if the job lacks
+    /// it, and a conflict as for any repeated submit. Each attempt checks this, so a retry completes an earlier one.
+    fn find_dropped_start(
+        &self,
+        id: JobId,
+        options: &JobOptions,
+        operation: Option<Operation>,
+    ) -> Result<Option<CheckedStart>, ApiError> {
+        let replica = self.coordinator.get_replica();
+        let Ok(record) =
+            replica.with_state(|state| state.0.get_job(id).map(|job| job.record.clone()))
+        else {
+            return Ok(None);
+        };
+        if changes_start_job(options, &JobMetadata::decode(&record)?.options) {
+            let request_id = record.spec.request_id;
+            return Err(convert_error(LedgerError::RequestIdConflict { request_id, job: id }));
+        }
+        let start = operation.and_then(|operation| find_start(&operation, &record));
+        Ok(start
+            .filter(|checked| record.starts.iter().all(|start| start.blob != checked.start.blob)))
+    }
+
+    /// Sets `findings`, since after a repeated or concurrent submit the start may not be the job's latest.
     async fn prepare_submit(
         &self,
         mut submission: Submission,
@@ -235,15 +286,15 @@ impl Service {
         if is_matched_by_hash {
             prepared.starts.clear();
         }
+        *findings =
+            prepared.starts.last().zip(prepared.metadata.start_blob).map(|(start, blob)| {
+                StartFindings {
+                    blob,
+                    name_match: start.name_match.clone(),
+                    warnings: start.warnings.clone(),
+                }
+            });
         if let Some(record) = earlier_job {
-            *findings =
-                prepared.starts.last().zip(prepared.metadata.start_blob).map(|(start, blob)| {
-                    StartFindings {
-                        blob,
-                        name_match: start.name_match.clone(),
-                        warnings: start.warnings.clone(),
-                    }
-                });
             return self.prepare_resubmit(record, prepared, submission_hash).await;
         }
         let PreparedJob { model_blob, mut metadata, starts, penalty_seconds } = prepared;
@@ -287,9 +338,7 @@ impl Service {
         }
         let (spec, job) = (build_spec(model, &metadata)?, record.id);
         let (options, earlier_options) = (&metadata.options, JobMetadata::decode(&record)?.options);
-        if options.start_job.is_some() && options.start_job != earlier_options.start_job
-            || options.replace && !earlier_options.replace
-        {
+        if changes_start_job(options, &earlier_options) {
             let error = LedgerError::RequestIdConflict { request_id: spec.request_id, job };
             return Ok(Operation::RecordResult(Err(error)));
         }
