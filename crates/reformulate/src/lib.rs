@@ -109,7 +109,7 @@ fn build_job_model(
     }
     let slacks = draft.relax_rows(&options.relaxed_rows, logic)?;
     // This follows the relaxation, because a relaxed row implies no bound.
-    let derivations = draft.linearize_logic(logic, options.is_counting)?;
+    let derivations = draft.linearize_logic(logic, options.is_counting, is_version_0)?;
     if !is_version_0 {
         draft.raise_default_penalty(&slacks, options, should_stop);
         draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));

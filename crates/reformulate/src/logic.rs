@@ -14,6 +14,18 @@ use crate::{
 /// Up to here, the rounding of a big-M row stays below half the feasibility tolerance.
 const MAX_BIG_M: f64 = 3e9;
 
+/// Up to this ratio to a number, a big-M adds no more error to it than the other terms of a row commonly do.
+const MAX_NEGLIGIBLE_RATIO: f64 = 1e3;
+/// The verifier allows the rounding error of a large side with more significant digits.
+const MAX_EXACT_DIGIT_COUNT: i32 = 13;
+
+/// Returns whether the sum of `addend` and the integer `big_m` loses digits of `addend`.
+fn is_sum_inexact(addend: f64, big_m: f64) -> bool {
+    let scale = 10f64.powi(MAX_EXACT_DIGIT_COUNT - 1 - (big_m + addend.abs()).log10() as i32);
+    big_m > MAX_NEGLIGIBLE_RATIO * addend.abs().max(1.0)
+        && (addend * scale).round() / scale != addend
+}
+
 fn name_side(direction: f64) -> &'static str {
     if direction > 0.0 { "upper" } else { "lower" }
 }
@@ -23,6 +35,7 @@ impl Draft {
         &mut self,
         logic: &Logic,
         is_counting: bool,
+        is_version_0: bool,
     ) -> Result<Option<Derivations>, String> {
         if logic.is_empty() {
             return Ok(None);
@@ -37,8 +50,14 @@ impl Draft {
         self.columns.column_upper.clone_from(&bounds.upper);
         (problem.column_lower, problem.column_upper) = (bounds.lower.into(), bounds.upper.into());
         let bounds = ColumnBounds::derive_bounds(&problem, &mut derivations.steps);
-        let mut linearizer =
-            Linearizer { draft: self, bounds, stated_bounds, derivations, is_counting };
+        let mut linearizer = Linearizer {
+            draft: self,
+            bounds,
+            stated_bounds,
+            derivations,
+            is_counting,
+            is_version_0,
+        };
         logic.indicators.iter().try_for_each(|indicator| linearizer.add_indicator(indicator))?;
         logic.semicontinuous.iter().try_for_each(|domain| linearizer.add_semicontinuous(domain))?;
         (1..).zip(&logic.sets).try_for_each(|(number, set)| linearizer.add_set(number, set))?;
@@ -53,6 +72,8 @@ struct Linearizer<'a> {
     stated_bounds: ColumnBounds,
     derivations: Derivations,
     is_counting: bool,
+    /// A stored job of rule version 0 has no complement columns.
+    is_version_0: bool,
 }
 
 impl Linearizer<'_> {
@@ -102,6 +123,7 @@ impl Linearizer<'_> {
             return Ok(());
         }
         let (name, mut is_first_side) = (self.draft.model.row_names[row].clone(), true);
+        let mut complement = None;
         for (direction, side) in [(1.0, upper), (-1.0, lower)] {
             // Each side of a relaxed row needs only its own slack.
             let (mut entries, column_count) = (entries.clone(), self.draft.mapping.objective.len());
@@ -116,13 +138,21 @@ impl Linearizer<'_> {
             let bounds = entries.iter().map(|&(column, value)| (column, direction * value > 0.0));
             let index = if is_first_side { row } else { self.get_row_count() };
             self.record_row(index, row, bounds.collect());
-            let (coefficient, side) = match condition.value {
-                true => (direction * big_m, side + direction * big_m),
-                false => (-direction * big_m, side),
+            let own_entry = entries.iter().find(|entry| entry.0 == condition.column);
+            let mut addends = own_entry.map(|entry| entry.1).into_iter().chain([side]);
+            let (switch, coefficient, side) = match condition.value {
+                true if !self.is_version_0
+                    && addends.any(|addend| is_sum_inexact(addend, big_m)) =>
+                {
+                    let get_column = || self.add_complement_column(&name, condition.column);
+                    (*complement.get_or_insert_with(get_column), -direction * big_m, side)
+                }
+                true => (condition.column, direction * big_m, side + direction * big_m),
+                false => (condition.column, -direction * big_m, side),
             };
-            match entries.iter_mut().find(|entry| entry.0 == condition.column) {
+            match entries.iter_mut().find(|entry| entry.0 == switch) {
                 Some(entry) => entry.1 += coefficient,
-                None => entries.push((condition.column, coefficient)),
+                None => entries.push((switch, coefficient)),
             }
             let linear_row = Row::from_side(entries, direction, side);
             match std::mem::take(&mut is_first_side) {
@@ -130,7 +160,19 @@ impl Linearizer<'_> {
                 false => self.draft.add_row(format!("{name} (lower side)"), linear_row),
             }
         }
+        if let Some(complement) = complement {
+            self.record_row(self.get_row_count(), row, Vec::new());
+            let entries = vec![(condition.column, 1.0), (complement, 1.0)];
+            self.draft
+                .add_row(format!("{name} (complement)"), Row { lower: 1.0, upper: 1.0, entries });
+        }
         Ok(())
+    }
+
+    /// Adds a binary for 1 minus `column`. It is 0 where the indicator `name` applies, so its big-M changes no number.
+    fn add_complement_column(&mut self, name: &str, column: usize) -> usize {
+        self.draft.mapping.definitions.push(Definition::Decrease { column, reference: 1.0 });
+        self.draft.add_column(format!("{name} (complement)"), 0.0, 1.0, true)
     }
 
     fn describe_large_activity(
