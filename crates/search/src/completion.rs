@@ -10,6 +10,7 @@ use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
     least_violation::{MAX_VIOLATION, Tolerances},
+    noise_charges::remove_fixing_charges,
     objective_rounding::remove_noise_gain,
     polish::{
         RELATIVE_NOISE, are_violations_negligible, find_largest_coefficient, get_negligible_gain,
@@ -101,6 +102,8 @@ pub(crate) fn minimize_violations(
         if stop.load(Relaxed) {
             return None;
         }
+        let completed =
+            remove_fixing_charges(&part, &tolerances, &completed, stop).unwrap_or(completed);
         component.columns.iter().zip(completed).for_each(|(&column, value)| values[column] = value);
     }
     Some((problem.verify_solution(&mut values).ok()?, values))

@@ -24,9 +24,27 @@ def test_relax_rows_charges_rounding_noise(directory, is_control, name, has_cuto
     assert job["objective"] <= objective_limit
 
 
-@pytest.mark.xfail(reason="The completion of the rounded fixings loses objective", strict=False)
-@pytest.mark.parametrize("name, expected", [("timetable", 1659.68), ("commitment", 35090.61)])
+@pytest.mark.parametrize(
+    "name, expected",
+    [
+        ("timetable", 1659.68),
+        ("commitment", 35090.61),
+        ("negative_charges", 7458.96),
+        ("amplified_charges", 5649.71),
+    ],
+)
 def test_rounded_fixings_raise_penalized_optimum(directory, name, expected):
     options = ["--fix", DATA_DIRECTORY / f"{name}.fix", "--threads", 1]
     job = run_shunter(directory, "solve", DATA_DIRECTORY / f"{name}.lp", *options)
     assert job["objective"] == pytest.approx(expected, abs=0.01)
+
+
+@pytest.mark.xfail(
+    reason="A bound includes the charges for the rounding", strict=False, raises=AssertionError
+)
+def test_start_improves_optimum_of_rounded_fixings(directory):
+    model_path = DATA_DIRECTORY / "pruned_plan.lp"
+    arguments = ["solve", model_path, "--fix", model_path.with_suffix(".fix"), "--threads", 1]
+    started = run_shunter(directory, *arguments, "--start", model_path.with_suffix(".sol"))
+    objectives = [run_shunter(directory, *arguments)["objective"], started["objective"]]
+    assert objectives == pytest.approx([7393.25, 7393.25], abs=0.01)
