@@ -10,6 +10,7 @@ use shunter_relax::{ExactResult, solve_exactly};
 
 use crate::{
     least_violation::{MAX_VIOLATION, Tolerances},
+    nearest_point::find_nearest_point,
     noise_charges::remove_fixing_charges,
     objective_rounding::remove_noise_gain,
     polish::{
@@ -385,9 +386,18 @@ impl ComponentSolver<'_> {
     /// can take seconds on a large component.
     fn refine_to_rule(&self, tolerances: &Tolerances, given: &[f64]) -> Option<Vec<f64>> {
         let problem = &self.problem;
-        let mut values = remove_small_excess(problem, given, tolerances, self.stop)?;
-        let change = problem.verify_solution(&mut values).ok()? - problem.compute_objective(given);
-        (change.abs() <= self.negligible_gain && self.is_rule_met(&values)).then_some(values)
+        let accept_values = |mut values: Vec<f64>| {
+            let change =
+                problem.verify_solution(&mut values).ok()? - problem.compute_objective(given);
+            (change.abs() <= self.negligible_gain && self.is_rule_met(&values)).then_some(values)
+        };
+        // Rows that are dependent up to their noise keep a violation, which must move to a row with a tolerance.
+        let move_violations = || {
+            let widened = tolerances.restrict_to_point(problem, given).widen_problem(problem);
+            find_nearest_point(&widened, given, 2.0, self.stop)
+        };
+        (remove_small_excess(problem, given, tolerances, self.stop).and_then(accept_values))
+            .or_else(|| move_violations().and_then(accept_values))
     }
 
     /// Returns values whose violations are within `tolerances`.

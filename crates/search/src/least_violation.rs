@@ -307,7 +307,7 @@ impl Tolerances {
     }
 
     /// Returns a problem that contains the points within the tolerances.
-    fn widen_problem(&self, problem: &Problem) -> Problem {
+    pub fn widen_problem(&self, problem: &Problem) -> Problem {
         let shift_limits = |limits: &[f64], sign: f64, get_tolerance: &dyn Fn(usize) -> f64| {
             let shift_limit = |(index, &limit): (usize, &f64)| match get_tolerance(index) {
                 0.0 => limit,

@@ -8,8 +8,6 @@ import os
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support.base import get_binary
 
 DATA_DIRECTORY = Path(__file__).parent / "data/rational_completion_of_large_component_stalls_job"
@@ -51,6 +49,5 @@ def test_refinement_replaces_rational_completion(directory):
     assert refinement_count > 0
 
 
-@pytest.mark.xfail(reason="No nearby point meets the rule", strict=False, raises=AssertionError)
 def test_strict_row_stalls_large_component(directory):
     assert solve_until_rational_completion(directory, "maintenance.lp.gz")[0] == "optimal"
