@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use shunter_model::{Problem, order_by_clusters};
+use shunter_model::{Problem, compute_decimal_residual, order_by_clusters};
 use shunter_propagate::{get_representation_error, get_side_error, is_short_decimal};
 
 use crate::{
@@ -200,6 +200,7 @@ impl<'a> WorkingProblem<'a> {
         objective_offset.add_term(problem.objective_offset.into());
         let mut offset_representation_error = get_representation_error(problem.objective_offset);
         let mut fixed_activities = vec![Number::default(); problem.row_count()];
+        let mut fixing_errors = vec![0.0; problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
         let (mut original_columns, mut initial_values) = (Vec::new(), Vec::new());
         let (column_order, row_order) = choose_order(problem, mode);
@@ -207,6 +208,11 @@ impl<'a> WorkingProblem<'a> {
             if !is_fixed(problem, column, lower[column], upper[column]) || is_sensitive(column) {
                 original_columns.push(column as u32);
                 problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
+                if lower[column] == upper[column] {
+                    for (row, value) in problem.get_column(column).iter() {
+                        fixing_errors[row] += estimate_fixing_error(value, lower[column]);
+                    }
+                }
             } else if lower[column] != 0.0 {
                 initial_values.push((column as u32, lower[column]));
                 objective_offset.add_term(Number::from(lower[column]) * problem.objective[column]);
@@ -223,7 +229,7 @@ impl<'a> WorkingProblem<'a> {
         for row in row_order.into_iter().map(|row| row as usize) {
             let ((lower, upper), length) = (get_effective_sides(problem, row), row_lengths[row]);
             let mut state = Row {
-                error: get_hidden_side_error(problem, row, is_sensitive),
+                error: get_hidden_side_error(problem, row, is_sensitive) + fixing_errors[row],
                 ..Row::new(lower, upper)
             };
             state.shift_sides(fixed_activities[row], fixed_activities[row]);
@@ -441,6 +447,15 @@ fn get_hidden_side_error(
         && entries.iter().any(is_large_general_term)
         && entries.iter().any(|entry| is_sensitive(entry.0));
     if is_hidden { error } else { 0.0 }
+}
+
+/// Returns the rounding error of the term of a sensitive column that is fixed at a computed `value`, or 0 if it is
+/// negligible. Such errors can make the LP infeasible by less than a ray has to cover, which stalls the simplex method.
+fn estimate_fixing_error(coefficient: f64, value: f64) -> f64 {
+    const NEGLIGIBLE_ERROR: f64 = 1e-11;
+    // A reported solution may violate a row by twice its rounding error.
+    let error = 2.0 * f64::EPSILON * (coefficient * value).abs();
+    if error > NEGLIGIBLE_ERROR && compute_decimal_residual(value).is_none() { error } else { 0.0 }
 }
 
 /// Rounds the sides of a row of integers without tolerance, as the verifier does.

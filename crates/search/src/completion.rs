@@ -16,7 +16,7 @@ use crate::{
     polish::{
         RELATIVE_NOISE, are_violations_negligible, find_largest_coefficient, get_negligible_gain,
     },
-    residual::{Correction, correct_solution, remove_small_excess},
+    residual::{Correction, remove_small_excess, solve_residual_problem},
     strict::{MAX_UNRESOLVED_VIOLATION, StrictRule},
     undercut::iterate_numbers,
 };
@@ -344,7 +344,8 @@ impl ComponentSolver<'_> {
     }
 
     fn correct_values(&self, values: &[f64]) -> Correction {
-        let correction = correct_solution(&self.problem, values, self.stop);
+        // A proof of infeasibility only saves the rational solve of a small component.
+        let correction = solve_residual_problem(&self.problem, values, self.is_small, self.stop);
         let is_confirmed = match &correction {
             Correction::Solved(values) => self.is_accurate(values),
             Correction::Infeasible => true,

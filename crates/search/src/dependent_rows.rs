@@ -10,8 +10,8 @@ use shunter_relax::ExactResult;
 
 use crate::{
     completion::{
-        find_inexact_components, may_have_nearly_parallel_rows, minimize_violations,
-        reserve_exact_work,
+        MAX_EXACT_COLUMN_COUNT, count_continuous_columns, find_inexact_components,
+        may_have_nearly_parallel_rows, minimize_violations, reserve_exact_work,
     },
     least_violation::Tolerances,
     polish::{MAX_QUICK_LP_NONZERO_COUNT, find_largest_coefficient},
@@ -125,9 +125,17 @@ fn solve_component(
             1f64.max(problem.column_lower[column]).min(problem.column_upper[column])
         }));
     let is_rule_met = |values: &[f64]| is_rule_met(problem, strict_tolerances.as_ref(), values);
+    // A proof of infeasibility only saves the rational solve of a small component.
+    let needs_proof = count_continuous_columns(problem) <= MAX_EXACT_COLUMN_COUNT;
     // The second solve refines the first, and has the tolerances of its point.
     for is_refinement in [false, true] {
-        match get_tolerances(&values).correct_with_penalty(problem, &values, penalty, stop) {
+        match get_tolerances(&values).correct_with_penalty(
+            problem,
+            &values,
+            penalty,
+            needs_proof,
+            stop,
+        ) {
             Correction::Solved(solved) if is_refinement && is_rule_met(&solved) => {
                 values = solved;
                 if problem.verify_solution(&mut values).is_ok() {

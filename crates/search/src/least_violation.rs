@@ -10,7 +10,7 @@ use shunter_relax::{ExactResult, has_row_tolerance, solve_exactly};
 
 use crate::{
     polish::add_objective_row,
-    residual::{Correction, correct_solution},
+    residual::{Correction, solve_residual_problem},
 };
 
 /// The largest violation of a point that is not exactly feasible. The rest is left for its rounding.
@@ -252,7 +252,7 @@ impl Tolerances {
         values: &[f64],
         stop: &AtomicBool,
     ) -> Correction {
-        self.correct_with_penalty(problem, values, MODERATE_PENALTY, stop)
+        self.correct_with_penalty(problem, values, MODERATE_PENALTY, true, stop)
     }
 
     /// As [`Self::solve_with_penalty`], in floating point and for the integer columns of `values`.
@@ -261,12 +261,13 @@ impl Tolerances {
         problem: &Problem,
         values: &[f64],
         relative_penalty: f64,
+        needs_proof: bool,
         stop: &AtomicBool,
     ) -> Correction {
         let (elastic, mut values) =
             (self.penalize_violations(problem, relative_penalty), values.to_vec());
         values.resize(elastic.column_count(), 0.0);
-        let mut correction = correct_solution(&elastic, &values, stop);
+        let mut correction = solve_residual_problem(&elastic, &values, needs_proof, stop);
         if let Correction::Solved(values) = &mut correction {
             values.truncate(problem.column_count());
         }
@@ -286,7 +287,8 @@ impl Tolerances {
         let (elastic, mut values) =
             (self.penalize_violations(&without_costs, 1.0), values.to_vec());
         values.resize(elastic.column_count(), 0.0);
-        let Correction::Solved(values) = correct_solution(&elastic, &values, stop) else {
+        let Correction::Solved(values) = solve_residual_problem(&elastic, &values, false, stop)
+        else {
             return None;
         };
         let least_violation = elastic.compute_objective(&values);
@@ -296,7 +298,7 @@ impl Tolerances {
             objective: costs.into(),
             ..add_objective_row(&elastic, f64::NEG_INFINITY, least_violation)
         };
-        let correction = match correct_solution(&restricted, &values, stop) {
+        let correction = match solve_residual_problem(&restricted, &values, false, stop) {
             best @ Correction::Solved(_) => best,
             // The rounding of large values can make `least_violation` unattainable, and `values` ignores the costs.
             _ => self.correct_solution(problem, &values[..problem.column_count()], stop),

@@ -23,10 +23,23 @@ pub(crate) enum Correction {
 
 /// Solves for the changes to the continuous columns of `values` that remove its violations.
 pub(crate) fn correct_solution(problem: &Problem, values: &[f64], stop: &AtomicBool) -> Correction {
+    solve_residual_problem(problem, values, true, stop)
+}
+
+/// As [`correct_solution`]. Without `needs_proof` an infeasible LP is undecided, since its certificate can take
+/// seconds of rational arithmetic.
+pub(crate) fn solve_residual_problem(
+    problem: &Problem,
+    values: &[f64],
+    needs_proof: bool,
+    stop: &AtomicBool,
+) -> Correction {
     let columns = Vec::from_iter((0..values.len()).filter(|&column| !problem.is_integer[column]));
     let mut lp = Simplex::new(&build_residual_problem(problem, values, &columns));
     let should_stop = || stop.load(Relaxed);
-    match lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() }) {
+    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    tracing::trace!(?status, needs_proof, "residual LP");
+    match status {
         LpStatus::Optimal => {
             let mut values = values.to_vec();
             for (&column, change) in columns.iter().zip(lp.get_column_values()) {
@@ -35,7 +48,9 @@ pub(crate) fn correct_solution(problem: &Problem, values: &[f64], stop: &AtomicB
             let verdict = problem.verify_solution(&mut values);
             verdict.map_or(Correction::Undecided, |_| Correction::Solved(values))
         }
-        LpStatus::Infeasible if lp.certify(f64::INFINITY).bound == CertifiedBound::INFEASIBLE => {
+        LpStatus::Infeasible
+            if needs_proof && lp.certify(f64::INFINITY).bound == CertifiedBound::INFEASIBLE =>
+        {
             Correction::Infeasible
         }
         _ => Correction::Undecided,
