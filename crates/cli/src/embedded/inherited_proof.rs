@@ -25,6 +25,10 @@ pub async fn check_inherited_proof(
     output: Output,
 ) -> Result<JobStatus, ApiError> {
     let job_id = &stored.job_id;
+    // A start that the job already lists is committed only by the restart, which it can refute.
+    if stored.status == JobState::Failed && stored.is_resumable {
+        return submit_or_resume(service, submission, directory, output).await;
+    }
     if !service.has_inherited_proof(job_id).await? {
         return Ok(stored);
     }
