@@ -92,7 +92,8 @@ impl Service {
         Ok(self.prepare_upgrade(&record).await?.is_none())
     }
 
-    /// Returns whether `result`, from another search of the same model, refutes the job's bound or count.
+    /// Returns whether `result`, from another search of the same model, refutes the job's bound, count
+    /// or objective.
     pub async fn is_proof_refuted(
         &self,
         job_id: &str,
@@ -103,11 +104,18 @@ impl Service {
             let is_final = result.status == JobState::Counted;
             return Ok(count > record.solution_count || is_final && count < record.solution_count);
         }
-        let objective =
-            result.objective.map(|value| get_sense(&result.model).convert_objective(value));
-        Ok(objective.is_some_and(|objective| {
+        let convert = |value| get_sense(&result.model).convert_objective(value);
+        let is_bound_refuted = result.objective.map(convert).is_some_and(|objective| {
             record.incumbent.is_none() || is_bound_undercut(record.bound, objective)
-        }))
+        });
+        let proven_bound = match result.status {
+            JobState::Optimal | JobState::GapLimit => result.bound.map(convert),
+            JobState::Infeasible | JobState::Cutoff => Some(f64::INFINITY),
+            _ => None,
+        };
+        let is_objective_refuted = (proven_bound.zip(record.get_objective()))
+            .is_some_and(|(bound, objective)| is_bound_undercut(bound, objective));
+        Ok(is_bound_refuted || is_objective_refuted)
     }
 
     fn find_job_to_upgrade(&self, checked_id: Option<JobId>) -> Option<JobRecord> {
