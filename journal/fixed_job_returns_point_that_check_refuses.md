@@ -17,6 +17,6 @@ Of 1,064 random models with fixings, `check` refused the plans of 86 before the 
 **Cost.** If only such points are left, one thread searches for a first solution of the whole model. A job with fixings on a model that amplifies the tolerance has another
 model hash than at ab15947 or 6810fdc, so repeating its submit is refused as a different model.
 
-**Limits.** Stored jobs lack these bounds, and decide as before. The big-M values of indicator constraints stay those that the fixings gave.
+**Limits.** Jobs of ab15947 and 6810fdc lack these bounds, and decide as before. Those of 6533434 [are checked at their upgrade](upgraded_fixed_job_returns_point_that_check_refuses.md). The big-M values of indicator constraints stay those that the fixings gave.
 
 **Tests.** Those of `test_fixed_job_returns_point_that_check_refuses.py`.

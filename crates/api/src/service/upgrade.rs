@@ -1,13 +1,16 @@
 //! Moves the running job to the current rule version, if an earlier version began it.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicBool, time::Duration};
 
 use shunter_client::{ApiError, JobState, JobStatus};
 use shunter_coordinator::Phase;
-use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, RULE_VERSION};
+use shunter_ledger::{Action, BlobHash, JobId, JobRecord, JobUpgrade, RULE_VERSION};
 use shunter_model::{Array, DecodeError, Logic, Problem, decode_row_blocks};
 use shunter_reformulate::JobModel;
-use shunter_search::{find_amplified_violations, find_strict_violations};
+use shunter_search::{
+    SolveOptions, SolveStatus, StartAccuracy, amplifies_tolerance, check_start_accuracy,
+    find_amplified_violations, find_strict_violations, solve,
+};
 use shunter_tree::is_bound_undercut;
 use tokio::time::sleep;
 
@@ -23,6 +26,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const INVALID_SOLUTION_MESSAGE: &str = "the solution of an earlier version breaks the current \
     tolerances or the cutoff; solve the model as a new job, with that solution as --start";
+const MISSING_BOUNDS_MESSAGE: &str = "an earlier version did not store the bounds that --fix \
+    replaced, and the rule for amplified violations needs them; solve the model as a new job";
+/// Limits the search for a solution that meets the rule for amplified violations.
+const RULE_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Service {
     /// Calls [`Self::upgrade_running_job`] after each change, until the coordinator stops.
@@ -66,8 +73,17 @@ impl Service {
                     *checked_id = Some(id);
                 }
                 Some(upgrade) => {
+                    let action = match self.needs_unfixed_bounds(&record, upgrade.model).await? {
+                        true => Action::Fail(id, MISSING_BOUNDS_MESSAGE.into()),
+                        false => Action::UpgradeJob(id, upgrade),
+                    };
                     let _exclusive = self.coordinator.get_solution_lock(id).write_owned().await;
-                    propose(Action::UpgradeJob(id, upgrade)).await?;
+                    // The job can have reached a limit, or taken a start, during these checks.
+                    if self.find_job_to_upgrade(None).is_some_and(|current| {
+                        current.id == id && current.get_objective() == record.get_objective()
+                    }) {
+                        propose(action).await?;
+                    }
                 }
             }
         }
@@ -90,6 +106,13 @@ impl Service {
     pub async fn has_invalid_solution(&self, job_id: &str) -> Result<bool, ApiError> {
         let record = self.read_record(parse_job_id(job_id)?).await?;
         Ok(self.prepare_upgrade(&record).await?.is_none())
+    }
+
+    /// Returns whether the upgrade has failed the job because it lacks the bounds of its fixed columns.
+    pub async fn has_missing_bounds(&self, job_id: &str) -> Result<bool, ApiError> {
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        Ok(convert_state(record.status) == JobState::Failed
+            && record.message.as_deref() == Some(MISSING_BOUNDS_MESSAGE))
     }
 
     /// Returns whether `result`, from another search of the same model, refutes the job's bound, count
@@ -130,6 +153,24 @@ impl Service {
     fn is_scheduler_before_presolve(&self, id: JobId) -> bool {
         let summary = self.coordinator.get_summary();
         summary.job.as_ref().is_some_and(|job| job.job_id == id && job.phase == Phase::Presolve)
+    }
+
+    /// Returns whether the job's result may depend on the bounds that its fixings replaced, which
+    /// rule version 0 did not store. `model` is the normalized model of `record`.
+    async fn needs_unfixed_bounds(
+        &self,
+        record: &JobRecord,
+        model: BlobHash,
+    ) -> Result<bool, ApiError> {
+        if JobMetadata::decode(record)?.model.fixed_count == 0 {
+            return Ok(false);
+        }
+        let blob = Array::from_owner(self.get_blob(model).await?);
+        let values = self.load_values(record).await?;
+        let check_rule = move |_: &_| {
+            Problem::decode_blob(blob).map(|problem| is_rule_undecided(&problem, values))
+        };
+        run_preparation(check_rule).await.map_err(ApiError::failed)
     }
 
     /// Returns `None` if the current rules refuse the job's solution.
@@ -178,6 +219,25 @@ fn is_solution_valid(
         && objective_limit.is_none_or(|limit| problem.is_objective_within(&values, limit))
         && find_strict_violations(problem, &values).is_empty()
         && find_amplified_violations(problem, &values, 1).is_empty()
+}
+
+/// Returns whether `problem` amplifies the tolerance, and may have only solutions that break that rule.
+/// The solutions of the model without the fixings then decide whether it applies.
+fn is_rule_undecided(problem: &Problem, values: Option<Vec<f64>>) -> bool {
+    let meets_rule = |values: &[f64]| {
+        check_start_accuracy(problem, values, &AtomicBool::new(false)) != StartAccuracy::Unconfirmed
+    };
+    if !amplifies_tolerance(problem) || values.as_deref().is_some_and(meets_rule) {
+        return false;
+    }
+    let objective = vec![0.0; problem.column_count()].into();
+    let feasibility_problem = Problem { objective, objective_offset: 0.0, ..problem.clone() };
+    let options = SolveOptions { time_limit: Some(RULE_SEARCH_TIMEOUT), ..SolveOptions::default() };
+    let result = solve(&feasibility_problem, &options);
+    match result.values {
+        Some(solution) => !meets_rule(&solution),
+        None => values.is_some() || result.status != SolveStatus::Infeasible,
+    }
 }
 
 fn has_wider_limits(problem: &Problem, stored: &Problem) -> bool {

@@ -29,6 +29,12 @@ pub async fn check_inherited_proof(
     if stored.status == JobState::Failed && stored.is_resumable {
         return submit_or_resume(service, submission, directory, output).await;
     }
+    if service.has_missing_bounds(job_id).await? {
+        print_notice(
+            "warning: the job of an earlier version lacks the bounds that --fix replaced; solving again",
+        );
+        return service.replace_job(job_id, submission).await;
+    }
     if !service.has_inherited_proof(job_id).await? {
         return Ok(stored);
     }
