@@ -17,6 +17,9 @@ so the plans need a violation of at least 7.5e-7. A completion may use 9.9e-7, b
 | A worse status or optimum | 0 |
 | Another result with the optimum as the cutoff | 2 before, 0 after |
 
+**Limit.** The documented promise stays at 5e-7. Of 36,000 further models of `perturbed_models.rs`, 4 are `infeasible` although that test's oracle finds a point that needs
+between 4.9e-7 and 9.7e-7 (not traced).
+
 **Cost.** A model that only the second half of the tolerance makes feasible now needs a search. In [an earlier trial](own-solution-round-trip.md), 3 of 450 larger models went from
 `infeasible` in 0.04 s to their limit of 2 s. The 1,200 models took 49.7 s instead of 49.2 s (builds with assertions, on a loaded machine).
 

@@ -47,7 +47,10 @@ A job without a cutoff can find such a point by chance. A cutoff 1% above it the
 If the widened search meets such a point, the job now also searches without its cutoff for an estimated 0.5 s, and takes the best solution of that search. A model with over 5,000 nonzeros
 has neither search. [Wider rays](cutoff_improves_optimum_of_rounded_batches.md) fixed its case (`test_loose_cutoff_admits_inexact_optimum_of_large_model`).
 
-**Still open.** Of 1,200 random models with such padding, 4 end as `cutoff` at their reported objective, which gains from the tolerance (`test_cutoff_excludes_inexact_optimum_of_large_model`).
+Of 1,200 random models with such padding, 4 then ended as `cutoff` at their reported objective. [Three are fixed](heuristic_proof_omits_margin_above_cutoff.md).
+
+**Still open.** The fourth has a strict rule, and its reported objective gains 7e-11 of its value over the least violation (`test_cutoff_excludes_inexact_optimum_of_large_model`).
+Its leaf is closed because its completion is above the cutoff. Submitting that completion did not help: `complete_at_limit` found no point.
 
 ## Limits and cost
 

@@ -266,10 +266,11 @@ impl<'a> ThreadContext<'a> {
 impl SearchContext for ThreadContext<'_> {
     #[inline]
     fn get_threshold(&self) -> f64 {
-        if self.is_in_heuristic {
-            return self.shared.signals.improvement_threshold.load();
-        }
         let threshold = self.shared.signals.threshold.load();
+        if self.is_in_heuristic {
+            // Some heuristics close the root, so they also search the margin above an objective limit.
+            return self.shared.signals.improvement_threshold.load().max(threshold);
+        }
         self.pass_threshold.map_or(threshold, |pass_threshold| pass_threshold.min(threshold))
     }
 

@@ -215,9 +215,18 @@ def test_loose_cutoff_admits_inexact_optimum_of_large_model(directory):
     assert job["objective"] == pytest.approx(expected, rel=1e-9)
 
 
-@pytest.mark.xfail(reason="The widened search has a size limit", raises=AssertionError)
-def test_cutoff_excludes_inexact_optimum_of_large_model(directory):
-    model_path = write_padded_model(directory, (DATA_DIRECTORY / "facility.lp").read_text())
+def check_cutoff_at_optimum(directory, file_name):
+    model_path = write_padded_model(directory, (DATA_DIRECTORY / file_name).read_text())
     expected = solve_model(directory, model_path)["objective"]
     job = solve_model(directory, model_path, f"--cutoff={expected!r}")
     assert job["objective"] == pytest.approx(expected, rel=1e-9)
+
+
+@pytest.mark.parametrize("file_name", ["blend.lp", "small_costs_facility.lp"])
+def test_heuristic_proof_covers_margin_above_cutoff(directory, file_name):
+    check_cutoff_at_optimum(directory, file_name)
+
+
+@pytest.mark.xfail(reason="The widened search has a size limit", raises=AssertionError)
+def test_cutoff_excludes_inexact_optimum_of_large_model(directory):
+    check_cutoff_at_optimum(directory, "facility.lp")
