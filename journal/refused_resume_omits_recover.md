@@ -8,6 +8,6 @@ The message only advised another directory. `recover` still wrote the solution, 
 **Cause.** The ledger compares the submission with the stored job, so the directory is opened and converted first.
 
 **Fix.** The message gives the `recover` command, whose file can start a new solve. That is the remedy if the earlier version read the model
-differently. The conversion still comes first, and `docs/cli.md` says so.
+differently. The conversion is [another bug](refused_solve_converts_directory.md).
 
 **Test.** `test_refused_resume_omits_recover` runs the command of the message.

@@ -6,7 +6,11 @@
 
 **Cause.** The ledger compares the submission with the stored job. That needs a running replica, which rewrites its log at each start.
 
-**Open.** No fix was tried, for lack of time. The comparison could first run on a temporary copy of the directory.
-Nothing is lost: this version still resumes the job with its own model.
+The replica also started while the model was read, so a malformed file had the same effect. So did `report` and `audit`.
 
-**Test.** `test_refused_solve_converts_directory`, which is expected to fail.
+**Fix.** For a directory of an earlier format, the submission first runs on `OverlayDisk`, which keeps every write in memory. The replica starts on the
+directory itself only if that succeeds. The exports use only the overlay.
+
+**Tests.** `test_refused_solve_converts_directory.py`.
+
+**Cost.** The one `solve` that converts a directory loads it and prepares the submission twice.

@@ -16,7 +16,9 @@ use std::{
 use shunter_api::{Service, Submission};
 use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
-use shunter_replication::{Disk, FileDisk, ReplicaOptions, list_replica_files};
+use shunter_replication::{
+    Disk, FileDisk, OverlayDisk, ReplicaOptions, has_earlier_format, list_replica_files,
+};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
 use shunter_worker::{SolverBackend, run_worker};
 use tokio_util::sync::CancellationToken;
@@ -51,20 +53,27 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let stop = crate::watch_stop_signals()?;
     let network = Arc::new(MemoryNetwork::default());
     let startup = async {
-        let model = run_blocking(move || parse_model_file(&model_file));
-        tokio::try_join!(model, start_coordinator(&directory.path, disk.clone(), network.clone()))
+        let read_submission = async {
+            Ok(Submission {
+                model: run_blocking(move || parse_model_file(&model_file)).await?,
+                options: build_options(&arguments.job),
+                start,
+                fix,
+                decomposition,
+                variable_keys: None,
+            })
+        };
+        let start_replica = start_coordinator(&directory.path, disk.clone(), network.clone());
+        if directory.is_temporary || !has_earlier_format(&*disk).await {
+            return tokio::try_join!(read_submission, start_replica);
+        }
+        let submission = read_submission.await?;
+        check_submission(submission.clone(), &directory.path, disk.clone(), output).await?;
+        Ok((submission, start_replica.await?))
     };
     let create_stop_error = || ApiError::failed("interrupted before the solve started");
-    let (model, (coordinator, service)) =
+    let (submission, (coordinator, service)) =
         stop.run_until_cancelled(startup).await.ok_or_else(create_stop_error)??;
-    let submission = Submission {
-        model,
-        options: build_options(&arguments.job),
-        start,
-        fix,
-        decomposition,
-        variable_keys: None,
-    };
     let repetition = (!directory.is_temporary).then(|| submission.clone());
     let stop_timeout = async {
         stop.cancelled().await;
@@ -135,6 +144,22 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     Ok(exit_code)
 }
 
+/// Fails if the job on `disk` refuses `submission`. Does not write to `disk`.
+async fn check_submission(
+    submission: Submission,
+    directory: &Path,
+    disk: Arc<FileDisk>,
+    output: Output,
+) -> Result<(), ApiError> {
+    let overlay = Arc::new(OverlayDisk::new(disk));
+    let (coordinator, service) = start_coordinator(directory, overlay, Arc::default()).await?;
+    let submit =
+        submit_or_resume(&service, submission, directory, Output { is_quiet: true, ..output });
+    let result = run_until_replica_fails(&coordinator, submit).await;
+    coordinator.shutdown().await;
+    result.map(drop)
+}
+
 /// Returns the cause once the only replica has stopped, where `operation` would wait for a quorum
 /// or report its loss.
 async fn run_until_replica_fails<T>(
@@ -159,7 +184,7 @@ async fn end_sync_deferral(disk: &FileDisk) -> Result<(), ApiError> {
     disk.list_files().await.map(drop).map_err(ApiError::failed)
 }
 
-/// Opens the data directory of an earlier solve, without a worker.
+/// Opens the data directory of an earlier solve for reading, without a worker.
 pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
     if !path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
         let message =
@@ -170,6 +195,10 @@ pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
     list_replica_files(&*disk).await.map_err(|error| {
         ApiError::bad_input(format!("{}: {error}; give the --data-dir of a solve", path.display()))
     })?;
+    let disk: Arc<dyn Disk> = match has_earlier_format(&*disk).await {
+        true => Arc::new(OverlayDisk::new(disk)),
+        false => disk,
+    };
     Ok(start_coordinator(path, disk, Arc::default()).await?.1)
 }
 
@@ -214,7 +243,7 @@ impl Drop for DataDirectory {
 
 async fn start_coordinator(
     directory: &Path,
-    disk: Arc<FileDisk>,
+    disk: Arc<dyn Disk>,
     network: Arc<MemoryNetwork>,
 ) -> Result<(Coordinator, Service), ApiError> {
     let endpoint = Endpoint::new_in_process(network, CLUSTER_ID, Role::Coordinator);

@@ -37,6 +37,7 @@ mod messages;
 mod monitor;
 mod node;
 mod offline;
+mod overlay_disk;
 mod peer_client;
 mod peer_link;
 mod peer_server;
@@ -61,8 +62,10 @@ pub use health::{Health, Leadership, PeerHealth, Phase};
 pub use history::HistoryId;
 pub use log_format::STORAGE_FORMAT_VERSION;
 pub use offline::{
-    OfflineState, force_recovery, list_replica_files, read_offline_state, request_restore,
+    OfflineState, force_recovery, has_earlier_format, list_replica_files, read_offline_state,
+    request_restore,
 };
+pub use overlay_disk::OverlayDisk;
 pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};
 pub use request_scope::run_in_request_scope;
 pub use state_machine::{ApplyObserver, StateMachine};

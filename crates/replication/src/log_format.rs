@@ -77,6 +77,11 @@ fn decode_header(file: &[u8]) -> Option<(u32, Identity)> {
     Some((u32::from_le_bytes(*version), Identity { cluster_id, replica_id }))
 }
 
+/// Returns whether the log `file` has a format that the next start converts.
+pub(crate) fn is_earlier_format(file: &[u8]) -> bool {
+    decode_header(file).is_some_and(|(version, _)| version < STORAGE_FORMAT_VERSION)
+}
+
 pub(crate) fn encode_frame(value: &impl Serialize) -> Vec<u8> {
     let mut frame = vec![0; FRAME_HEADER_BYTES];
     postcard::to_io(value, &mut frame).expect("log records are serializable");

@@ -9,7 +9,7 @@ use crate::blob_store::{BlobId, BlobStore};
 use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
 use crate::error::StopSignal;
 use crate::history::HistoryId;
-use crate::log_format::LOG_FILE_NAME;
+use crate::log_format::{LOG_FILE_NAME, is_earlier_format};
 use crate::node::{
     FORCE_FILE_NAME, RESTORE_MARKER, check_backup, is_restore_requested, load_directory,
 };
@@ -44,6 +44,12 @@ pub async fn list_replica_files(disk: &dyn Disk) -> io::Result<Vec<String>> {
         return Err(io::Error::new(io::ErrorKind::NotFound, "the data directory holds no log"));
     }
     Ok(file_names)
+}
+
+/// Returns whether a start would convert `disk`, after which the version that wrote it refuses it.
+pub async fn has_earlier_format(disk: &dyn Disk) -> bool {
+    // A start reports an unreadable log.
+    disk.read_file(LOG_FILE_NAME).await.is_ok_and(|file| is_earlier_format(&file))
 }
 
 /// Replays the whole log on `disk` onto `initial_state`. Changes nothing on the disk.

@@ -6,10 +6,8 @@ With --control, the command is refused for a missing --start file, before it ope
 import shutil
 from pathlib import Path
 
-import pytest
-
 from support.base import require
-from support.command_cluster import run_shunter
+from support.command_cluster import require_success, run_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/job_of_earlier_version_keeps_wrong_bound"
 
@@ -18,9 +16,6 @@ def read_format_version(job_directory):
     return int.from_bytes((job_directory / "log").read_bytes()[8:12], "little")
 
 
-@pytest.mark.xfail(
-    reason="The replica starts before the models are compared", strict=True, raises=AssertionError
-)
 def test_refused_solve_converts_directory(directory, is_control):
     job_directory = shutil.copytree(DATA_DIRECTORY / "stopped_job", directory / "job")
     require(read_format_version(job_directory) == 3, "the fixture does not have format 3")
@@ -31,3 +26,24 @@ def test_refused_solve_converts_directory(directory, is_control):
     expected_text = "missing.sol" if is_control else "a different model"
     require(expected_text in result.get("message", ""), f"unexpected result: {result}")
     assert read_format_version(job_directory) == 3
+
+
+def read_files(job_directory):
+    return {path.name: path.read_bytes() for path in job_directory.iterdir()}
+
+
+def test_malformed_model_converts_directory(directory):
+    job_directory = shutil.copytree(DATA_DIRECTORY / "stopped_job", directory / "job")
+    model_path = directory / "model.lp"
+    rows = "".join(f" c{index}: x{index} >= 1\n" for index in range(200_000))
+    model_path.write_text(f"Minimize\n x0\nSubject To\n{rows} last: x0 >= >=\nEnd\n")
+    result = run_shunter("solve", model_path, "--data-dir", job_directory)
+    require(result.get("error") == "bad_file", f"unexpected result: {result}")
+    assert read_files(job_directory) == read_files(DATA_DIRECTORY / "stopped_job")
+
+
+def test_report_converts_directory(directory):
+    job_directory = shutil.copytree(DATA_DIRECTORY / "stopped_job", directory / "job")
+    options = ["--data-dir", job_directory, "--output", directory / "report.html"]
+    require_success(run_shunter("report", 1, *options))
+    assert read_files(job_directory) == read_files(DATA_DIRECTORY / "stopped_job")
