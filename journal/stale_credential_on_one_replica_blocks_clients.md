@@ -11,7 +11,7 @@ no client got an answer once it was the leader.
 
 **Tests.** `test_stale_credential_on_one_replica_blocks_clients.py`.
 
-**Not chosen.** Comparing the tokens between replicas, which would split a cluster whose token is replaced in a rolling restart. So a leader with another token
-refuses the clients, and their error lists that replica.
+**Not chosen.** Refusing a replica with another token, which would split a cluster whose token is replaced in a rolling restart. As the leader, it
+[hands over](stale_token_on_the_leader_refuses_clients.md).
 
 **Cost.** With a wrong token and no majority that answers, `unauthorized` takes 8 s.

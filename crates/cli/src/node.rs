@@ -18,6 +18,7 @@ use serde_json::json;
 use shunter_api::{ApiServer, Service};
 use shunter_client::{ApiError, ErrorCode};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
+use shunter_ledger::BlobHash;
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, Role, split_address};
 use shunter_worker::{SolverBackend, WorkerConfig, WorkerError};
@@ -59,6 +60,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     let disk = open_data_directory(&data_dir)?;
     let mut replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
     replica.configured_members = config.replicas.clone();
+    replica.api_token_hash = Some(BlobHash::hash_bytes(server.get_token().as_bytes()).0);
     let coordinator = Coordinator::start(CoordinatorConfig::new(replica));
     let coordinator = coordinator.await.map_err(explain_startup_error)?;
     let mut members = config.replicas;

@@ -12,6 +12,7 @@
 
 mod address_check;
 mod admission;
+mod api_tokens;
 mod barrier;
 #[cfg(test)]
 mod barrier_model;

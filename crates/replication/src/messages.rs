@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shunter_transport::ReplicaId;
 
 use crate::admission::Admissions;
+use crate::api_tokens::TokenHash;
 use crate::barrier::Report;
 use crate::blob_store::BlobId;
 use crate::history::{History, HistoryId};
@@ -68,6 +69,7 @@ pub(crate) enum Request {
     CopyBlob(BlobId),
     /// Asks which of these blobs the receiver holds.
     FindBlobs(Vec<BlobId>),
+    GetTokenHash,
 }
 
 /// The requests that only a replica past the recovery barrier serves.
@@ -112,5 +114,9 @@ pub(crate) enum Reply {
     VoterConfirmed,
     CheckLeaderAddress {
         is_unreachable: bool,
+    },
+    TokenHash {
+        boot_id: u64,
+        hash: Option<TokenHash>,
     },
 }

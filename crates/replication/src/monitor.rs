@@ -10,6 +10,7 @@ use openraft::{Config, SnapshotPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::address_check::watch_own_address;
+use crate::api_tokens::watch_api_tokens;
 use crate::elections::{ELECTION_DELAY_MS, run_elections};
 use crate::full_disks::watch_disk_space;
 use crate::health::derive_leadership;
@@ -108,6 +109,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = resolve_learners(node, &raft) => Ok(()),
         () = watch_impairments(node, &raft) => Ok(()),
         () = watch_own_address(node, &raft) => Ok(()),
+        () = watch_api_tokens(node, &raft) => Ok(()),
         () = release_followers(node, &raft) => Ok(()),
         () = run_elections(node, &raft) => Ok(()),
         () = watch_disk_space(node, &raft), if !node.is_standalone => Ok(()),

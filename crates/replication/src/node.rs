@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::admission::Admissions;
+use crate::api_tokens::TokenHash;
 use crate::barrier::{Obstacle, Report, is_majority};
 use crate::blob_store::{BlobStore, is_partial_blob};
 use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub endpoint: Endpoint,
     pub disk: Arc<MonitoredDisk>,
     pub is_standalone: bool,
+    pub api_token_hash: Option<TokenHash>,
     /// The replicas, this one included, that started on a full disk and have reported no space since.
     pub full_disk_ids: Mutex<BTreeSet<ReplicaId>>,
     pub storage: Storage,
@@ -231,6 +233,7 @@ impl Node {
             endpoint: options.endpoint.clone(),
             disk,
             is_standalone: options.is_standalone,
+            api_token_hash: options.api_token_hash,
             full_disk_ids: full_disk_ids.into(),
             storage,
             blob_retention: options.blob_retention,

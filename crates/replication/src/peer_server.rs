@@ -123,6 +123,10 @@ impl PeerSession {
                     let ids = ids.into_iter().filter(|id| blobs.contains_blob(id)).collect();
                     self.send_reply(&Reply::FindBlobs(ids)).await?;
                 }
+                Request::GetTokenHash => {
+                    let (boot_id, hash) = (self.node.seed, self.node.api_token_hash);
+                    self.send_reply(&Reply::TokenHash { boot_id, hash }).await?;
+                }
                 Request::CopyBlob(id) => {
                     send_blob(&mut self.connection, &self.node.storage.blobs, id).await?;
                 }

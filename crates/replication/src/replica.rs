@@ -53,6 +53,8 @@ pub struct ReplicaOptions {
     pub blob_retention: Duration,
     /// There is no peer to repair a damaged directory from, so it is an error at once.
     pub is_standalone: bool,
+    /// A leader hands over if a majority shares another value. Default: none.
+    pub api_token_hash: Option<[u8; 32]>,
     /// For checkers. Default: none.
     pub observer: Option<ApplyObserver>,
 }
@@ -74,6 +76,7 @@ impl ReplicaOptions {
             compaction_bytes: 64 << 20,
             blob_retention: Duration::from_secs(600),
             is_standalone: false,
+            api_token_hash: None,
             observer: None,
         }
     }

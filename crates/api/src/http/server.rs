@@ -49,6 +49,10 @@ impl ApiServer {
         })
     }
 
+    pub fn get_token(&self) -> &str {
+        &self.token
+    }
+
     /// Serves requests until the endpoint closes.
     pub async fn serve_requests(mut self, service: Service) {
         let router = super::build_router(service, self.transport, self.token);

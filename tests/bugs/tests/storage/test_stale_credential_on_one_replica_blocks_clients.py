@@ -6,7 +6,6 @@ With --control, that replica has kept all its old files, which the cluster toler
 
 import shutil
 
-import pytest
 import shunter
 
 from support.base import describe_result, wait_until
@@ -61,6 +60,18 @@ def test_stale_authority_key_on_one_replica_blocks_clients(directory, is_control
     check_clients_after_elections(directory, is_control, "ca.key")
 
 
-@pytest.mark.xfail(reason="Replicas do not compare their tokens", raises=AssertionError)
 def test_stale_token_on_the_leader_refuses_clients(directory, is_control):
     check_clients_after_elections(directory, is_control, "api.token")
+
+
+def test_rolling_restart_replaces_token(directory):
+    with Cluster(directory) as cluster:
+        leader_id = cluster.bootstrap_cluster()["leader_id"]
+        (cluster.config_path.parent / "credentials/api.token").write_text("0123456789abcdef" * 4)
+        for replica_id in set(cluster.replica_ids) - {leader_id}:
+            cluster.stop_node(replica_id)
+            cluster.start_coordinator(replica_id)
+            wait_for_election(cluster, replica_id)
+        status = wait_until(cluster.get_healthy_status, 45)
+        assert status, describe_result("an answer", cluster.run_command("status"))
+        assert status["leader_id"] != leader_id
