@@ -6,6 +6,15 @@
 
 **Cause.** Each refusal is committed, so that all attempts with its request id get the same outcome. That takes about 250 bytes of the [released reserve](all_disks_full_prevent_delete.md).
 
-**Open.** No fix was tried, for lack of time. The leader could refuse such writes with a transient error, which needs no entry. Nothing is lost, and the cluster continues once the operator frees space.
+So does any other repeated write, such as the `delete` of an unknown job.
 
-**Test.** `test_refused_submits_exhaust_space_reserve`, which is expected to fail.
+**Fix.** While no majority has space and the log exceeds 16 KiB, the leader proposes only what leads to free space. Any other write gets the stored result of its
+request id, or else `no_quorum`, which needs no entry because it promises nothing about other attempts. The field `is_out_of_space` makes both clients stop
+retrying. They still report `outcome_unknown` if an earlier attempt may commit.
+
+**Tests.** `test_refused_submits_exhaust_space_reserve.py`.
+
+**Cost.** In that state, `update`, `resume` and a repeated submit are refused too, and a write that is invalid gets `no_quorum` instead of its own error.
+
+**Still open.** Another process can take the released reserve (`test_other_process_takes_released_reserve`). Preallocating the log would not be enough:
+a start and a snapshot replace their files atomically, which needs free blocks. Nothing is lost, and the cluster continues once the operator frees space.

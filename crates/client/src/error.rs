@@ -47,11 +47,20 @@ pub struct ApiError {
     /// With `not_leader`: the base URL of the leader, if it is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leader_url: Option<String>,
+    /// With `no_quorum`: a majority of the disks is full, so a retry fails until space is freed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_out_of_space: bool,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), request_id: None, leader_url: None }
+        Self {
+            code,
+            message: message.to_string(),
+            request_id: None,
+            leader_url: None,
+            is_out_of_space: false,
+        }
     }
 
     pub fn bad_input(message: impl ToString) -> Self {

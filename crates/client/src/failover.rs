@@ -227,6 +227,7 @@ impl LeaderRouter {
             let may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT;
             let attempt = complete_request(request);
             match self.send_while_leader(attempt, &leader_url, &mut deadline, may_extend).await {
+                Err(error) if error.is_out_of_space => break error,
                 Err(error) if error.is_transient() => {
                     has_unknown_attempt |= is_write && error.code == ErrorCode::OutcomeUnknown;
                     sleep(PROBE_RETRY_INTERVAL).await;

@@ -19,6 +19,9 @@ class ShunterError(Exception):
 class NoQuorumError(ShunterError):
     """No leader with a quorum answered. The call changed nothing."""
 
+    #: A majority of the disks is full, so a retry fails until space is freed.
+    is_out_of_space: bool = False
+
 
 class OutcomeUnknownError(ShunterError):
     """Quorum was lost after a change was proposed. Repeat the call with `request_id`."""
@@ -38,4 +41,7 @@ def create_error(body: Mapping[str, Any]) -> ShunterError:
         "outcome_unknown": OutcomeUnknownError,
         "no_solution": NoSolutionError,
     }
-    return error_classes.get(body["error"], ShunterError)(body["error"], body["message"])
+    error = error_classes.get(body["error"], ShunterError)(body["error"], body["message"])
+    if isinstance(error, NoQuorumError):
+        error.is_out_of_space = body.get("is_out_of_space", False)
+    return error

@@ -112,10 +112,8 @@ class LeaderRouter:
             try:
                 leader = self._find_leader(deadline)
             except NoQuorumError as error:
-                if not has_unknown_attempt:
-                    raise
-                message = "quorum was lost after the change was proposed, so it may still commit"
-                raise OutcomeUnknownError("outcome_unknown", message) from error
+                last_error = error
+                break
             attempt_count += 1
             may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT
             reply, deadline = self._send_while_leader(
@@ -125,9 +123,15 @@ class LeaderRouter:
                 return reply.result(timeout=0)
             except (OutcomeUnknownError, TimeoutError):
                 has_unknown_attempt |= request.method != "GET"
-            except NoQuorumError:
-                pass
+            except NoQuorumError as error:
+                if error.is_out_of_space:
+                    last_error = error
+                    break
             time.sleep(PROBE_RETRY_SECONDS)
+        if not has_unknown_attempt:
+            raise last_error
+        message = "quorum was lost after the change was proposed, so it may still commit"
+        raise OutcomeUnknownError("outcome_unknown", message) from last_error
 
     def _send_while_leader(
         self,

@@ -6,12 +6,14 @@ use shunter_ledger::{
 };
 use tokio::sync::MutexGuard;
 
-use super::{Service, describe_job, error::convert_error};
+use super::{FULL_DISKS_MESSAGE, Service, describe_job, error::convert_error};
 use crate::http::deadline::acquire_before_deadline;
 
 pub const MAX_LABEL_BYTES: usize = 256;
 /// The ledger stores this much of the message of a refusal.
 const MAX_REFUSAL_BYTES: usize = 4096;
+/// While the disks are full, the log may grow this far before only requests that free space commit.
+const MAX_FULL_DISK_LOG_BYTES: u64 = 16 << 10;
 
 pub fn validate_label(option: &str, label: &str) -> Result<(), ApiError> {
     let length = label.len();
@@ -122,7 +124,45 @@ impl Service {
             _ => None,
         };
         let guard = acquire_before_deadline(self.change_lock.lock(), self.get_round_trip()).await?;
+        if self.lacks_space_for(&operation) {
+            return Ok((self.find_committed_reply(key).await?, guard));
+        }
         let action = Action::Request(Box::new(Request { key, operation }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
+    }
+
+    /// Returns whether the entry of `operation` would use the reserve that `delete` needs.
+    fn lacks_space_for(&self, operation: &Operation) -> bool {
+        let replica = self.coordinator.get_replica();
+        let is_active = |id: &JobId| {
+            replica.with_state(|state| Some(state.0.get_job(*id).ok()?.record.status.is_active()))
+        };
+        let may_free_space = || match operation {
+            Operation::Cancel(id) => is_active(id) == Some(true),
+            Operation::Delete(id) => is_active(id) == Some(false),
+            // The result of a membership change, which can replace a full disk.
+            Operation::RecordResult(result) => matches!(result, Ok(Reply::Done)),
+            _ => false,
+        };
+        replica.is_out_of_space()
+            && replica.get_health().log_bytes > MAX_FULL_DISK_LOG_BYTES
+            && !may_free_space()
+    }
+
+    /// Returns the result of an earlier attempt with `key`, without a new entry. Otherwise the error
+    /// is `no_quorum`, which leaves the outcome of the other attempts open.
+    async fn find_committed_reply(&self, key: Option<RequestKey>) -> Result<Reply, ApiError> {
+        let find_result = |ledger: &Ledger| ledger.find_request_result(key?);
+        match self.coordinator.read(find_result).await.map_err(convert_error)? {
+            Some(result) => result.map_err(convert_error),
+            None => {
+                let message =
+                    format!("{FULL_DISKS_MESSAGE} (an active job needs `shunter cancel` first)");
+                Err(ApiError {
+                    is_out_of_space: true,
+                    ..ApiError::new(ErrorCode::NoQuorum, message)
+                })
+            }
+        }
     }
 }

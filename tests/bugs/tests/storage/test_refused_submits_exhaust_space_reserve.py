@@ -7,49 +7,105 @@ With --control, the script makes 10 attempts.
 import contextlib
 
 import pytest
+import shunter
 
 from support.base import mount_tmpfs, require, rerun_in_mount_namespace, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
 
 
-@pytest.mark.xfail(reason="Each refusal is written to the log", raises=AssertionError)
+def fill_disk(path):
+    with contextlib.suppress(OSError), open(path / "filler", "ab", buffering=0) as file:
+        while file.write(bytes(4096)):
+            pass
+
+
+def restart_on_full_disks(request, cluster):
+    """Leaves job 1 cancelled, and returns the path of a small model."""
+    large_path, small_path = cluster.directory / "large.mps", cluster.directory / "small.lp"
+    require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", large_path))
+    small_path.write_text("Minimize\n x\nSubject To\n c: x >= 3\nEnd\n")
+    paths = [cluster.get_data_directory(index) for index in cluster.replica_ids]
+    for path in paths:
+        mount_tmpfs(request, path, 20)
+    cluster.bootstrap_cluster()
+    require_success(cluster.run_command("cancel", cluster.submit_job(large_path)))
+    wait_until(
+        lambda: not any(r["lag_entry_count"] for r in cluster.wait_until_healthy()["replicas"]),
+        20,
+        "replicas without lag",
+    )
+    wait_until(lambda: all((path / "space-reserve").exists() for path in paths), 20, "reserves")
+    for replica_id, path in zip(cluster.replica_ids, paths, strict=True):
+        cluster.stop_node(replica_id)
+        fill_disk(path)
+    for replica_id in cluster.replica_ids:
+        cluster.start_coordinator(replica_id)
+    cluster.wait_until_healthy()
+    return small_path
+
+
+def delete_job(cluster):
+    for replica_id in cluster.list_exited_replicas():
+        cluster.start_coordinator(replica_id)
+    return "error" not in cluster.run_command("delete", 1)
+
+
 def test_refused_submits_exhaust_space_reserve(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return
-    large_path, small_path = directory / "large.mps", directory / "small.lp"
-    require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", large_path))
-    small_path.write_text("Minimize\n x\nSubject To\n c: x >= 3\nEnd\n")
     with Cluster(directory) as cluster:
-        paths = [cluster.get_data_directory(index) for index in cluster.replica_ids]
-        for path in paths:
-            mount_tmpfs(request, path, 20)
-        cluster.bootstrap_cluster()
-        require_success(cluster.run_command("cancel", cluster.submit_job(large_path)))
-        wait_until(
-            lambda: not any(r["lag_entry_count"] for r in cluster.wait_until_healthy()["replicas"]),
-            20,
-            "replicas without lag",
-        )
-        wait_until(lambda: all((path / "space-reserve").exists() for path in paths), 20, "reserves")
-        for replica_id, path in zip(cluster.replica_ids, paths, strict=True):
-            cluster.stop_node(replica_id)
-            with contextlib.suppress(OSError), open(path / "filler", "wb", buffering=0) as file:
-                while file.write(bytes(4096)):
-                    pass
-        for replica_id in cluster.replica_ids:
-            cluster.start_coordinator(replica_id)
-        cluster.wait_until_healthy()
+        small_path = restart_on_full_disks(request, cluster)
 
         def is_submit_refused():
             return "are full" in cluster.run_command("submit", small_path).get("message", "")
-
-        def delete_job():
-            for replica_id in cluster.list_exited_replicas():
-                cluster.start_coordinator(replica_id)
-            return "error" not in cluster.run_command("delete", 1)
 
         require(is_submit_refused(), "the disks are not full")
         refusal_count = 1
         while refusal_count < (10 if is_control else 5000) and is_submit_refused():
             refusal_count += 1
-        assert wait_until(delete_job, 15), f"cannot delete job 1 after {refusal_count} refusals"
+        is_deleted = wait_until(lambda: delete_job(cluster), 15)
+        assert is_deleted, f"cannot delete job 1 after {refusal_count} refusals"
+
+
+def test_full_disks_keep_the_results_of_request_ids(request, directory):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        small_path = restart_on_full_disks(request, cluster)
+
+        def get_error(*arguments):
+            return cluster.run_command(*arguments).get("error")
+
+        def is_recorded():
+            return get_error("delete", 9, "--request-id", next(request_ids)) == "unknown_job"
+
+        def is_python_submit_unrecorded():
+            with pytest.raises(shunter.ShunterError, match="are full") as caught:
+                shunter.Client(cluster.config_path).submit_job(small_path)
+            return isinstance(caught.value, shunter.NoQuorumError) and caught.value.is_out_of_space
+
+        # The snapshot that follows a start on full disks empties the log once.
+        request_ids = iter(range(100_000))
+        wait_until(
+            lambda: get_error("delete", 9, "--request-id", "a") == "unknown_job", 30, "a result"
+        )
+        assert not all(is_recorded() for _ in range(1000)), "every refusal has an entry"
+        assert get_error("delete", 9, "--request-id", "a") == "unknown_job"
+        assert wait_until(is_python_submit_unrecorded, 60)
+        require_success(cluster.run_command("delete", 1))
+        assert wait_until(lambda: get_error("submit", small_path) is None, 60)
+
+
+@pytest.mark.xfail(reason="A released reserve is free space", raises=AssertionError)
+def test_other_process_takes_released_reserve(request, directory, is_control):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        restart_on_full_disks(request, cluster)
+        for replica_id in cluster.replica_ids:
+            cluster.stop_node(replica_id)
+            if not is_control:
+                fill_disk(cluster.get_data_directory(replica_id))
+        for replica_id in cluster.replica_ids:
+            cluster.start_coordinator(replica_id)
+        assert wait_until(lambda: delete_job(cluster), 15), "cannot delete job 1"
