@@ -17,6 +17,4 @@ argument against a plain reserve file. They also take a snapshot, in case the lo
 
 **Cost.** A disk fills earlier, by the size of the log and of the snapshot and up to 1 MiB.
 
-**Still open.** If the leader has stored a blob that fits on no majority, the others cannot copy its log (`test_model_that_fits_only_the_leader_prevents_delete`). They cannot
-omit that entry, since a restarted replica may have acknowledged it on a disk that it has lost. A reserve would need the size of the largest possible model.
-Nothing is lost, and the cluster continues once the operator frees that space.
+A blob that fits only the leader is [another bug](model_that_fits_only_the_leader_prevents_delete.md).

@@ -174,6 +174,10 @@ impl BlobStore {
         self.index.lock().contains_key(id)
     }
 
+    pub fn is_pinned(&self, id: &BlobId) -> bool {
+        self.index.lock().get(id).is_some_and(|blob| Arc::strong_count(&blob.pin) > 1)
+    }
+
     /// Pins the blob of `reference`. Returns false if this replica does not hold it.
     pub fn pin_blob(&self, reference: &mut BlobReference) -> bool {
         reference.pin = self.index.lock().get(&reference.id).map(|blob| blob.pin.clone());
@@ -183,7 +187,7 @@ impl BlobStore {
     /// Keeps the blob `id` for at least `duration`, pinned or not.
     pub fn retain_blob(&self, id: &BlobId, duration: Duration) {
         if let Some(blob) = self.index.lock().get_mut(id) {
-            blob.retained_until = Instant::now() + duration;
+            blob.retained_until = blob.retained_until.max(Instant::now() + duration);
         }
     }
 

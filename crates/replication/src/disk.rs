@@ -56,6 +56,11 @@ pub trait Disk: Send + Sync + 'static {
     fn is_full(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
     }
+
+    /// Returns the space for new files, without the reserve, or `None` if it is unknown.
+    fn get_free_bytes(&self) -> BoxFuture<'_, Option<u64>> {
+        Box::pin(async { None })
+    }
 }
 
 /// Replaces the file `name` atomically and durably.
@@ -241,6 +246,11 @@ impl Disk for FileDisk {
     fn is_full(&self) -> BoxFuture<'_, bool> {
         let check = self.run_operation("", |path, _| disk_reserve::is_full(path));
         Box::pin(async { check.await.unwrap_or(false) })
+    }
+
+    fn get_free_bytes(&self) -> BoxFuture<'_, Option<u64>> {
+        let query = self.run_operation("", |path, _| disk_reserve::get_free_bytes(path));
+        Box::pin(async { query.await.ok() })
     }
 }
 

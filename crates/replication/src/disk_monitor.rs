@@ -100,4 +100,8 @@ impl Disk for MonitoredDisk {
     fn is_full(&self) -> BoxFuture<'_, bool> {
         self.track_operation(self.disk.is_full())
     }
+
+    fn get_free_bytes(&self) -> BoxFuture<'_, Option<u64>> {
+        self.track_operation(self.disk.get_free_bytes())
+    }
 }

@@ -28,14 +28,21 @@ fn get_reserved_bytes(directory: &Path) -> Option<u64> {
     Some(fs::metadata(directory.join(RESERVE_FILE_NAME)).ok()?.blocks() * 512)
 }
 
-/// Returns whether the disk can hold the reserve, and as much again for the replica's own use.
-fn has_enough_space(directory: &Path) -> io::Result<bool> {
+pub(crate) fn get_free_bytes(directory: &Path) -> io::Result<u64> {
     let usage = statvfs(directory)?;
+    if usage.f_blocks == 0 {
+        return Err(io::Error::other("the file system reports no size"));
+    }
     let is_root = fs::metadata(directory)?.uid() == 0;
     let block_count = if is_root { usage.f_bfree } else { usage.f_bavail };
+    Ok(block_count.saturating_mul(usage.f_frsize))
+}
+
+/// Returns whether the disk can hold the reserve, and as much again for the replica's own use.
+fn has_enough_space(directory: &Path) -> io::Result<bool> {
     let missing_bytes = (2 * compute_required_bytes(directory))
         .saturating_sub(get_reserved_bytes(directory).unwrap_or(0));
-    Ok(block_count.saturating_mul(usage.f_frsize) >= missing_bytes)
+    Ok(get_free_bytes(directory)? >= missing_bytes)
 }
 
 /// A disk that never had the space for a reserve does not count as full.

@@ -50,6 +50,7 @@ mod replica;
 mod request_scope;
 mod round_trips;
 mod rpc_timeout;
+mod space_check;
 mod state_machine;
 #[cfg(test)]
 mod storage_suite;

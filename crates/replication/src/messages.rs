@@ -70,6 +70,8 @@ pub(crate) enum Request {
     /// Asks which of these blobs the receiver holds.
     FindBlobs(Vec<BlobId>),
     GetTokenHash,
+    /// Asks whether the receiver can hold these blobs, given with their sizes in bytes.
+    CheckSpace(Vec<(BlobId, u64)>),
 }
 
 /// The requests that only a replica past the recovery barrier serves.
@@ -118,5 +120,8 @@ pub(crate) enum Reply {
     TokenHash {
         boot_id: u64,
         hash: Option<TokenHash>,
+    },
+    CheckSpace {
+        missing_bytes: u64,
     },
 }

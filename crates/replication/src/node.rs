@@ -34,6 +34,7 @@ use crate::released_blobs::{list_released_blobs, parse_tombstone_name};
 use crate::replica::ReplicaOptions;
 use crate::round_trips::RoundTrips;
 use crate::rpc_timeout::ResponseTime;
+use crate::space_check::CheckedBlobs;
 use crate::state_machine::{ErasedState, Storage};
 use crate::transfer_failures::TransferFailures;
 use crate::types::{LogId, Metrics, Raft};
@@ -63,6 +64,7 @@ pub(crate) struct Node {
     pub full_disk_ids: Mutex<BTreeSet<ReplicaId>>,
     pub storage: Storage,
     pub blob_retention: Duration,
+    pub checked_blobs: CheckedBlobs,
     /// The members in `cluster.toml`.
     configured_members: BTreeMap<ReplicaId, Member>,
     pub barrier: watch::Sender<BarrierState>,
@@ -237,6 +239,7 @@ impl Node {
             full_disk_ids: full_disk_ids.into(),
             storage,
             blob_retention: options.blob_retention,
+            checked_blobs: Default::default(),
             configured_members,
             barrier: Default::default(),
             raft: SetOnce::new(),

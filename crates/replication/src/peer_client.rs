@@ -154,13 +154,18 @@ impl PeerClient {
         self.request_report(&Request::Poll).await
     }
 
-    /// `request` is a poll, a claim or a fence.
-    pub async fn request_report(&mut self, request: &Request) -> io::Result<Report> {
+    /// Gives up early on a silent peer, also while connecting.
+    pub async fn call_with_poll_timeout(&mut self, request: &Request) -> io::Result<Reply> {
         if self.idle_connection.get_mut().is_none() {
             let connection = timeout(self.compute_poll_timeout(), self.connect_once()).await??;
             *self.idle_connection.get_mut() = Some(connection);
         }
-        match self.call_peer(request, self.compute_poll_timeout()).await? {
+        self.call_peer(request, self.compute_poll_timeout()).await
+    }
+
+    /// `request` is a poll, a claim or a fence.
+    pub async fn request_report(&mut self, request: &Request) -> io::Result<Report> {
+        match self.call_with_poll_timeout(request).await? {
             Reply::Poll(report) => {
                 self.node.peer_boot_ids.lock().insert(self.peer_id, report.boot_id);
                 Ok(*report)

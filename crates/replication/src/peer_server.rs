@@ -24,6 +24,7 @@ use crate::node::Node;
 use crate::peer_client::MAX_DATA_TIMEOUT;
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::replica::confirm_leadership;
+use crate::space_check::compute_missing_bytes;
 use crate::types::{LogId, Raft, list_entry_blobs_mut};
 
 /// Frees the connections of peers that vanished without closing them.
@@ -126,6 +127,10 @@ impl PeerSession {
                 Request::GetTokenHash => {
                     let (boot_id, hash) = (self.node.seed, self.node.api_token_hash);
                     self.send_reply(&Reply::TokenHash { boot_id, hash }).await?;
+                }
+                Request::CheckSpace(blobs) => {
+                    let missing_bytes = compute_missing_bytes(&self.node, &blobs).await;
+                    self.send_reply(&Reply::CheckSpace { missing_bytes }).await?;
                 }
                 Request::CopyBlob(id) => {
                     send_blob(&mut self.connection, &self.node.storage.blobs, id).await?;

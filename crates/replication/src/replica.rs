@@ -24,6 +24,7 @@ use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::readiness::ReadinessChecker;
 use crate::request_scope::{has_recent_confirmation, record_confirmation};
+use crate::space_check::check_majority_space;
 use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft};
 use crate::{membership, monitor, peer_server};
@@ -190,6 +191,7 @@ impl<M: StateMachine> Replica<M> {
                     format_blob_id(&reference.id)
                 )));
             }
+            self.node.checked_blobs.record_proposal(&reference.id);
         }
         let proposal = Proposal { command: encoded.into(), blobs };
         self.proposals
@@ -252,16 +254,21 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Stores `data` durably on this replica. A proposal that refers to it copies it to the others.
-    /// With a stalled disk it fails as soon as this replica does not lead.
+    /// With a stalled disk it fails as soon as this replica does not lead. It rejects a large blob
+    /// for which no majority has the space.
     pub async fn put_blob(&self, data: Bytes) -> Result<BlobId, ReplicaError> {
         let (node, (sender, receiver)) = (self.node.clone(), oneshot::channel());
         // A task of its own, so that a stalled write stays visible after its caller has given up.
         self.node.spawn_task(async move {
-            let result = node.storage.blobs.write_blob(data).await.map(|reference| {
+            let store_blob = async {
+                let byte_count = data.len() as u64;
+                let reference = node.storage.blobs.write_blob(data).await;
+                let reference = reference.map_err(|error| convert_disk_error(&node, error))?;
+                check_majority_space(&node, reference.id, byte_count).await?;
                 node.storage.blobs.retain_blob(&reference.id, node.blob_retention);
-                reference.id
-            });
-            sender.send(result).ok();
+                Ok(reference.id)
+            };
+            sender.send(store_blob.await).ok();
         });
         let wait_for_handover = async {
             self.node.disk.is_stalled.subscribe().wait_for(|is_stalled| *is_stalled).await.ok();
@@ -270,7 +277,7 @@ impl<M: StateMachine> Replica<M> {
         tokio::select! {
             biased;
             result = receiver => match result {
-                Ok(result) => result.map_err(|error| self.convert_error(error)),
+                Ok(result) => result,
                 Err(_) => Err(explain_refusal(&self.node)),
             },
             () = wait_for_handover => Err(explain_refusal(&self.node)),
@@ -283,7 +290,12 @@ impl<M: StateMachine> Replica<M> {
 
     /// Returns a blob of this replica. Each call verifies the hash.
     pub async fn get_blob(&self, id: BlobId) -> Result<Bytes, ReplicaError> {
-        self.node.storage.blobs.read_blob(id).await.map_err(|error| self.convert_error(error))
+        self.node
+            .storage
+            .blobs
+            .read_blob(id)
+            .await
+            .map_err(|error| convert_disk_error(&self.node, error))
     }
 
     /// Creates the cluster and waits for its first leader. Call it on one of `members`, all of
@@ -335,10 +347,10 @@ impl<M: StateMachine> Replica<M> {
         let raft = self.node.raft.get().filter(|_| is_leader);
         raft.map(|raft| (raft, term)).ok_or_else(|| explain_refusal(&self.node))
     }
+}
 
-    fn convert_error(&self, error: io::Error) -> ReplicaError {
-        self.node.stop_signal.get_error().unwrap_or(ReplicaError::Rejected(error.to_string()))
-    }
+fn convert_disk_error(node: &Node, error: io::Error) -> ReplicaError {
+    node.stop_signal.get_error().unwrap_or(ReplicaError::Rejected(error.to_string()))
 }
 
 /// Succeeds once a quorum has confirmed that this replica leads, and it has applied all commits.

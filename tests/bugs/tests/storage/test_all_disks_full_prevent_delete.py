@@ -4,6 +4,7 @@ A supervisor restarts each replica that stops. With --control, the disks are lar
 """
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -106,7 +107,6 @@ def test_running_job_leaves_the_reserve_to_delete(request, directory, full_ids):
         cluster.wait_until_healthy()
 
 
-@pytest.mark.xfail(reason="The barrier copies the leader's last blob", raises=AssertionError)
 def test_model_that_fits_only_the_leader_prevents_delete(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return
@@ -130,3 +130,52 @@ def test_model_that_fits_only_the_leader_prevents_delete(request, directory, is_
             return "error" not in cluster.run_command("delete", "1")
 
         assert wait_until(delete_job, 15), "cannot delete job 1"
+
+
+def bootstrap_with_limited_followers(request, cluster):
+    """Returns the data directories of the followers, on which `limit_free_space` works."""
+    for index in cluster.replica_ids:
+        mount_tmpfs(request, cluster.get_data_directory(index), 200)
+    leader_id = cluster.bootstrap_cluster()["leader_id"]
+    paths = [cluster.get_data_directory(i) for i in cluster.replica_ids if i != leader_id]
+    wait_until(lambda: all((path / "space-reserve").exists() for path in paths), 20, "reserves")
+    return paths
+
+
+def test_concurrent_submits_share_the_free_space_of_followers(request, directory):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        for path in bootstrap_with_limited_followers(request, cluster):
+            limit_free_space(path, 7 << 20)
+        model_paths = [directory / f"model{seed}.mps" for seed in range(4)]
+        for seed, path in enumerate(model_paths):
+            options = ["--variables", 20000, "--seed", seed, "--output", path]
+            require_success(run_shunter("generate", "rail", *options))
+        with ThreadPoolExecutor(len(model_paths)) as executor:
+            results = list(
+                executor.map(lambda path: cluster.run_command("submit", path), model_paths)
+            )
+        assert not cluster.list_exited_replicas()
+        assert sum("too full" in result.get("message", "") for result in results) >= 3, results
+
+
+def test_presolved_model_waits_for_space_on_followers(request, directory):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        paths = bootstrap_with_limited_followers(request, cluster)
+        name = f"blob-{submit_model(cluster, 1)['model']['hash']}"
+        wait_until(lambda: all((path / name).exists() for path in paths), 30, "the model")
+        for path in paths:
+            limit_free_space(path, 1 << 20)
+        cluster.start_worker()
+
+        def is_refusal_logged():
+            return any("too full" in path.read_text() for path in directory.glob("*.log"))
+
+        wait_until(lambda: is_refusal_logged() or cluster.list_exited_replicas(), 120, "a presolve")
+        assert not cluster.list_exited_replicas()
+        for path in paths:
+            limit_free_space(path, 100 << 20)
+        assert wait_until(lambda: cluster.run_command("status", "1").get("bound"), 120)

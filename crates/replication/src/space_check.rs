@@ -1,0 +1,113 @@
+//! Refuses a large blob that fits on no majority of the disks, before an entry refers to it.
+//!
+//! The followers would stop at that entry, and could not pass the recovery barrier without copying
+//! it. The check only prevents a proposal, so safety does not depend on its result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use shunter_transport::Member;
+
+use crate::barrier::is_majority;
+use crate::blob_store::{BlobId, BlobStore};
+use crate::disk::Disk;
+use crate::error::ReplicaError;
+use crate::messages::{Reply, Request};
+use crate::node::Node;
+use crate::peer_client::PeerClient;
+
+/// A smaller blob fits into the reserve that a full disk releases.
+const MIN_CHECKED_BYTES: u64 = 256 << 10;
+/// A worker repeats a refused upload, which then causes no further write.
+const REFUSED_BLOB_RETENTION: Duration = Duration::from_secs(10);
+
+/// The blobs that this boot has checked. A peer needs space for all of them that it lacks.
+#[derive(Default)]
+pub(crate) struct CheckedBlobs(Mutex<BTreeMap<BlobId, CheckedBlob>>);
+
+struct CheckedBlob {
+    byte_count: u64,
+    is_proposed: bool,
+}
+
+impl CheckedBlobs {
+    pub fn record_proposal(&self, id: &BlobId) {
+        if let Some(blob) = self.0.lock().get_mut(id) {
+            blob.is_proposed = true;
+        }
+    }
+
+    /// Returns the sizes of the blobs that the log refers to, or that still await their proposal.
+    fn list_required_blobs(&self, store: &BlobStore) -> Vec<(BlobId, u64)> {
+        let mut blobs = self.0.lock();
+        blobs.retain(|id, blob| match blob.is_proposed {
+            true => store.is_pinned(id),
+            false => store.contains_blob(id),
+        });
+        blobs.iter().map(|(id, blob)| (*id, blob.byte_count)).collect()
+    }
+}
+
+/// Fails if a voter lacks the space for the stored blob `id`, and no majority confirms that space.
+pub(crate) async fn check_majority_space(
+    node: &Arc<Node>,
+    id: BlobId,
+    byte_count: u64,
+) -> Result<(), ReplicaError> {
+    if byte_count < MIN_CHECKED_BYTES || node.disk.get_free_bytes().await.is_none() {
+        return Ok(());
+    }
+    let Some(metrics) = node.get_metrics() else { return Ok(()) };
+    let membership = metrics.membership_config.membership();
+    let blob = CheckedBlob { byte_count, is_proposed: false };
+    let previous_blob = node.checked_blobs.0.lock().insert(id, blob);
+    let request = Request::CheckSpace(node.checked_blobs.list_required_blobs(&node.storage.blobs));
+    let peer_ids = membership.voter_ids().filter(|id| *id != node.id);
+    let mut replies: FuturesUnordered<_> = (peer_ids.filter_map(|id| membership.get_node(&id)))
+        .map(|member| async { (member.id, fetch_missing_bytes(node, member, &request).await) })
+        .collect();
+    let (mut confirmed_ids, mut shortages) = (vec![node.id], BTreeMap::new());
+    while !membership.get_joint_config().iter().all(|voters| is_majority(&confirmed_ids, voters)) {
+        match replies.next().await {
+            Some((peer_id, Some(0))) => confirmed_ids.push(peer_id),
+            Some((peer_id, Some(bytes))) => _ = shortages.insert(peer_id, bytes),
+            Some((_, None)) => {}
+            None if shortages.is_empty() => break,
+            None => {
+                node.storage.blobs.retain_blob(&id, REFUSED_BLOB_RETENTION);
+                let mut blobs = node.checked_blobs.0.lock();
+                blobs.remove(&id);
+                blobs.extend(previous_blob.map(|blob| (id, blob)));
+                let causes =
+                    shortages.iter().map(|(id, bytes)| format!("replica {id} lacks {bytes} bytes"));
+                let message = format!(
+                    "the disks of the coordinators are too full for a file of {byte_count} bytes \
+                     ({}); free space on them, or remove jobs with `shunter delete`",
+                    Vec::from_iter(causes).join(", ")
+                );
+                tracing::warn!("{message}");
+                return Err(ReplicaError::Rejected(message));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn fetch_missing_bytes(node: &Arc<Node>, member: &Member, request: &Request) -> Option<u64> {
+    let mut client = PeerClient::new(node.clone(), member.id, member.address.clone());
+    match client.call_with_poll_timeout(request).await.ok()? {
+        Reply::CheckSpace { missing_bytes } => Some(missing_bytes),
+        _ => None,
+    }
+}
+
+/// Returns how much more free space this replica needs to hold `blobs`, given with their sizes.
+pub(crate) async fn compute_missing_bytes(node: &Node, blobs: &[(BlobId, u64)]) -> u64 {
+    let absent_blobs = blobs.iter().filter(|(id, _)| !node.storage.blobs.contains_blob(id));
+    let required_bytes: u64 = absent_blobs.map(|(_, byte_count)| byte_count).sum();
+    required_bytes.saturating_sub(node.disk.get_free_bytes().await.unwrap_or(u64::MAX))
+}
