@@ -85,8 +85,10 @@ def limit_free_space(path, free_bytes):
 
 def rerun_with_unshare(request, flags):
     command = ["unshare", flags, sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
+    # Concurrent pytest runs can remove each other's numbered default directories.
+    base_directory = request.getfixturevalue("tmp_path_factory").mktemp("namespace")
     result = subprocess.run(
-        [*command, request.node.nodeid],
+        [*command, f"--basetemp={base_directory}", request.node.nodeid],
         cwd=request.config.rootpath,
         env={**os.environ, "SHUNTER_TEST_IN_NAMESPACE": "1"},
         capture_output=True,
