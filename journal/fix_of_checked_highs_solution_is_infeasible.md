@@ -4,8 +4,12 @@
 
 **How it showed.** The solution of HiGHS for MIPLIB's `b-ball` has the value 1.500001, which violates rows by exactly 1e-6. `check` accepts it, and `--fix` of it ends as `infeasible`.
 
-**Cause** (from the code and the control, not traced). The fixing becomes a bound that has the form of a margin, so the job gets the strict rule, although its model has no strict inequality.
+**Cause.** The fixing becomes a bound that has the form of a margin, so the job got the strict rule, although its model has no strict inequality.
 
-**Still open.** No fix was attempted. A complete fixing that `check` accepts could be exempt from that rule.
+**Fix.** If only the fixings give a job a strict inequality, its model blob has the unfixed bounds, as that of a model that amplifies the tolerance does. Either job ignores margins.
 
-**Test.** `test_fix_of_checked_highs_solution_is_infeasible`, which is expected to fail.
+**Rejected.** If no fixed value were a margin, a fixing at the bound 0.150001 would remove that strict inequality from the user's model.
+
+**Cost.** Such a job has another model hash than before, so repeating its submit is refused as a different model. Stored jobs keep the strict rule.
+
+**Tests.** `test_fix_of_checked_highs_solution_is_infeasible`, and `fixed_margins.rs`.

@@ -134,6 +134,7 @@ impl BlobReader {
             row_upper: self.read_array()?,
             columns: self.read_matrix()?,
             rows: self.read_matrix()?,
+            ignores_margins: false,
         };
         problem.validate().map_err(DecodeError)?;
         Ok(problem)
@@ -166,6 +167,17 @@ fn open_model(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
     Ok(reader)
 }
 
+/// Returns the problem of a model blob, and a reader at its names.
+fn read_job_problem(bytes: Array<u8>) -> Result<(Problem, BlobReader), DecodeError> {
+    let mut reader = open_model(bytes)?;
+    let problem = reader.read_problem()?;
+    let mut list_reader = BlobReader { bytes: reader.bytes.clone(), position: reader.position };
+    list_reader.read_array::<u8>()?;
+    let _: RowBlocks = list_reader.read_optional_list()?;
+    let unfixed_bounds: UnfixedBounds = list_reader.read_optional_list()?;
+    Ok((Problem { ignores_margins: !unfixed_bounds.is_empty(), ..problem }, reader))
+}
+
 /// Converts `model_blob` from version 1 to version 2.
 pub fn add_attachment(mut model_blob: Vec<u8>, attachment: &impl Serialize) -> Vec<u8> {
     assert!(model_blob.starts_with(&MODEL_TAG), "model_blob must have version 1");
@@ -191,12 +203,13 @@ impl Problem {
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
         match bytes.starts_with(&PROBLEM_TAG) {
             true => BlobReader::new(bytes, PROBLEM_TAG)?.read_problem(),
-            false => open_model(bytes)?.read_problem(),
+            false => Ok(read_job_problem(bytes)?.0),
         }
     }
 }
 
-/// `(column, lower, upper)` for each column that a job fixes: its bounds in the user's model.
+/// `(column, lower, upper)` for each column that a job fixes: its bounds in the user's model. Only the blob
+/// of a job without a strict inequality has them.
 pub type UnfixedBounds = Vec<(usize, f64, f64)>;
 
 /// `(column, key)` for each column that has a key. Equal keys identify a variable across models.
@@ -262,8 +275,7 @@ impl Model {
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        let mut reader = open_model(bytes)?;
-        let problem = reader.read_problem()?;
+        let (problem, mut reader) = read_job_problem(bytes)?;
         let (name, sense, column_names, row_names): (String, Sense, Vec<String>, Vec<String>) =
             reader.read_value()?;
         if column_names.len() != problem.column_count() || row_names.len() != problem.row_count() {

@@ -53,7 +53,9 @@ pub use conflict_message::explain_conflict;
 pub use objective_rounding::move_start_to_limit;
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
-pub use rule_check::{amplifies_tolerance, find_amplified_violations, find_strict_violations};
+pub use rule_check::{
+    amplifies_tolerance, find_amplified_violations, find_strict_violations, has_only_fixed_margins,
+};
 pub use search_pool::SearchPool;
 pub use settings::Settings;
 use shunter_propagate as domain;

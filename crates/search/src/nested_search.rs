@@ -19,6 +19,7 @@ use crate::{
     pool::{Shared, run_thread},
     prepare,
     root::process_root,
+    rule_check::remove_fixings,
     solve::add_root_leaf,
     strict::{StrictRule, magnify_exact_rows},
     sub_mip_proof::{is_solution_kept, is_tolerance_below_step},
@@ -63,12 +64,7 @@ pub(crate) fn decide_rule_without_fixings(shared: &Shared, should_stop: &dyn Fn(
     if unfixed_bounds.is_empty() {
         return shared.record_rule_decision(false);
     }
-    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-    for &(column, unfixed_lower, unfixed_upper) in unfixed_bounds {
-        (lower[column], upper[column]) = (unfixed_lower, unfixed_upper);
-    }
-    let unfixed =
-        Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() };
+    let unfixed = remove_fixings(problem, unfixed_bounds);
     let is_solved = Arc::new(AtomicBool::new(false));
     let solved_flag = is_solved.clone();
     let on_solution = move |_: &[f64]| solved_flag.store(true, Relaxed);

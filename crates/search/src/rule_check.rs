@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
-use shunter_model::{Problem, Violation};
+use shunter_model::{Problem, UnfixedBounds, Violation};
 
 use crate::{
     SolveOptions, completion::remove_violations, nearest_point::find_nearest_point, solve,
@@ -19,6 +19,25 @@ pub fn find_strict_violations(problem: &Problem, values: &[f64]) -> Vec<Violatio
 /// Returns whether `problem` has a strict rule that applies only if some solution meets it.
 pub fn amplifies_tolerance(problem: &Problem) -> bool {
     StrictRule::from_problem(problem).is_some_and(|rule| !rule.has_strict_inequality)
+}
+
+/// Returns whether only the fixings of a job give its `problem` a strict inequality, as a value of 1.500001 does.
+pub fn has_only_fixed_margins(problem: &Problem, unfixed_bounds: &UnfixedBounds) -> bool {
+    let is_strict = |problem: &Problem| {
+        StrictRule::from_problem(problem).is_some_and(|rule| rule.has_strict_inequality)
+    };
+    !unfixed_bounds.is_empty()
+        && is_strict(problem)
+        && !is_strict(&remove_fixings(problem, unfixed_bounds))
+}
+
+pub(crate) fn remove_fixings(problem: &Problem, unfixed_bounds: &UnfixedBounds) -> Problem {
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    for &(column, unfixed_lower, unfixed_upper) in unfixed_bounds {
+        (lower[column], upper[column]) = (unfixed_lower, unfixed_upper);
+    }
+    let (column_lower, column_upper) = (lower.into(), upper.into());
+    Problem { column_lower, column_upper, ignores_margins: false, ..problem.clone() }
 }
 
 /// As [`find_strict_violations`], for a `problem` whose coefficients amplify the tolerance. If `values`

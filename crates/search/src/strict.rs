@@ -103,8 +103,8 @@ impl StrictRule {
             [lower[column], upper[column]].contains(&Digits::Margin)
                 && !(is_fixed && has_rounded_row)
         };
-        let has_strict_inequality =
-            (0..lower.len()).any(has_strict_bound) || (0..rows.len()).any(is_strict_row);
+        let has_strict_inequality = !problem.ignores_margins
+            && ((0..lower.len()).any(has_strict_bound) || (0..rows.len()).any(is_strict_row));
         let mut relative = 0.0;
         if !has_strict_inequality {
             let amplification = estimate_amplification(problem);

@@ -463,6 +463,9 @@ fn prepare_job(
         model = stored.clone();
     }
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
+    let ignores_margins = !is_version_0
+        && shunter_search::has_only_fixed_margins(&model.linear.problem, &unfixed_bounds);
+    model.linear.problem.ignores_margins = ignores_margins;
     let solutions = job_solution.iter().chain(&file_solution);
     let has_fixing = |column| unfixed_bounds.binary_search_by_key(&column, |entry| entry.0).is_ok();
     let mut starts =
@@ -477,9 +480,11 @@ fn prepare_job(
         start_index: starts.len().saturating_sub(1),
         warnings,
     };
-    // Workers need these bounds only to decide the rule for amplified violations.
+    // Workers need these bounds only to ignore margins, and to decide the rule for amplified violations.
     if is_version_0
-        || fixed_count > 0 && !shunter_search::amplifies_tolerance(&model.linear.problem)
+        || fixed_count > 0
+            && !ignores_margins
+            && !shunter_search::amplifies_tolerance(&model.linear.problem)
     {
         unfixed_bounds.clear();
     }

@@ -3,8 +3,6 @@
 HiGHS writes such values for a max-min objective, as in MIPLIB's b-ball. --control uses 1.5000009.
 """
 
-import pytest
-
 from support.solves import run_shunter, solve_model, write_solution
 
 MODEL = """Maximize
@@ -19,7 +17,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="The fixed value counts as a margin", strict=True, raises=AssertionError)
 def test_fix_of_checked_highs_solution_is_infeasible(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)
