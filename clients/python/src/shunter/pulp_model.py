@@ -74,7 +74,8 @@ def subtract_constants(row: pulp.LpConstraint) -> float:
         return side
     decimal_side = float(Context(prec=40).subtract(Decimal(right_text), Decimal(left_text)))
     is_error = float(left_text) == left and abs(decimal_side - side) >= SOLVER_SIDE_TOLERANCE
-    return decimal_side if is_error else side
+    # A computed constant can have 15 digits too, and its error would then resemble a margin.
+    return decimal_side if is_error and decimal_side.is_integer() else side
 
 
 def get_side(row: pulp.LpConstraint) -> float:
