@@ -10,7 +10,7 @@ use crate::{
     bounds::{ColumnBounds, round_side},
     default_penalty::SlackColumn,
     draft::{Draft, Row},
-    job_model::{Definition, RelaxedSide},
+    job_model::{Definition, JobModel, RelaxedSide},
 };
 
 /// The base of the default penalty over the largest cost (`journal/reformulation.md`).
@@ -42,6 +42,27 @@ impl FromStr for RowPattern {
             )),
             None => Ok(Self { pattern: WildMatch::new(text), penalty: None }),
         }
+    }
+}
+
+impl JobModel {
+    /// Returns `texts`, the patterns that relaxed this model, with its default penalty stated.
+    pub fn state_default_penalty(&self, texts: &[String]) -> Result<Vec<String>, String> {
+        let patterns =
+            texts.iter().map(|text| text.parse()).collect::<Result<Vec<RowPattern>, _>>()?;
+        let has_default_penalty = |side: &&RelaxedSide| {
+            let name = &self.linear.row_names[side.row];
+            let last_match = patterns.iter().rfind(|item| item.pattern.matches(name));
+            last_match.is_some_and(|item| item.penalty.is_none())
+        };
+        let mut sides = self.mapping.iter().flat_map(|mapping| &mapping.relaxed_sides);
+        let default_side = sides.find(has_default_penalty);
+        let state_penalty =
+            |(text, item): (&String, &RowPattern)| match (item.penalty, default_side) {
+                (None, Some(side)) => format!("{text}={}", side.penalty),
+                _ => text.clone(),
+            };
+        Ok(texts.iter().zip(&patterns).map(state_penalty).collect())
     }
 }
 

@@ -115,6 +115,16 @@ impl Service {
             && record.message.as_deref() == Some(MISSING_BOUNDS_MESSAGE))
     }
 
+    /// Returns the job's `relax_rows` with its default penalty stated, so that a new job has its objective.
+    pub async fn list_stated_relaxations(&self, job_id: &str) -> Result<Vec<String>, ApiError> {
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        let patterns = JobMetadata::decode(&record)?.options.relax_rows;
+        if patterns.is_empty() {
+            return Ok(patterns);
+        }
+        self.load_model(&record).await?.state_default_penalty(&patterns).map_err(ApiError::failed)
+    }
+
     /// Returns whether `result`, from another search of the same model, refutes the job's bound, count
     /// or objective.
     pub async fn is_proof_refuted(

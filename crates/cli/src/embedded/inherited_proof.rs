@@ -49,6 +49,7 @@ pub async fn check_inherited_proof(
     let start = fetch_start(service, &stored).await?;
     let mut repetition = submission.clone();
     (repetition.options.gap, repetition.options.audit) = (stored.gap.unwrap_or(0.0), false);
+    repetition.options.relax_rows = service.list_stated_relaxations(job_id).await?;
     let (result, start) =
         solve_in_temporary_directory(repetition, start, arguments, stop, output).await?;
     if !service.is_proof_refuted(job_id, &result).await? {
