@@ -7,6 +7,14 @@ use crate::{
     working::{Outcome, WorkingProblem},
 };
 
+/// Returns the sum, rounded toward positive infinity. Beside a big-M, rounding to nearest would drop a tolerance.
+fn add_upward(first: f64, second: f64) -> f64 {
+    let sum = first + second;
+    let added = sum - first;
+    let error = (first - (sum - added)) + (second - added);
+    if error > 0.0 { sum.next_up() } else { sum }
+}
+
 impl WorkingProblem<'_> {
     /// Suppose that one row alone keeps a column from its better bound. If one value of a binary
     /// makes that row redundant, and the other value forces the column to its worse bound, then some
@@ -40,7 +48,10 @@ impl WorkingProblem<'_> {
         let activity = activities.get_activity(self, row);
         let sign = (value * direction).signum();
         let side = self.rows[row].get_side(sign);
-        let excess = activity.get_maximum_bound(sign) + activity.bound_tolerance - side;
+        let excess = add_upward(
+            add_upward(activity.get_maximum_bound(sign), -side),
+            activity.bound_tolerance,
+        );
         let slack = self.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
         let state = &self.columns[column];
         // The weight that a binary needs to make the row redundant, and to leave the column no room.
@@ -49,7 +60,7 @@ impl WorkingProblem<'_> {
         } else {
             -activity.carried_tolerance
         };
-        let weight = excess.max(slack - room);
+        let weight = excess.max(add_upward(slack, -room));
         if weight > activity.largest_term_range || weight.is_nan() {
             return None;
         }
