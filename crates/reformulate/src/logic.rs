@@ -19,11 +19,18 @@ const MAX_NEGLIGIBLE_RATIO: f64 = 1e3;
 /// The verifier allows the rounding error of a large side with more significant digits.
 const MAX_EXACT_DIGIT_COUNT: i32 = 13;
 
+/// Returns the decimal sum of `addend` and the integer `big_m`, unless its terms need over `digit_count` digits.
+fn add_as_decimals(addend: f64, big_m: f64, digit_count: i32) -> Option<f64> {
+    let place_count = digit_count - 1 - (big_m.abs() + addend.abs()).log10() as i32;
+    let scale = 10f64.powi(place_count.max(0));
+    let mantissa = (addend * scale).round();
+    (mantissa / scale == addend).then(|| (mantissa + big_m * scale) / scale)
+}
+
 /// Returns whether the sum of `addend` and the integer `big_m` loses digits of `addend`.
 fn is_sum_inexact(addend: f64, big_m: f64) -> bool {
-    let scale = 10f64.powi(MAX_EXACT_DIGIT_COUNT - 1 - (big_m + addend.abs()).log10() as i32);
     big_m > MAX_NEGLIGIBLE_RATIO * addend.abs().max(1.0)
-        && (addend * scale).round() / scale != addend
+        && add_as_decimals(addend, big_m, MAX_EXACT_DIGIT_COUNT).is_none()
 }
 
 fn name_side(direction: f64) -> &'static str {
@@ -147,11 +154,13 @@ impl Linearizer<'_> {
                     let get_column = || self.add_complement_column(&name, condition.column);
                     (*complement.get_or_insert_with(get_column), -direction * big_m, side)
                 }
-                true => (condition.column, direction * big_m, side + direction * big_m),
+                true => {
+                    (condition.column, direction * big_m, self.add_big_m(side, direction * big_m))
+                }
                 false => (condition.column, -direction * big_m, side),
             };
             match entries.iter_mut().find(|entry| entry.0 == switch) {
-                Some(entry) => entry.1 += coefficient,
+                Some(entry) => entry.1 = self.add_big_m(entry.1, coefficient),
                 None => entries.push((switch, coefficient)),
             }
             let linear_row = Row::from_side(entries, direction, side);
@@ -167,6 +176,12 @@ impl Linearizer<'_> {
                 .add_row(format!("{name} (complement)"), Row { lower: 1.0, upper: 1.0, entries });
         }
         Ok(())
+    }
+
+    /// In binary, 1.500001 - 2 is -0.4999990000000001, which is no longer the side of a strict inequality.
+    fn add_big_m(&self, addend: f64, big_m: f64) -> f64 {
+        let sum = add_as_decimals(addend, big_m, f64::DIGITS as i32);
+        sum.filter(|_| !self.is_version_0).unwrap_or(addend + big_m)
     }
 
     /// Adds a binary for 1 minus `column`. It is 0 where the indicator `name` applies, so its big-M changes no number.
