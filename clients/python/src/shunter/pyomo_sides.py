@@ -36,7 +36,11 @@ ARITHMETIC_TYPES = (*POLYNOMIAL_TYPES, DivisionExpression)
 def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficients: bool) -> float:
     """Return the number that `side` denotes, which Pyomo wrote for `bound` of `constraint`."""
     if is_computed(side):
-        decimal_side = compute_decimal_side(constraint.body, bound)
+        decimal_side = compute_decimal_side(constraint.body, bound, is_rounded=False)
+        # An integer result shows that long numbers, such as times in microseconds, are exact.
+        is_integer = min(decimal_side % 1, -decimal_side % 1) < SOLVER_SIDE_TOLERANCE
+        if not is_integer and has_rounded_leaf([constraint.body, bound]):
+            decimal_side = compute_decimal_side(constraint.body, bound, is_rounded=True)
         if SOLVER_SIDE_TOLERANCE <= abs(decimal_side - side) < MAX_ROUNDING_ERROR:
             side = decimal_side
     distance = abs(side - round(side))
@@ -54,9 +58,8 @@ def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficie
     return round(side) if distance < max(SIDE_TOLERANCE, RELATIVE_ERROR * magnitude) else side
 
 
-def compute_decimal_side(body: Any, bound: Any) -> float:
+def compute_decimal_side(body: Any, bound: Any, is_rounded: bool) -> float:
     """Return `bound` minus the constant of `body`, or NaN if a term has no finite value."""
-    is_rounded = has_rounded_leaf([body, bound])
     visitor = StreamBasedExpressionVisitor(
         initializeWalker=lambda node: evaluate_leaf(node, is_rounded),
         beforeChild=lambda _node, child, _index: evaluate_leaf(child, is_rounded),
