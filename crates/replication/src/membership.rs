@@ -157,48 +157,87 @@ pub(crate) async fn add_member(
     raft: &Raft,
     member: Member,
 ) -> Result<(), ReplicaError> {
-    wait_for_earlier_change(raft).await?;
-    let (id, peers) = (member.id, get_peers(node));
-    for PeerHealth { member: existing, .. } in &peers {
-        let has_overlap = existing.id == id || existing.address == member.address;
-        if has_overlap && *existing != member {
-            return Err(MembershipConflict(format!(
-                "replica {} is already a member at {}; remove it first",
-                existing.id, existing.address
-            )));
+    let id = member.id;
+    loop {
+        let metrics = wait_for_earlier_change(raft).await?;
+        let peers = list_peers(node, &metrics);
+        for PeerHealth { member: existing, .. } in &peers {
+            let has_overlap = existing.id == id || existing.address == member.address;
+            if has_overlap && *existing != member {
+                return Err(MembershipConflict(format!(
+                    "replica {} is already a member at {}; remove it first",
+                    existing.id, existing.address
+                )));
+            }
+        }
+        match peers.iter().find(|peer| peer.member.id == id) {
+            Some(peer) if peer.is_voter => {
+                return change_members(raft, ChangeMembers::AddVoterIds([id].into())).await;
+            }
+            // `resolve_learners` decides the outcome, whatever a poll would show now.
+            Some(_) => break,
+            None => {}
+        }
+        let result = check_new_member(node, &member).await;
+        if is_membership_unchanged(node, &metrics) {
+            result?;
+            await_change(raft.add_learner(id, member, false)).await?;
+            break;
         }
     }
-    if !peers.iter().any(|peer| peer.member.id == id && peer.is_voter) {
-        measure_round_trip(node, &member).await?;
-        let (report, history) =
-            (poll_member(node, &member, &Request::Poll).await?, node.get_history());
-        if !report.can_adopt(&history) {
-            return Err(MembershipConflict(format!(
-                "the data directory of replica {id} holds history {}, and the cluster has history \
-                 {}; stop the replica, and start it with an empty directory",
-                report.history.get_id(),
-                history.get_id()
-            )));
-        }
-        await_change(raft.add_learner(id, member, false)).await?;
-        timeout(CATCH_UP_TIMEOUT, wait_for_promotion(node, id)).await.map_err(|_| {
-            Rejected(format!(
-                "replica {id} is a learner but has not caught up within {CATCH_UP_TIMEOUT:?}; it \
-                 becomes a voter when it has, unless you remove it"
-            ))
-        })??;
-        return Ok(());
+    timeout(CATCH_UP_TIMEOUT, wait_for_promotion(node, id)).await.map_err(|_| {
+        Rejected(format!(
+            "replica {id} is a learner but has not caught up within {CATCH_UP_TIMEOUT:?}; it \
+             becomes a voter when it has, unless you remove it"
+        ))
+    })?
+}
+
+/// Checks that `member` answers, and that its disk can adopt the history of the cluster.
+async fn check_new_member(node: &Arc<Node>, member: &Member) -> Result<(), ReplicaError> {
+    measure_round_trip(node, member).await?;
+    let (report, history) = (poll_member(node, member, &Request::Poll).await?, node.get_history());
+    if !report.can_adopt(&history) {
+        return Err(MembershipConflict(format!(
+            "the data directory of replica {} holds history {}, and the cluster has history {}; \
+             stop the replica, and start it with an empty directory",
+            member.id,
+            report.history.get_id(),
+            history.get_id()
+        )));
     }
-    change_members(raft, ChangeMembers::AddVoterIds([id].into())).await
+    Ok(())
 }
 
 /// Waits until the newest membership is committed. It may come from an earlier attempt of the caller.
-async fn wait_for_earlier_change(raft: &Raft) -> Result<(), ReplicaError> {
-    let is_committed = |metrics: &Metrics| {
+async fn wait_for_earlier_change(raft: &Raft) -> Result<Metrics, ReplicaError> {
+    wait_for_membership(raft, |metrics| {
         metrics.membership_config.log_id() == metrics.committed_membership_config.log_id()
-    };
-    let result = raft.wait(Some(CHANGE_TIMEOUT)).metrics(is_committed, "membership commit").await;
-    result.map(drop).map_err(|_| ReplicaError::OutcomeUnknown)
+    })
+    .await
+}
+
+async fn wait_for_membership(
+    raft: &Raft,
+    is_expected: impl Fn(&Metrics) -> bool + Send,
+) -> Result<Metrics, ReplicaError> {
+    let result = raft.wait(Some(CHANGE_TIMEOUT)).metrics(is_expected, "membership change").await;
+    result.map_err(|_| ReplicaError::OutcomeUnknown)
+}
+
+/// Returns whether the newest membership is still that of `checked`. Otherwise another change has
+/// overtaken the caller's poll, whose result justifies neither a change nor a refusal.
+fn is_membership_unchanged(node: &Node, checked: &Metrics) -> bool {
+    // Without metrics Raft has stopped, and the caller's next step fails.
+    node.get_metrics().is_none_or(|metrics| {
+        metrics.membership_config.log_id() == checked.membership_config.log_id()
+    })
+}
+
+fn create_membership_precondition(checked: &Metrics) -> Precondition<Types> {
+    Precondition::LastMembershipLogId {
+        last_membership_log_id: *checked.membership_config.log_id(),
+    }
 }
 
 /// Returns when a committed membership, which is not joint, has the learner `id` as a voter.
@@ -265,30 +304,58 @@ pub(crate) async fn remove_member(
     raft: &Raft,
     id: ReplicaId,
 ) -> Result<(), ReplicaError> {
-    wait_for_earlier_change(raft).await?;
-    let (removed, remaining): (Vec<_>, Vec<_>) =
-        get_peers(node).into_iter().partition(|peer| peer.member.id == id);
-    if !removed.iter().any(|peer| peer.is_voter) {
-        return change_members(raft, ChangeMembers::RemoveNodes([id].into())).await;
-    }
-    let voters: BTreeSet<_> =
-        remaining.iter().filter(|peer| peer.is_voter).map(|peer| peer.member.id).collect();
-    let reachable: Vec<_> = remaining.into_iter().filter(|peer| peer.is_reachable).collect();
-    // The last heartbeat says nothing about a replica that has exited since.
-    let reachable = list_running_voters(node, &reachable).await;
-    if !is_majority(&reachable, &voters) {
-        return Err(MembershipConflict(format!(
-            "removing replica {id} would leave no quorum: of the remaining voters {voters:?}, \
-             only {reachable:?} are reachable"
-        )));
-    }
+    let (metrics, voters) = loop {
+        let metrics = wait_for_earlier_change(raft).await?;
+        let membership = metrics.membership_config.membership();
+        if !membership.voter_ids().any(|voter| voter == id) {
+            return change_members(raft, ChangeMembers::RemoveNodes([id].into())).await;
+        }
+        let voter_sets = membership.get_joint_config();
+        let mut voters = voter_sets.last().cloned().unwrap_or_default();
+        if !voters.remove(&id) {
+            // An earlier attempt committed the joint membership, so the removal cannot be refused.
+            break (metrics, voters);
+        }
+        if voter_sets.len() > 1 {
+            let log_id = *metrics.membership_config.log_id();
+            wait_for_membership(raft, |next| *next.membership_config.log_id() != log_id).await?;
+            continue;
+        }
+        let result = check_remaining_voters(node, id, &voters).await;
+        if is_membership_unchanged(node, &metrics) {
+            result?;
+            break (metrics, voters);
+        }
+    };
     if id == node.id {
         return Err(ReplicaError::NotLeader { leader: hand_over(node, raft, &voters).await });
     }
+    let change = ChangeMembers::RemoveVoters([id].into());
     if voters.len() % 2 == 1 {
-        enter_joint_membership(node, raft, id).await?;
+        enter_joint_membership(raft, &metrics, voters).await?;
+        return change_members(raft, change).await;
     }
-    change_members(raft, ChangeMembers::RemoveVoters([id].into())).await
+    let precondition = create_membership_precondition(&metrics);
+    await_change(raft.change_membership_if(change, false, [precondition])).await.map(drop)
+}
+
+/// Checks that a majority of `voters`, which remain after the removal of `removed_id`, answers.
+async fn check_remaining_voters(
+    node: &Arc<Node>,
+    removed_id: ReplicaId,
+    voters: &BTreeSet<ReplicaId>,
+) -> Result<(), ReplicaError> {
+    let mut peers = get_peers(node);
+    peers.retain(|peer| peer.is_reachable && voters.contains(&peer.member.id));
+    // The last heartbeat says nothing about a replica that has exited since.
+    let reachable = list_running_voters(node, &peers).await;
+    if !is_majority(&reachable, voters) {
+        return Err(MembershipConflict(format!(
+            "removing replica {removed_id} would leave no quorum: of the remaining voters \
+             {voters:?}, only {reachable:?} are reachable"
+        )));
+    }
+    Ok(())
 }
 
 /// Polls the voters among `peers`, and returns those that run Raft and whose disk responds.
@@ -304,25 +371,21 @@ pub(crate) async fn list_running_voters(node: &Arc<Node>, peers: &[PeerHealth]) 
     join_all(polls).await.into_iter().flatten().collect()
 }
 
-/// Commits the joint membership of the voters with and without `removed_id`, unless it is joint already.
+/// Commits the joint membership of the voters in `checked` and `new_voters`, unless it is joint already.
 ///
 /// openraft would remove one of an even number of voters in one step, which half of them can commit.
 /// If that half lost its disks, the barrier would find no trace of the change, and not pause.
 async fn enter_joint_membership(
-    node: &Node,
     raft: &Raft,
-    removed_id: ReplicaId,
+    checked: &Metrics,
+    new_voters: BTreeSet<ReplicaId>,
 ) -> Result<(), ReplicaError> {
-    let stored = node.get_metrics().ok_or(ReplicaError::NoQuorum)?.membership_config;
+    let stored = &checked.membership_config;
     let [old_voters] = &stored.membership().get_joint_config()[..] else { return Ok(()) };
-    let mut new_voters = old_voters.clone();
-    if !new_voters.remove(&removed_id) {
-        return Ok(());
-    }
     let nodes = stored.membership().nodes().map(|(id, member)| (*id, member.clone()));
     let joint = Membership::new(vec![old_voters.clone(), new_voters], BTreeMap::from_iter(nodes))
         .map_err(|error| Rejected(error.to_string()))?;
-    let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+    let unchanged = create_membership_precondition(checked);
     await_change(raft.append_membership(joint, EntryPayload::Blank, [unchanged])).await.map(drop)
 }
 

@@ -186,3 +186,49 @@ async fn learner_with_a_stalled_disk_is_removed() {
     let error = leader.add_member(create_member(4)).await.unwrap_err();
     assert_eq!(leader.get_health().peers.len(), 3, "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn retried_addition_is_refused_only_after_its_learner_is_removed() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.faults.lock().write_delays.insert(4, Duration::from_millis(500));
+    cluster.start_replica(4).await;
+    let leader = cluster.wait_for_leader().await;
+    let find_peer = || leader.get_health().peers.into_iter().find(|peer| peer.member.id == 4);
+    tokio::select! {
+        biased;
+        _ = wait_until("the learner is added", async || find_peer()) => {}
+        result = leader.add_member(create_member(4)) => panic!("no learner before {result:?}"),
+    }
+    cluster.faults.lock().isolated_hosts.insert(4);
+    let error = leader.add_member(create_member(4)).await.unwrap_err();
+    assert!(error.to_string().contains("is not a member"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_removals_keep_a_quorum() {
+    for delay_ms in [0, 10, 30, 100, 500] {
+        let cluster = Cluster::new().bootstrap_replicas(4).await;
+        cluster.append_value(1, None).await;
+        cluster.assert_converges(&[1], None).await;
+        let leader = cluster.wait_for_leader().await;
+        let [silent_id, first_id, second_id] =
+            [0, 1, 2].map(|offset| (leader.get_id() + offset) % 4 + 1);
+        cluster.faults.lock().isolated_hosts.insert(silent_id);
+        cluster.faults.lock().round_trips.insert(leader.get_id(), Duration::from_millis(20));
+        let remove_replica = async |id, delay_ms| {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            let attempt = async || {
+                let result = leader.remove_member(id).await;
+                Some(result).filter(|result| *result != Err(ReplicaError::OutcomeUnknown))
+            };
+            wait_until("the removal has an outcome", attempt).await
+        };
+        let results =
+            tokio::join!(remove_replica(first_id, 0), remove_replica(second_id, delay_ms));
+        let ((Ok(()), Err(error)) | (Err(error), Ok(()))) = &results else {
+            panic!("delay_ms={delay_ms}: expected one refusal, got {results:?}");
+        };
+        assert!(error.to_string().contains("would leave no quorum"), "{error}");
+        cluster.append_value(2, None).await;
+    }
+}
