@@ -168,7 +168,9 @@ impl State {
     fn add_open_paths(&mut self, pass: usize, path: Vec<Decision>, exploration: &Exploration) {
         let mut leaves = exploration.open_leaves.iter();
         exploration.subtree.walk_nodes(path, |node, mut path, decision| {
-            path.extend(decision);
+            if let Some(decision) = decision {
+                append_decision(&mut path, decision);
+            }
             if let SubtreeNode::Open { bound } = node
                 && leaves.next().is_some_and(|leaf| !leaf.is_unsolvable)
             {
@@ -178,6 +180,15 @@ impl State {
             path
         });
     }
+}
+
+/// Appends `decision` to `path`, and drops the bound that it tightens. A dive on wide integer columns
+/// would otherwise grow `path` without limit, and each node copies it.
+fn append_decision(path: &mut Vec<Decision>, decision: Decision) {
+    path.retain(|earlier| {
+        (earlier.branch.column, earlier.side) != (decision.branch.column, decision.side)
+    });
+    path.push(decision);
 }
 
 impl CoreSearch {
@@ -262,5 +273,28 @@ impl CoreSearch {
             state.drop_worst_paths(self.memory_limit_bytes);
         }
         CoreStep::Searched { node_count }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_tree::{Branch, Side};
+
+    use super::*;
+
+    #[test]
+    fn path_keeps_one_decision_for_each_bound() {
+        let create_decision =
+            |column, value, side| Decision { branch: Branch { column, value }, side };
+        let mut path = vec![create_decision(0, 5000, Side::Down)];
+        for value in 0..1000 {
+            append_decision(&mut path, create_decision(0, value, Side::Up));
+            append_decision(&mut path, create_decision(1, value, Side::Up));
+        }
+        let expected = [(0, 5000, Side::Down), (0, 999, Side::Up), (1, 999, Side::Up)];
+        assert_eq!(
+            path,
+            expected.map(|(column, value, side)| create_decision(column, value, side))
+        );
     }
 }
