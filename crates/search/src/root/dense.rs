@@ -77,8 +77,10 @@ fn is_precision_sufficient(problem: &Problem) -> bool {
         !problem.is_integer[column]
             && problem.get_column(column).values.iter().any(|value| value.abs() > 1e5)
     };
+    let is_big_m_unresolved = has_big_m_row(problem) && has_wide_integer_column(problem);
     !has_huge_bound(problem)
         && !has_huge_penalty(problem)
+        && !is_big_m_unresolved
         && !(0..problem.column_count()).any(has_large_coefficient)
 }
 
@@ -113,13 +115,33 @@ fn has_huge_penalty(problem: &Problem) -> bool {
 /// The rounding error of a dense certificate grows with the bounds, until no tie can be closed. The
 /// engine then enumerates, which a wide integer column rules out.
 fn has_huge_bound(problem: &Problem) -> bool {
-    let exceeds_limit = |column: usize, limit: f64| {
-        let bounds = [problem.column_lower[column], problem.column_upper[column]];
-        bounds.iter().any(|bound| bound.is_finite() && bound.abs() > limit)
-    };
-    let mut columns = 0..problem.column_count();
-    columns.clone().any(|column| exceeds_limit(column, 1e8))
-        && columns.any(|column| problem.is_integer[column] && exceeds_limit(column, 1e4))
+    (0..problem.column_count()).any(|column| has_bound_above(problem, column, 1e8))
+        && has_wide_integer_column(problem)
+}
+
+fn has_wide_integer_column(problem: &Problem) -> bool {
+    (0..problem.column_count())
+        .any(|column| problem.is_integer[column] && has_bound_above(problem, column, 1e4))
+}
+
+fn has_bound_above(problem: &Problem, column: usize, limit: f64) -> bool {
+    let bounds = [problem.column_lower[column], problem.column_upper[column]];
+    bounds.iter().any(|bound| bound.is_finite() && bound.abs() > limit)
+}
+
+/// Returns whether the coefficient of an integer column is over 1e5 times all others of its row. Within
+/// the dense engine's integrality tolerance, that column relaxes the row by many units. The engine then
+/// does not branch on it, and enumerates the values of any wide integer column instead.
+fn has_big_m_row(problem: &Problem) -> bool {
+    (0..problem.row_count()).map(|row| problem.get_row(row)).any(|row| {
+        let largest = row.iter().max_by(|a, b| a.1.abs().total_cmp(&b.1.abs()));
+        largest.is_some_and(|(largest_column, largest_value)| {
+            let is_dominated = |(column, value): (usize, f64)| {
+                column == largest_column || largest_value.abs() > 1e5 * value.abs()
+            };
+            problem.is_integer[largest_column] && row.len() > 1 && row.iter().all(is_dominated)
+        })
+    })
 }
 
 /// Searches all of `problem` for at most `work_limit`, and closes the root if that suffices. Many
