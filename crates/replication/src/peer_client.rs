@@ -95,7 +95,10 @@ impl PeerClient {
         let start = Instant::now();
         let mut connection =
             PeerLink::new(self.node.endpoint.connect(&self.address, Role::Coordinator).await?);
-        self.record_round_trip(start.elapsed() / CONNECT_ROUND_TRIP_COUNT);
+        if self.peer_id != self.node.id {
+            let round_trip = start.elapsed() / CONNECT_ROUND_TRIP_COUNT;
+            self.node.round_trips.record_estimate(self.peer_id, round_trip);
+        }
         connection.enqueue_message(&Hello {
             sender_id: self.node.id,
             is_sender_disk_full: self.node.is_disk_full(),
@@ -105,12 +108,6 @@ impl PeerClient {
             receiver_id: self.peer_id,
         })?;
         Ok(connection)
-    }
-
-    fn record_round_trip(&self, round_trip: Duration) {
-        if self.peer_id != self.node.id {
-            self.node.round_trips.record_sample(self.peer_id, round_trip);
-        }
     }
 
     async fn ensure_connection(&mut self) -> Result<(), Unreachable<Types>> {
@@ -263,7 +260,7 @@ impl PeerClient {
             self.lock_response_time().record_duration(start.elapsed());
         }
         if is_heartbeat && matches!(reply, Ok(Reply::Append(_))) {
-            self.record_round_trip(start.elapsed());
+            self.node.round_trips.record_sample(self.peer_id, start.elapsed());
         }
         reply
     }
