@@ -9,7 +9,7 @@ use shunter_model::{
     Logic, Model, ParsedModel, Violation, read_model_with_warnings, read_solution,
     write_file_atomically, write_mps_with_logic,
 };
-use shunter_reformulate::reformulate_model;
+use shunter_reformulate::{JobModel, reformulate_model};
 
 use crate::{
     CommandResult,
@@ -131,21 +131,14 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
             true => value.round(),
             false => value,
         };
-        let mut rounded = Vec::from_iter(values.iter().zip(&*problem.is_integer).map(round_value));
+        let rounded = Vec::from_iter(values.iter().zip(&*problem.is_integer).map(round_value));
         violations = shunter_api::find_strict_violations(&problem, &rounded);
-        // The rule for amplified violations depends on all solutions of the linear model that a job has.
         if violations.is_empty()
             && problem.compute_largest_violation(&rounded) > 0.0
             && let Ok(job_model) = reformulate_model(model.clone(), &logic, &Default::default())
         {
-            job_model.extend_values(&mut rounded);
+            violations = find_job_model_violations(&job_model, rounded);
             model = job_model.linear;
-            problem = model.problem.normalize_integer_parts();
-            if problem.verify_solution(&mut rounded).is_ok() {
-                let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-                violations =
-                    shunter_api::find_amplified_violations(&problem, &rounded, thread_count);
-            }
         }
     }
     let violation_count = violations.len() + logic_violations.len();
@@ -175,6 +168,18 @@ fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> Com
     };
     output.print_result(&result, &text)?;
     Ok(ExitCode::from(u8::from(problem_count > 0)))
+}
+
+/// Returns the amplified violations of `values`, which has one value for each of the user's columns.
+/// That rule depends on all solutions of `job_model`.
+pub fn find_job_model_violations(job_model: &JobModel, mut values: Vec<f64>) -> Vec<Violation> {
+    job_model.extend_values(&mut values);
+    let problem = job_model.linear.problem.normalize_integer_parts();
+    if problem.verify_solution(&mut values).is_err() {
+        return Vec::new();
+    }
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    shunter_api::find_amplified_violations(&problem, &values, thread_count)
 }
 
 pub fn read_upload(path: &Path) -> Result<Upload, ApiError> {

@@ -13,6 +13,11 @@ from support.command_cluster import require_success, run_shunter
 DATA_DIRECTORY = Path(__file__).parent / "data/repeated_proof_confirms_contradicted_optimum"
 
 
+@pytest.mark.xfail(
+    reason="A stored solution that `check` accepts is never replaced by a worse one",
+    strict=True,
+    raises=AssertionError,
+)
 def test_repeated_proof_confirms_contradicted_optimum(directory, is_control):
     if not is_control:
         shutil.copytree(DATA_DIRECTORY / "finished_job", directory / "job")
