@@ -8,7 +8,7 @@
 **Cause.** Both better plans make 9 batches of 33.333333, which leaves a stock of -3e-6 in the third period. Three rows and one bound share that shortage,
 so the plans need a violation of at least 7.5e-7. A completion may use 9.9e-7, but a ray covered 5e-7. So the tree pruned integer values that the job accepted from a start or a heuristic.
 
-**Fix.** A ray covers 9.9e-7 (`FARKAS_TOLERANCE`). The model is `optimal` at 1150.8877 with and without the cutoff.
+**Fix.** A ray [with a rounded number](wider_ray_undoes_strict_inequality.md) covers 9.9e-7 (`FARKAS_TOLERANCE`). The model is `optimal` at 1150.8877 with and without the cutoff.
 
 | Of 1,200 random transport, facility and blend models, on one thread | Count |
 |---|---|

@@ -43,7 +43,50 @@ fn get_adjacent_threshold(value: f64) -> Option<u64> {
     (!(3..=MAX_DENOMINATOR).any(is_rounded_ratio)).then_some((fraction + 1) / 10 * 10)
 }
 
+/// Returns whether `value` has at most 3 decimal places, apart from noise.
+fn has_at_most_three_places(value: f64) -> bool {
+    value.is_infinite()
+        || is_integer(value)
+        || convert_to_millionths(value).is_some_and(|millionths| millionths % 1000 == 0)
+}
+
+/// Returns whether `value` is 1e-5 from a number with 3 decimal places, or 1e-4 from one with 2.
+fn is_wide_margin(value: f64) -> bool {
+    get_fraction(value).is_some_and(|fraction| {
+        matches!(fraction % 1000, 10 | 990) || matches!(fraction % 10_000, 100 | 9900)
+    })
+}
+
 impl Problem {
+    /// Returns whether a row or bound of a continuous column has a margin of 1e-5 or 1e-4, such as 23.99999, and
+    /// all other numbers have at most 3 decimal places. The violations of many rows can add up to such a
+    /// margin, and no rounded number explains them. A fixed value is no margin.
+    pub fn has_wide_margin(&self) -> bool {
+        let mut has_margin = false;
+        let mut check_limit = |value: f64, is_inequality: bool| {
+            has_at_most_three_places(value) || {
+                has_margin |= is_inequality;
+                is_wide_margin(value)
+            }
+        };
+        let are_bounds_valid = (0..self.column_count()).all(|column| {
+            let is_free = self.column_lower[column] != self.column_upper[column];
+            self.iterate_bounds(column).all(|bound| check_limit(bound, is_free))
+        });
+        let check_row = |row: usize| {
+            let (entries, sides) = (self.get_row(row), [self.row_lower[row], self.row_upper[row]]);
+            let is_inequality = sides[0] != sides[1]
+                && sides.iter().any(|side| side.is_finite())
+                && entries.iter().any(|(column, _)| !self.is_integer[column]);
+            sides.into_iter().all(|side| check_limit(side, is_inequality))
+                && entries.iter().all(|(column, value)| match self.is_integer[column] {
+                    true => check_limit(value, is_inequality),
+                    false => has_at_most_three_places(value),
+                })
+        };
+        are_bounds_valid && (0..self.row_count()).all(check_row) && has_margin
+    }
+
     /// Classifies numbers as [`Digits::classify_number`] does, except that a number 1e-6 from a
     /// threshold with 4 or 5 decimal places is a margin too in two cases:
     /// - A row or a bound of one of its columns has that threshold. A fixed value is no such bound.
@@ -250,6 +293,27 @@ mod tests {
             }
             let actual = builder.build().classify_digits().lower[short];
             assert_eq!(actual, expected, "{value}, {side}, {is_connected}");
+        }
+    }
+
+    #[test]
+    fn wide_margin_requires_other_numbers_with_at_most_three_places() {
+        for (side, upper, coefficient, expected) in [
+            (0.00001, 30.0, 1.0, true),
+            (24.0 - 1e-5, 30.125, 0.5, true),
+            (0.1501, 30.0, 1.0, true),
+            (0.15, 29.99999, 1.0, true),
+            (0.15, 30.0, 1.0, false),
+            (0.1511, 30.0, 1.0, false),
+            (0.00001, 33.33333, 1.0, false),
+            (0.00001, 30.0, 0.333333, false),
+            (0.15, 30.0, 1.0001, false),
+        ] {
+            let mut builder = ProblemBuilder::default();
+            let amount = builder.add_column(0.0, 0.0, upper, false);
+            builder.add_row(side, f64::INFINITY, [(amount, coefficient)]);
+            let actual = builder.build().has_wide_margin();
+            assert_eq!(actual, expected, "{side}, {upper}, {coefficient}");
         }
     }
 

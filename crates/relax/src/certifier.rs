@@ -9,13 +9,13 @@ use std::sync::{Arc, OnceLock};
 
 use shunter_model::Problem;
 use shunter_propagate::get_side_error;
-use shunter_propagate::{compute_rounding_share, is_short_decimal};
+use shunter_propagate::{compute_rounding_share, has_rounded_digits, is_short_decimal};
 
 pub use self::ray_duals::RayDuals;
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
 use crate::{
     CertifiedBound, CompensatedSum, FARKAS_TOLERANCE, ImpliedBounds, PlainSum, ProductSum,
-    ReducedCosts, has_row_tolerance,
+    ReducedCosts, has_row_tolerance, tolerance::UNROUNDED_RAY_TOLERANCE,
 };
 
 /// Smaller multipliers are replaced by 0, so that no product underflows.
@@ -251,10 +251,11 @@ impl Certifier {
         ray: &[f64],
     ) -> CertifiedBound {
         let mut objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
-        self.ray_tolerance = self.farkas_tolerance * self.compute_tolerance_weight();
+        let max_share = self.compute_covered_violation(&self.multipliers) / self.farkas_tolerance;
+        self.ray_tolerance = self.farkas_tolerance * self.sum_tolerance_weights(false, max_share);
         objective.loss += match self.column_magnitudes.is_empty() {
             true => self.ray_tolerance,
-            false => self.farkas_tolerance * self.sum_tolerance_weights(true),
+            false => self.farkas_tolerance * self.sum_tolerance_weights(true, max_share),
         };
         if self.unbounded_columns.is_empty() {
             return objective.get_bound().into_infeasibility_bound();
@@ -275,13 +276,35 @@ impl Certifier {
         CertifiedBound::TRIVIAL
     }
 
-    /// Returns the loss of the last multipliers per unit of tolerance on rows and column bounds.
-    pub(crate) fn compute_tolerance_weight(&mut self) -> f64 {
-        self.sum_tolerance_weights(false)
+    /// Returns the largest violation of a row or bound that `ray` has to cover.
+    pub(crate) fn compute_covered_violation(&self, ray: &[f64]) -> f64 {
+        let problem = &self.problem;
+        let has_rounded_bound = |column: usize| {
+            !problem.is_integer[column]
+                && (has_rounded_digits(problem.column_lower[column])
+                    || has_rounded_digits(problem.column_upper[column]))
+        };
+        let is_rounded_row = |row: usize| {
+            let mut entries = problem.get_row(row).iter();
+            has_rounded_digits(problem.row_lower[row])
+                || has_rounded_digits(problem.row_upper[row])
+                || entries
+                    .any(|(column, value)| has_rounded_digits(value) || has_rounded_bound(column))
+        };
+        match (0..ray.len()).any(|row| ray[row] != 0.0 && is_rounded_row(row)) {
+            true => self.farkas_tolerance,
+            false => self.farkas_tolerance.min(UNROUNDED_RAY_TOLERANCE),
+        }
     }
 
-    /// With `is_local`, the result holds only in the region of `column_magnitudes`.
-    fn sum_tolerance_weights(&mut self, is_local: bool) -> f64 {
+    /// Returns the loss of the last multipliers per unit of tolerance on rows and column bounds.
+    pub(crate) fn compute_tolerance_weight(&mut self) -> f64 {
+        self.sum_tolerance_weights(false, 1.0)
+    }
+
+    /// With `is_local`, the result holds only in the region of `column_magnitudes`. No row or bound has
+    /// more than `max_share` of the tolerance.
+    fn sum_tolerance_weights(&mut self, is_local: bool, max_share: f64) -> f64 {
         let get_magnitude =
             |column: usize| if is_local { self.column_magnitudes[column] } else { 1.0 };
         let (problem, ray_row) = (&self.problem, &mut self.ray_row);
@@ -295,7 +318,7 @@ impl Certifier {
             let share = (self.short_row_share).map_or(1.0, |share| {
                 share.max(compute_rounding_share(problem, row, get_magnitude))
             });
-            weight += multiplier.abs() * (share + side_error / FARKAS_TOLERANCE);
+            weight += multiplier.abs() * (share.min(max_share) + side_error / FARKAS_TOLERANCE);
             for (column, value) in problem.get_row(row).iter() {
                 if !problem.is_integer[column] {
                     continuous_columns.extend((ray_row[column] == 0.0).then_some(column));
@@ -310,8 +333,8 @@ impl Certifier {
                 bounds.into_iter().all(is_short_decimal) && !problem.may_have_rounded_fixing(column)
             };
             match self.short_row_share {
-                Some(share) if is_short() => share * weight,
-                _ => weight,
+                Some(share) if is_short() => share.min(max_share) * weight,
+                _ => max_share * weight,
             }
         };
         weight + continuous_columns.into_iter().map(get_bound_weight).sum::<f64>()

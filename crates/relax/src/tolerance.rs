@@ -8,9 +8,12 @@ use shunter_propagate::{
 use crate::CertifiedBound;
 
 /// A Farkas ray excludes the points that violate no continuous column's bound, and no row that has
-/// a tolerance, by more than this. It is the largest violation that the completion of a solution may have, so
-/// that no ray excludes integer values that a start or a heuristic could submit.
+/// a tolerance, by more than this, unless [`UNROUNDED_RAY_TOLERANCE`] applies. It is the largest violation that the
+/// completion of a solution may have, so that no ray excludes integer values that rounded numbers justify.
 pub const FARKAS_TOLERANCE: f64 = 0.99 * FEASIBILITY_TOLERANCE;
+/// The violation that a ray covers if its rows and bounds have no number with 6 to 12 decimal places. No rounding explains a
+/// violation there, and the sum of the covered violations must stay below a margin such as 1e-5.
+pub(crate) const UNROUNDED_RAY_TOLERANCE: f64 = 0.5 * FEASIBILITY_TOLERANCE;
 
 /// Returns false if the verifier checks `row` exactly.
 pub fn has_row_tolerance(problem: &Problem, row: usize) -> bool {

@@ -136,9 +136,20 @@ fn implied_bound_is_rounded_outward() {
 
 #[test]
 fn ray_covers_the_tolerance_of_rows_and_continuous_bounds() {
+    let mut certifier = Certifier::new(&build_single_row_problem(1.0, 2.999997, INFINITY));
+    let upper = 0.999999;
+    assert_eq!(certifier.certify_ray(&[0.0], &[upper - 1.3e-6], &[7.0]), CertifiedBound::TRIVIAL);
+    assert_eq!(
+        certifier.certify_ray(&[0.0], &[upper - 1.35e-6], &[7.0]),
+        CertifiedBound::INFEASIBLE
+    );
+}
+
+#[test]
+fn ray_without_rounded_numbers_covers_half_the_tolerance() {
     let mut certifier = Certifier::new(&build_single_row_problem(1.0, 3.0, INFINITY));
-    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 1.3e-6], &[7.0]), CertifiedBound::TRIVIAL);
-    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 1.35e-6], &[7.0]), CertifiedBound::INFEASIBLE);
+    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 6.5e-7], &[7.0]), CertifiedBound::TRIVIAL);
+    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 7e-7], &[7.0]), CertifiedBound::INFEASIBLE);
 }
 
 /// In binary, 0.1 + 0.2 is above 0.3.

@@ -103,18 +103,22 @@ impl StrictRule {
             [lower[column], upper[column]].contains(&Digits::Margin)
                 && !(is_fixed && has_rounded_row)
         };
-        let has_strict_inequality = !problem.ignores_margins
+        let mut has_strict_inequality = !problem.ignores_margins
             && ((0..lower.len()).any(has_strict_bound) || (0..rows.len()).any(is_strict_row));
         let mut relative = 0.0;
         if !has_strict_inequality {
             let amplification = estimate_amplification(problem);
             // The factor covers the rounding of the estimate.
             if amplification.absolute * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION {
-                return None;
-            }
-            let limit = MAX_RELATIVE_ROUNDING_ERROR / amplification.relative;
-            if limit > MAX_UNRESOLVED_VIOLATION && may_have_rounding_error(problem) {
-                relative = limit.min(MAX_VIOLATION);
+                if problem.ignores_margins || !problem.has_wide_margin() {
+                    return None;
+                }
+                has_strict_inequality = true;
+            } else {
+                let limit = MAX_RELATIVE_ROUNDING_ERROR / amplification.relative;
+                if limit > MAX_UNRESOLVED_VIOLATION && may_have_rounding_error(problem) {
+                    relative = limit.min(MAX_VIOLATION);
+                }
             }
         }
         let get_row_tolerance = |row: usize| {

@@ -69,7 +69,8 @@ impl Simplex {
             let rows = Vec::from_iter((0..ray.len()).filter(|&row| ray[row] != 0.0));
             let subsystem =
                 problem.extract_subsystem(&rows, &simplex.column_lower, &simplex.column_upper);
-            let widened = widen_problem(&subsystem, simplex.certifier.farkas_tolerance);
+            let widened =
+                widen_problem(&subsystem, simplex.certifier.compute_covered_violation(ray));
             (solve_within_work(&widened, remaining_work, &|| false) == ExactResult::Infeasible)
                 .then_some(CertifiedBound::INFEASIBLE)
         })
