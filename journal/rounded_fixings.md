@@ -11,14 +11,7 @@ Of 796 random jobs with such fixings, 16 were `infeasible` and 21 did not end in
 
 **Wrong guess.** The classification alone made one test pass, but only because a heuristic found the solution. The ray had its own test for short bounds, and still closed the root.
 
-## A value that is rounded to few places
+**Still open** (`test_fixing_rounded_to_short_value_is_infeasible`). That last job has 0.03800036 rounded to 0.038. A fixed value with up to 3 places stays exact, so that a share fixed at 0.15 does not meet `>= 0.150001`, and a closed depot ships nothing.
 
-**How it showed.** That last job has 0.03800036 rounded to 0.038. A fixed value with up to 3 places stayed exact, so that a share fixed at 0.15 does not meet `>= 0.150001`,
-and a closed depot ships nothing.
-
-**Fix.** Those two reasons are now the conditions. Any fixed fraction is long if rows connect it to a long fixed value and to no margin. Rays and rational nodes cover every fixed fraction.
-Of 1,200 random power flow jobs with fixings, 5 were `infeasible` or had no solution after 3 s, and are now `optimal`.
-
-**Limit.** A fixed integer, and a short fraction that is connected to a margin, stay exact. The data do not tell them from a closed depot or a threshold.
-
-**Tests.** `test_fixing_rounded_to_short_value_is_infeasible`, and `short_fixing_is_long_only_beside_a_long_fixing_and_no_margin`.
+**Undone attempt.** Every fixed fraction counted as long if rows connected it to a long fixed value and to no margin. That made 5 of 1,200 random power flow jobs `optimal`.
+But it [gave a wrong optimum](short_fixing_is_amplified.md), which is worse than `infeasible`.

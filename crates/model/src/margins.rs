@@ -93,65 +93,23 @@ impl Problem {
     /// - Every number with 6 to 11 places is 1e-6 from one with at most 4, or from a threshold of the problem.
     ///
     /// The fixed values of a plan are rounded alike. So if one is long, all with over 3 decimal places are.
-    /// So is any other fixed fraction that rows connect to a long fixed value, and to no margin.
     pub fn classify_digits(&self) -> ProblemDigits {
         let mut digits = self.classify_margins();
         let fixed_columns = (0..self.column_count()).filter(|&column| {
             !self.is_integer[column] && self.column_lower[column] == self.column_upper[column]
         });
         if fixed_columns.clone().any(|column| digits.lower[column] == Digits::Long) {
-            let mark_as_long = |digits: &mut ProblemDigits, column: usize| {
-                (digits.lower[column], digits.upper[column]) = (Digits::Long, Digits::Long);
-            };
-            let has_many_places =
-                |&column: &usize| get_fraction(self.column_lower[column]).is_some();
-            for column in fixed_columns.clone().filter(has_many_places) {
-                mark_as_long(&mut digits, column);
-            }
-            let is_near_long_fixing = self.find_connected_columns(
-                fixed_columns.clone().filter(|&column| digits.lower[column] == Digits::Long),
-            );
-            let has_margin = |&column: &usize| {
-                [digits.lower[column], digits.upper[column]].contains(&Digits::Margin)
-                    || self
-                        .get_column(column)
-                        .iter()
-                        .any(|(row, _)| digits.rows[row] == Digits::Margin)
-            };
-            let is_near_margin =
-                self.find_connected_columns((0..self.column_count()).filter(has_margin));
             for column in fixed_columns.filter(|&column| self.may_have_rounded_fixing(column)) {
-                if is_near_long_fixing[column] && !is_near_margin[column] {
-                    mark_as_long(&mut digits, column);
-                }
+                (digits.lower[column], digits.upper[column]) = (Digits::Long, Digits::Long);
             }
         }
         digits
     }
 
-    /// Returns whether `column` is fixed at a fraction, which may count as long although it is short.
+    /// Returns whether `column` is fixed at a value with 4 to 6 decimal places, which may count as long.
     pub fn may_have_rounded_fixing(&self, column: usize) -> bool {
         let value = self.column_lower[column];
-        value == self.column_upper[column] && !is_integer(value)
-    }
-
-    /// Returns for each column whether it is continuous, and a chain of rows and continuous columns connects it
-    /// to a continuous one of `sources`.
-    fn find_connected_columns(&self, sources: impl Iterator<Item = usize>) -> Vec<bool> {
-        let (mut is_connected, mut is_row_visited) =
-            (vec![false; self.column_count()], vec![false; self.row_count()]);
-        let mut pending = Vec::from_iter(sources);
-        while let Some(column) = pending.pop() {
-            if self.is_integer[column] || std::mem::replace(&mut is_connected[column], true) {
-                continue;
-            }
-            for (row, _) in self.get_column(column).iter() {
-                if !std::mem::replace(&mut is_row_visited[row], true) {
-                    pending.extend(self.get_row(row).iter().map(|(other, _)| other));
-                }
-            }
-        }
-        is_connected
+        value == self.column_upper[column] && get_fraction(value).is_some()
     }
 
     fn classify_margins(&self) -> ProblemDigits {
@@ -271,29 +229,6 @@ mod tests {
         builder.add_row(f64::NEG_INFINITY, limit, [(share, 1.0)]);
         builder.add_row(f64::NEG_INFINITY, unrelated_side, [(other, 1.0)]);
         builder.build().classify_digits().rows[0]
-    }
-
-    #[test]
-    fn short_fixing_is_long_only_beside_a_long_fixing_and_no_margin() {
-        for (value, side, is_connected, expected) in [
-            (0.038, 0.5, true, Digits::Long),
-            (0.038, 0.5, false, Digits::Short),
-            (0.15, 0.150001, true, Digits::Short),
-            (0.0, 0.5, true, Digits::Short),
-            (1.0, 0.5, true, Digits::Short),
-        ] {
-            let mut builder = ProblemBuilder::default();
-            let [short, long] =
-                [value, 0.123457].map(|value| builder.add_column(0.0, value, value, false));
-            let share = builder.add_column(0.0, 0.0, 1.0, false);
-            builder.add_row(0.0, 0.0, [(short, 1.0), (share, -1.0)]);
-            builder.add_row(side, f64::INFINITY, [(share, 1.0)]);
-            if is_connected {
-                builder.add_row(0.0, 2.0, [(share, 1.0), (long, 1.0)]);
-            }
-            let actual = builder.build().classify_digits().lower[short];
-            assert_eq!(actual, expected, "{value}, {side}, {is_connected}");
-        }
     }
 
     #[test]

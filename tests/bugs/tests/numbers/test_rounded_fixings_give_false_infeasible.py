@@ -5,6 +5,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from support.base import require
 from support.solves import run_shunter, solve_model, write_solution
 
@@ -38,6 +40,9 @@ def test_rounded_fixings_give_false_infeasible(directory, is_control):
     assert job["status"] == "optimal"
 
 
+@pytest.mark.xfail(
+    reason="A fixed value with 3 places is exact", strict=True, raises=AssertionError
+)
 def test_fixing_rounded_to_short_value_is_infeasible(directory):
     """The fixings are an optimal plan, rounded to 6 places. That turns 0.03800036 into 0.038."""
     model_path = DATA_DIRECTORY / "power_flow.lp"
