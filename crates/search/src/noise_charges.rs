@@ -62,7 +62,7 @@ pub(crate) fn remove_fixing_charges(
 }
 
 /// Returns the best point of least violation in which each penalty column is 0 whose value in `least` the tolerance
-/// of one bound can explain. Returns `None` unless `least` loses too much against it.
+/// of one bound can explain. Returns `None` unless rounding causes those charges, and `least` loses too much by them.
 fn solve_without_small_charges(
     component: &Problem,
     tolerances: &Tolerances,
@@ -83,7 +83,30 @@ fn solve_without_small_charges(
     };
     is_loss_large(&values).then_some(())?;
     let restricted = Problem { column_upper: upper.into(), ..component.clone() };
-    tolerances.minimize_violation(&restricted, &values, stop).filter(|values| is_loss_large(values))
+    (tolerances.minimize_violation(&restricted, &values, stop))
+        .filter(|values| is_loss_large(values))
+        .filter(|values| is_feasible_up_to_rounding(&restricted, &tolerances, values, stop))
+}
+
+/// Returns whether `component` has a point near `values` that uses `tolerances` only where a number may be rounded.
+fn is_feasible_up_to_rounding(
+    component: &Problem,
+    tolerances: &Tolerances,
+    values: &[f64],
+    stop: &AtomicBool,
+) -> bool {
+    let mut tolerances = tolerances.omit_relative();
+    for column in (0..values.len()).filter(|&column| !component.may_have_rounded_fixing(column)) {
+        if is_short_decimal(component.column_lower[column]) {
+            tolerances.lower[column] = 0.0;
+        }
+        if is_short_decimal(component.column_upper[column]) {
+            tolerances.upper[column] = 0.0;
+        }
+    }
+    let magnitudes = Vec::from_iter(values.iter().map(|value| value.abs().max(1.0)));
+    let tolerances = tolerances.restrict_to_point(component, &magnitudes);
+    matches!(tolerances.correct_solution(component, values, stop), Correction::Solved(_))
 }
 
 /// Returns a better completion of the verified `values`, if a penalty column only offsets such noise.
