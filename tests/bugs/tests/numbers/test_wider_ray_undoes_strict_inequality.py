@@ -1,9 +1,12 @@
 """A margin of 1e-5 or 1e-4 holds, although 9.9e-7 on each of many rows adds up to it."""
 
+from pathlib import Path
+
 import pytest
 
 from support.solves import solve_model
 
+DATA_DIRECTORY = Path(__file__).parent / "data" / "wider_ray_undoes_strict_inequality"
 ROUNDED_ROW = " unrelated: first + second >= 0.333333\n"
 CASES = [
     (1e-5, 12, ""),
@@ -53,3 +56,9 @@ def test_demand_above_capacity_is_infeasible(directory, is_control, count):
 @pytest.mark.xfail(reason="A model with a rounded number has no margin of 1e-5", strict=False)
 def test_many_rows_undo_margin_in_rounded_model(directory, is_control):
     test_chain_of_tasks_misses_strict_deadline(directory, is_control, 1e-5, 60, ROUNDED_ROW)
+
+
+@pytest.mark.xfail(reason="Its rays cover 9.9e-7, so the proof needs a search", strict=False)
+def test_wider_ray_stalls_infeasible_model(directory):
+    job = solve_model(directory, DATA_DIRECTORY / "infeasible_stall.mps", "--node-limit", 2000)
+    assert job["status"] == "infeasible"
